@@ -1,0 +1,1 @@
+//! Bucket access with priorities, timeouts, retries and conditional writes.
