@@ -1,0 +1,59 @@
+//! Deterministic values and file inspection, shared by the tests and the benchmark.
+#![allow(dead_code, clippy::unwrap_used)]
+
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use pailfs_disk_cache::DiskCache;
+
+pub const MIB: u64 = 1 << 20;
+pub const GIB: u64 = 1 << 30;
+pub const BLOCK_BYTES: usize = 256 << 10;
+
+/// Returns a distinct, uniformly distributed key for each `index`.
+pub fn make_key(index: u64) -> u128 {
+    u128::from(index + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)
+}
+
+/// Returns the key of `index`, repeated up to `length` bytes.
+pub fn make_value(index: u64, length: usize) -> Bytes {
+    Bytes::from(make_key(index).to_le_bytes().repeat(length.div_ceil(16))).slice(..length)
+}
+
+pub async fn insert_values(cache: &DiskCache, indexes: Range<u64>, length: usize) {
+    for index in indexes {
+        cache.insert(make_key(index), make_value(index, length)).await;
+    }
+}
+
+/// Reads `indexes` one at a time and counts the hits. Panics if a hit has incorrect bytes.
+pub async fn count_hits(cache: &DiskCache, indexes: Range<u64>, length: usize) -> u64 {
+    let mut hit_count = 0;
+    for index in indexes {
+        if let Some(value) = cache.get(make_key(index)).await {
+            assert!(value == make_value(index, length), "incorrect value for index {index}");
+            hit_count += 1;
+        }
+    }
+    hit_count
+}
+
+/// Lists the files in the numbered subdirectories of `directory`.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let list = |path: &Path| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    list(directory).flat_map(|subdirectory| list(&subdirectory)).collect()
+}
+
+/// Returns the disk space that the files in `directory` occupy.
+pub fn get_allocated_bytes(directory: &Path) -> u64 {
+    list_files(directory).iter().map(|path| path.metadata().unwrap().blocks() * 512).sum()
+}
+
+/// Returns a numeric field of `/proc/self/status`, such as `Threads` or `VmHWM` (in KiB).
+pub fn read_process_status(field: &str) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with(field)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
