@@ -1,0 +1,1 @@
+"""Process wrappers for the tests, the demo and the benchmarks."""

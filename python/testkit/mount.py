@@ -1,0 +1,133 @@
+"""Starts, pauses and kills real `pailfs mount` processes."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+START_TIMEOUT_SECONDS = 60.0
+EXIT_TIMEOUT_SECONDS = 30.0
+
+
+def get_pailfs_binary() -> Path:
+    """Returns `$PAILFS_BINARY`, or the release binary of this checkout."""
+    return Path(os.environ.get("PAILFS_BINARY", REPOSITORY_ROOT / "target/release/pailfs"))
+
+
+def run_pailfs(
+    *arguments: str | Path, environment: Mapping[str, str] | None = None, timeout: float = 120.0
+) -> subprocess.CompletedProcess[str]:
+    """Runs one `pailfs` command, with `environment` added to this process's variables."""
+    return subprocess.run(
+        [get_pailfs_binary(), *arguments],
+        env={**os.environ, **(environment or {})},
+        capture_output=True,
+        text=True,
+        timeout=timeout,
+    )
+
+
+class Mount:
+    """A `pailfs mount --foreground` child process, ready when the constructor returns.
+
+    `environment` is added to this process's variables. `options` are further command-line
+    arguments. The log is `<mountpoint>.log`, and the default cache is `<mountpoint>.cache`.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        mountpoint: Path,
+        *,
+        writer: bool = False,
+        environment: Mapping[str, str] | None = None,
+        cache_directory: Path | None = None,
+        options: Sequence[str] = (),
+    ) -> None:
+        self.mountpoint = mountpoint
+        self.latest = mountpoint / "latest"
+        self.log_path = Path(f"{mountpoint}.log")
+        self.cache_directory = cache_directory or Path(f"{mountpoint}.cache")
+        command: list[str | Path] = [get_pailfs_binary(), "mount", url, mountpoint, "--foreground"]
+        command += ["--cache-dir", self.cache_directory, *options]
+        if writer:
+            command.append("--writer")
+        mountpoint.parent.mkdir(parents=True, exist_ok=True)
+        with self.log_path.open("ab") as log_file:
+            self.process = subprocess.Popen(
+                command,
+                env={**os.environ, **(environment or {})},
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+            )
+        try:
+            self._wait_until_ready()
+        except BaseException:
+            self.close()
+            raise
+
+    def _wait_until_ready(self) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while self.process.poll() is None and time.monotonic() < deadline:
+            try:
+                if self.get_status()["pid"] == self.process.pid:
+                    return
+            except OSError:
+                pass
+            time.sleep(0.02)
+        raise RuntimeError(
+            f"the mount at {self.mountpoint} did not become ready "
+            f"(exit code {self.process.returncode}):\n{self.read_log()}"
+        )
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the content of `status.json`. Blocks while the mount is paused."""
+        status: dict[str, Any] = json.loads((self.mountpoint / "status.json").read_bytes())
+        return status
+
+    def read_log(self) -> str:
+        """Returns everything that the mounts at this mountpoint have printed."""
+        return self.log_path.read_text(errors="replace")
+
+    def pause(self) -> None:
+        """Sends SIGSTOP."""
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        """Sends SIGCONT."""
+        self.process.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        """Sends SIGKILL, which leaves a dead mount at the mountpoint."""
+        self.process.kill()
+        self.process.wait(EXIT_TIMEOUT_SECONDS)
+
+    def unmount(self) -> None:
+        """Runs `pailfs unmount` and waits for the exit. Raises RuntimeError if it fails."""
+        result = run_pailfs("unmount", self.mountpoint)
+        if result.returncode != 0:
+            raise RuntimeError(result.stderr)
+        self.process.wait(EXIT_TIMEOUT_SECONDS)
+
+    def close(self) -> None:
+        """Kills the process, in any state, and removes its dead mount. Publishes nothing."""
+        self.kill()
+        try:
+            self.get_status()
+        except (FileNotFoundError, NotADirectoryError):
+            pass
+        except OSError:
+            run_pailfs("unmount", self.mountpoint)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
