@@ -1,0 +1,55 @@
+//! An S3-compatible test server with fault injection and request counters.
+//!
+//! A request passes through `server` (sockets), `faults` (latency, throttling and rules) and
+//! `backend`, which is either the on-disk `store` or a proxy to another S3 server. `control`
+//! changes the faults and reads the `counters` at run time.
+
+mod backend;
+mod control;
+mod counters;
+mod faults;
+mod options;
+mod request;
+mod server;
+mod store;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::backend::Backend;
+use crate::faults::network::Network;
+use crate::options::Options;
+use crate::server::{Emulator, ListenerIdentity};
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let options = Options::parse();
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the open file limit")?;
+    let mut terminate = signal(SignalKind::terminate())?;
+
+    let emulator = Arc::new(Emulator {
+        network: Network::new(options.network)?,
+        backend: Backend::open(&options)?,
+        rules: Default::default(),
+        counters: Default::default(),
+        access_key: options.access_key,
+        listen_ip: options.listen.ip(),
+    });
+    for rule in options.rules {
+        emulator.rules.add_rule(rule)?;
+    }
+    let endpoint = emulator.start_listener(options.listen.port(), ListenerIdentity::default())?;
+    println!("{endpoint}");
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        result = tokio::signal::ctrl_c() => result?,
+    }
+    Ok(())
+}

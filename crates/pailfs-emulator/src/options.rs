@@ -1,0 +1,64 @@
+//! Command-line options.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::Parser;
+use http::Uri;
+
+use crate::faults::network::NetworkSettings;
+use crate::faults::rules::RuleSpec;
+use crate::store::ConditionMode;
+
+/// An S3-compatible test server with fault injection. Prints its endpoint when ready.
+#[derive(Parser)]
+#[command(version)]
+pub struct Options {
+    /// Address to listen on. Port 0 selects a free port.
+    #[arg(long, default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+
+    /// Directory for objects. Repeat the option to distribute objects over several directories.
+    #[arg(long = "data-dir", value_name = "DIRECTORY", required_unless_present = "upstream")]
+    pub data_directories: Vec<PathBuf>,
+
+    /// Bucket to create at startup if it does not exist. Repeatable.
+    #[arg(long = "bucket", value_name = "NAME")]
+    pub buckets: Vec<String>,
+
+    /// Forward requests to this http:// S3 endpoint instead of storing objects.
+    #[arg(
+        long,
+        value_name = "URL",
+        conflicts_with_all = ["data_directories", "buckets", "conditions"]
+    )]
+    pub upstream: Option<Uri>,
+
+    /// Access key id. `KEY-NAME` is accepted too, and identifies the client NAME.
+    #[arg(long, env = "PAILFS_EMULATOR_ACCESS_KEY", default_value = "emulator")]
+    pub access_key: String,
+
+    /// Secret access key.
+    #[arg(
+        long,
+        env = "PAILFS_EMULATOR_SECRET_KEY",
+        hide_env_values = true,
+        default_value = "emulator-secret"
+    )]
+    pub secret_key: String,
+
+    /// How the store evaluates If-Match and If-None-Match on writes.
+    #[arg(long, value_enum, default_value_t)]
+    pub conditions: ConditionMode,
+
+    /// A fault rule as JSON, such as '{"action":"error","probability":0.01}'. Repeatable.
+    #[arg(long = "rule", value_name = "JSON", value_parser = parse_rule)]
+    pub rules: Vec<RuleSpec>,
+
+    #[command(flatten)]
+    pub network: NetworkSettings,
+}
+
+fn parse_rule(text: &str) -> serde_json::Result<RuleSpec> {
+    serde_json::from_str(text)
+}

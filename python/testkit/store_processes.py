@@ -1,0 +1,106 @@
+"""Starts and stops the emulator and MinIO processes."""
+
+from __future__ import annotations
+
+import os
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Sequence
+from pathlib import Path
+
+ACCESS_KEY = "emulator"
+SECRET_KEY = "emulator-secret"
+REGION = "us-east-1"
+
+_REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+_MINIO_START_TIMEOUT = 60.0
+
+# Loopback requests must not go through a proxy that the environment configures.
+HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def _find_binary(variable: str, default: str, install_command: str) -> Path:
+    path = Path(os.environ.get(variable, _REPOSITORY_ROOT / default))
+    if not path.is_file():
+        raise FileNotFoundError(f"{path} does not exist: run `{install_command}` or set {variable}")
+    return path
+
+
+def stop_process(process: subprocess.Popen[bytes]) -> None:
+    """Sends SIGKILL to `process` and reaps it."""
+    with process:
+        process.kill()
+
+
+def start_emulator(arguments: Sequence[str]) -> tuple[subprocess.Popen[bytes], str]:
+    """Starts `pailfs-emulator` and returns the process and its endpoint."""
+    binary = _find_binary(
+        "PAILFS_EMULATOR",
+        "target/release/pailfs-emulator",
+        "cargo build --release -p pailfs-emulator",
+    )
+    environment = os.environ | {
+        "PAILFS_EMULATOR_ACCESS_KEY": ACCESS_KEY,
+        "PAILFS_EMULATOR_SECRET_KEY": SECRET_KEY,
+    }
+    # A separate process group keeps the store available while clients shut down after Ctrl-C.
+    process = subprocess.Popen(
+        [binary, *arguments], stdout=subprocess.PIPE, env=environment, start_new_session=True
+    )
+    assert process.stdout is not None
+    try:
+        endpoint = process.stdout.readline().decode().strip()
+        if not endpoint:
+            raise RuntimeError(f"{binary} exited with status {process.wait()} during startup")
+    except BaseException:
+        stop_process(process)
+        raise
+    return process, endpoint
+
+
+def start_minio(directory: Path) -> tuple[subprocess.Popen[bytes], str]:
+    """Starts MinIO on loopback with its state in `directory`; returns the process and endpoint."""
+    binary = _find_binary(
+        "PAILFS_MINIO",
+        ".tools/minio/bin/minio",
+        "micromamba create -y -p .tools/minio -c conda-forge minio-server",
+    )
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    environment = {
+        "HOME": str(directory),
+        "MINIO_ROOT_USER": ACCESS_KEY,
+        "MINIO_ROOT_PASSWORD": SECRET_KEY,
+        "MINIO_BROWSER": "off",
+        "MINIO_UPDATE": "off",
+        "MINIO_CALLHOME_ENABLE": "off",
+    }
+    log_path = directory / "minio.log"
+    with log_path.open("wb") as log:
+        process = subprocess.Popen(
+            [binary, "server", "--quiet", "--address", address, directory / "minio"],
+            env=environment,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+    try:
+        _wait_for_minio(process, f"http://{address}", log_path)
+    except BaseException:
+        stop_process(process)
+        raise
+    return process, f"http://{address}"
+
+
+def _wait_for_minio(process: subprocess.Popen[bytes], endpoint: str, log_path: Path) -> None:
+    deadline = time.monotonic() + _MINIO_START_TIMEOUT
+    while process.poll() is None and time.monotonic() < deadline:
+        try:
+            HTTP_OPENER.open(f"{endpoint}/minio/health/cluster", timeout=5).close()
+        except OSError:
+            time.sleep(0.05)
+        else:
+            return
+    raise RuntimeError(f"MinIO did not become ready at {endpoint}:\n{log_path.read_text()}")
