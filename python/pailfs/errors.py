@@ -1,0 +1,15 @@
+"""Errors that pailfs adds to DuckDB's. `except duckdb.Error` catches all of them."""
+
+import duckdb
+
+
+class MountError(duckdb.IOException):
+    """The mount could not be started, or has failed permanently."""
+
+
+class DatabaseNotFoundError(duckdb.IOException):
+    """The volume has no database, not the named one, or several and none was named."""
+
+
+class StaleSnapshotError(duckdb.OperationalError):
+    """No available snapshot satisfies `max_staleness` or `min_version`."""

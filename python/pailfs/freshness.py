@@ -1,0 +1,46 @@
+"""Decides whether an open snapshot may serve a request."""
+
+from dataclasses import dataclass
+
+from .errors import StaleSnapshotError
+from .snapshot import Snapshot
+
+# The promise is 15 s. The remainder covers the time before the request reads the clock.
+FRESHNESS_BOUND_SECONDS = 14.0
+# How long a report that the bucket is unreachable exempts requests from the bound.
+OUTAGE_REPORT_VALIDITY_SECONDS = 1.0
+
+
+@dataclass(slots=True)
+class Request:
+    """The freshness requirements of one `execute` or `cursor` call."""
+
+    arrived_at: float
+    min_version: int
+    max_staleness: float
+
+    def accepts(self, snapshot: Snapshot) -> bool:
+        """Returns True to use `snapshot`, or False to poll the bucket and advance.
+
+        Raises StaleSnapshotError if `snapshot` is unacceptable and a poll cannot improve on it.
+        """
+        if not snapshot.is_valid:
+            return False
+        staleness = self.arrived_at - snapshot.confirmed_at
+        is_outage = self.arrived_at - snapshot.unreachable_at < OUTAGE_REPORT_VALIDITY_SECONDS
+        if snapshot.version < self.min_version:
+            if is_outage or staleness <= 0:
+                cause = "the bucket is unreachable" if is_outage else "no later version exists"
+                raise StaleSnapshotError(
+                    f"version {snapshot.version} is below min_version={self.min_version}, "
+                    f"and {cause}"
+                )
+            return False
+        if staleness > self.max_staleness:
+            if is_outage:
+                raise StaleSnapshotError(
+                    f"the bucket is unreachable, and the staleness of version {snapshot.version} "
+                    f"is {staleness:.1f} s, above max_staleness={self.max_staleness:g}"
+                )
+            return False
+        return staleness <= FRESHNESS_BOUND_SECONDS or is_outage

@@ -1,0 +1,156 @@
+"""Starts, shares and releases `pailfs mount` processes.
+
+Every mount has a mountpoint of its own that is never reused, so a mount that is exiting or dead
+cannot be confused with its replacement. Mountpoints are outside the cache directory, where
+`rm -r` would delete the database through a writer mount.
+"""
+
+import json
+import logging
+import os
+import shutil
+import subprocess
+import sysconfig
+import tempfile
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from .directories import TemporaryDirectory, is_private, lock_path
+from .errors import MountError
+from .forking import register_finalizer, register_for_fork, revoke_descriptors
+from .options import Options
+
+logger = logging.getLogger("pailfs")
+
+
+class Mount:
+    """A reference to a running mount, which exits after its last reference is released."""
+
+    def __init__(self, mountpoint: Path) -> None:
+        self.mountpoint = mountpoint
+        descriptor = os.open(mountpoint / "keepalive", os.O_RDONLY)
+
+        def release() -> None:
+            with suppress(OSError):  # The close of a file on a dead mount reports ENOTCONN.
+                os.close(descriptor)
+
+        self.release = register_finalizer(self, release)
+        register_for_fork(self)
+
+    def read_status(self) -> dict[str, Any]:
+        """Returns `status.json`. Raises OSError if the mount process has exited."""
+        return self._read_json("status.json")
+
+    def read_freshness(self) -> dict[str, Any]:
+        """Returns `freshness.json` of a reader mount. Raises OSError if the process has exited."""
+        return self._read_json("freshness.json")
+
+    def resolve_link(self, name: str) -> Path:
+        """Returns the directory to which `latest` or `refresh` points."""
+        return self.mountpoint / (self.mountpoint / name).readlink()
+
+    def find_failure(self) -> str | None:
+        """Returns why the mount is permanently unusable, or None if it is usable."""
+        try:
+            status = self.read_status()
+        except OSError as error:
+            return f"the mount process of {self.mountpoint} has exited ({error.strerror})"
+        return str(status["error"]) if status["state"] in ("fenced", "failed") else None
+
+    def unmount(self) -> None:
+        """Publishes a writer's files and ends the mount. Committed data is safe if this fails."""
+        try:
+            _run_pailfs(["unmount", str(self.mountpoint)])
+        except MountError as error:
+            logger.warning("unmounting %s failed: %s", self.mountpoint, error)
+        self.release()
+        with suppress(OSError):
+            self.mountpoint.rmdir()
+            shutil.rmtree(self.mountpoint.parent)
+
+    def reset_after_fork(self) -> None:
+        """Keeps the child from holding the mount, its snapshots or its database files open."""
+        revoke_descriptors(self.mountpoint)
+
+    def _read_json(self, name: str) -> dict[str, Any]:
+        content: dict[str, Any] = json.loads((self.mountpoint / name).read_bytes())
+        return content
+
+
+def start_mount(options: Options, *arguments: str) -> Mount:
+    """Starts a mount process with further command-line `arguments`."""
+    log_file = options.create_state_directory("logs") / f"{options.compute_mount_key()}.log"
+    parent = Path(tempfile.gettempdir()).resolve() / f"pailfs-{os.geteuid()}"
+    directory = TemporaryDirectory(parent, _remove_mount_directory)
+    mountpoint = directory.path / "mount"
+    command = ["mount", "--exit-when-unused", f"--cache-dir={options.cache_directory}"]
+    command += [f"--log-file={log_file}", *arguments, *options.mount_options]
+    try:
+        _run_pailfs([*command, "--", options.url, str(mountpoint)], options.environment)
+        mount = Mount(mountpoint)
+        (directory.path / "pid").write_text(str(mount.read_status()["pid"]))
+    finally:
+        directory.release()
+    return mount
+
+
+def acquire_shared_mount(options: Options) -> Mount:
+    """Returns the reader mount for `options`, and starts it if no process has done so."""
+    record = options.create_state_directory("mounts") / options.compute_mount_key()
+    record.touch(mode=0o600)
+    with lock_path(record):
+        mountpoint = Path(os.fsdecode(record.read_bytes()))
+        with suppress(OSError):
+            if mountpoint.is_absolute() and is_private(mountpoint.parent):
+                mount = Mount(mountpoint)
+                if mount.find_failure() is None:
+                    return mount
+                mount.release()
+        mount = start_mount(options)
+        record.write_bytes(bytes(mount.mountpoint))
+        return mount
+
+
+def _remove_mount_directory(directory: Path) -> None:
+    """Removes the directory of a mount whose process has exited.
+
+    Liveness comes from /proc, since any access to a paused mount would block.
+    """
+    with suppress(FileNotFoundError):
+        if Path("/proc", (directory / "pid").read_text(), "exe").exists():
+            return
+    mountpoint = directory / "mount"
+    try:
+        mountpoint.rmdir()
+    except FileNotFoundError:
+        pass
+    except OSError:
+        with suppress(MountError):
+            _run_pailfs(["unmount", str(mountpoint)])
+        mountpoint.rmdir()
+    shutil.rmtree(directory)
+
+
+def _find_binary() -> str:
+    if binary := os.environ.get("PAILFS_BINARY"):
+        return binary
+    search_path = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
+    return shutil.which("pailfs", path=os.pathsep.join(search_path)) or "pailfs"
+
+
+def _run_pailfs(arguments: list[str], environment: Mapping[str, str] | None = None) -> None:
+    try:
+        result = subprocess.run(
+            [_find_binary(), *arguments],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            errors="replace",
+        )
+    except OSError as error:
+        raise MountError(f"cannot run the pailfs binary: {error}") from error
+    if result.returncode != 0:
+        message = result.stderr.strip().removeprefix("error: ")
+        raise MountError(message or f"pailfs {arguments[0]} exited with code {result.returncode}")

@@ -1,0 +1,98 @@
+"""The arguments that `open_writer` and `open_reader` share, validated and with defaults applied."""
+
+import hashlib
+import json
+import os
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import TypeAlias
+
+from .directories import TemporaryDirectory, create_private_directory
+from .errors import DatabaseNotFoundError, MountError
+
+SettingValue: TypeAlias = str | bool | int | float | list[str]
+
+DEFAULT_DATABASE = "pailfs.duckdb"
+_DUCKDB_MAGIC = b"DUCK"
+_DUCKDB_MAGIC_OFFSET = 8
+
+
+class Options:
+    """Everything that is needed to start a mount and open DuckDB on it, now or after a failure.
+
+    The environment is copied, so that a replacement mount uses the same endpoint and credentials.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        database: str | None,
+        cache_directory: str | os.PathLike[str] | None,
+        config: Mapping[str, SettingValue] | None,
+        mount_options: Sequence[str],
+    ) -> None:
+        if re.match(r"[^/]*//[^/]*[:@]", url):
+            raise MountError(
+                "url must have the form s3://bucket/prefix, with no credentials or port"
+            )
+        if database is not None and (database in ("", ".", "..") or "/" in database):
+            raise ValueError(f"database must be a file name with no directory, not {database!r}")
+        if isinstance(mount_options, str):
+            raise TypeError("mount_options must be a sequence of arguments, not one string")
+        if cache_directory is None:
+            cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "pailfs")
+        self.url = re.sub(r"(?<=[^:/])/+$", "", url)
+        self.database = database
+        self.cache_directory = Path(cache_directory).expanduser().resolve()
+        self.config = {name.lower(): value for name, value in (config or {}).items()}
+        self.mount_options = list(mount_options)
+        self.environment = dict(os.environ)
+
+    def compute_mount_key(self) -> str:
+        """Returns a digest of everything that must be equal for two readers to share a mount."""
+        identity = {
+            name: value for name, value in self.environment.items() if name.startswith("AWS_")
+        }
+        if "AWS_ACCESS_KEY_ID" not in identity:
+            identity["HOME"] = self.environment.get("HOME", "")
+        encoded = json.dumps([self.url, identity, self.mount_options], sort_keys=True).encode()
+        return hashlib.sha256(encoded).hexdigest()[:32]
+
+    def create_state_directory(self, name: str) -> Path:
+        """Returns a private subdirectory of the cache directory."""
+        try:
+            self.cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            return create_private_directory(self.cache_directory / name)
+        except OSError as error:
+            raise MountError(f"cache_directory is not usable: {error}") from error
+
+    def create_spill_directory(self) -> TemporaryDirectory:
+        """Returns a directory for the `temp_directory` of one DuckDB instance."""
+        return TemporaryDirectory(self.create_state_directory("duckdb-spill"))
+
+    def build_config(self, spill_directory: Path) -> dict[str, SettingValue]:
+        """Returns the settings of one DuckDB instance. The user's override the defaults."""
+        return {
+            "storage_block_prefetch": "ALWAYS_PREFETCH",
+            "temp_directory": str(spill_directory),
+            **self.config,
+        }
+
+    def find_database(self, directory: Path) -> str | None:
+        """Returns `database`, else the only database in `directory`, else None if it has none."""
+        if self.database is not None:
+            return self.database
+        names = sorted(path.name for path in directory.iterdir() if _is_database(path))
+        if len(names) > 1:
+            raise DatabaseNotFoundError(
+                f"{self.url} has several databases ({', '.join(names)}): pass one as `database`"
+            )
+        return names[0] if names else None
+
+
+def _is_database(path: Path) -> bool:
+    if path.suffix == ".wal" or not path.is_file():
+        return False
+    with path.open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), len(_DUCKDB_MAGIC), _DUCKDB_MAGIC_OFFSET) == _DUCKDB_MAGIC

@@ -1,0 +1,153 @@
+"""The reader: runs each query on a recent snapshot of the volume."""
+
+import math
+import os
+import sys
+from collections.abc import Mapping, Sequence
+from types import FrameType
+from typing import Self
+
+import duckdb
+
+from .connection import STORAGE_ERRORS, Connection
+from .freshness import Request
+from .options import Options, SettingValue
+from .snapshot import PrepareInstance, Snapshot, read_clock
+from .tracker import SnapshotTracker
+
+
+class Cursor(Connection):
+    """A read-only DuckDB connection on one snapshot, which is fixed until the cursor is closed."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        super().__init__(snapshot.instance)
+        self._snapshot = snapshot
+
+    @property
+    def version(self) -> int:
+        """The version of the snapshot."""
+        return self._snapshot.version
+
+    @property
+    def staleness(self) -> float:
+        """The snapshot includes every commit that completed more than this many seconds ago."""
+        return max(0.0, read_clock() - self._snapshot.confirmed_at)
+
+    def cursor(self) -> "Cursor":
+        """Returns a new connection on the same snapshot."""
+        return Cursor(self._snapshot)
+
+    def _invalidate(self) -> None:
+        self._snapshot.is_valid = False
+
+
+class Reader:
+    """Follows a volume's writer. Safe to use from several threads, and after a fork."""
+
+    def __init__(self, tracker: SnapshotTracker, max_staleness: float) -> None:
+        self._tracker = tracker
+        self._max_staleness = max_staleness
+
+    def cursor(self, *, min_version: int = 0, max_staleness: float | None = None) -> Cursor:
+        """Returns a connection on the newest open snapshot.
+
+        Args:
+            min_version: The lowest acceptable version, such as a `Writer.version`.
+            max_staleness: Overrides the reader's `max_staleness` for this call.
+        """
+        limit = self._max_staleness if max_staleness is None else _check_staleness(max_staleness)
+        return self._tracker.open_cursor(Request(read_clock(), min_version, limit), Cursor)
+
+    def execute(
+        self,
+        query: str | duckdb.Statement,
+        parameters: object = None,
+        *,
+        min_version: int = 0,
+        max_staleness: float | None = None,
+    ) -> Cursor:
+        """Runs `query` on a new cursor, and returns that cursor for fetching the result."""
+        return self._execute(sys._getframe(1), query, parameters, min_version, max_staleness)
+
+    def sql(
+        self, query: str | duckdb.Statement, *, alias: str = "", params: object = None
+    ) -> duckdb.DuckDBPyRelation:
+        """Returns a relation on a new cursor. Its snapshot is fixed for the relation's lifetime."""
+        relation: duckdb.DuckDBPyRelation = self.cursor()._call_from(
+            sys._getframe(1), "sql", query, alias=alias, params=params
+        )
+        return relation
+
+    def close(self) -> None:
+        """Closes the reader and all of its cursors."""
+        self._tracker.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _execute(
+        self,
+        caller: FrameType,
+        query: str | duckdb.Statement,
+        parameters: object,
+        min_version: int,
+        max_staleness: float | None,
+        may_retry: bool = True,
+    ) -> Cursor:
+        cursor = self.cursor(min_version=min_version, max_staleness=max_staleness)
+        try:
+            cursor._call_from(caller, "execute", query, parameters)
+            return cursor
+        except BaseException as error:
+            # The traceback refers to the cursor, and would keep its snapshot open.
+            cursor.close()
+            if not may_retry or cursor._snapshot.is_valid or not isinstance(error, STORAGE_ERRORS):
+                raise
+        return self._execute(caller, query, parameters, min_version, max_staleness, may_retry=False)
+
+
+def open_reader(
+    url: str,
+    *,
+    database: str | None = None,
+    cache_directory: str | os.PathLike[str] | None = None,
+    config: Mapping[str, SettingValue] | None = None,
+    mount_options: Sequence[str] = (),
+    snapshot: str | None = None,
+    max_staleness: float | None = None,
+    prepare_instance: PrepareInstance | None = None,
+    idle_timeout: float = 15.0,
+) -> Reader:
+    """Opens the volume at `url` for reading, at its newest snapshot.
+
+    Args:
+        url: The volume, as `s3://bucket/prefix`.
+        database: The file name. Defaults to the volume's only database.
+        cache_directory: The block cache, logs and spill files. Defaults to `~/.cache/pailfs`.
+        config: DuckDB settings.
+        mount_options: Further arguments of `pailfs mount`, such as `["--cache-size=20GiB"]`.
+        snapshot: A named snapshot to read. The reader then never advances.
+        max_staleness: Seconds. A request raises StaleSnapshotError instead of reading older data.
+        prepare_instance: Called with a connection to each new DuckDB instance before it is used.
+        idle_timeout: Seconds without a request after which the reader stops advancing.
+    """
+    limit = math.inf if max_staleness is None else _check_staleness(max_staleness)
+    if not idle_timeout > 0:
+        raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
+    options = Options(url, database, cache_directory, config, mount_options)
+    reader = Reader(SnapshotTracker(options, snapshot, prepare_instance, idle_timeout), limit)
+    try:
+        reader.cursor().close()
+    except BaseException:
+        reader.close()
+        raise
+    return reader
+
+
+def _check_staleness(max_staleness: float) -> float:
+    if not max_staleness >= 0:
+        raise ValueError(f"max_staleness must be at least 0 seconds, not {max_staleness}")
+    return max_staleness

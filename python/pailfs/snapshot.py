@@ -1,0 +1,101 @@
+"""Opens one snapshot of a reader mount as a DuckDB instance."""
+
+import math
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeAlias
+
+import duckdb
+
+from .errors import DatabaseNotFoundError
+from .forking import FORK_LOCK
+from .instance import Instance
+from .mount import Mount
+from .options import Options
+
+PrepareInstance: TypeAlias = Callable[[duckdb.DuckDBPyConnection], object]
+
+# These would forbid the ATTACH or the `prepare_instance` hook, so they are applied last.
+_DEFERRED_SETTINGS = ("enable_external_access", "lock_configuration")
+
+
+def read_clock() -> float:
+    """Returns seconds on a monotonic clock that includes system suspension."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+@dataclass(eq=False)
+class Snapshot:
+    """An open snapshot. Times are values of `read_clock`."""
+
+    version: int
+    instance: Instance
+    # The snapshot includes every sync that completed before this time.
+    confirmed_at: float = -math.inf
+    # When the mount last reported that the bucket is unreachable.
+    unreachable_at: float = -math.inf
+    is_valid: bool = True
+
+
+def open_snapshot(
+    mount: Mount,
+    directory: Path,
+    options: Options,
+    prepare_instance: PrepareInstance | None,
+    on_unused: Callable[[], None],
+) -> Snapshot:
+    """Attaches the database in `directory` to a new in-memory instance.
+
+    `duckdb.connect(path)` would share one instance between all readers of the process, and
+    between a forked child and its parent, and would have no writable catalog for macros.
+    """
+    path = _locate_database(directory, options)
+    spill_directory = options.create_spill_directory()
+    config = options.build_config(spill_directory.path)
+    deferred_settings = {name: config.pop(name) for name in _DEFERRED_SETTINGS if name in config}
+    with ExitStack() as cleanup:
+        with FORK_LOCK:
+            root = cleanup.enter_context(duckdb.connect(":memory:", config=config))
+        alias = "AS memory_db" if path.name.lower().split(".")[0] == "memory" else ""
+        root.execute(f"ATTACH {_quote_string(str(path))} {alias} (READ_ONLY)")
+        [(name,)] = root.execute(
+            "SELECT database_name FROM duckdb_databases() WHERE readonly AND NOT internal"
+        ).fetchall()
+        schema = _quote_identifier(name) + ".main"
+        if prepare_instance is not None:
+            root.execute(f"SET search_path = {_quote_string(f'memory.main,{schema}')}")
+            prepare_instance(root)
+        for setting, value in deferred_settings.items():
+            is_changed = root.execute("SELECT current_setting(?) != ?::BOOLEAN", [setting, value])
+            if is_changed.fetchall() == [(True,)]:
+                root.execute(f"SET {setting} = {_quote_string(str(value))}")
+        [session_statement] = root.extract_statements(
+            f"SET search_path = {_quote_string(f'{schema},memory.main')}"
+        )
+        cleanup.pop_all()
+    instance = Instance(root, mount, spill_directory, on_unused, session_statement)
+    return Snapshot(int(directory.name), instance)
+
+
+def _locate_database(directory: Path, options: Options) -> Path:
+    # The first choice is kept, so a second database in a later snapshot is not ambiguous.
+    options.database = options.find_database(directory)
+    if options.database is None:
+        raise DatabaseNotFoundError(f"{options.url} has no database yet: a writer must create one")
+    if not (directory / options.database).exists():
+        file_names = ", ".join(sorted(path.name for path in directory.iterdir())) or "none"
+        raise DatabaseNotFoundError(
+            f"{options.url} has no database {options.database!r} (files: {file_names})"
+        )
+    return directory / options.database
+
+
+def _quote_string(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"
+
+
+def _quote_identifier(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'

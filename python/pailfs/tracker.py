@@ -1,0 +1,214 @@
+"""Keeps the newest snapshot open while requests arrive.
+
+Invariants:
+- `_current` changes only under `_advance_lock`, and never to a lower version.
+- A request that `_current` satisfies takes no lock of the tracker and does not access the mount.
+- Only the background thread closes a superseded instance, after its last connection.
+- The background thread exists only while an instance is open.
+"""
+
+import atexit
+import math
+import queue
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+import duckdb
+
+from .errors import MountError
+from .forking import register_for_fork
+from .freshness import Request
+from .mount import Mount, acquire_shared_mount, logger, start_mount
+from .options import Options
+from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock
+
+# How often the background thread reads the mount's state. This sends no request to the bucket.
+CHECK_INTERVAL_SECONDS = 0.2
+FAILURE_BACKOFF_SECONDS = 1.0
+POLL_RETRY_INTERVAL_SECONDS = 0.05
+
+CursorType = TypeVar("CursorType")
+
+_trackers: weakref.WeakSet["SnapshotTracker"] = weakref.WeakSet()
+
+
+class SnapshotTracker:
+    """Opens new snapshots and closes old ones in the background, and replaces a failed mount."""
+
+    def __init__(
+        self,
+        options: Options,
+        snapshot_name: str | None,
+        prepare_instance: PrepareInstance | None,
+        idle_timeout: float,
+    ) -> None:
+        self._options = options
+        self._snapshot_name = snapshot_name
+        self._prepare_instance = prepare_instance
+        self._idle_timeout = idle_timeout
+        self._highest_version = 0
+        self._last_request_at = -math.inf
+        self._is_closed = False
+        self.reset_after_fork()
+        register_for_fork(self)
+        _trackers.add(self)
+
+    def reset_after_fork(self) -> None:
+        """Starts again with no mount and no instance. The next request opens both."""
+        self._advance_lock = threading.RLock()
+        self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._thread: threading.Thread | None = None
+        self._mount: Mount | None = None
+        self._current: Snapshot | None = None
+        self._superseded: list[Snapshot] = []
+
+    def open_cursor(
+        self, request: Request, create_cursor: Callable[[Snapshot], CursorType]
+    ) -> CursorType:
+        """Calls `create_cursor` with a snapshot that `request` accepts, and may wait for one."""
+        self._last_request_at = request.arrived_at
+        snapshot = self._current
+        if snapshot is not None and request.accepts(snapshot):
+            with suppress(duckdb.ConnectionException):  # It was superseded and closed meanwhile.
+                return create_cursor(snapshot)
+        with self._advance_lock:
+            poll_count = 0
+            while (snapshot := self._current) is None or not request.accepts(snapshot):
+                if poll_count > 0:
+                    time.sleep(POLL_RETRY_INTERVAL_SECONDS)
+                self._advance(poll_bucket=True)
+                poll_count += 1
+            self._last_request_at = read_clock()
+            return create_cursor(snapshot)
+
+    def stop_thread(self) -> None:
+        """Ends the background thread permanently, and waits for it."""
+        self._is_closed = True
+        self._wakeups.put(None)
+        if (thread := self._thread) is not None:
+            thread.join()
+
+    def close(self) -> None:
+        """Closes every instance and releases the mount."""
+        self.stop_thread()
+        with self._advance_lock:
+            self._replace_current(None)
+            while self._superseded:
+                self._superseded.pop().instance.close()
+            if self._mount is not None:
+                self._mount.release()
+
+    def _advance(self, *, poll_bucket: bool) -> None:
+        """Updates `_current` from the mount, after replacing the mount if it has failed."""
+        if self._is_closed:
+            raise duckdb.ConnectionException("the Reader is closed")
+        if self._mount is not None and self._mount.find_failure() is not None:
+            self._mount = None
+            if self._current is not None:
+                self._current.is_valid = False
+        if self._mount is None:
+            self._mount = self._acquire_mount()
+        try:
+            self._follow_mount(self._mount, poll_bucket)
+        except OSError as error:
+            cause = self._mount.find_failure() or error
+            raise MountError(f"cannot open a snapshot of {self._options.url}: {cause}") from error
+
+    def _acquire_mount(self) -> Mount:
+        if self._snapshot_name is None:
+            return acquire_shared_mount(self._options)
+        # Not shared, since the name may have been given to another version after a mount started.
+        return start_mount(self._options, f"--snapshot={self._snapshot_name}")
+
+    def _follow_mount(self, mount: Mount, poll_bucket: bool) -> None:
+        if poll_bucket and self._snapshot_name is None:
+            mount.resolve_link("refresh")
+        freshness = mount.read_freshness()
+        version = freshness["version"]
+        if version < self._highest_version:
+            raise MountError(
+                f"{self._options.url} went back from version {self._highest_version} to {version}: "
+                "the volume was replaced, so open a new Reader"
+            )
+        snapshot = self._current
+        # During an outage, the blocks of a newer snapshot may be unavailable.
+        is_outdated = snapshot is not None and snapshot.version < version and freshness["reachable"]
+        if snapshot is None or not snapshot.is_valid or is_outdated:
+            directory = mount.mountpoint / "snapshots" / str(version)
+            wakeups = self._wakeups
+            snapshot = open_snapshot(
+                mount, directory, self._options, self._prepare_instance, lambda: wakeups.put(None)
+            )
+        try:
+            self._confirm_snapshot(mount, snapshot)
+        finally:
+            self._replace_current(snapshot)
+
+    def _confirm_snapshot(self, mount: Mount, snapshot: Snapshot) -> None:
+        if self._snapshot_name is not None:
+            snapshot.confirmed_at = math.inf
+            return
+        # The clock is read first, so that a pause here overestimates the staleness.
+        checked_at = read_clock()
+        freshness = mount.read_freshness()
+        staleness = freshness["staleness_seconds"].get(str(snapshot.version), math.inf)
+        snapshot.confirmed_at = max(snapshot.confirmed_at, checked_at - staleness)
+        snapshot.unreachable_at = -math.inf if freshness["reachable"] else checked_at
+
+    def _replace_current(self, snapshot: Snapshot | None) -> None:
+        previous, self._current = self._current, snapshot
+        if previous is snapshot:
+            return
+        if previous is not None:
+            self._superseded.append(previous)
+        if snapshot is not None:
+            self._highest_version = snapshot.version
+            if self._thread is None:
+                self._thread = threading.Thread(target=self._run, name="pailfs-reader", daemon=True)
+                self._thread.start()
+        self._wakeups.put(None)
+
+    def _run(self) -> None:
+        next_check_at = read_clock() + CHECK_INTERVAL_SECONDS
+        while not self._is_closed:
+            self._close_superseded()
+            with self._advance_lock:
+                if self._current is None and not self._superseded:
+                    self._thread = None
+                    return
+                if self._current is not None and read_clock() >= next_check_at:
+                    delay = self._check_current()
+                    next_check_at = read_clock() + delay
+            timeout = None if self._current is None else max(0.0, next_check_at - read_clock())
+            with suppress(queue.Empty):
+                self._wakeups.get(timeout=timeout)
+
+    def _check_current(self) -> float:
+        """Advances, or releases the snapshot if idle. Returns the delay until the next check."""
+        if read_clock() - self._last_request_at > self._idle_timeout:
+            self._replace_current(None)
+            return CHECK_INTERVAL_SECONDS
+        try:
+            self._advance(poll_bucket=False)
+        except Exception as error:
+            # A request repeats the attempt, and gets the error, once `_current` is too stale.
+            if not self._is_closed:
+                logger.warning("advancing the reader of %s failed: %s", self._options.url, error)
+            return FAILURE_BACKOFF_SECONDS
+        return CHECK_INTERVAL_SECONDS
+
+    def _close_superseded(self) -> None:
+        for snapshot in list(self._superseded):
+            if snapshot.instance.close_if_unused():
+                self._superseded.remove(snapshot)
+
+
+@atexit.register
+def _stop_threads() -> None:
+    """A daemon thread that is inside DuckDB during interpreter shutdown aborts the process."""
+    for tracker in list(_trackers):
+        tracker.stop_thread()

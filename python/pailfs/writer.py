@@ -1,0 +1,78 @@
+"""The writer: a DuckDB connection on a writer mount of its own."""
+
+import os
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
+
+import duckdb
+
+from .connection import Connection
+from .errors import MountError
+from .forking import FORK_LOCK, register_finalizer
+from .instance import Instance
+from .mount import start_mount
+from .options import DEFAULT_DATABASE, Options, SettingValue
+
+
+class WriterCursor(Connection):
+    """A further connection to a writer's database, for another thread or transaction."""
+
+    @property
+    def version(self) -> int:
+        """A version that includes every commit so far. Pass it to a reader as `min_version`."""
+        try:
+            return int(self._instance.mount.read_status()["version"])
+        except OSError as error:
+            raise MountError("the writer is closed, or its mount process has exited") from error
+
+    def cursor(self) -> "WriterCursor":
+        """Returns a new connection to the same database."""
+        return WriterCursor(self._instance)
+
+
+class Writer(WriterCursor):
+    """A DuckDB connection whose commits are saved in the bucket when they return."""
+
+    def __init__(self, options: Options) -> None:
+        with ExitStack() as cleanup:
+            spill_directory = options.create_spill_directory()
+            config = options.build_config(spill_directory.path)
+            # Mounting fences the running writer, so invalid settings must fail first.
+            with FORK_LOCK:
+                duckdb.connect(":memory:", config=config).close()
+            mount = start_mount(options, "--writer")
+            cleanup.callback(mount.unmount)
+            directory = mount.resolve_link("latest")
+            database = options.find_database(directory) or DEFAULT_DATABASE
+            root = duckdb.connect(directory / database, config=config)
+            instance = Instance(root, mount, spill_directory, on_unused=lambda: shut_down())
+            cleanup.callback(instance.close)
+            super().__init__(instance)
+            # Runs once: on `close`, when the last connection is collected, or at exit.
+            shut_down = register_finalizer(instance, cleanup.pop_all().close)
+        self._shut_down = shut_down
+
+    def close(self) -> None:
+        """Closes every connection, checkpoints and unmounts. In a forked child, does nothing."""
+        super().close()
+        self._shut_down()
+
+
+def open_writer(
+    url: str,
+    *,
+    database: str | None = None,
+    cache_directory: str | os.PathLike[str] | None = None,
+    config: Mapping[str, SettingValue] | None = None,
+    mount_options: Sequence[str] = (),
+) -> Writer:
+    """Opens the volume at `url` for writing, creates it if absent, and fences older writers.
+
+    Args:
+        url: The volume, as `s3://bucket/prefix`.
+        database: The file name. Defaults to the only database, or `pailfs.duckdb` if there is none.
+        cache_directory: The block cache, logs and spill files. Defaults to `~/.cache/pailfs`.
+        config: DuckDB settings.
+        mount_options: Further arguments of `pailfs mount`, such as `["--cache-size=20GiB"]`.
+    """
+    return Writer(Options(url, database, cache_directory, config, mount_options))
