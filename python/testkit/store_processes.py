@@ -47,7 +47,11 @@ def start_emulator(arguments: Sequence[str]) -> tuple[subprocess.Popen[bytes], s
     }
     # A separate process group keeps the store available while clients shut down after Ctrl-C.
     process = subprocess.Popen(
-        [binary, *arguments], stdout=subprocess.PIPE, env=environment, start_new_session=True
+        [binary, "--exit-on-stdin-eof", *arguments],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        env=environment,
+        start_new_session=True,
     )
     assert process.stdout is not None
     try:

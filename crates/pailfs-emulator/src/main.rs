@@ -47,6 +47,12 @@ async fn main() -> anyhow::Result<()> {
     let endpoint = emulator.start_listener(options.listen.port(), ListenerIdentity::default())?;
     println!("{endpoint}");
 
+    if options.exit_on_stdin_eof {
+        std::thread::spawn(|| {
+            let result = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(result.is_err().into());
+        });
+    }
     tokio::select! {
         _ = terminate.recv() => {}
         result = tokio::signal::ctrl_c() => result?,

@@ -55,6 +55,10 @@ pub struct Options {
     #[arg(long = "rule", value_name = "JSON", value_parser = parse_rule)]
     pub rules: Vec<RuleSpec>,
 
+    /// Exit when standard input closes. With a pipe, the server does not outlive its parent.
+    #[arg(long)]
+    pub exit_on_stdin_eof: bool,
+
     #[command(flatten)]
     pub network: NetworkSettings,
 }

@@ -1,0 +1,10 @@
+//! Tests that run the emulator binary and use it over real sockets.
+
+#![cfg(test)]
+
+mod conditions;
+mod harness;
+mod network;
+mod objects;
+mod rules;
+mod startup;
