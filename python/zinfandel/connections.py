@@ -1,0 +1,118 @@
+"""Opens the database through the pailfs Python API, or with plain SQL on a path.
+
+A target is a volume URL, or the path of a database file such as
+`MOUNTPOINT/latest/zinfandel.duckdb`. A path needs no pailfs code in the process, and may be a local
+file.
+"""
+
+import contextlib
+import json
+import threading
+from collections.abc import Iterator
+from contextlib import AbstractContextManager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Protocol, cast
+
+import duckdb
+from duckdb import DuckDBPyConnection
+
+import pailfs
+from zinfandel.ingest import quote_string
+from zinfandel.workload import DATABASE_FILE_NAME
+
+
+@dataclass(frozen=True)
+class Target:
+    """Where the database is, and the DuckDB settings to open it with."""
+
+    location: str
+    cache_directory: Path | None = None
+    config: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def is_url(self) -> bool:
+        """Whether `location` is a volume URL, for the Python API."""
+        return "://" in self.location
+
+    def build_api_options(self) -> dict[str, Any]:
+        """Return the keyword arguments for `pailfs.open_writer` and `pailfs.open_reader`."""
+        return {
+            "database": DATABASE_FILE_NAME,
+            "cache_directory": self.cache_directory,
+            "config": self.config,
+        }
+
+
+class SnapshotSource(Protocol):
+    """The part of `pailfs.Reader` that the workload uses."""
+
+    def cursor(self) -> AbstractContextManager[DuckDBPyConnection]:
+        """Return a connection that is fixed on the newest snapshot."""
+
+    def close(self) -> None:
+        """Release the database."""
+
+
+class AttachReader:
+    """Advances with `ATTACH OR REPLACE` before each request, as any DuckDB client can."""
+
+    def __init__(self, target: Target) -> None:
+        self._instance = duckdb.connect(config=target.config)
+        self._attach = f"ATTACH OR REPLACE {quote_string(target.location)} AS db (READ_ONLY)"
+        self._attach_lock = threading.Lock()
+
+    @contextlib.contextmanager
+    def cursor(self) -> Iterator[DuckDBPyConnection]:
+        """Yield a connection in a transaction, which its first table access pins to a snapshot."""
+        with self._attach_lock:
+            connection = self._instance.cursor()
+        with connection:
+            # The statement does nothing while the path resolves to the attached file.
+            with self._attach_lock:
+                connection.execute(self._attach)
+            connection.execute("USE db; BEGIN")
+            yield connection
+
+    def close(self) -> None:
+        """Close the DuckDB instance."""
+        self._instance.close()
+
+
+def open_snapshot_source(target: Target) -> SnapshotSource:
+    """Open `target` for reading."""
+    if target.is_url:
+        return cast(
+            SnapshotSource, pailfs.open_reader(target.location, **target.build_api_options())
+        )
+    return AttachReader(target)
+
+
+def open_writer_connection(target: Target, row_group_size: int | None = None) -> DuckDBPyConnection:
+    """Open `target` for writing. `row_group_size` is an `ATTACH` option, so it needs a path."""
+    if target.is_url:
+        if row_group_size is not None:
+            raise ValueError(f"row_group_size needs a path as the target, got {target.location!r}")
+        writer = pailfs.open_writer(target.location, **target.build_api_options())
+        return cast(DuckDBPyConnection, writer)
+    connection = duckdb.connect(config=target.config)
+    options = "" if row_group_size is None else f"(ROW_GROUP_SIZE {row_group_size})"
+    connection.execute(f"ATTACH {quote_string(target.location)} AS db {options}; USE db")
+    return connection
+
+
+def find_database_path(connection: DuckDBPyConnection) -> Path:
+    """Return the resolved path of the connection's database file."""
+    [(path,)] = connection.execute(
+        "SELECT path FROM duckdb_databases() WHERE database_name = current_database()"
+    ).fetchall()
+    return Path(path)
+
+
+def describe_mount(database_path: Path) -> dict[str, Any]:
+    """Return the `mountpoint` and `mount_pid` that serve `database_path`; empty if it is local."""
+    mountpoint = database_path.parent.parent.parent
+    if not mountpoint.is_mount() or not (mountpoint / "keepalive").exists():
+        return {}
+    status = json.loads((mountpoint / "status.json").read_bytes())
+    return {"mountpoint": str(mountpoint), "mount_pid": status["pid"]}

@@ -1,0 +1,145 @@
+"""Starts a writer or a reader as a child process, and reads its history."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Self
+
+from zinfandel.history import HistoryFollower, Record, select_successes
+
+_POLL_SECONDS = 0.05
+_STOP_TIMEOUT_SECONDS = 10.0
+_MOUNT_EXIT_TIMEOUT_SECONDS = 30.0
+
+
+class WorkloadProcess:
+    """`python -m MODULE ARGUMENTS`, with `NAME.jsonl` and `NAME.log` in `output_directory`.
+
+    `environment` is added to this process's variables.
+
+    The process has its own session, so Ctrl-C reaches only the parent. Leaving the `with` block
+    kills the process if it still runs.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        arguments: Sequence[object],
+        output_directory: Path,
+        environment: Mapping[str, str] | None = None,
+        module: str = "zinfandel",
+    ) -> None:
+        self.name = name
+        self.history_path = output_directory / f"{name}.jsonl"
+        self.log_path = output_directory / f"{name}.log"
+        self.history_path.touch(exist_ok=False)
+        self._follower = HistoryFollower(self.history_path)
+        self._records: list[Record] = []
+        command = [sys.executable, "-m", module, *map(str, arguments)]
+        with self.log_path.open("w") as log:
+            self.process = subprocess.Popen(
+                [*command, f"--name={name}", f"--history={self.history_path}"],
+                env={**os.environ, **(environment or {})},
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+
+    def read_records(self) -> list[Record]:
+        """Return every record so far."""
+        self._records += self._follower.read_new_records()
+        return self._records
+
+    def wait_for_record(
+        self,
+        record_type: str,
+        predicate: Callable[[Record], bool] = lambda _: True,
+        timeout_seconds: float = 120,
+    ) -> Record:
+        """Return the first successful record of `record_type` that satisfies `predicate`."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            exit_status = self.process.poll()
+            for record in filter(predicate, select_successes(self.read_records(), record_type)):
+                return record
+            if exit_status is not None or time.monotonic() > deadline:
+                raise RuntimeError(
+                    f"{self.name} has no matching {record_type!r} record "
+                    f"({exit_status=}, {timeout_seconds=}): {self.log_path.read_text()}"
+                )
+            time.sleep(_POLL_SECONDS)
+
+    def request_stop(self) -> None:
+        """Send SIGTERM: the process completes its current operations and closes the database."""
+        self.process.send_signal(signal.SIGTERM)
+
+    def wait_for_success(self, timeout_seconds: float | None = 120) -> list[Record]:
+        """Wait for exit status 0, and return the whole history."""
+        exit_status = self.process.wait(timeout_seconds)
+        if exit_status != 0:
+            raise RuntimeError(
+                f"{self.name} ended with {exit_status=}: {self.log_path.read_text()}"
+            )
+        return self.read_records()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class ProcessGroup:
+    """Workload processes that end together, along with the mounts that they started."""
+
+    def __init__(self, output_directory: Path) -> None:
+        self._output_directory = output_directory
+        self.processes: list[WorkloadProcess] = []
+
+    def start_process(
+        self,
+        name: str,
+        arguments: Sequence[object],
+        environment: Mapping[str, str] | None = None,
+        module: str = "zinfandel",
+    ) -> WorkloadProcess:
+        """Start a `WorkloadProcess` in this group."""
+        process = WorkloadProcess(name, arguments, self._output_directory, environment, module)
+        self.processes.append(process)
+        return process
+
+    def read_records(self) -> list[Record]:
+        """Return every record so far, one process after another."""
+        return [record for process in self.processes for record in process.read_records()]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        for process in self.processes:
+            process.request_stop()
+        deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+        for process in self.processes:
+            with process, contextlib.suppress(subprocess.TimeoutExpired):
+                process.process.wait(max(deadline - time.monotonic(), 0))
+        for record in self.read_records():
+            if "mount_pid" in record:
+                wait_for_mount_exit(record["mount_pid"])
+
+
+def wait_for_mount_exit(pid: int) -> None:
+    """Wait for a mount that the Python API started, which exits soon after its last user."""
+    deadline = time.monotonic() + _MOUNT_EXIT_TIMEOUT_SECONDS
+    while Path(f"/proc/{pid}/exe").exists():
+        if time.monotonic() > deadline:
+            raise TimeoutError(
+                f"mount {pid=} is still running {_MOUNT_EXIT_TIMEOUT_SECONDS} s later"
+            )
+        time.sleep(_POLL_SECONDS)
