@@ -1,0 +1,221 @@
+//! The holder of the lease model: acquiring, renewing, exposing versions and `snapshot create`.
+
+use super::{
+    EXPIRY_TICKS, LEASE_ID_COUNT, LeaseModel, MAX_VERSION_COUNT, Mutation, Network, Role, Store,
+    VALIDITY_TICKS,
+};
+use crate::{Mask, collect_mask, has_index, require, to_mask};
+
+/// One atomic step of the holder.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum HolderAction {
+    /// Reads the manifest, before the lease is written or as a poll.
+    ReadManifest,
+    /// Sends the first PUT of a lease id, or a renewal.
+    SendLease,
+    /// Receives the reply to the lease PUT.
+    ConfirmLease,
+    /// Stops waiting for the reply to a renewal.
+    AbandonRenewal,
+    /// Receives the polled manifest and exposes it.
+    Expose,
+    /// Releases the oldest of several exposed versions.
+    ReleaseOldest,
+    /// Abandons a lapsed lease and starts again under a new id.
+    Restart,
+    /// Sends the named snapshot.
+    SendSnapshot,
+    /// Learns that the named snapshot is stored, checks the lease and releases it.
+    ConfirmSnapshot,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+enum Phase {
+    #[default]
+    Starting,
+    /// The first manifest read returned this version.
+    Acquiring(u8),
+    Writing {
+        version: u8,
+        sent_at: u8,
+        is_applied: bool,
+    },
+    Active,
+    /// The store answered a poll with this version, and the reply is in flight.
+    Polling(u8),
+    WritingSnapshot(u8),
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub(super) struct Holder {
+    phase: Phase,
+    pub(super) lease_id: u8,
+    /// When the last confirmed PUT of `lease_id` was sent.
+    renewed_at: Option<u8>,
+    /// The versions in use under `lease_id`.
+    pub(super) exposed: Mask,
+    /// The time before which each version must stay intact. Only the properties read it.
+    protected_until: [u8; MAX_VERSION_COUNT],
+    pub(super) acknowledged_snapshot: Option<u8>,
+}
+
+impl Holder {
+    /// Returns the versions that must be intact now.
+    pub(super) fn get_protected(&self, store: &Store) -> Mask {
+        let protected = (0..).zip(self.protected_until).filter(|entry| store.time < entry.1);
+        collect_mask(protected.map(|entry| entry.0))
+    }
+
+    /// Stops the holder and ends its protection: a writer's lease ends with its epoch.
+    pub(super) fn end_epoch(&mut self) {
+        *self = Self { phase: Phase::Done, ..Self::default() };
+    }
+
+    pub(super) fn list_actions(&self, model: &LeaseModel) -> &'static [HolderAction] {
+        use HolderAction::*;
+        match self.phase {
+            Phase::Starting => &[ReadManifest],
+            Phase::Acquiring(_) => &[SendLease],
+            Phase::Writing { .. } => &[ConfirmLease, AbandonRenewal, Restart],
+            Phase::Active if model.creates_snapshot() && self.exposed != 0 => &[SendSnapshot],
+            Phase::Active => &[ReadManifest, SendLease, ReleaseOldest, Restart],
+            Phase::Polling(_) => &[Expose, Restart],
+            Phase::WritingSnapshot(_) => &[ConfirmSnapshot],
+            Phase::Done => &[],
+        }
+    }
+
+    pub(super) fn observe_lease_put(&mut self, id: usize, applied_version: u8) {
+        if let Phase::Writing { version, is_applied, .. } = &mut self.phase {
+            *is_applied |= id == usize::from(self.lease_id) && applied_version == *version;
+        }
+    }
+
+    fn is_valid(&self, store: &Store) -> bool {
+        self.renewed_at.is_some_and(|renewed_at| store.time < renewed_at + VALIDITY_TICKS)
+    }
+
+    fn get_oldest_version(&self) -> Option<u8> {
+        (0..8).find(|&version| has_index(self.exposed, version))
+    }
+
+    /// Promises the exposed versions until the lease expires, and at least for the current tick.
+    fn protect_exposed(&mut self, store: &Store) -> Option<()> {
+        let deadline = (self.renewed_at? + EXPIRY_TICKS).max(store.time + 1);
+        for (version, protected_until) in (0..).zip(&mut self.protected_until) {
+            if has_index(self.exposed, version) {
+                *protected_until = deadline;
+            }
+        }
+        Some(())
+    }
+
+    fn get_renewal_version(&self, model: &LeaseModel, store: &Store) -> Option<u8> {
+        require(self.is_valid(store))?;
+        if model.has_mutation(Mutation::NewestVersionRenewed) {
+            return (0..8).rfind(|&version| has_index(self.exposed, version));
+        }
+        self.get_oldest_version()
+    }
+
+    fn confirm_lease(&mut self, model: &LeaseModel, store: &Store) -> Option<Phase> {
+        let Phase::Writing { version, sent_at, is_applied: true } = self.phase else { return None };
+        let is_first = self.renewed_at.is_none();
+        let is_unchecked = model.has_mutation(Mutation::ReplyNotChecked);
+        require(is_first || is_unchecked || self.is_valid(store))?;
+        let is_from_reply = model.has_mutation(Mutation::ValidityFromReply);
+        self.renewed_at = Some(if is_from_reply { store.time } else { sent_at });
+        self.protect_exposed(store)?;
+        let skips_read = is_first && model.has_mutation(Mutation::SecondReadSkipped);
+        Some(if skips_read { Phase::Polling(version) } else { Phase::Active })
+    }
+
+    /// Moves to a new lease id. Versions exposed under the old id stay protected until it expires.
+    fn restart_lease(&mut self, model: &LeaseModel) -> Option<Phase> {
+        if model.has_mutation(Mutation::LapsedLeaseRenewed) {
+            // Promises nothing about the old versions, so only a late DELETE can expose the fault.
+            self.protected_until = Default::default();
+        } else {
+            self.lease_id += 1;
+        }
+        require(usize::from(self.lease_id) < LEASE_ID_COUNT)?;
+        self.renewed_at = None;
+        self.exposed = 0;
+        Some(Phase::Starting)
+    }
+
+    fn confirm_snapshot(
+        &mut self,
+        model: &LeaseModel,
+        store: &mut Store,
+        network: &mut Network,
+        version: u8,
+    ) -> Option<Phase> {
+        require(store.snapshot == Some(version))?;
+        network.lease_deletes[usize::from(self.lease_id)] = true;
+        self.protected_until = Default::default();
+        if self.is_valid(store) || model.has_mutation(Mutation::SnapshotLeaseNotChecked) {
+            self.acknowledged_snapshot = Some(version);
+            return Some(Phase::Done);
+        }
+        // The DELETE succeeds, but an earlier attempt that timed out may still be in flight.
+        store.snapshot = None;
+        network.has_snapshot_delete = true;
+        if model.role == Role::RetryingSnapshotCreator {
+            self.restart_lease(model)
+        } else {
+            Some(Phase::Done)
+        }
+    }
+
+    pub(super) fn apply_action(
+        &mut self,
+        model: &LeaseModel,
+        store: &mut Store,
+        network: &mut Network,
+        action: HolderAction,
+    ) -> Option<()> {
+        self.phase = match (action, self.phase) {
+            (HolderAction::ReadManifest, Phase::Starting) => Phase::Acquiring(store.version),
+            (HolderAction::ReadManifest, _) => Phase::Polling(store.version),
+            (HolderAction::SendLease, phase) => {
+                let version = match phase {
+                    Phase::Acquiring(version) => version,
+                    _ => self.get_renewal_version(model, store)?,
+                };
+                network.lease_puts[usize::from(self.lease_id)] |= to_mask(version);
+                Phase::Writing { version, sent_at: store.time, is_applied: false }
+            }
+            (HolderAction::ConfirmLease, _) => self.confirm_lease(model, store)?,
+            (HolderAction::AbandonRenewal, _) => self.renewed_at.map(|_| Phase::Active)?,
+            (HolderAction::Expose, Phase::Polling(version)) => {
+                require(self.is_valid(store) || model.has_mutation(Mutation::ExposedAfterLapse))?;
+                self.exposed |= to_mask(version);
+                self.protect_exposed(store)?;
+                Phase::Active
+            }
+            (HolderAction::ReleaseOldest, _) => {
+                require(self.exposed.count_ones() > 1)?;
+                let version = self.get_oldest_version()?;
+                self.exposed &= !to_mask(version);
+                self.protected_until[usize::from(version)] = 0;
+                Phase::Active
+            }
+            (HolderAction::Restart, _) => {
+                require(!self.is_valid(store))?;
+                self.restart_lease(model)?
+            }
+            (HolderAction::SendSnapshot, _) => {
+                let version = self.get_oldest_version()?;
+                network.snapshot_puts |= to_mask(version);
+                Phase::WritingSnapshot(version)
+            }
+            (HolderAction::ConfirmSnapshot, Phase::WritingSnapshot(version)) => {
+                self.confirm_snapshot(model, store, network, version)?
+            }
+            _ => return None,
+        };
+        Some(())
+    }
+}

@@ -1,0 +1,307 @@
+//! Leases, named snapshots and the collector, on the store's clock.
+//!
+//! Version `v` references only object `v`, whose record is `[v, v + 1)`. One holder and one
+//! collector run against a writer that commits at any step, and either may pause for any time
+//! between two steps. A sent PUT or DELETE may be applied at any later time, any number of times
+//! or never. Object deletes apply at once, which is the worst case.
+
+mod collector;
+mod holder;
+
+use stateright::{Model, Property};
+
+use self::collector::Collector;
+pub use self::collector::{CORRECT_ORDER, Read};
+use self::holder::Holder;
+pub use self::holder::HolderAction;
+use crate::{Mask, has_index, require, to_mask};
+
+/// An exposed version is intact when exposed, and until its lease expires or it is released.
+pub const LEASED_VERSION_IS_INTACT: &str = "a leased version is intact";
+/// No object of an acknowledged named snapshot is deleted.
+pub const ACKNOWLEDGED_SNAPSHOT_IS_INTACT: &str = "an acknowledged named snapshot is intact";
+/// An acknowledged named snapshot stays in the store.
+pub const ACKNOWLEDGED_SNAPSHOT_EXISTS: &str = "an acknowledged named snapshot exists";
+/// No object of any stored named snapshot is deleted. The protocol does not guarantee this.
+pub const STORED_SNAPSHOT_IS_INTACT: &str = "every stored named snapshot is intact";
+
+const MAX_VERSION_COUNT: usize = 4;
+const LEASE_ID_COUNT: usize = 2;
+/// Ticks after a renewal was sent during which the holder uses its lease.
+const VALIDITY_TICKS: u8 = 2;
+/// Ticks after a lease was stored at which the collector ignores and deletes it.
+const EXPIRY_TICKS: u8 = 3;
+
+/// A deliberately broken variant of the protocol. For the collector's order, see [`Read`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mutation {
+    /// The holder exposes the manifest that it read before it wrote the lease.
+    SecondReadSkipped,
+    /// The holder renews a lapsed lease under its old id, although it reads the manifest again.
+    LapsedLeaseRenewed,
+    /// The holder checks validity before it sends a renewal, but not when the reply arrives.
+    ReplyNotChecked,
+    /// The holder measures validity from the reply instead of from the request.
+    ValidityFromReply,
+    /// The holder exposes a manifest whose reply arrived after the lease lapsed.
+    ExposedAfterLapse,
+    /// A renewal names the holder's newest version instead of its oldest.
+    NewestVersionRenewed,
+    /// `snapshot create` succeeds without checking its lease after the PUT.
+    SnapshotLeaseNotChecked,
+    /// The collector ignores named snapshots.
+    SnapshotsIgnored,
+    /// The collector ignores the lease of the writer that owns its manifest's epoch.
+    CurrentWriterLeaseIgnored,
+}
+
+/// What the lease holder is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    /// A reader mount.
+    Reader,
+    /// A writer mount, whose lease ends with its epoch.
+    Writer,
+    /// One `snapshot create`.
+    SnapshotCreator,
+    /// A `snapshot create` that is run again with the same name after it fails.
+    RetryingSnapshotCreator,
+}
+
+/// The bounds and the variant to check.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaseModel {
+    /// What the lease holder is.
+    pub role: Role,
+    /// Number of manifest versions. At most 4.
+    pub version_count: u8,
+    /// The last tick of the store's clock.
+    pub max_time: u8,
+    /// The order of the collector's reads.
+    pub collector_order: [Read; 4],
+    /// Whether to check [`STORED_SNAPSHOT_IS_INTACT`].
+    pub checks_unacknowledged_snapshots: bool,
+    /// The broken variant, or `None` for the correct protocol.
+    pub mutation: Option<Mutation>,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Lease {
+    version: u8,
+    modified_at: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Store {
+    time: u8,
+    version: u8,
+    /// The first version of the next epoch, after a takeover.
+    takeover_version: Option<u8>,
+    deleted_objects: Mask,
+    leases: [Option<Lease>; LEASE_ID_COUNT],
+    /// The version of the named snapshot.
+    snapshot: Option<u8>,
+}
+
+/// Every request that was sent, and that the store may therefore still apply.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Network {
+    /// The versions sent for each lease id.
+    lease_puts: [Mask; LEASE_ID_COUNT],
+    lease_deletes: [bool; LEASE_ID_COUNT],
+    snapshot_puts: Mask,
+    has_snapshot_delete: bool,
+}
+
+/// The store, the network, the holder and the collector.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    store: Store,
+    network: Network,
+    holder: Holder,
+    collector: Collector,
+}
+
+/// One atomic step.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    /// The store's clock advances.
+    Tick,
+    /// The writer publishes a version and retires the previous object.
+    Commit,
+    /// A newer writer replaces the holder, and publishes a version.
+    TakeOver,
+    /// The store applies a PUT of this lease id and version.
+    ApplyLeasePut(usize, u8),
+    /// The store applies a DELETE of this lease id.
+    ApplyLeaseDelete(usize),
+    /// The store applies a create-if-absent PUT of the named snapshot with this version.
+    ApplySnapshotPut(u8),
+    /// The store applies a DELETE of the named snapshot.
+    ApplySnapshotDelete,
+    /// The holder takes a step.
+    Holder(HolderAction),
+    /// The collector reads this version, which is old if it is a fenced writer's last manifest.
+    CollectorManifest(u8),
+    /// The collector makes another read.
+    Collector(Read),
+    /// The collector deletes objects and expired leases, and ends its round.
+    CollectorDelete,
+}
+
+impl LeaseModel {
+    fn has_mutation(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    fn creates_snapshot(&self) -> bool {
+        matches!(self.role, Role::SnapshotCreator | Role::RetryingSnapshotCreator)
+    }
+
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        let State { store, network, holder, collector } = state;
+        match action {
+            Action::Tick => {
+                require(store.time < self.max_time)?;
+                store.time += 1;
+            }
+            Action::Commit | Action::TakeOver => {
+                require(store.version + 1 < self.version_count)?;
+                store.version += 1;
+                if action == Action::TakeOver {
+                    require(self.role == Role::Writer && store.takeover_version.is_none())?;
+                    store.takeover_version = Some(store.version);
+                    holder.end_epoch();
+                }
+            }
+            Action::ApplyLeasePut(id, version) => {
+                store.leases[id] = Some(Lease { version, modified_at: store.time });
+                holder.observe_lease_put(id, version);
+            }
+            Action::ApplyLeaseDelete(id) => {
+                require(network.lease_deletes[id])?;
+                store.leases[id] = None;
+            }
+            Action::ApplySnapshotPut(version) => {
+                store.snapshot.get_or_insert(version);
+            }
+            Action::ApplySnapshotDelete => {
+                require(network.has_snapshot_delete)?;
+                store.snapshot = None;
+            }
+            Action::Holder(action) => holder.apply_action(self, store, network, action)?,
+            Action::CollectorManifest(version) => collector.read_manifest(version),
+            Action::Collector(read) => collector.read_store(read, store),
+            Action::CollectorDelete => collector.delete_garbage(self, store, network),
+        }
+        Some(())
+    }
+
+    fn list_reachability_properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::sometimes("a lease is deleted", |_, state: &State| {
+                state.network.lease_deletes[0] && state.store.leases[0].is_none()
+            }),
+            Property::sometimes("an object is deleted beside a leased one", |_, state: &State| {
+                state.store.deleted_objects != 0 && state.holder.get_protected(&state.store) != 0
+            }),
+        ];
+        if self.role == Role::Writer {
+            properties.push(Property::sometimes(
+                "a replaced writer's lease is ignored before it can expire",
+                |_, State { store, .. }: &State| {
+                    let has_lease = store.leases[0].is_some_and(|lease| lease.version == 0);
+                    has_lease
+                        && store.time == 0
+                        && store.deleted_objects != 0
+                        && store.takeover_version.is_some()
+                },
+            ));
+        }
+        if self.creates_snapshot() {
+            properties.push(Property::sometimes(
+                "only the named snapshot protects a retired object",
+                |_, State { store, holder, .. }: &State| {
+                    holder.acknowledged_snapshot.is_some_and(|version| version < store.version)
+                        && store.leases == [None; LEASE_ID_COUNT]
+                },
+            ));
+        } else {
+            properties.push(Property::sometimes(
+                "a holder exposes a version after its first lease expired",
+                |_, state: &State| state.network.lease_deletes[0] && state.holder.exposed != 0,
+            ));
+            properties.push(Property::sometimes(
+                "renewals protect a retired object beyond one expiry",
+                |_, State { store, holder, .. }: &State| {
+                    let is_retired = store.version > 0 && store.time >= EXPIRY_TICKS;
+                    is_retired && holder.lease_id == 0 && has_index(holder.get_protected(store), 0)
+                },
+            ));
+        }
+        properties
+    }
+}
+
+impl Model for LeaseModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let list_versions = |mask| (0..self.version_count).filter(move |&id| has_index(mask, id));
+        actions.extend([Action::Tick, Action::Commit, Action::TakeOver]);
+        for (id, &versions) in state.network.lease_puts.iter().enumerate() {
+            actions
+                .extend(list_versions(versions).map(|version| Action::ApplyLeasePut(id, version)));
+            actions.push(Action::ApplyLeaseDelete(id));
+        }
+        actions.extend(list_versions(state.network.snapshot_puts).map(Action::ApplySnapshotPut));
+        actions.push(Action::ApplySnapshotDelete);
+        actions.extend(state.holder.list_actions(self).iter().copied().map(Action::Holder));
+        match state.collector.get_next_read(self) {
+            Some(Read::Manifest) => {
+                actions.extend((0..=state.store.version).map(Action::CollectorManifest));
+            }
+            Some(read) => actions.push(Action::Collector(read)),
+            None => actions.push(Action::CollectorDelete),
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = *previous;
+        self.apply_action(&mut state, action)?;
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = self.list_reachability_properties();
+        properties.extend([
+            Property::always(LEASED_VERSION_IS_INTACT, |_, state: &State| {
+                state.holder.get_protected(&state.store) & state.store.deleted_objects == 0
+            }),
+            Property::always(ACKNOWLEDGED_SNAPSHOT_IS_INTACT, |_, state: &State| {
+                state.store.is_intact(state.holder.acknowledged_snapshot)
+            }),
+            Property::always(ACKNOWLEDGED_SNAPSHOT_EXISTS, |_, state: &State| {
+                let acknowledged = state.holder.acknowledged_snapshot;
+                acknowledged.is_none() || acknowledged == state.store.snapshot
+            }),
+        ]);
+        if self.checks_unacknowledged_snapshots {
+            properties.push(Property::always(STORED_SNAPSHOT_IS_INTACT, |_, state: &State| {
+                state.store.is_intact(state.store.snapshot)
+            }));
+        }
+        properties
+    }
+}
+
+impl Store {
+    fn is_intact(&self, version: Option<u8>) -> bool {
+        version.map_or(0, to_mask) & self.deleted_objects == 0
+    }
+}

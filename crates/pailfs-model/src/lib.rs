@@ -1,0 +1,88 @@
+//! Exhaustive model checks of the pailfs protocols, on `stateright`.
+//!
+//! | Model | Proves | Assumes |
+//! |---|---|---|
+//! | [`commit`] | Manifests form one chain; an old writer cannot extend it | Atomic conditional PUT |
+//! | [`flush`] | A liveness record covers every version that references its object | `commit` |
+//! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush` |
+//! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | The other three |
+//!
+//! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
+//! correct protocol satisfies every property and that each mutation violates a named one.
+//! `cargo run --release -p pailfs-model --example large` checks larger bounds.
+
+pub mod commit;
+pub mod flush;
+pub mod lease;
+pub mod sweep;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+/// A set of indices below 8, as a bit mask.
+type Mask = u8;
+
+/// Returns the set that holds only `index`.
+fn to_mask(index: u8) -> Mask {
+    1 << index
+}
+
+/// Returns whether `mask` holds `index`.
+fn has_index(mask: Mask, index: u8) -> bool {
+    mask & to_mask(index) != 0
+}
+
+/// Returns the set of `indices`.
+fn collect_mask(indices: impl IntoIterator<Item = u8>) -> Mask {
+    indices.into_iter().fold(0, |mask, index| mask | to_mask(index))
+}
+
+/// Disables the current action unless `condition` holds. Use it as `require(condition)?`.
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// Explores every reachable state of `model` and returns the number of unique states.
+///
+/// # Panics
+///
+/// Panics with the trace if an `always` property is violated, and with the property's name if a
+/// `sometimes` property is unreachable.
+pub fn assert_correct<M>(model: M, thread_count: usize) -> usize
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let checker = model
+        .checker()
+        .threads(thread_count)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join();
+    for (name, path) in checker.discoveries() {
+        let is_violation = checker.model().property(name).expectation.discovery_is_failure();
+        assert!(!is_violation, "property {name:?} is violated by {:#?}", path.into_actions());
+    }
+    checker.assert_properties();
+    checker.unique_state_count()
+}
+
+/// Prints a trace of `model` that violates `property`.
+///
+/// # Panics
+///
+/// Panics if `property` holds in every reachable state.
+pub fn assert_violated<M>(model: M, property: &'static str)
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let finish_condition = HasDiscoveries::AnyOf([property].into());
+    let checker = model.checker().finish_when(finish_condition).spawn_bfs().join();
+    let actions = checker.assert_any_discovery(property).into_actions();
+    println!("{property:?} is violated in {} steps: {actions:?}", actions.len());
+}

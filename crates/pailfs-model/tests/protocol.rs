@@ -1,0 +1,177 @@
+//! The correct protocols satisfy every property, and each mutation violates a named one.
+//!
+//! Run with `--nocapture` to see state counts and counterexamples.
+
+use pailfs_model::{assert_correct, assert_violated};
+
+const THREAD_COUNT: usize = 2;
+
+/// Defines a test for each `name: base model, mutation => violated property`.
+macro_rules! define_mutation_tests {
+    ($model:ident; $($name:ident: $base:expr, $mutation:ident => $property:ident;)*) => {$(
+        #[test]
+        fn $name() {
+            assert_violated($model { mutation: Some(Mutation::$mutation), ..$base }, $property);
+        }
+    )*};
+}
+
+/// Defines a test for each `name: model` that must satisfy every property.
+macro_rules! define_correctness_tests {
+    ($($name:ident: $model:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            println!("{:?}: {} states", $model, assert_correct($model, THREAD_COUNT));
+        }
+    )*};
+}
+
+mod commit {
+    use pailfs_model::commit::*;
+
+    use super::*;
+
+    const MODEL: CommitModel =
+        CommitModel { writer_count: 3, sync_count: 2, history_limit: 1, mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { CommitModel;
+        missing_fence_exposes_stale_data: MODEL, UnconditionalPut => STALE_COMMIT_IS_INVISIBLE;
+        missing_fence_loses_syncs: MODEL, UnconditionalPut => ACKNOWLEDGED_SYNC_IS_DURABLE;
+        detects_ownership_by_epoch: MODEL, OwnershipByEpoch => EPOCH_HAS_ONE_WRITER;
+        detects_unchecked_empty_sync: MODEL, EmptySyncSkipsCheck => STALE_SYNC_FAILS;
+        detects_lost_reply_as_rejection: MODEL, LostReplyIsRejection => REJECTED_SYNC_IS_INVISIBLE;
+        detects_412_as_rejection:
+            MODEL, PreconditionFailureIsRejection => REJECTED_SYNC_IS_INVISIBLE;
+        detects_unchanged_manifest_as_rejection:
+            MODEL, UnchangedManifestIsRejection => REJECTED_SYNC_IS_INVISIBLE;
+        detects_ignored_history: MODEL, HistoryIgnored => REJECTED_SYNC_IS_INVISIBLE;
+        detects_missing_history_as_rejection:
+            MODEL, MissingHistoryIsRejection => REJECTED_SYNC_IS_INVISIBLE;
+        detects_sync_after_timeout: MODEL, ContinueAfterTimeout => ACKNOWLEDGED_SYNC_IS_DURABLE;
+    }
+}
+
+mod flush {
+    use pailfs_model::flush::*;
+
+    use super::*;
+
+    const MODEL: FlushModel = FlushModel { object_count: 4, flush_count: 2, mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { FlushModel;
+        detects_ignored_pins: MODEL, PinsIgnored => RECORD_COVERS_REFERENCES;
+        detects_manifest_before_pins: MODEL, ManifestBeforePins => RECORD_COVERS_REFERENCES;
+        detects_unpinned_later_objects: MODEL, LaterObjectsUnpinned => RECORD_COVERS_REFERENCES;
+        detects_early_pin_drop: MODEL, PinDroppedBeforePublish => RECORD_COVERS_REFERENCES;
+        detects_early_retired_version: MODEL, RetiredAtBaseVersion => RECORD_COVERS_REFERENCES;
+        detects_late_added_version: MODEL, AddedVersionOverwritten => RECORD_COVERS_REFERENCES;
+        detects_unconditional_relocation: MODEL, UnconditionalRelocation => FLUSH_PRESERVES_CONTENT;
+        detects_shadowed_commit: MODEL, RelocationShadowsCommit => FLUSH_PRESERVES_CONTENT;
+    }
+}
+
+mod sweep {
+    use pailfs_model::sweep::*;
+
+    use super::*;
+
+    const MODEL: SweepModel = SweepModel { object_counts: [2, 1], mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { SweepModel;
+        detects_current_epoch_sweep: MODEL, CurrentEpochSwept => CURRENT_VERSION_IS_READABLE;
+        detects_newer_epoch_sweep: MODEL, NewerEpochSwept => CURRENT_VERSION_IS_READABLE;
+        detects_manifest_before_pins: MODEL, ManifestBeforePins => CURRENT_VERSION_IS_READABLE;
+        detects_unpinned_later_objects: MODEL, LaterObjectsUnpinned => CURRENT_VERSION_IS_READABLE;
+        detects_early_failure_check: MODEL, FailureCheckedFirst => CURRENT_VERSION_IS_READABLE;
+        detects_early_pin_drop: MODEL, PinDroppedBeforeFailure => CURRENT_VERSION_IS_READABLE;
+        detects_commit_before_upload: MODEL, CommitBeforeUpload => CURRENT_VERSION_IS_READABLE;
+        detects_deferred_record: MODEL, RecordDeferred => CURRENT_VERSION_IS_READABLE;
+        detects_early_record_removal:
+            MODEL, RecordRemovedBeforeDelete => LEASED_VERSION_IS_READABLE;
+        detects_early_inline_drop: MODEL, InlineDroppedBeforeUpload => CURRENT_VERSION_IS_READABLE;
+        detects_inherited_inline_drop: MODEL, InheritedInlineDropped => CURRENT_VERSION_IS_READABLE;
+    }
+}
+
+mod lease {
+    use pailfs_model::lease::Read::{Leases, Manifest, Snapshots, Time};
+    use pailfs_model::lease::*;
+
+    use super::*;
+
+    const READER: LeaseModel = LeaseModel {
+        role: Role::Reader,
+        version_count: 2,
+        max_time: 3,
+        collector_order: CORRECT_ORDER,
+        checks_unacknowledged_snapshots: false,
+        mutation: None,
+    };
+    const WRITER: LeaseModel = LeaseModel { role: Role::Writer, ..READER };
+    const CREATOR: LeaseModel = LeaseModel { role: Role::SnapshotCreator, ..READER };
+
+    define_correctness_tests! {
+        reader_satisfies_properties: READER;
+        writer_satisfies_properties: WRITER;
+        snapshot_creator_satisfies_properties: CREATOR;
+    }
+
+    define_mutation_tests! { LeaseModel;
+        detects_skipped_second_read: READER, SecondReadSkipped => LEASED_VERSION_IS_INTACT;
+        detects_lapsed_lease_renewal: READER, LapsedLeaseRenewed => LEASED_VERSION_IS_INTACT;
+        detects_unchecked_renewal_reply: READER, ReplyNotChecked => LEASED_VERSION_IS_INTACT;
+        detects_validity_from_reply: READER, ValidityFromReply => LEASED_VERSION_IS_INTACT;
+        detects_exposure_after_lapse: READER, ExposedAfterLapse => LEASED_VERSION_IS_INTACT;
+        detects_newest_version_renewal: READER, NewestVersionRenewed => LEASED_VERSION_IS_INTACT;
+        detects_ignored_writer_lease: WRITER, CurrentWriterLeaseIgnored => LEASED_VERSION_IS_INTACT;
+        detects_unchecked_snapshot_lease:
+            CREATOR, SnapshotLeaseNotChecked => ACKNOWLEDGED_SNAPSHOT_IS_INTACT;
+        detects_ignored_snapshots: CREATOR, SnapshotsIgnored => ACKNOWLEDGED_SNAPSHOT_IS_INTACT;
+    }
+
+    #[test]
+    fn detects_store_time_after_leases() {
+        let collector_order = [Manifest, Leases, Time, Snapshots];
+        assert_violated(LeaseModel { collector_order, ..READER }, LEASED_VERSION_IS_INTACT);
+    }
+
+    #[test]
+    fn detects_leases_before_manifest() {
+        let collector_order = [Time, Leases, Manifest, Snapshots];
+        assert_violated(LeaseModel { collector_order, ..READER }, LEASED_VERSION_IS_INTACT);
+    }
+
+    #[test]
+    fn every_wrong_collector_order_damages_a_named_snapshot() {
+        for collector_order in [
+            [Time, Manifest, Snapshots, Leases],
+            [Time, Leases, Manifest, Snapshots],
+            [Time, Leases, Snapshots, Manifest],
+            [Time, Snapshots, Manifest, Leases],
+            [Time, Snapshots, Leases, Manifest],
+        ] {
+            let model = LeaseModel { collector_order, ..CREATOR };
+            assert_violated(model, ACKNOWLEDGED_SNAPSHOT_IS_INTACT);
+        }
+    }
+
+    /// A limit of the protocol: the PUT of a creator whose lease expired still creates the key.
+    #[test]
+    fn failed_create_can_leave_a_damaged_snapshot() {
+        let model = LeaseModel { checks_unacknowledged_snapshots: true, ..CREATOR };
+        assert_violated(model, STORED_SNAPSHOT_IS_INTACT);
+    }
+
+    /// A limit of the protocol: an unconditional DELETE cannot tell two uses of a name apart.
+    #[test]
+    fn late_delete_can_remove_a_recreated_snapshot() {
+        let model = LeaseModel { role: Role::RetryingSnapshotCreator, ..CREATOR };
+        assert_violated(model, ACKNOWLEDGED_SNAPSHOT_EXISTS);
+    }
+}
