@@ -25,9 +25,16 @@ use crate::faults::network::Network;
 use crate::options::Options;
 use crate::server::{Emulator, ListenerIdentity};
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    let options = Options::parse();
+/// Tokio's default of 512 threads costs more CPU in lock contention than it gains in I/O depth.
+const BLOCKING_THREAD_COUNT: usize = 64;
+
+fn main() -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.enable_all().max_blocking_threads(BLOCKING_THREAD_COUNT).build()?;
+    runtime.block_on(run_server(Options::parse()))
+}
+
+async fn run_server(options: Options) -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the open file limit")?;
