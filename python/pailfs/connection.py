@@ -8,10 +8,8 @@ from typing import TYPE_CHECKING, Any, Self
 
 import duckdb
 
+from .errors import STORAGE_ERRORS
 from .instance import Instance
-
-# DuckDB reports a failed system call as one of these.
-STORAGE_ERRORS = (duckdb.IOException, duckdb.FatalException, duckdb.TransactionException)
 
 _CALL_NAME = "__pailfs_call__"
 _CALL_CODE = compile(f"{_CALL_NAME}()", "<pailfs>", "eval")
@@ -79,10 +77,9 @@ class Connection(_ConnectionBase):
         try:
             result = eval(_CALL_CODE, caller.f_globals, _FrameLocals(caller, call))
         except STORAGE_ERRORS as error:
-            failure = self._instance.mount.find_failure()
-            if failure is not None:
-                error.args = (f"{error}\npailfs: {failure}",)
-            if failure is not None or isinstance(error, duckdb.FatalException):
+            mount = self._instance.mount
+            mount.explain_error(error)
+            if isinstance(error, duckdb.FatalException) or mount.find_failure() is not None:
                 self._invalidate()
             raise
         return self if result is self._connection else result

@@ -2,6 +2,9 @@
 
 import duckdb
 
+# DuckDB reports a failed system call as one of these.
+STORAGE_ERRORS = (duckdb.IOException, duckdb.FatalException, duckdb.TransactionException)
+
 
 class MountError(duckdb.IOException):
     """The mount could not be started, or has failed permanently."""

@@ -29,7 +29,7 @@ class Instance:
         mount: Mount,
         spill_directory: TemporaryDirectory,
         on_unused: Callable[[], None],
-        session_statement: duckdb.Statement | None = None,
+        session_statement: str | None = None,
     ) -> None:
         self.mount = mount
         self.is_inherited = False

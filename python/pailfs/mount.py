@@ -5,6 +5,7 @@ cannot be confused with its replacement. Mountpoints are outside the cache direc
 `rm -r` would delete the database through a writer mount.
 """
 
+import errno
 import json
 import logging
 import os
@@ -12,13 +13,15 @@ import shutil
 import subprocess
 import sysconfig
 import tempfile
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import duckdb
+
 from .directories import TemporaryDirectory, is_private, lock_path
-from .errors import MountError
+from .errors import STORAGE_ERRORS, MountError
 from .forking import register_finalizer, register_for_fork, revoke_descriptors
 from .options import Options
 
@@ -58,6 +61,24 @@ class Mount:
         except OSError as error:
             return f"the mount process of {self.mountpoint} has exited ({error.strerror})"
         return str(status["error"]) if status["state"] in ("fenced", "failed") else None
+
+    def explain_error(self, error: duckdb.Error) -> None:
+        """Appends the mount's account of the cause to `error`, since DuckDB sees only an errno."""
+        cause = self.find_failure()
+        if cause is None and os.strerror(errno.EIO) in str(error):
+            with suppress(OSError):
+                cause = self.read_status().get("last_read_error")
+        if cause is not None:
+            error.args = (f"{error}\npailfs: {cause}",)
+
+    @contextmanager
+    def explain_errors(self) -> Iterator[None]:
+        """Applies `explain_error` to the storage errors of a block."""
+        try:
+            yield
+        except STORAGE_ERRORS as error:
+            self.explain_error(error)
+            raise
 
     def unmount(self) -> None:
         """Publishes a writer's files and ends the mount. Committed data is safe if this fails."""

@@ -42,7 +42,7 @@ class Options:
             raise TypeError("mount_options must be a sequence of arguments, not one string")
         if cache_directory is None:
             cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "pailfs")
-        self.url = re.sub(r"(?<=[^:/])/+$", "", url)
+        self.url = re.sub(r"(?<=[^:/])/+$", "", url.strip()).replace("S3://", "s3://", 1)
         self.database = database
         self.cache_directory = Path(cache_directory).expanduser().resolve()
         self.config = {name.lower(): value for name, value in (config or {}).items()}

@@ -9,7 +9,8 @@ from typing import Self
 
 import duckdb
 
-from .connection import STORAGE_ERRORS, Connection
+from .connection import Connection
+from .errors import STORAGE_ERRORS
 from .freshness import Request
 from .options import Options, SettingValue
 from .snapshot import PrepareInstance, Snapshot, read_clock

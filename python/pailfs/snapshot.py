@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeAlias
@@ -20,6 +20,9 @@ PrepareInstance: TypeAlias = Callable[[duckdb.DuckDBPyConnection], object]
 
 # These would forbid the ATTACH or the `prepare_instance` hook, so they are applied last.
 _DEFERRED_SETTINGS = ("enable_external_access", "lock_configuration")
+# Smaller tables load in about the time that the warm-up queries take.
+_WARM_UP_MIN_ROW_COUNT = 100_000
+_WARM_UP_BUDGET_SECONDS = 2.0
 
 
 def read_clock() -> float:
@@ -56,7 +59,7 @@ def open_snapshot(
     spill_directory = options.create_spill_directory()
     config = options.build_config(spill_directory.path)
     deferred_settings = {name: config.pop(name) for name in _DEFERRED_SETTINGS if name in config}
-    with ExitStack() as cleanup:
+    with mount.explain_errors(), ExitStack() as cleanup:
         with FORK_LOCK:
             root = cleanup.enter_context(duckdb.connect(":memory:", config=config))
         alias = "AS memory_db" if path.name.lower().split(".")[0] == "memory" else ""
@@ -72,12 +75,34 @@ def open_snapshot(
             is_changed = root.execute("SELECT current_setting(?) != ?::BOOLEAN", [setting, value])
             if is_changed.fetchall() == [(True,)]:
                 root.execute(f"SET {setting} = {_quote_string(str(value))}")
-        [session_statement] = root.extract_statements(
-            f"SET search_path = {_quote_string(f'{schema},memory.main')}"
-        )
         cleanup.pop_all()
+    session_statement = f"SET search_path = {_quote_string(f'{schema},memory.main')}"
     instance = Instance(root, mount, spill_directory, on_unused, session_statement)
     return Snapshot(int(directory.name), instance)
+
+
+def warm_up_snapshot(snapshot: Snapshot) -> None:
+    """Does the work that DuckDB would defer to the first query on each large table.
+
+    The filtered scan applies the WAL to the table's indexes. The empty sample loads the metadata
+    of every column segment, and skips the data. See journal/python-client.md.
+    """
+    deadline = read_clock() + _WARM_UP_BUDGET_SECONDS
+    connection, _ = snapshot.instance.connect()
+    # A failure here concerns only the queries that read the same table, and they report it.
+    with connection, suppress(duckdb.Error):
+        tables = connection.execute(
+            "SELECT schema_name, table_name FROM duckdb_tables() "
+            "WHERE database_name = current_database() AND estimated_size >= ? "
+            "ORDER BY estimated_size DESC",
+            [_WARM_UP_MIN_ROW_COUNT],
+        ).fetchall()
+        for names in tables:
+            if read_clock() > deadline:
+                break
+            table = ".".join(map(_quote_identifier, names))
+            connection.execute(f"SELECT 1 FROM {table} WHERE rowid = 0 LIMIT 1").fetchall()
+            connection.execute(f"FROM {table} USING SAMPLE 0% (system)").fetchall()
 
 
 def _locate_database(directory: Path, options: Options) -> Path:

@@ -24,7 +24,7 @@ from .forking import register_for_fork
 from .freshness import Request
 from .mount import Mount, acquire_shared_mount, logger, start_mount
 from .options import Options
-from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock
+from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
 
 # How often the background thread reads the mount's state. This sends no request to the bucket.
 CHECK_INTERVAL_SECONDS = 0.2
@@ -143,6 +143,8 @@ class SnapshotTracker:
             snapshot = open_snapshot(
                 mount, directory, self._options, self._prepare_instance, lambda: wakeups.put(None)
             )
+            if threading.current_thread() is self._thread:
+                warm_up_snapshot(snapshot)
         try:
             self._confirm_snapshot(mount, snapshot)
         finally:

@@ -44,7 +44,8 @@ class Writer(WriterCursor):
             cleanup.callback(mount.unmount)
             directory = mount.resolve_link("latest")
             database = options.find_database(directory) or DEFAULT_DATABASE
-            root = duckdb.connect(directory / database, config=config)
+            with mount.explain_errors():
+                root = duckdb.connect(directory / database, config=config)
             instance = Instance(root, mount, spill_directory, on_unused=lambda: shut_down())
             cleanup.callback(instance.close)
             super().__init__(instance)

@@ -1,0 +1,89 @@
+# The Python client
+
+The client's job is to keep the cost of advancing out of a dashboard request. All figures are from
+DuckDB 2.0.1 on local files, on a shared 32-core machine whose load average was 5 to 70, so they
+compare options and are not benchmarks.
+
+## How a snapshot is opened
+
+DuckDB never notices a changed file, so each snapshot needs an attachment of its own.
+
+| Option | Per request | Problem |
+|---|---|---|
+| One instance, `ATTACH OR REPLACE` | not measured | Moves every open cursor that is not in a transaction |
+| `duckdb.connect(path)` for each snapshot | 3 µs for `cursor()` | Instances are cached by path. A second reader with another `temp_directory` is refused, and a forked child would get the parent's instance, whose threads do not exist. `CREATE MACRO` fails, as the only catalog is read-only |
+| An in-memory instance for each snapshot, with `ATTACH` | 200 µs for `SET search_path` | A cursor does not inherit `USE` |
+
+The last one was chosen: 0.2 ms is small beside dashboards of 5 to 15 ms. With the client's own code, a
+cursor costs 260 to 280 µs. I guessed that most of the 200 µs was parsing, and passed a parsed
+`Statement`: 197 µs against 202 µs, so that was removed.
+
+Creating an instance takes about 30 ms (160 threads on this machine), and closing one 9 ms. Both run on
+the background thread. A second thread that slept in 0.5 ms steps during twelve advances was delayed
+by at most 1.5 ms in eleven and 4.9 ms in one, so DuckDB releases the GIL for both.
+
+Closing the root connection invalidates its cursors' results, and dropping it makes the last cursor's
+thread pay for the shutdown. So the client counts cursors, and the background thread closes an instance
+after the last one. It counts DuckDB's connection objects rather than its own proxies, because a
+relation refers only to the former.
+
+## Warming up
+
+Opening a snapshot in the background was not enough: the first request on it was still up to ten times
+slower. DuckDB defers two things to the first query. It applies the WAL to indexes made by `CREATE INDEX`,
+and it loads column metadata. Times are in ms, medians of three, for the first run of three Zinfandel
+dashboards in turn, with 4 threads.
+
+| Database | Warm-up for each table | Warm-up | `regional_summary` | `delay_report` | `track_shipment` |
+|---|---|---|---|---|---|
+| 20M rows, 8 MiB WAL | none | 0 | 13 | 13 | 55 |
+| | `LIMIT 1` | 36 | 12 | 12 | 60 |
+| | `WHERE rowid = 0` | 79 | 13 | 11 | 4 |
+| 10M rows in 4,900 row groups | none | 0 | 66 | 39 | 59 |
+| | `WHERE rowid = 0` | 73 | 66 | 40 | 5 |
+| | that, and `pragma_storage_info` | 1,104 | 22 | 16 | 5 |
+| | that, and `USING SAMPLE 0% (system)` | 171 | 19 | 17 | 5 |
+| | second run, for comparison | | 15 | 15 | 6 |
+
+`LIMIT 1`, the first guess, gains nothing. The `rowid` filter removes the index cost, and the empty
+sample removes the metadata cost. The sample does not scan: it read 3 MiB of an 8M-row table with hash,
+string, list and struct columns. Both are used, only in the background, for tables of 100,000 rows or
+more, and no further table is started after 2 s, so that a large catalog does not use up the freshness
+bound. Replaying recent queries was rejected without a measurement: one of them may run for 20 minutes.
+
+## Freshness without a system call
+
+The background thread reads the mount's `freshness.json` five times a second, and stores in the snapshot
+the time before which it includes every sync. A request compares that with `CLOCK_BOOTTIME`. Whatever
+stops the thread or the mount makes the stored time old, and the request then advances by itself. A
+report that the bucket is unreachable lifts the bound for only one second, so a process that was paused
+during an outage does not serve old data after it.
+
+A reader that has had no request for 15 s closes its snapshot and ends its thread. The next request
+pays for one poll and one open. A shorter timeout would put that into the p99 of a quiet dashboard: with
+Poisson arrivals at one request a second, 0.7% of the gaps exceed 5 s.
+
+## Replacement scans through a proxy
+
+DuckDB reports a fenced writer as "Input/output error", so the client wraps each call to add the cause.
+A subclass is not possible: DuckDB constructs the connection, and refuses an assignment to `__class__`.
+The wrapper's frame then hid the caller's data frames, since DuckDB searches only the innermost frame.
+
+`python_scan_all_frames` fixes that, but also exposes the variables of the wrapper and of every outer
+frame to SQL. The client instead evaluates the call in a frame that has the caller's globals and a lazy
+view of its locals. Lazy, because reading `f_locals` on Python 3.11 keeps a reference to every local
+variable, including an old cursor.
+
+## Mountpoints
+
+One fixed mountpoint for each URL has a race: a mount that has decided to exit refuses new clients but
+still occupies the path. So every mount gets a new directory, and a locked file in the cache directory
+names the current one. The directories are under `$TMPDIR`, because `rm -r ~/.cache` through a writer
+mount would delete the database.
+
+## Fork
+
+A child inherits descriptors of the keepalive file and of database files. They would keep a writer's
+mount alive after its process died, and pin a snapshot. The child redirects them to `/dev/null`, and
+leaks the inherited DuckDB objects, because the destructor of a writer's instance checkpoints and
+unlinks the WAL by path.

@@ -1,0 +1,42 @@
+"""Settings for every test: an isolated environment, and no skips in CI."""
+
+import os
+
+import pytest
+
+
+@pytest.fixture(autouse=True)
+def isolate_environment(monkeypatch, tmp_path):
+    """Replaces the user's AWS configuration and cache directory, so traffic stays on loopback."""
+    for name in list(os.environ):
+        if name.startswith("AWS_"):
+            monkeypatch.delenv(name)
+    environment = {
+        "AWS_ACCESS_KEY_ID": "unset",
+        "AWS_SECRET_ACCESS_KEY": "unset",
+        "AWS_REGION": "us-east-1",
+        "AWS_ENDPOINT_URL": "http://127.0.0.1:0",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+        "XDG_CACHE_HOME": str(tmp_path / "default-cache"),
+    }
+    for name, value in environment.items():
+        monkeypatch.setenv(name, value)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    return reject_skip_in_ci((yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    return reject_skip_in_ci((yield))
+
+
+def reject_skip_in_ci(report):
+    if report.skipped and os.environ.get("CI"):
+        report.outcome = "failed"
+        report.longrepr = f"no test may be skipped in CI: {report.longrepr}"
+    return report
