@@ -139,9 +139,8 @@ class SnapshotTracker:
         is_outdated = snapshot is not None and snapshot.version < version and freshness["reachable"]
         if snapshot is None or not snapshot.is_valid or is_outdated:
             directory = mount.mountpoint / "snapshots" / str(version)
-            wakeups = self._wakeups
             snapshot = open_snapshot(
-                mount, directory, self._options, self._prepare_instance, lambda: wakeups.put(None)
+                mount, directory, self._options, self._prepare_instance, self._notify_unused
             )
             if threading.current_thread() is self._thread:
                 warm_up_snapshot(snapshot)
@@ -173,6 +172,11 @@ class SnapshotTracker:
                 self._thread = threading.Thread(target=self._run, name="pailfs-reader", daemon=True)
                 self._thread.start()
         self._wakeups.put(None)
+
+    def _notify_unused(self) -> None:
+        # Most requests end on `_current`, and must not wake a thread that competes for the GIL.
+        if self._superseded:
+            self._wakeups.put(None)
 
     def _run(self) -> None:
         next_check_at = read_clock() + CHECK_INTERVAL_SECONDS
