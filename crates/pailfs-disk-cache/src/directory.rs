@@ -10,7 +10,7 @@ const MAX_SUBDIRECTORY_COUNT: u32 = 4096;
 /// A subdirectory that no other cache uses until this value is dropped or the process exits.
 pub(crate) struct LockedDirectory {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl LockedDirectory {
@@ -21,7 +21,7 @@ impl LockedDirectory {
             DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
             let lock = File::open(&path)?;
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, _lock: lock }),
+                Ok(()) => return Ok(Self { path, lock }),
                 Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(error)) => return Err(error),
             }
@@ -29,10 +29,23 @@ impl LockedDirectory {
         Err(io::Error::other(format!("all {MAX_SUBDIRECTORY_COUNT} subdirectories are locked")))
     }
 
-    /// Creates the file `name` with mode 0600 if it is absent, and returns its path.
-    pub(crate) fn create_file(&self, name: &str) -> io::Result<PathBuf> {
-        let path = self.path.join(name);
-        OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
-        Ok(path)
+    /// Opens the file `name`, creates it if it is absent, and truncates it to `max_bytes`.
+    /// Returns the file and its length.
+    pub(crate) fn open_file(&self, name: &str, max_bytes: u64) -> io::Result<(File, u64)> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).mode(0o600);
+        let file = options.open(self.path.join(name))?;
+        let length = file.metadata()?.len();
+        if length > max_bytes {
+            file.set_len(max_bytes)?;
+        }
+        Ok((file, length.min(max_bytes)))
+    }
+}
+
+impl Drop for LockedDirectory {
+    fn drop(&mut self) {
+        // Closing is not sufficient: a child process shares the lock between `fork` and `exec`.
+        let _ = self.lock.unlock();
     }
 }

@@ -2,10 +2,14 @@
 
 mod common;
 
+use std::fs::File;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use common::*;
 use pailfs_disk_cache::DiskCache;
+use rustix::fs::{Advice, fadvise};
 use tempfile::tempdir;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -73,4 +77,78 @@ async fn files_and_directories_are_private() {
     for file in files {
         assert_eq!((get_mode(&file), get_mode(file.parent().unwrap())), (0o600, 0o700));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_key_accepts_a_new_value() {
+    let directory = tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), GIB).await.unwrap();
+    for index in 0..500 {
+        cache.insert(make_key(index), Bytes::from_static(b"incorrect")).await;
+        cache.remove(make_key(index));
+        insert_values(&cache, index..index + 1, 100).await;
+    }
+    assert_eq!(count_hits(&cache, 0..500, 100).await, 500);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_oversized_value_is_ignored() {
+    let directory = tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    insert_values(&cache, 0..1, BLOCK_BYTES + 1).await;
+    assert!(!cache.contains(make_key(0)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closed_cache_is_disabled() {
+    let directory = tempdir().unwrap();
+    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    insert_values(&cache, 0..1, 100).await;
+    cache.close().await;
+    cache.close().await;
+    insert_values(&cache, 1..2, 100).await;
+    assert_eq!(count_hits(&cache, 0..2, 100).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_error_for_an_unusable_directory_names_it() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = DiskCache::open(file.path(), 64 * MIB).await.err().unwrap();
+    assert!(error.to_string().contains(file.path().to_str().unwrap()), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn values_outside_the_page_cache_are_readable() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fill_directory(directory.path(), 64 * MIB, 40).await;
+    for path in list_files(directory.path()) {
+        let file = File::open(path).unwrap();
+        file.sync_all().unwrap();
+        // The first 64 KiB stay cached, so the non-blocking read of the first slot is partial.
+        fadvise(&file, 64 << 10, None, Advice::DontNeed).unwrap();
+    }
+    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    assert_eq!(count_hits(&cache, 0..40, BLOCK_BYTES).await, 40);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_eviction_never_returns_incorrect_bytes() {
+    let directory = tempdir().unwrap();
+    let cache = Arc::new(DiskCache::open(directory.path(), 4 * MIB).await.unwrap());
+    let run_client = |cache: Arc<DiskCache>| async move {
+        let mut hit_count = 0;
+        for _ in 0..2000 {
+            let index = rand::random_range(0..64);
+            let length = if index % 4 == 0 { 20_000 } else { BLOCK_BYTES };
+            hit_count += count_hits(&cache, index..index + 1, length).await;
+            insert_values(&cache, index..index + 1, length).await;
+            if rand::random_bool(0.1) {
+                cache.remove(make_key(rand::random_range(0..64)));
+            }
+        }
+        hit_count
+    };
+    let clients = (0..16).map(|_| tokio::spawn(run_client(cache.clone())));
+    let hit_counts = futures::future::try_join_all(clients).await.unwrap();
+    assert!(hit_counts.iter().sum::<u64>() > 1000, "{hit_counts:?}");
 }

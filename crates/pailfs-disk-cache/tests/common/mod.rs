@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pailfs_disk_cache::DiskCache;
@@ -25,6 +26,22 @@ pub fn make_value(index: u64, length: usize) -> Bytes {
 pub async fn insert_values(cache: &DiskCache, indexes: Range<u64>, length: usize) {
     for index in indexes {
         cache.insert(make_key(index), make_value(index, length)).await;
+    }
+}
+
+/// Opens a cache, inserts the blocks `0..block_count` and closes it.
+pub async fn fill_directory(directory: &Path, capacity_bytes: u64, block_count: u64) {
+    let cache = DiskCache::open(directory, capacity_bytes).await.unwrap();
+    insert_values(&cache, 0..block_count, BLOCK_BYTES).await;
+    cache.close().await;
+}
+
+/// Polls `condition` until it is true. Panics after 60 s.
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition().await {
+        assert!(Instant::now() < deadline, "condition is still false after 60 s");
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
 

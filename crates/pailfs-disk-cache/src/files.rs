@@ -1,0 +1,126 @@
+//! The files of one slab.
+//!
+//! Slot `n` is at offset `n / STRIPE_COUNT * slot_bytes` of `<slot_bytes>.data<n % STRIPE_COUNT>`.
+//! Its record is at offset `n * RECORD_BYTES` of `<slot_bytes>.index`, in little-endian order:
+//!
+//! | Bytes  | Field                                            |
+//! |--------|--------------------------------------------------|
+//! | 0..8   | key hash                                         |
+//! | 8..12  | value length                                     |
+//! | 12..16 | low half of XXH3 of bytes 0..12, seeded with `n` |
+//!
+//! A write clears the record, writes the value and then writes the record, so a killed process
+//! never leaves a valid record for a partial value. Nothing is synced: after a power loss a record
+//! can refer to incorrect bytes, which the caller's verification detects.
+
+use std::fs::File;
+use std::io::{self, BufReader, IoSliceMut, Read};
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{FsWord, fstatfs};
+use rustix::io::{ReadWriteFlags, preadv2};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::directory::LockedDirectory;
+use crate::index::{Entry, Index};
+
+/// Linux serializes buffered writes to one file, so consecutive slots are in different files.
+pub(crate) const STRIPE_COUNT: u32 = 4;
+const RECORD_BYTES: u64 = 16;
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+
+/// Whether a read may wait for the disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ReadMode {
+    /// Fails unless the whole value is in the page cache.
+    NonBlocking,
+    Blocking,
+}
+
+pub(crate) struct SlabFiles {
+    pub(crate) slot_bytes: u32,
+    records: File,
+    stripes: Vec<File>,
+    /// tmpfs rejects `RWF_NOWAIT`, but its files are in memory.
+    is_tmpfs: bool,
+}
+
+impl SlabFiles {
+    /// Opens the files, truncates them to `slot_count` slots, and loads the index. A slot whose
+    /// record is invalid, or whose value extends past the end of its file, becomes free.
+    pub(crate) fn open(
+        directory: &LockedDirectory,
+        slot_bytes: u32,
+        slot_count: u32,
+    ) -> io::Result<(Self, Index)> {
+        let (records, records_length) = directory
+            .open_file(&format!("{slot_bytes}.index"), u64::from(slot_count) * RECORD_BYTES)?;
+        let open_stripe = |stripe: u32| {
+            let stripe_slot_count = slot_count.saturating_sub(stripe).div_ceil(STRIPE_COUNT);
+            let max_bytes = u64::from(stripe_slot_count) * u64::from(slot_bytes);
+            directory.open_file(&format!("{slot_bytes}.data{stripe}"), max_bytes)
+        };
+        let (stripes, stripe_lengths): (Vec<File>, Vec<u64>) =
+            (0..STRIPE_COUNT).map(open_stripe).collect::<io::Result<_>>()?;
+        let is_tmpfs = fstatfs(&records)?.f_type == TMPFS_MAGIC;
+        let files = Self { slot_bytes, records, stripes, is_tmpfs };
+
+        let mut reader = BufReader::with_capacity(1 << 20, &files.records);
+        let entries = (0..(records_length / RECORD_BYTES) as u32).map_while(|number| {
+            let mut record = [0; RECORD_BYTES as usize];
+            reader.read_exact(&mut record).ok()?;
+            let (stripe, offset) = files.locate_slot(number);
+            let max_length = stripe_lengths[stripe].saturating_sub(offset).min(slot_bytes.into());
+            let entry = decode_record(number, record);
+            Some(entry.filter(|entry| u64::from(entry.length) <= max_length))
+        });
+        let index = Index::new(slot_count, entries);
+        Ok((files, index))
+    }
+
+    pub(crate) fn read_slot(
+        &self,
+        number: u32,
+        length: u32,
+        mode: ReadMode,
+    ) -> io::Result<Vec<u8>> {
+        let (stripe, offset) = self.locate_slot(number);
+        let file = &self.stripes[stripe];
+        let mut value = vec![0; length as usize];
+        if mode == ReadMode::Blocking || self.is_tmpfs {
+            file.read_exact_at(&mut value, offset)?;
+        } else {
+            let buffers = &mut [IoSliceMut::new(&mut value)];
+            if preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT)? < length as usize {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+        }
+        Ok(value)
+    }
+
+    pub(crate) fn write_slot(&self, number: u32, entry: Entry, value: &[u8]) -> io::Result<()> {
+        let (stripe, offset) = self.locate_slot(number);
+        let record_offset = u64::from(number) * RECORD_BYTES;
+        self.records.write_all_at(&[0; RECORD_BYTES as usize], record_offset)?;
+        self.stripes[stripe].write_all_at(value, offset)?;
+        self.records.write_all_at(&encode_record(number, entry), record_offset)
+    }
+
+    /// Returns the stripe of slot `number` and its offset in that stripe.
+    fn locate_slot(&self, number: u32) -> (usize, u64) {
+        let offset = u64::from(number / STRIPE_COUNT) * u64::from(self.slot_bytes);
+        ((number % STRIPE_COUNT) as usize, offset)
+    }
+}
+
+fn encode_record(number: u32, entry: Entry) -> [u8; RECORD_BYTES as usize] {
+    let fields = u128::from(entry.key_hash) | u128::from(entry.length) << 64;
+    let checksum = xxh3_64_with_seed(&fields.to_le_bytes()[..12], number.into()) as u32;
+    (fields | u128::from(checksum) << 96).to_le_bytes()
+}
+
+fn decode_record(number: u32, record: [u8; RECORD_BYTES as usize]) -> Option<Entry> {
+    let fields = u128::from_le_bytes(record);
+    let entry = Entry { key_hash: fields as u64, length: (fields >> 64) as u32 };
+    (encode_record(number, entry) == record).then_some(entry)
+}

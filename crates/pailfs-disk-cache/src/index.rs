@@ -1,0 +1,213 @@
+//! The in-memory index of one slab: lookup, slot allocation and eviction. It does no I/O.
+//!
+//! Invariants:
+//! - A slot is in `table` if and only if its state is not `Unindexed`.
+//! - A slot is in `free_slots` if and only if it is `Unindexed` and not pinned.
+//! - A pinned slot is never allocated, so no read overlaps a write of the same slot.
+//!
+//! Eviction is CLOCK with a saturating frequency counter. The newest quarter of the entries is
+//! exempt, so a burst of inserts can be read back even if all older entries are read frequently.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+
+const MAX_FREQUENCY: u8 = 3;
+
+/// The 64-bit hash of a key, and the length of its value.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry {
+    pub(crate) key_hash: u64,
+    pub(crate) length: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum SlotState {
+    #[default]
+    Unindexed,
+    Recent,
+    Evictable,
+}
+
+/// The fields of `Entry` are inlined because its padding would add 8 bytes to these 16.
+#[derive(Default)]
+struct Slot {
+    key_hash: u64,
+    length: u32,
+    pin_count: u16,
+    frequency: u8,
+    state: SlotState,
+}
+
+pub(crate) struct Index {
+    /// Grows on demand up to `max_slot_count`.
+    slots: Vec<Slot>,
+    max_slot_count: usize,
+    /// Slot numbers, hashed by `Slot::key_hash`.
+    table: HashTable<u32>,
+    free_slots: Vec<u32>,
+    /// The most recently written slots, oldest first.
+    recent_slots: VecDeque<u32>,
+    clock_hand: usize,
+}
+
+impl Index {
+    /// Builds the index from the entry of each slot, in slot order.
+    pub(crate) fn new(max_slot_count: u32, entries: impl Iterator<Item = Option<Entry>>) -> Self {
+        let to_slot = |entry: Entry| Slot {
+            key_hash: entry.key_hash,
+            length: entry.length,
+            state: SlotState::Evictable,
+            ..Slot::default()
+        };
+        let slots: Vec<Slot> =
+            entries.map(|entry| entry.map(to_slot).unwrap_or_default()).collect();
+        let mut index = Self {
+            max_slot_count: max_slot_count as usize,
+            table: HashTable::with_capacity(slots.len()),
+            free_slots: Vec::new(),
+            recent_slots: VecDeque::new(),
+            // With a fixed start, short-lived processes would always evict the same slots.
+            clock_hand: rand::random_range(0..=slots.len()),
+            slots,
+        };
+        for number in (0..index.slots.len() as u32).rev() {
+            let slot = &index.slots[number as usize];
+            if slot.state == SlotState::Unindexed || index.find_slot(slot.key_hash).is_some() {
+                index.slots[number as usize].state = SlotState::Unindexed;
+                index.free_slots.push(number);
+            } else {
+                index.link_slot(number);
+            }
+        }
+        index
+    }
+
+    /// Returns the number of entries that can be added without an eviction.
+    pub(crate) fn count_unused_slots(&self) -> usize {
+        self.max_slot_count - self.table.len()
+    }
+
+    pub(crate) fn find_slot(&self, key_hash: u64) -> Option<u32> {
+        let has_key = |number: &u32| self.slots[*number as usize].key_hash == key_hash;
+        self.table.find(key_hash, has_key).copied()
+    }
+
+    /// Returns the pinned slot of `key_hash` and the length of its value.
+    pub(crate) fn pin_entry(&mut self, key_hash: u64) -> Option<(u32, u32)> {
+        let number = self.find_slot(key_hash)?;
+        let slot = &mut self.slots[number as usize];
+        slot.pin_count = slot.pin_count.checked_add(1)?;
+        Some((number, slot.length))
+    }
+
+    pub(crate) fn record_access(&mut self, number: u32) {
+        let slot = &mut self.slots[number as usize];
+        slot.frequency = MAX_FREQUENCY.min(slot.frequency + 1);
+    }
+
+    /// Returns a pinned, unindexed slot. Evicts an entry only if no slot is unused.
+    pub(crate) fn allocate_slot(&mut self) -> Option<u32> {
+        if self.free_slots.is_empty() && self.slots.len() < self.max_slot_count {
+            self.free_slots.push(self.slots.len() as u32);
+            self.slots.push(Slot::default());
+        }
+        self.pin_free_slot().or_else(|| self.evict_entry())
+    }
+
+    /// Evicts an entry and returns its slot, pinned. Returns `None` if no entry is evictable.
+    pub(crate) fn evict_entry(&mut self) -> Option<u32> {
+        for _ in 0..self.slots.len() * usize::from(MAX_FREQUENCY + 1) {
+            self.clock_hand = (self.clock_hand + 1) % self.slots.len();
+            let slot = &mut self.slots[self.clock_hand];
+            if slot.state != SlotState::Evictable || slot.pin_count > 0 {
+                continue;
+            }
+            if slot.frequency == 0 {
+                self.remove_entry(self.clock_hand as u32);
+                return self.pin_free_slot();
+            }
+            slot.frequency -= 1;
+        }
+        None
+    }
+
+    /// Indexes the allocated slot `number`. The key of `entry` must not be in the index.
+    pub(crate) fn add_entry(&mut self, number: u32, entry: Entry) {
+        let slot = &mut self.slots[number as usize];
+        (slot.key_hash, slot.length) = (entry.key_hash, entry.length);
+        (slot.frequency, slot.state) = (0, SlotState::Recent);
+        self.link_slot(number);
+        self.recent_slots.push_back(number);
+        let excess_count = self.recent_slots.len().saturating_sub(self.table.len() / 4);
+        for number in self.recent_slots.drain(..excess_count) {
+            let slot = &mut self.slots[number as usize];
+            if slot.state == SlotState::Recent {
+                slot.state = SlotState::Evictable;
+            }
+        }
+    }
+
+    /// Removes the entry in slot `number`, if there is one.
+    pub(crate) fn remove_entry(&mut self, number: u32) {
+        let slot = &mut self.slots[number as usize];
+        if let Ok(entry) = self.table.find_entry(slot.key_hash, |other| *other == number) {
+            entry.remove();
+            slot.state = SlotState::Unindexed;
+            self.free_slot_if_unused(number);
+        }
+    }
+
+    pub(crate) fn unpin_slot(&mut self, number: u32) {
+        self.slots[number as usize].pin_count -= 1;
+        self.free_slot_if_unused(number);
+    }
+
+    fn link_slot(&mut self, number: u32) {
+        let get_hash = |number: &u32| self.slots[*number as usize].key_hash;
+        self.table.insert_unique(get_hash(&number), number, get_hash);
+    }
+
+    fn pin_free_slot(&mut self) -> Option<u32> {
+        let number = self.free_slots.pop()?;
+        self.slots[number as usize].pin_count = 1;
+        Some(number)
+    }
+
+    fn free_slot_if_unused(&mut self, number: u32) {
+        let slot = &self.slots[number as usize];
+        if slot.state == SlotState::Unindexed && slot.pin_count == 0 {
+            self.free_slots.push(number);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn make_index(key_hashes: &[u64]) -> Index {
+        let entries = key_hashes.iter().map(|&key_hash| Some(Entry { key_hash, length: 1 }));
+        Index::new(key_hashes.len() as u32, entries)
+    }
+
+    #[test]
+    fn a_pinned_slot_is_not_allocated_even_after_its_entry_is_removed() {
+        let mut index = make_index(&[7]);
+        let (number, _) = index.pin_entry(7).unwrap();
+        assert_eq!(index.allocate_slot(), None);
+        index.remove_entry(number);
+        assert_eq!(index.allocate_slot(), None);
+        index.unpin_slot(number);
+        assert_eq!(index.allocate_slot(), Some(number));
+        assert_eq!(index.allocate_slot(), None);
+    }
+
+    #[test]
+    fn a_duplicate_key_is_indexed_once() {
+        let mut index = make_index(&[7, 7]);
+        assert_eq!(index.count_unused_slots(), 1);
+        index.remove_entry(index.find_slot(7).unwrap());
+        assert_eq!(index.find_slot(7), None);
+    }
+}
