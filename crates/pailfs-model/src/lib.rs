@@ -9,7 +9,7 @@
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
-//! `cargo run --release -p pailfs-model --example large` checks larger bounds.
+//! `cargo run --release -p pailfs-model --example large -- MODEL` checks larger bounds.
 
 pub mod commit;
 pub mod flush;
