@@ -1,1 +1,27 @@
 //! Bucket access with priorities, timeouts, retries and conditional writes.
+//!
+//! A [`Backend`] makes exactly one attempt at a request. A [`Store`] adds the policy. Keys are
+//! relative to the volume's prefix, and this crate knows nothing about what they hold.
+
+mod backend;
+mod conditional;
+mod error;
+mod health;
+mod limiter;
+mod platform;
+mod probe;
+mod retry;
+mod s3;
+mod store;
+mod url;
+
+pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo};
+pub use conditional::PutOutcome;
+pub use error::{Result, StoreError};
+pub use health::StoreMetrics;
+pub use platform::{Platform, SystemPlatform};
+pub use probe::PROBE_PREFIX;
+pub use retry::{Priority, RetryPolicy};
+pub use s3::S3Backend;
+pub use store::Store;
+pub use url::VolumeUrl;

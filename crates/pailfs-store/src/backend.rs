@@ -1,0 +1,80 @@
+//! The requests that an object store must support.
+
+use std::ops::Range;
+use std::time::SystemTime;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Result;
+
+/// An opaque object revision. Equal bodies can have equal ETags.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ETag(pub String);
+
+/// The condition under which a PUT is applied.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Condition {
+    /// Unconditional.
+    Always,
+    /// The key does not exist.
+    IfAbsent,
+    /// The key has this ETag.
+    IfMatch(ETag),
+}
+
+/// The answer to a GET.
+#[derive(Debug, Clone)]
+pub struct Object {
+    /// The requested bytes.
+    pub body: Bytes,
+    /// The revision of the whole object.
+    pub etag: ETag,
+    /// When the object was written, on the store's clock.
+    pub modified_at: SystemTime,
+}
+
+/// One entry of a listing.
+#[derive(Debug, Clone)]
+pub struct ObjectInfo {
+    /// The key, relative to the volume.
+    pub key: String,
+    /// The size in bytes.
+    pub size: u64,
+    /// When the object was written, on the store's clock.
+    pub modified_at: SystemTime,
+}
+
+/// The store's continuation token for a listing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ListCursor(pub String);
+
+/// One page of a listing. It can be short or empty and still have a successor.
+#[derive(Debug, Clone)]
+pub struct ListPage {
+    /// The entries, in no particular order.
+    pub objects: Vec<ObjectInfo>,
+    /// The cursor of the next page, or `None` on the last page.
+    pub next: Option<ListCursor>,
+}
+
+/// An object store. Each call is one attempt, with no retry and no timeout.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Reads `range` of `key`, or all of it. Fails with `NotModified` if it has `known_etag`.
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        known_etag: Option<&ETag>,
+    ) -> Result<Object>;
+
+    /// Writes `key`. Fails with `PreconditionFailed` if `condition` is false.
+    async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag>;
+
+    /// Deletes at most 1,000 keys. A missing key counts as deleted.
+    async fn delete(&self, keys: &[String]) -> Result<()>;
+
+    /// Lists one page of the keys that start with `prefix`.
+    async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage>;
+}

@@ -1,0 +1,43 @@
+//! Store errors, grouped by what the caller can do about them.
+
+/// The result of a store request.
+pub type Result<T> = std::result::Result<T, StoreError>;
+
+/// Why a request failed. A write that fails with a transient error may still have been applied.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum StoreError {
+    /// The key does not exist.
+    #[error("object {0} does not exist")]
+    NotFound(String),
+    /// The object is shorter than the requested range.
+    #[error("object {0} is shorter than the requested range")]
+    InvalidRange(String),
+    /// The object still has the ETag that a conditional GET named.
+    #[error("object {0} is not modified")]
+    NotModified(String),
+    /// The condition of a PUT was false.
+    #[error("the write condition on object {0} was false")]
+    PreconditionFailed(String),
+    /// The store is reachable and asks for a lower request rate. Transient.
+    #[error("the store is throttling requests: {0}")]
+    Throttled(String),
+    /// No answer, or a server error. Transient.
+    #[error("the store is unreachable: {0}")]
+    Unreachable(String),
+    /// The store refused the request: credentials, permissions, region or bucket.
+    #[error("{0}")]
+    Rejected(String),
+    /// The URL or the environment is invalid.
+    #[error("{0}")]
+    InvalidConfiguration(String),
+    /// The store lacks a feature that fencing depends on.
+    #[error("the store is unsafe for a writer: {0}")]
+    Unsupported(String),
+}
+
+impl StoreError {
+    /// Whether the store processed the request, so that a repeat would get the same answer.
+    pub(crate) fn is_definite(&self) -> bool {
+        !matches!(self, Self::Throttled(_) | Self::Unreachable(_) | Self::Rejected(_))
+    }
+}

@@ -1,0 +1,93 @@
+//! What recent requests say about the store: reachability, latency and counters.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
+
+/// One failure proves nothing: a request that was in flight while this process was paused times
+/// out although the store is reachable.
+const FAILURES_UNTIL_UNREACHABLE: u32 = 2;
+const INITIAL_LATENCY: Duration = Duration::from_millis(100);
+const LATENCY_SMOOTHING: u32 = 16;
+
+/// Counters of one process since it started. Each attempt counts as a request.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct StoreMetrics {
+    /// All requests.
+    pub requests: u64,
+    /// Duplicates sent because the first request was slow.
+    pub hedged_requests: u64,
+    /// Requests that the store throttled.
+    pub throttled_requests: u64,
+    /// Requests that timed out or failed.
+    pub failed_requests: u64,
+    /// Body bytes of successful GETs.
+    pub downloaded_bytes: u64,
+    /// Body bytes of successful PUTs.
+    pub uploaded_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Health(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    metrics: StoreMetrics,
+    consecutive_failures: u32,
+    last_error: Option<String>,
+    latency: Option<Duration>,
+}
+
+impl Health {
+    pub fn update_metrics(&self, update: impl FnOnce(&mut StoreMetrics)) {
+        update(&mut self.0.lock().metrics);
+    }
+
+    pub fn get_metrics(&self) -> StoreMetrics {
+        self.0.lock().metrics.clone()
+    }
+
+    pub fn record_outcome(&self, error: Option<&StoreError>) {
+        let mut state = self.0.lock();
+        let was_reachable = state.consecutive_failures < FAILURES_UNTIL_UNREACHABLE;
+        state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
+        if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
+            state.metrics.failed_requests += 1;
+            state.consecutive_failures = state.consecutive_failures.saturating_add(1);
+            if state.consecutive_failures == FAILURES_UNTIL_UNREACHABLE {
+                tracing::warn!(%error, "store requests are failing");
+            }
+            return;
+        }
+        state.metrics.throttled_requests +=
+            u64::from(matches!(error, Some(StoreError::Throttled(_))));
+        state.consecutive_failures = 0;
+        if !was_reachable {
+            tracing::info!("the store is reachable again");
+        }
+    }
+
+    pub fn get_last_error(&self) -> Option<String> {
+        self.0.lock().last_error.clone()
+    }
+
+    /// Adds a sample to the moving average. Outliers are clamped, so that a stall does not
+    /// postpone hedging for the requests that follow it.
+    pub fn record_latency(&self, sample: Duration) {
+        let mut state = self.0.lock();
+        let average = state.latency.unwrap_or(INITIAL_LATENCY);
+        let sample = sample.min(average * 4 + Duration::from_millis(1));
+        state.latency = Some((average * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING);
+    }
+
+    pub fn get_latency(&self) -> Duration {
+        self.0.lock().latency.unwrap_or(INITIAL_LATENCY)
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.0.lock().consecutive_failures < FAILURES_UNTIL_UNREACHABLE
+    }
+}

@@ -1,0 +1,79 @@
+//! Questions that only a write can answer: whether conditions are atomic, and the store's time.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+
+use crate::{Condition, ETag, Object, Result, Store, StoreError};
+
+/// Holds short-lived objects only. One that outlives its process can be deleted.
+pub const PROBE_PREFIX: &str = "probes/";
+
+const KEY_COUNT: usize = 3;
+const RACER_COUNT: usize = 8;
+/// Some stores check the condition and then receive the body, so a larger body widens the race.
+const RACER_BODY_BYTES: usize = 16 << 10;
+
+impl Store {
+    fn generate_probe_key(&self) -> String {
+        format!("{PROBE_PREFIX}{:016x}", self.get_platform().generate_random())
+    }
+
+    /// Returns a time that the store's clock showed at or before the end of this call.
+    pub async fn read_store_time(&self) -> Result<SystemTime> {
+        let key = self.generate_probe_key();
+        self.put(&key, Bytes::from_static(b"time")).await?;
+        let probe = self.read_probe(&key).await?;
+        self.delete(&[key]).await?;
+        Ok(probe.modified_at)
+    }
+
+    /// Races conditional writes, and fails if the store lets more than one of them win.
+    pub async fn probe_conditional_writes(&self) -> Result<()> {
+        let keys: Vec<String> = (0..KEY_COUNT).map(|_| self.generate_probe_key()).collect();
+        let results = join_all(keys.iter().map(|key| self.probe_key(key))).await;
+        if let Err(error) = self.delete(&keys).await {
+            tracing::warn!(%error, "cannot delete the objects of the store probe");
+        }
+        results.into_iter().collect()
+    }
+
+    async fn probe_key(&self, key: &str) -> Result<()> {
+        let etag = self.race_writes(key, Condition::IfAbsent, "If-None-Match").await?;
+        self.race_writes(key, Condition::IfMatch(etag), "If-Match").await.map(drop)
+    }
+
+    async fn race_writes(&self, key: &str, condition: Condition, header: &str) -> Result<ETag> {
+        let racers = (0..RACER_COUNT).map(|_| self.try_random_write(key, &condition));
+        let mut winners: Vec<ETag> = try_join_all(racers).await?.into_iter().flatten().collect();
+        if winners.len() > 1 {
+            let fault = match self.try_random_write(key, &condition).await? {
+                Some(_) => format!("it ignores the {header} condition of a PUT"),
+                None => format!("it does not apply the {header} condition of a PUT atomically"),
+            };
+            let count = winners.len();
+            return Err(StoreError::Unsupported(format!(
+                "{fault} ({count} of {RACER_COUNT} conflicting conditional writes succeeded)"
+            )));
+        }
+        match winners.pop() {
+            Some(etag) => Ok(etag),
+            // The winner's reply was lost.
+            None => Ok(self.read_probe(key).await?.etag),
+        }
+    }
+
+    async fn try_random_write(&self, key: &str, condition: &Condition) -> Result<Option<ETag>> {
+        let pattern = self.get_platform().generate_random().to_le_bytes();
+        let body = pattern.repeat(RACER_BODY_BYTES / pattern.len()).into();
+        match self.write(key, &body, condition).await {
+            Err(StoreError::PreconditionFailed(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn read_probe(&self, key: &str) -> Result<Object> {
+        self.get(key).await?.ok_or_else(|| StoreError::NotFound(key.into()))
+    }
+}

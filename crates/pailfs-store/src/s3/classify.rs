@@ -1,0 +1,94 @@
+//! Maps `object_store` errors to [`StoreError`] by HTTP status and S3 error code.
+//!
+//! The variants of `object_store::Error` are not used: they merge 409 with 412, and a missing
+//! bucket with a missing key. Reply bodies are never quoted, because S3 echoes the access key id
+//! and the session token in them.
+
+use std::error::Error;
+
+use object_store::RetryError;
+
+use crate::{StoreError, VolumeUrl};
+
+pub(super) fn classify_error(
+    url: &VolumeUrl,
+    key: &str,
+    error: &object_store::Error,
+) -> StoreError {
+    let root: &(dyn Error + 'static) = error;
+    let chain: Vec<_> = std::iter::successors(Some(root), |&error| error.source()).collect();
+    let reply = chain.iter().find_map(|error| error.downcast_ref::<RetryError>());
+    if let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body()))) {
+        return classify_status(url, key, status.as_u16(), parse_error_code(body.unwrap_or("")));
+    }
+    let cause = chain.last().map_or_else(String::new, ToString::to_string);
+    if cause.contains("redirect") {
+        return classify_status(url, key, 301, "PermanentRedirect");
+    }
+    StoreError::Unreachable(format!("request for {url}/{key} failed: {cause}"))
+}
+
+fn parse_error_code(body: &str) -> &str {
+    body.split_once("<Code>")
+        .and_then(|(_, rest)| rest.split_once('<'))
+        .map_or("", |(code, _)| code)
+}
+
+fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
+    let reply = format!("HTTP {status} {code} for {url}/{key}");
+    match (status, code) {
+        (_, "NoSuchBucket") => {
+            StoreError::Rejected(format!("bucket {} does not exist ({reply})", url.bucket))
+        }
+        (304, _) => StoreError::NotModified(key.into()),
+        (404, _) => StoreError::NotFound(key.into()),
+        (412, _) => StoreError::PreconditionFailed(key.into()),
+        (416, _) => StoreError::InvalidRange(key.into()),
+        // 409 means that a concurrent request on the key interfered, not that a race was lost.
+        (409 | 429, _) => StoreError::Throttled(reply),
+        (_, code) if code.starts_with("SlowDown") => StoreError::Throttled(reply),
+        (501, _) => StoreError::Unsupported(format!("it does not implement a request ({reply})")),
+        (200 | 408 | 500.., _) | (_, "RequestTimeout" | "IncompleteBody" | "BadDigest") => {
+            StoreError::Unreachable(reply)
+        }
+        (301, _) | (_, "AuthorizationHeaderMalformed") => StoreError::Rejected(format!(
+            "bucket {} is in another region; set AWS_REGION ({reply})",
+            url.bucket
+        )),
+        (_, "RequestTimeTooSkewed") => StoreError::Rejected(format!(
+            "this machine's clock differs too much from the store's to sign requests ({reply})"
+        )),
+        (401 | 403, _) | (_, "ExpiredToken" | "InvalidToken") => StoreError::Rejected(format!(
+            "access denied: the credentials are wrong or lack permission ({reply})"
+        )),
+        _ => StoreError::Rejected(format!("the store rejected a request ({reply})")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn classify(status: u16, body: &str) -> StoreError {
+        classify_status(&"s3://b/v".parse().unwrap(), "manifest", status, parse_error_code(body))
+    }
+
+    #[test]
+    fn separates_replies_that_share_a_status() {
+        assert!(matches!(classify(404, "<Code>NoSuchKey</Code>"), StoreError::NotFound(_)));
+        assert!(matches!(classify(404, "<Code>NoSuchBucket</Code>"), StoreError::Rejected(_)));
+        assert!(matches!(classify(503, "<Code>SlowDown</Code>"), StoreError::Throttled(_)));
+        assert!(matches!(classify(503, ""), StoreError::Unreachable(_)));
+    }
+
+    #[test]
+    fn conflict_is_transient() {
+        assert!(!classify(409, "<Code>ConditionalRequestConflict</Code>").is_definite());
+    }
+
+    #[test]
+    fn omits_the_reply_body() {
+        let body = "<Code>InvalidAccessKeyId</Code><AWSAccessKeyId>AKIA1</AWSAccessKeyId>";
+        assert!(!classify(403, body).to_string().contains("AKIA1"));
+    }
+}

@@ -1,0 +1,110 @@
+//! The [`Backend`] for S3 and compatible stores.
+
+mod classify;
+mod client;
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
+
+use crate::{
+    Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Result, StoreError,
+    VolumeUrl,
+};
+
+/// One volume's prefix in an S3 bucket.
+pub struct S3Backend {
+    client: AmazonS3,
+    url: VolumeUrl,
+}
+
+impl S3Backend {
+    /// Configures a client for `url` from the standard AWS settings.
+    pub async fn connect(url: &VolumeUrl) -> Result<Self> {
+        Ok(Self { client: client::build_client(url).await?, url: url.clone() })
+    }
+
+    fn build_path(&self, key: &str) -> Result<Path> {
+        Path::parse(format!("{}{key}", self.url.prefix))
+            .map_err(|error| StoreError::InvalidConfiguration(error.to_string()))
+    }
+
+    fn classify(&self, key: &str) -> impl Fn(object_store::Error) -> StoreError {
+        move |error| classify::classify_error(&self.url, key, &error)
+    }
+}
+
+fn require_etag(etag: Option<String>) -> Result<ETag> {
+    etag.map(ETag).ok_or_else(|| StoreError::Unsupported("its replies have no ETag".into()))
+}
+
+#[async_trait]
+impl Backend for S3Backend {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        known_etag: Option<&ETag>,
+    ) -> Result<Object> {
+        let options = GetOptions {
+            range: range.map(Into::into),
+            if_none_match: known_etag.map(|etag| etag.0.clone()),
+            ..GetOptions::default()
+        };
+        let path = self.build_path(key)?;
+        let reply = self.client.get_opts(&path, options).await.map_err(self.classify(key))?;
+        let etag = require_etag(reply.meta.e_tag.clone())?;
+        let modified_at = reply.meta.last_modified.into();
+        let body = reply.bytes().await.map_err(self.classify(key))?;
+        Ok(Object { body, etag, modified_at })
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        let mode = match condition {
+            Condition::Always => PutMode::Overwrite,
+            Condition::IfAbsent => PutMode::Create,
+            Condition::IfMatch(etag) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(etag.0.clone()), version: None })
+            }
+        };
+        let reply = self.client.put_opts(&self.build_path(key)?, body.into(), mode.into()).await;
+        match reply.map_err(self.classify(key)) {
+            Ok(reply) => require_etag(reply.e_tag),
+            // S3 answers If-Match on a missing key with 404.
+            Err(StoreError::NotFound(key)) => Err(StoreError::PreconditionFailed(key)),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        let paths = keys.iter().map(|key| self.build_path(key)).collect::<Result<Vec<_>>>()?;
+        let results = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
+        results.try_collect::<Vec<_>>().await.map(drop).map_err(self.classify("(bulk delete)"))
+    }
+
+    async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
+        let options = PaginatedListOptions {
+            page_token: cursor.map(|cursor| cursor.0.clone()),
+            ..PaginatedListOptions::default()
+        };
+        let full_prefix = format!("{}{prefix}", self.url.prefix);
+        let reply = self.client.list_paginated(Some(&full_prefix), options).await;
+        let reply = reply.map_err(self.classify(prefix))?;
+        // A directory marker of the prefix itself loses its trailing slash, and is skipped here.
+        let objects = reply.result.objects.into_iter().filter_map(|object| {
+            let key = object.location.as_ref().strip_prefix(&full_prefix)?;
+            Some(ObjectInfo {
+                key: format!("{prefix}{key}"),
+                size: object.size,
+                modified_at: object.last_modified.into(),
+            })
+        });
+        Ok(ListPage { objects: objects.collect(), next: reply.page_token.map(ListCursor) })
+    }
+}

@@ -1,0 +1,161 @@
+//! The store handle that the engine uses.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::retry::{Call, Executor};
+use crate::{
+    Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Priority, Result,
+    RetryPolicy, StoreError, StoreMetrics,
+};
+
+const MAX_KEYS_PER_DELETE: usize = 1000;
+/// The approximate size of a full page of a listing or of a full bulk delete.
+const PAGE_BYTES: u64 = 1 << 20;
+
+/// A handle on a volume's objects. Clones share connections, limits and counters.
+#[derive(Clone)]
+pub struct Store {
+    backend: Arc<dyn Backend>,
+    executor: Arc<Executor>,
+    priority: Priority,
+    policy: RetryPolicy,
+}
+
+impl Store {
+    /// Creates a handle with control priority that fails fast.
+    pub fn new(backend: Arc<dyn Backend>, platform: Arc<dyn Platform>) -> Self {
+        let executor = Arc::new(Executor::new(platform));
+        Self { backend, executor, priority: Priority::Control, policy: RetryPolicy::FAIL_FAST }
+    }
+
+    /// Returns a handle whose requests have `priority`.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { priority, ..self.clone() }
+    }
+
+    /// Returns a handle whose requests follow `policy`.
+    pub fn with_retry_policy(&self, policy: RetryPolicy) -> Self {
+        Self { policy, ..self.clone() }
+    }
+
+    /// Returns the clock, randomness and task spawner.
+    pub fn get_platform(&self) -> &Arc<dyn Platform> {
+        &self.executor.platform
+    }
+
+    /// Returns the request counters.
+    pub fn get_metrics(&self) -> StoreMetrics {
+        self.executor.health.get_metrics()
+    }
+
+    /// Returns the moving average of the latency of small requests.
+    pub fn get_latency(&self) -> Duration {
+        self.executor.health.get_latency()
+    }
+
+    /// Returns false while consecutive requests fail. A throttling store is reachable.
+    pub fn is_reachable(&self) -> bool {
+        self.executor.health.is_reachable()
+    }
+
+    /// Returns the error of the most recent request, if it failed or was throttled.
+    pub fn get_last_error(&self) -> Option<String> {
+        self.executor.health.get_last_error()
+    }
+
+    fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call {
+        let (priority, policy) = (self.priority, self.policy);
+        Call { priority, policy, is_write, may_hedge: true, expected_bytes }
+    }
+
+    async fn read(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        etag: Option<&ETag>,
+    ) -> Result<Object> {
+        let call = self.describe_call(false, range.as_ref().map_or(0, |r| r.end - r.start));
+        let object =
+            self.executor.execute(call, || self.backend.get(key, range.clone(), etag)).await?;
+        let size = object.body.len() as u64;
+        self.executor.health.update_metrics(|metrics| metrics.downloaded_bytes += size);
+        Ok(object)
+    }
+
+    /// Reads a small object whole, or returns `None` if it does not exist.
+    pub async fn get(&self, key: &str) -> Result<Option<Object>> {
+        match self.read(key, None, None).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Reads a small object whole, or returns `None` if it still has `known_etag`.
+    pub async fn get_if_changed(&self, key: &str, known_etag: &ETag) -> Result<Option<Object>> {
+        match self.read(key, None, Some(known_etag)).await {
+            Err(StoreError::NotModified(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Reads exactly the bytes of a non-empty `range`.
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let body = self.read(key, Some(range.clone()), None).await?.body;
+        if body.len() as u64 != range.end - range.start {
+            return Err(StoreError::InvalidRange(key.into()));
+        }
+        Ok(body)
+    }
+
+    /// Writes an object unconditionally. A copy of the request can still land after this returns.
+    pub async fn put(&self, key: &str, body: Bytes) -> Result<ETag> {
+        self.write(key, &body, &Condition::Always).await
+    }
+
+    /// Resends the same bytes until the answer is definite. `PreconditionFailed` can therefore
+    /// be the result of an earlier attempt of the same call.
+    pub(crate) async fn write(
+        &self,
+        key: &str,
+        body: &Bytes,
+        condition: &Condition,
+    ) -> Result<ETag> {
+        let size = body.len() as u64;
+        let call = self.describe_call(true, size);
+        let send = || self.backend.put(key, body.clone(), condition);
+        let etag = self.executor.execute(call, send).await?;
+        self.executor.health.update_metrics(|metrics| metrics.uploaded_bytes += size);
+        Ok(etag)
+    }
+
+    /// Deletes `keys`. A missing key counts as deleted.
+    pub async fn delete(&self, keys: &[String]) -> Result<()> {
+        for batch in keys.chunks(MAX_KEYS_PER_DELETE) {
+            let size = PAGE_BYTES * batch.len() as u64 / MAX_KEYS_PER_DELETE as u64;
+            let call = Call { may_hedge: false, ..self.describe_call(true, size) };
+            self.executor.execute(call, || self.backend.delete(batch)).await?;
+        }
+        Ok(())
+    }
+
+    /// Lists one page of the keys that start with `prefix`.
+    pub async fn list_page(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
+        let call = Call { may_hedge: false, ..self.describe_call(false, PAGE_BYTES) };
+        self.executor.execute(call, || self.backend.list(prefix, cursor)).await
+    }
+
+    /// Lists every key that starts with `prefix`. The pages are not read at one instant.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
+        let mut page = self.list_page(prefix, None).await?;
+        let mut objects = std::mem::take(&mut page.objects);
+        while let Some(cursor) = page.next {
+            page = self.list_page(prefix, Some(&cursor)).await?;
+            objects.append(&mut page.objects);
+        }
+        Ok(objects)
+    }
+}

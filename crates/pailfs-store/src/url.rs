@@ -1,0 +1,78 @@
+//! Volume URLs.
+
+use std::fmt;
+use std::str::FromStr;
+
+use object_store::path::Path;
+
+use crate::StoreError;
+
+/// S3 allows 1,024 bytes in a key; the rest is reserved for the keys inside a volume.
+const MAX_PREFIX_BYTES: usize = 768;
+
+/// `s3://bucket/prefix`. The prefix is literal text, as in the AWS CLI: no percent-decoding.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VolumeUrl {
+    pub(crate) bucket: String,
+    /// Empty, or ends with a slash.
+    pub(crate) prefix: String,
+}
+
+impl FromStr for VolumeUrl {
+    type Err = StoreError;
+
+    fn from_str(text: &str) -> Result<Self, StoreError> {
+        let invalid = |cause: &str| {
+            StoreError::InvalidConfiguration(format!(
+                "invalid volume URL: {cause}; expected s3://bucket/prefix"
+            ))
+        };
+        let location = match text.trim().split_once("://") {
+            Some((scheme, location)) if scheme.eq_ignore_ascii_case("s3") => location,
+            _ => return Err(invalid("the scheme is not s3://")),
+        };
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let is_bucket_character = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+        if bucket.is_empty() || !bucket.chars().all(is_bucket_character) {
+            return Err(invalid("a bucket name consists of letters, digits, '-', '.' and '_'"));
+        }
+        let prefix = prefix.trim_end_matches('/');
+        if prefix.starts_with('/') || Path::parse(prefix).is_err() {
+            return Err(invalid(
+                "the prefix has a control character, or an empty, '.' or '..' segment",
+            ));
+        }
+        if prefix.len() > MAX_PREFIX_BYTES {
+            return Err(invalid(&format!("the prefix is longer than {MAX_PREFIX_BYTES} bytes")));
+        }
+        let prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        Ok(Self { bucket: bucket.to_owned(), prefix })
+    }
+}
+
+impl fmt::Display for VolumeUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "s3://{}/{}", self.bucket, self.prefix.trim_end_matches('/'))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn normalizes_equivalent_spellings() {
+        for text in ["s3://b/día 1/x", "s3://b/día 1/x/", " S3://b/día 1/x//\n"] {
+            assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), "s3://b/día 1/x");
+        }
+        assert_eq!("s3://b".parse::<VolumeUrl>().unwrap().prefix, "");
+    }
+
+    #[test]
+    fn rejects_malformed_urls() {
+        for text in ["", "b/x", "gs://b/x", "s3://", "s3:///x", "s3://k:s@b/x", "s3://b//x"] {
+            assert!(text.parse::<VolumeUrl>().is_err(), "{text}");
+        }
+        assert!("s3://b/a/../x".parse::<VolumeUrl>().is_err());
+    }
+}
