@@ -1,0 +1,41 @@
+//! `pailfs gc`.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+
+use crate::connection::connect_for_command;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    url: String,
+    /// Report what would be deleted, and delete nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_gc(arguments: Arguments) -> Result<()> {
+    let report =
+        connect_for_command(&arguments.url).await?.collect_garbage(arguments.dry_run).await?;
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+        return Ok(());
+    }
+    println!(
+        "{} {} retired objects, {} orphaned objects and {} expired leases ({})",
+        if arguments.dry_run { "would delete" } else { "deleted" },
+        report.retired_objects,
+        report.orphaned_objects,
+        report.expired_leases,
+        ByteSize(report.deleted_bytes),
+    );
+    println!(
+        "leases and named snapshots protect {} of retired objects",
+        ByteSize(report.protected_bytes)
+    );
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! `pailfs mount`.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{PathBuf, absolute};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, anyhow};
+use pailfs_engine::{DiskCache, Volume, Writer};
+use pailfs_fuse::{MountConfig, PendingMount, Role};
+use pailfs_vfs::{Namespace, SnapshotSet, WritableDirectory};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+
+pub use super::mount_arguments::Arguments;
+use crate::connection::{connect_volume, parse_url};
+use crate::status::MountStatus;
+use crate::{daemon, logging};
+
+pub async fn run_mount(arguments: Arguments) -> Result<()> {
+    let (url, options) = (parse_url(&arguments.url)?, arguments.build_options()?);
+    if !arguments.foreground && !daemon::is_daemon() {
+        return daemon::start_daemon();
+    }
+    let cache_directory = create_cache_directory(&arguments)?;
+    let default_log_path = (!arguments.foreground).then(|| cache_directory.join("pailfs.log"));
+    let log_file = arguments
+        .log_file
+        .clone()
+        .or(default_log_path)
+        .map(|path| logging::open_log_file(&path))
+        .transpose()?;
+    logging::start_logging(
+        Level::INFO,
+        arguments.log_format,
+        log_file.as_ref().map(|file| file.try_clone()).transpose()?,
+    );
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut wait_for_signal =
+        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+
+    let disk_cache =
+        DiskCache::open(&cache_directory.join("chunks"), arguments.cache_size.as_u64()).await;
+    let disk_cache =
+        disk_cache.with_context(|| format!("cannot open the cache in {cache_directory:?}"))?;
+    let volume = connect_volume(&url, options, Some(disk_cache)).await?;
+    let pending_mount = PendingMount::attach(&arguments.mountpoint, arguments.allow_other)?;
+    let role = tokio::select! {
+        role = open_role(&volume, &arguments) => role.with_context(|| format!("cannot open {url}"))?,
+        () = wait_for_signal() => return Err(anyhow!("interrupted by a signal while opening {url}")),
+    };
+    let status_url = url.to_string();
+    let (mount, attachment, session_end) = pending_mount.serve(MountConfig {
+        volume,
+        role,
+        spill_directory: cache_directory,
+        render_status: Box::new(move |mount| {
+            MountStatus::collect(mount, &status_url).to_json().into()
+        }),
+        started_at: SystemTime::now(),
+    });
+    tracing::info!(%url, mountpoint = ?arguments.mountpoint, writer = arguments.writer, "mounted");
+    if let Some(log_file) = log_file.filter(|_| !arguments.foreground) {
+        daemon::report_ready(&log_file)?;
+    }
+
+    // A file that is still open, or whose process has died, can be in the middle of a commit.
+    let publish_files = tokio::select! {
+        () = mount.wait_for_unmount_request() => true,
+        () = mount.wait_until_unused(), if arguments.exit_when_unused => false,
+        () = wait_for_signal() => mount.stop_if_files_closed().await,
+        _ = session_end => mount.stop_if_files_closed().await,
+    };
+    let result = mount.shut_down(publish_files).await;
+    drop(attachment);
+    tracing::info!(%url, "unmounted");
+    result.map_err(|message| anyhow!(message))
+}
+
+fn create_cache_directory(arguments: &Arguments) -> Result<PathBuf> {
+    let directory = arguments.cache_dir.clone().or_else(|| Some(dirs::cache_dir()?.join("pailfs")));
+    let directory =
+        absolute(directory.context("this user has no home directory; set --cache-dir")?)?;
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+    created.with_context(|| format!("cannot create cache directory {directory:?}"))?;
+    Ok(directory)
+}
+
+async fn open_role(volume: &Arc<Volume>, arguments: &Arguments) -> Result<Role> {
+    Ok(match &arguments.snapshot {
+        Some(name) => Role::Reader(SnapshotSet::open_named(volume, name).await?),
+        None if arguments.writer => {
+            let writer =
+                Writer::open_if(volume, |manifest| Namespace::decode(manifest).map(drop)).await?;
+            Role::Writer(WritableDirectory::new(writer)?)
+        }
+        None => Role::Reader(SnapshotSet::open(volume).await?),
+    })
+}

@@ -1,0 +1,94 @@
+//! The options of `pailfs mount`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use pailfs_engine::{Options, SnapshotName};
+
+use crate::logging::LogFormat;
+
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
+const MAX_SIZE: ByteSize = ByteSize::pib(1);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    pub url: String,
+    /// An empty directory; it is created if it does not exist
+    pub mountpoint: PathBuf,
+    /// Open as the writer: create the volume if it is absent, and fence all older writers
+    #[arg(long)]
+    pub writer: bool,
+    /// Show this named snapshot instead of following the newest version
+    #[arg(long, value_name = "NAME", conflicts_with = "writer")]
+    pub snapshot: Option<SnapshotName>,
+    /// Stay attached instead of returning once the mount is ready
+    #[arg(long)]
+    pub foreground: bool,
+    /// Holds the disk cache, spill files and logs [default: ~/.cache/pailfs]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub cache_dir: Option<PathBuf>,
+    /// The size of this mount's disk cache; 0 disables it
+    #[arg(long, value_name = "SIZE", default_value = "20GiB", value_parser = parse_size)]
+    pub cache_size: ByteSize,
+    /// The memory for caches and upload buffers
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
+    memory_limit: ByteSize,
+    /// How long a sync, a write or a read waits for the store before it fails
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_duration)]
+    sync_timeout: Duration,
+    /// How long a snapshot stays readable after it is superseded or this mount is cut off
+    #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_duration)]
+    lease_duration: Duration,
+    /// How often a writer compacts and collects garbage
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    maintenance_interval: Duration,
+    /// Give all users of this machine full access to the mount
+    #[arg(long)]
+    pub allow_other: bool,
+    /// Exit once MOUNTPOINT/keepalive has been opened and is closed again
+    #[arg(long)]
+    pub exit_when_unused: bool,
+    /// Append the log to FILE [default: standard error with --foreground, else CACHE_DIR/pailfs.log]
+    #[arg(long, value_name = "FILE")]
+    pub log_file: Option<PathBuf>,
+    /// The format of the log
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+fn parse_size(text: &str) -> Result<ByteSize> {
+    let size = text.trim().parse().ok().filter(|size| *size <= MAX_SIZE);
+    size.ok_or_else(|| anyhow!("expected a size such as 512MiB or 20GiB, of at most {MAX_SIZE}"))
+}
+
+fn parse_duration(text: &str) -> Result<Duration> {
+    let valid_range = Duration::from_millis(100)..=Options::MAX_LEASE_DURATION;
+    let duration =
+        humantime::parse_duration(text).ok().filter(|duration| valid_range.contains(duration));
+    duration.ok_or_else(|| anyhow!("expected a duration such as 90s or 5m, from 100ms to 24h"))
+}
+
+impl Arguments {
+    pub fn build_options(&self) -> Result<Options> {
+        let memory_limit = self.memory_limit;
+        ensure!(
+            memory_limit >= MIN_MEMORY_LIMIT,
+            "--memory-limit is {memory_limit}, and must be at least {MIN_MEMORY_LIMIT}"
+        );
+        ensure!(
+            self.lease_duration >= Duration::from_secs(3),
+            "--lease-duration must be at least 3s"
+        );
+        Ok(Options {
+            memory_limit: memory_limit.as_u64(),
+            sync_timeout: self.sync_timeout,
+            lease_duration: self.lease_duration,
+            maintenance_interval: self.maintenance_interval,
+            ..Options::default()
+        })
+    }
+}

@@ -1,0 +1,72 @@
+//! `pailfs snapshot`.
+
+use anyhow::Result;
+use clap::Subcommand;
+use humantime::format_rfc3339_seconds;
+use pailfs_engine::{NamedSnapshotInfo, SnapshotName};
+use serde_json::json;
+
+use crate::connection::connect_for_command;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Keep the newest version under NAME until it is deleted
+    Create {
+        /// The volume: s3://bucket/prefix
+        url: String,
+        /// A name that no other snapshot has
+        name: SnapshotName,
+    },
+    /// List the named snapshots
+    List {
+        /// The volume: s3://bucket/prefix
+        url: String,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete a named snapshot; collection then frees its objects
+    Delete {
+        /// The volume: s3://bucket/prefix
+        url: String,
+        /// The snapshot
+        name: SnapshotName,
+    },
+}
+
+pub async fn run_snapshot(command: Command) -> Result<()> {
+    match command {
+        Command::Create { url, name } => {
+            let version = connect_for_command(&url).await?.create_named_snapshot(&name).await?;
+            println!("created snapshot {name} at version {version}");
+        }
+        Command::Delete { url, name } => {
+            connect_for_command(&url).await?.delete_named_snapshot(&name).await?;
+            println!("deleted snapshot {name}");
+        }
+        Command::List { url, json } => {
+            let volume = connect_for_command(&url).await?;
+            volume.read_manifest().await?;
+            print_snapshots(&volume.list_named_snapshots().await?, json);
+        }
+    }
+    Ok(())
+}
+
+fn print_snapshots(snapshots: &[NamedSnapshotInfo], as_json: bool) {
+    let mut rows = Vec::new();
+    for NamedSnapshotInfo { name, created_at, sync_version, is_confirmed, .. } in snapshots {
+        let created_at = format_rfc3339_seconds(*created_at).to_string();
+        if as_json {
+            rows.push(json!({"name": name.to_string(), "version": sync_version, "created_at": created_at, "complete": is_confirmed}));
+        } else {
+            println!(
+                "{name}\tversion {sync_version}\t{created_at}{}",
+                if *is_confirmed { "" } else { "\tincomplete" }
+            );
+        }
+    }
+    if as_json {
+        println!("{:#}", json!(rows));
+    }
+}

@@ -1,0 +1,79 @@
+//! The `pailfs` command.
+
+mod commands;
+mod connection;
+mod daemon;
+mod logging;
+mod status;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use commands::{gc, mount, snapshot, unmount};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// More threads than this add memory and no throughput.
+const MAX_WORKER_THREADS: usize = 16;
+
+/// Keeps a DuckDB database file in an S3 bucket: one fenced writer, many snapshot readers.
+///
+/// A volume URL is s3://bucket/prefix. The store is configured by AWS_ACCESS_KEY_ID,
+/// AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL.
+#[derive(Parser)]
+#[command(name = "pailfs", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Mount a volume; its files are under MOUNTPOINT/latest
+    Mount(mount::Arguments),
+    /// End a mount; a writer publishes all files first
+    Unmount(unmount::Arguments),
+    /// Show the state of a volume or of a mount
+    Status(commands::status::Arguments),
+    /// Delete the objects that no one can read any more, without fencing the writer
+    Gc(gc::Arguments),
+    /// Create, list and delete named snapshots
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+}
+
+async fn run_command(command: Command) -> anyhow::Result<()> {
+    if !matches!(command, Command::Mount(_)) {
+        logging::start_command_logging();
+    }
+    match command {
+        Command::Mount(arguments) => mount::run_mount(arguments).await,
+        Command::Unmount(arguments) => unmount::run_unmount(&arguments),
+        Command::Status(arguments) => commands::status::run_status(arguments).await,
+        Command::Gc(arguments) => gc::run_gc(arguments).await,
+        Command::Snapshot(command) => snapshot::run_snapshot(command).await,
+    }
+}
+
+fn run_in_runtime(command: Command) -> anyhow::Result<()> {
+    let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(run_command(command));
+    // FUSE threads can still be using the runtime, and end with the process.
+    std::mem::forget(runtime);
+    result
+}
+
+fn main() -> ExitCode {
+    match run_in_runtime(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

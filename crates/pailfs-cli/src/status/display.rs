@@ -1,0 +1,108 @@
+//! The status as text for people.
+
+use std::fmt::{Display, Formatter, Result};
+
+use bytesize::ByteSize;
+
+use super::{BucketStatus, MountStatus, VolumeStatus};
+
+fn write_row(output: &mut Formatter<'_>, label: &str, value: impl Display) -> Result {
+    writeln!(output, "{label:<12} {value}")
+}
+
+impl Display for VolumeStatus {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        write_row(output, "volume", &self.url)?;
+        write_row(output, "version", self.version)?;
+        write_row(
+            output,
+            "writer",
+            format_args!("epoch {}, {}", self.epoch, self.writer_host.escape_debug()),
+        )?;
+        for (name, size) in &self.files {
+            write_row(
+                output,
+                "file",
+                format_args!("{} ({})", name.escape_debug(), ByteSize(*size)),
+            )?;
+        }
+        let [live, stored, retired] =
+            [self.live_bytes, self.stored_bytes, self.retired_bytes].map(ByteSize);
+        write_row(
+            output,
+            "space",
+            format_args!("{live} live, {stored} stored, of which {retired} await deletion"),
+        )
+    }
+}
+
+impl Display for BucketStatus {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        self.volume.fmt(output)?;
+        for lease in &self.leases {
+            let holder = match (&lease.host, lease.version) {
+                (Some(host), Some(version)) => {
+                    let role = if lease.is_writer { "writer" } else { "reader" };
+                    format!("{role} on {}, version {version}", host.escape_debug())
+                }
+                _ => "damaged".to_owned(),
+            };
+            let suffix = if lease.expired { " (expired)" } else { "" };
+            write_row(
+                output,
+                "lease",
+                format_args!("{holder}, renewed {} s ago{suffix}", lease.age_seconds),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for MountStatus {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        write_row(
+            output,
+            "mount",
+            format_args!("{}, pid {}, {} open files", self.role, self.pid, self.open_files),
+        )?;
+        let state = format!("{:?}", self.state).to_lowercase();
+        write_row(
+            output,
+            "state",
+            self.error.as_ref().map_or(state.clone(), |error| format!("{state}: {error}")),
+        )?;
+        if let Some(seconds) = self.staleness_seconds {
+            write_row(output, "staleness", format_args!("{seconds:.1} s"))?;
+        }
+        self.volume.fmt(output)?;
+        let hit_count = self.cache.memory_hits + self.cache.disk_hits;
+        let read_count = hit_count + self.cache.misses;
+        let hit_percent = 100.0 * hit_count as f64 / read_count.max(1) as f64;
+        write_row(
+            output,
+            "cache",
+            format_args!("{hit_percent:.1}% hit rate in {read_count} chunk reads"),
+        )?;
+        let store = &self.store;
+        let (downloaded, uploaded) =
+            (ByteSize(store.downloaded_bytes), ByteSize(store.uploaded_bytes));
+        let requests = format!(
+            "{} requests ({} throttled, {} failed)",
+            store.requests, store.throttled_requests, store.failed_requests
+        );
+        write_row(output, "store", format_args!("{requests}, {downloaded} down, {uploaded} up"))?;
+        if let Some(message) = &self.last_read_error {
+            write_row(output, "read error", message)?;
+        }
+        for (task_name, error) in &self.task_errors {
+            let suffix = if error.recovered { ", recovered" } else { "" };
+            let age = error.age_seconds;
+            write_row(
+                output,
+                "task error",
+                format_args!("{task_name}, {age:.0} s ago{suffix}: {}", error.message),
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! The state of a volume and of a mount, for `pailfs status` and `status.json`.
+
+mod display;
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use pailfs_engine::format::Manifest;
+use pailfs_engine::{CacheMetrics, Epoch, Error, TaskError, Version, Volume};
+use pailfs_fuse::{Mount, Role};
+use pailfs_store::StoreMetrics;
+use pailfs_vfs::{FileRecord, Namespace};
+use serde::{Deserialize, Serialize};
+
+/// The promised bound on a reader's staleness.
+const MAX_STALENESS_SECONDS: f64 = 15.0;
+
+/// What one manifest says.
+#[derive(Serialize, Deserialize)]
+pub struct VolumeStatus {
+    pub url: String,
+    /// The version of the last sync.
+    pub version: Version,
+    pub manifest_version: Version,
+    pub epoch: Epoch,
+    pub writer_host: String,
+    /// The size of each file.
+    pub files: BTreeMap<String, u64>,
+    /// This and the next two are as of the writer's last flush.
+    pub live_bytes: u64,
+    pub stored_bytes: u64,
+    pub retired_bytes: u64,
+}
+
+impl VolumeStatus {
+    fn new(
+        url: &str,
+        manifest: &Manifest,
+        files: impl IntoIterator<Item = (String, FileRecord)>,
+    ) -> Self {
+        let table_bytes: u64 = manifest.list_tables().map(|(_, size)| u64::from(size)).sum();
+        Self {
+            url: url.to_owned(),
+            version: manifest.sync_version,
+            manifest_version: manifest.version,
+            epoch: manifest.epoch,
+            writer_host: manifest.writer_host.clone(),
+            files: files.into_iter().map(|(name, file)| (name, file.size)).collect(),
+            live_bytes: manifest.usage.live_bytes,
+            stored_bytes: manifest.usage.log_bytes + manifest.usage.retired_bytes + table_bytes,
+            retired_bytes: manifest.usage.retired_bytes,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct LeaseStatus {
+    /// `None` for a damaged lease, as is `version`.
+    pub host: Option<String>,
+    pub version: Option<Version>,
+    pub is_writer: bool,
+    /// The time since the last renewal. It uses this machine's clock, and is for display only.
+    pub age_seconds: u64,
+    pub expired: bool,
+}
+
+/// What the bucket says about a volume.
+#[derive(Serialize)]
+pub struct BucketStatus {
+    #[serde(flatten)]
+    pub volume: VolumeStatus,
+    pub leases: Vec<LeaseStatus>,
+}
+
+impl BucketStatus {
+    pub async fn collect(volume: &Volume, url: &str) -> Result<Self> {
+        let ((manifest, _), leases) =
+            tokio::try_join!(volume.read_manifest(), volume.read_leases())?;
+        let now = SystemTime::now();
+        let leases = leases.iter().map(|lease| {
+            let record = lease.record.as_ref().ok();
+            LeaseStatus {
+                host: record.map(|record| record.host.clone()),
+                version: record.map(|record| record.version),
+                is_writer: record.is_some_and(|record| record.writer_epoch.is_some()),
+                age_seconds: now.duration_since(lease.renewed_at).unwrap_or_default().as_secs(),
+                expired: lease.is_expired(now, manifest.epoch),
+            }
+        });
+        Ok(Self {
+            volume: VolumeStatus::new(url, &manifest, Namespace::decode(&manifest)?.files),
+            leases: leases.collect(),
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MountState {
+    Ok,
+    /// A reader that has not confirmed its snapshot within the freshness bound.
+    Stale,
+    Fenced,
+    Failed,
+}
+
+/// What a running mount knows. Collecting it sends no request.
+#[derive(Serialize, Deserialize)]
+pub struct MountStatus {
+    pub role: String,
+    pub pid: u32,
+    pub state: MountState,
+    pub error: Option<String>,
+    pub fenced_by_epoch: Option<Epoch>,
+    /// `None` for a writer.
+    pub staleness_seconds: Option<f64>,
+    pub last_read_error: Option<String>,
+    pub open_files: usize,
+    #[serde(flatten)]
+    pub volume: VolumeStatus,
+    pub cache: CacheMetrics,
+    pub store: StoreMetrics,
+    pub task_errors: BTreeMap<String, TaskError>,
+}
+
+impl MountStatus {
+    pub fn collect(mount: &Mount, url: &str) -> Self {
+        let (role, snapshot, error, staleness_seconds) = match mount.get_role() {
+            Role::Writer(directory) => {
+                let writer = directory.get_writer();
+                ("writer", writer.get_snapshot(), writer.check_failure().err(), None)
+            }
+            Role::Reader(snapshots) => {
+                let error = snapshots.get_reader().and_then(|reader| reader.get_manifest_error());
+                let staleness =
+                    snapshots.get_freshness().staleness_seconds.into_values().next_back();
+                ("reader", snapshots.get_latest_snapshot(), error, staleness)
+            }
+        };
+        let (state, fenced_by_epoch) = match &error {
+            Some(Error::Fenced(epoch)) => (MountState::Fenced, Some(*epoch)),
+            Some(_) => (MountState::Failed, None),
+            None if staleness_seconds.is_some_and(|seconds| seconds > MAX_STALENESS_SECONDS) => {
+                (MountState::Stale, None)
+            }
+            None => (MountState::Ok, None),
+        };
+        let volume = mount.get_volume();
+        let mut task_errors = volume.get_task_errors();
+        Self {
+            role: role.to_owned(),
+            pid: std::process::id(),
+            state,
+            error: error.map(|error| error.to_string()),
+            fenced_by_epoch,
+            staleness_seconds,
+            last_read_error: task_errors.remove("read").map(|error| error.message),
+            open_files: mount.count_open_files(),
+            volume: VolumeStatus::new(url, snapshot.get_manifest(), mount.get_role().list_files()),
+            cache: volume.get_cache_metrics(),
+            store: volume.get_store().get_metrics(),
+            task_errors,
+        }
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("all map keys are strings") + "\n"
+    }
+}

@@ -1,0 +1,154 @@
+//! The caches of chunks and tables.
+//!
+//! Chunks are keyed by content hash. An entry therefore survives compaction, is shared by all
+//! snapshots, and can never stand in for other bytes, such as those of a fenced writer.
+
+use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table, VolumeId};
+use crate::{DiskCache, Options};
+
+/// The rest holds entries that have not been reused yet, such as prefetched chunks.
+const HOT_FRACTION: f64 = 0.7;
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// A slow disk slows inserts down; a stalled one is skipped.
+const DISK_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub(crate) struct SizeWeighter;
+
+impl Weighter<ContentHash, Bytes> for SizeWeighter {
+    fn weight(&self, _: &ContentHash, content: &Bytes) -> u64 {
+        content.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+impl Weighter<ObjectId, Arc<Table>> for SizeWeighter {
+    fn weight(&self, _: &ObjectId, table: &Arc<Table>) -> u64 {
+        table.get_memory_bytes() + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The hasher has a fixed seed, so that eviction is repeatable in a simulation.
+type MemoryCache<K, V> = Cache<K, V, SizeWeighter, BuildHasherDefault<DefaultHasher>>;
+pub(crate) type TableCache = MemoryCache<ObjectId, Arc<Table>>;
+
+pub(crate) fn create_memory_cache<K: Eq + Hash, V: Clone>(capacity_bytes: u64) -> MemoryCache<K, V>
+where
+    SizeWeighter: Weighter<K, V>,
+{
+    let options = OptionsBuilder::new()
+        .shards(1)
+        .hot_allocation(HOT_FRACTION)
+        .weight_capacity(capacity_bytes)
+        .estimated_items_capacity((capacity_bytes / u64::from(MAX_CHUNK_BYTES)) as usize + 1)
+        .build()
+        .expect("both capacities are set");
+    Cache::with_options(options, SizeWeighter, Default::default(), DefaultLifecycle::default())
+}
+
+/// Where the chunks that callers read were found, since the process started.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct CacheMetrics {
+    /// Found in memory.
+    pub memory_hits: u64,
+    /// Found on disk.
+    pub disk_hits: u64,
+    /// Not found.
+    pub misses: u64,
+}
+
+pub(crate) struct ChunkCache {
+    memory: MemoryCache<ContentHash, Bytes>,
+    disk: Option<DiskCache>,
+    memory_hits: AtomicU64,
+    disk_hits: AtomicU64,
+    misses: AtomicU64,
+}
+
+fn to_disk_key(hash: ContentHash) -> u128 {
+    u128::from_le_bytes(hash.0)
+}
+
+impl ChunkCache {
+    pub fn new(options: &Options, disk: Option<DiskCache>) -> Self {
+        Self {
+            memory: create_memory_cache(options.get_chunk_cache_bytes()),
+            disk,
+            memory_hits: AtomicU64::new(0),
+            disk_hits: AtomicU64::new(0),
+            misses: AtomicU64::new(0),
+        }
+    }
+
+    pub fn contains(&self, hash: ContentHash) -> bool {
+        self.memory.contains_key(&hash)
+            || self.disk.as_ref().is_some_and(|disk| disk.contains(to_disk_key(hash)))
+    }
+
+    pub fn get_from_memory(&self, hash: ContentHash) -> Option<Bytes> {
+        self.memory.get(&hash)
+    }
+
+    pub async fn get(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
+        if let Some(content) = self.get_from_memory(hash) {
+            self.memory_hits.fetch_add(1, Relaxed);
+            return Some(content);
+        }
+        let content = self.get_from_disk(volume_id, hash).await;
+        if content.is_some() { &self.disk_hits } else { &self.misses }.fetch_add(1, Relaxed);
+        content
+    }
+
+    async fn get_from_disk(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
+        let disk = self.disk.as_ref()?;
+        let content = disk.get(to_disk_key(hash)).await?;
+        if ContentHash::compute(volume_id, &content) != hash {
+            tracing::warn!("discarding a damaged entry of the disk cache");
+            disk.remove(to_disk_key(hash));
+            return None;
+        }
+        self.insert_in_memory(hash, content.clone());
+        Some(content)
+    }
+
+    pub fn insert_in_memory(&self, hash: ContentHash, content: Bytes) {
+        self.memory.insert(hash, content);
+    }
+
+    /// Queues a write to the disk cache. Waits only while the queue is full.
+    pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes) {
+        if let Some(disk) = &self.disk {
+            timeout(DISK_QUEUE_TIMEOUT, disk.insert(to_disk_key(hash), content))
+                .await
+                .unwrap_or(());
+        }
+    }
+
+    pub fn get_disk_error(&self) -> Option<String> {
+        self.disk.as_ref()?.get_last_error()
+    }
+
+    pub fn get_metrics(&self) -> CacheMetrics {
+        CacheMetrics {
+            memory_hits: self.memory_hits.load(Relaxed),
+            disk_hits: self.disk_hits.load(Relaxed),
+            misses: self.misses.load(Relaxed),
+        }
+    }
+
+    pub async fn close(&self) {
+        if let Some(disk) = &self.disk {
+            disk.close().await;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The object index in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::format::{Manifest, ObjectId, ObjectRecord};
+use crate::index::Scan;
+use crate::{Result, Version, Volume};
+
+/// Every object that one manifest knows.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    /// The version of that manifest.
+    pub version: Version,
+    pub records: BTreeMap<ObjectId, ObjectRecord>,
+    /// The tables that its layers list. They get a record when they are retired.
+    tables: BTreeSet<ObjectId>,
+}
+
+impl Catalog {
+    /// Advances to `manifest`, reading only the layers that are new since the last update.
+    pub async fn update(&mut self, volume: &Volume, manifest: &Manifest) -> Result<()> {
+        let layers = &manifest.objects.layers;
+        let unchanged_count =
+            layers.iter().take_while(|layer| layer.version <= self.version).count();
+        // If the update is interrupted, the next one starts from nothing.
+        self.version = Version(0);
+        if unchanged_count == 0 {
+            // A merge into the oldest layer drops the entries that delete a key.
+            self.records.clear();
+        }
+        let mut scan = Scan::new(volume, &layers[unchanged_count..], None);
+        while let Some((object_id, record)) = scan.read_next().await? {
+            match record {
+                Some(record) => self.records.insert(object_id, record),
+                None => self.records.remove(&object_id),
+            };
+        }
+        self.tables = manifest.list_tables().map(|(object_id, _)| object_id).collect();
+        self.version = manifest.version;
+        Ok(())
+    }
+
+    pub fn contains(&self, object_id: &ObjectId) -> bool {
+        self.records.contains_key(object_id) || self.tables.contains(object_id)
+    }
+
+    pub fn list_retired(&self) -> Vec<(ObjectId, ObjectRecord)> {
+        let retired = self.records.iter().filter(|(_, record)| record.retired.is_some());
+        retired.map(|(&object_id, &record)| (object_id, record)).collect()
+    }
+}

@@ -1,0 +1,156 @@
+//! Garbage collection: deciding which objects no one can read any more.
+//!
+//! A round reads the store's time, **then** the manifest, **then** the leases, **then** the named
+//! snapshots. Each step covers what the next can miss:
+//!
+//! 1. A lease that is renewed after the time was read looks younger, never older.
+//! 2. A lease that is written after the listing belongs to a reader that reads the manifest
+//!    later still, and so never needs what this round's manifest has retired.
+//! 3. `snapshot create` releases its lease only after the snapshot is stored, so a round that
+//!    misses the lease finds the snapshot.
+//!
+//! What is garbage stays garbage, so a round may be paused or fenced at any step.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use pailfs_store::{ObjectInfo, PROBE_PREFIX};
+use serde::Serialize;
+
+use crate::catalog::Catalog;
+use crate::format::{ObjectId, ObjectRecord};
+use crate::keys::is_random_key;
+use crate::{Epoch, Error, Result, Version, Volume};
+
+/// A probe takes seconds. Deleting one early makes it fail, and loses nothing.
+const PROBE_LIFETIME: Duration = Duration::from_secs(60 * 60);
+/// A concurrent writer can delete the tables of the manifest that a standalone round has read.
+const MAX_CATALOG_ATTEMPTS: usize = 3;
+
+/// What a round of collection deleted, or would delete.
+#[derive(Debug, Default, Clone, Serialize)]
+pub struct CollectionReport {
+    /// Objects that were published and later retired.
+    pub retired_objects: u64,
+    /// Objects that were uploaded and can never be published.
+    pub orphaned_objects: u64,
+    /// The size of both kinds.
+    pub deleted_bytes: u64,
+    /// Leases that have expired.
+    pub expired_leases: u64,
+    /// The size of the retired objects that leases or named snapshots still protect.
+    pub protected_bytes: u64,
+}
+
+/// What the leases and named snapshots protect.
+pub(crate) struct Protection {
+    /// This version and every later one may be in use.
+    oldest_version: Version,
+    named_versions: BTreeSet<Version>,
+    pub expired_lease_keys: Vec<String>,
+}
+
+impl Protection {
+    pub fn allows_deletion(&self, record: &ObjectRecord) -> bool {
+        record.retired.is_some_and(|retired| {
+            let first_named_version = self.named_versions.range(record.added..).next();
+            retired <= self.oldest_version
+                && first_named_version.is_none_or(|&named| named >= retired)
+        })
+    }
+}
+
+/// The manifest that a round read after the store's time.
+pub(crate) struct RoundBasis {
+    pub store_time: SystemTime,
+    pub epoch: Epoch,
+    /// The manifest's version, or an older one that the collecting process itself still uses.
+    pub version: Version,
+    /// A writer's own lease is replaced by `version`, which is more recent.
+    pub is_writer: bool,
+}
+
+impl Volume {
+    /// Reads the leases, and then the named snapshots.
+    pub(crate) async fn read_protection(&self, basis: &RoundBasis) -> Result<Protection> {
+        let mut oldest_version = basis.version;
+        let mut expired_lease_keys = Vec::new();
+        for lease in self.read_leases().await? {
+            if lease.is_expired(basis.store_time, basis.epoch) {
+                expired_lease_keys.push(lease.key);
+                continue;
+            }
+            let record = lease.record?;
+            if !(basis.is_writer && record.writer_epoch == Some(basis.epoch)) {
+                oldest_version = oldest_version.min(record.version);
+            }
+        }
+        let named_versions =
+            self.list_named_snapshots().await?.iter().map(|named| named.version).collect();
+        Ok(Protection { oldest_version, named_versions, expired_lease_keys })
+    }
+
+    /// Whether the listed `object` can never be published. `is_abandoned` says that of an object
+    /// that `catalog` does not know. Upload age is never the test.
+    pub(crate) fn is_orphan(
+        &self,
+        object: &ObjectInfo,
+        store_time: SystemTime,
+        catalog: &Catalog,
+        is_abandoned: impl Fn(&ObjectId) -> bool,
+    ) -> bool {
+        match ObjectId::parse_key(&object.key, self.get_id()) {
+            Some(object_id) => !catalog.contains(&object_id) && is_abandoned(&object_id),
+            None => {
+                is_random_key(&object.key, PROBE_PREFIX)
+                    && store_time
+                        .duration_since(object.modified_at)
+                        .is_ok_and(|age| age > PROBE_LIFETIME)
+            }
+        }
+    }
+
+    /// Runs one round without fencing anyone. With `dry_run`, only reports what it would delete.
+    pub async fn collect_garbage(&self, dry_run: bool) -> Result<CollectionReport> {
+        // The clock probe must not write to a prefix that holds no volume.
+        self.read_manifest().await?;
+        let store_time = self.store.read_store_time().await?;
+        let (catalog, epoch) = self.read_catalog().await?;
+        let basis = RoundBasis { store_time, epoch, version: catalog.version, is_writer: false };
+        let protection = self.read_protection(&basis).await?;
+        let mut keys = protection.expired_lease_keys.clone();
+        let mut report =
+            CollectionReport { expired_leases: keys.len() as u64, ..Default::default() };
+        for object in self.store.list("").await? {
+            let object_id = ObjectId::parse_key(&object.key, self.get_id());
+            let record = object_id.and_then(|object_id| catalog.records.get(&object_id));
+            if record.is_some_and(|record| protection.allows_deletion(record)) {
+                report.retired_objects += 1;
+            } else if self.is_orphan(&object, store_time, &catalog, |id| id.epoch < epoch) {
+                report.orphaned_objects += 1;
+            } else {
+                report.protected_bytes += record.and_then(|r| r.retired).map_or(0, |_| object.size);
+                continue;
+            }
+            report.deleted_bytes += object.size;
+            keys.push(object.key);
+        }
+        if !dry_run {
+            self.store.delete(&keys).await?;
+        }
+        Ok(report)
+    }
+
+    async fn read_catalog(&self) -> Result<(Catalog, Epoch)> {
+        let mut catalog = Catalog::default();
+        let mut attempt_count = 0;
+        loop {
+            let (manifest, _) = self.read_manifest().await?;
+            attempt_count += 1;
+            match catalog.update(self, &manifest).await {
+                Err(Error::Corrupt { .. }) if attempt_count < MAX_CATALOG_ATTEMPTS => {}
+                result => return result.map(|()| (catalog, manifest.epoch)),
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Engine errors.
+
+use std::time::Duration;
+
+use pailfs_store::StoreError;
+
+use crate::Epoch;
+use crate::format::FORMAT_VERSION;
+
+/// The result of an engine operation.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why an engine operation failed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// A newer writer has opened the volume. Permanent.
+    #[error("this writer was fenced by epoch {0}: a newer writer has opened the volume")]
+    Fenced(Epoch),
+    /// The store did not confirm a write in time. Permanent, and the write may still land.
+    #[error(
+        "the store confirmed no write for {timeout:?}; the outcome of the last sync is unknown ({cause})"
+    )]
+    WriteTimeout {
+        /// The configured sync timeout.
+        timeout: Duration,
+        /// The store's last error.
+        cause: String,
+    },
+    /// The writer or reader has been closed.
+    #[error("the volume has been closed")]
+    Closed,
+    /// There is no manifest under the URL.
+    #[error("the volume does not exist: there is no manifest under its URL")]
+    VolumeNotFound,
+    /// The manifest vanished, or is not a successor of the one read before. Permanent.
+    #[error("the volume was deleted or replaced while in use: {0}")]
+    VolumeReplaced(String),
+    /// A new volume would share its prefix with other objects.
+    #[error("cannot create a volume: the prefix is not empty and holds other data, such as {0:?}")]
+    PrefixNotEmpty(String),
+    /// An object was written by a newer release.
+    #[error(
+        "{key} has format version {found}, and this pailfs reads only {FORMAT_VERSION}; upgrade pailfs"
+    )]
+    UnsupportedFormat {
+        /// The object's key.
+        key: String,
+        /// The object's format version.
+        found: u32,
+    },
+    /// Stored bytes are not what was written, or an object is missing.
+    #[error("object {key} is damaged: {cause}")]
+    Corrupt {
+        /// The object's key.
+        key: String,
+        /// What check failed.
+        cause: String,
+    },
+    /// The lease ran out during an operation that depends on it.
+    #[error("the lease expired before the operation completed")]
+    LeaseExpired,
+    /// The caller's input is invalid.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// A store request failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Error {
+    /// Creates a [`Error::Corrupt`] for the object `key`.
+    pub fn corrupt(key: &str, cause: impl ToString) -> Self {
+        Self::Corrupt { key: key.to_owned(), cause: cause.to_string() }
+    }
+}

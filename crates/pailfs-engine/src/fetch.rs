@@ -1,0 +1,134 @@
+//! Reading chunks: from the cache, or by one shared and coalesced request.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use pailfs_store::Priority;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+
+use crate::format::{ChunkRef, ContentHash, Location, decode_chunk};
+use crate::{Result, Volume};
+
+/// A gap of this size takes under a millisecond to transfer, which is cheaper than a request.
+const MAX_GAP_BYTES: u64 = 64 << 10;
+/// A request of this size spends about a fifth of its time on the transfer.
+const MAX_REQUEST_BYTES: u64 = 2 << 20;
+
+/// The download of one chunk. Everyone who needs the same content waits for it.
+struct Download {
+    chunk: ChunkRef,
+    result: SetOnce<Result<Bytes>>,
+}
+
+/// The downloads in progress.
+#[derive(Default)]
+pub(crate) struct Downloads(Mutex<HashMap<ContentHash, Arc<Download>>>);
+
+/// Splits `items`, which are sorted by location, into runs that one request each should read.
+pub(crate) fn group_into_requests<T>(items: &[T], locate: impl Fn(&T) -> Location) -> Vec<&[T]> {
+    let mut requests = Vec::new();
+    let mut start = 0;
+    for end in 1..=items.len() {
+        let (first, last) = (locate(&items[start]), locate(&items[end - 1]));
+        let continues = items.get(end).map(&locate).is_some_and(|next| {
+            next.object_id == first.object_id
+                && next.get_range().start <= last.get_range().end + MAX_GAP_BYTES
+                && next.get_range().end <= first.get_range().start + MAX_REQUEST_BYTES
+        });
+        if !continues {
+            requests.push(&items[start..end]);
+            start = end;
+        }
+    }
+    requests
+}
+
+impl Volume {
+    /// Reads and verifies `chunks`, one group from [`group_into_requests`], bypassing the cache.
+    pub(crate) async fn download_chunks(
+        &self,
+        chunks: &[ChunkRef],
+        priority: Priority,
+    ) -> Vec<Result<Bytes>> {
+        let (first, last) = (chunks[0].location, chunks[chunks.len() - 1].location);
+        let start = first.get_range().start;
+        let reply = self.read_object(first.object_id, start..last.get_range().end, priority).await;
+        let decode = |chunk: &ChunkRef| {
+            let stored = chunk.location.slice_from(reply.as_ref().map_err(Clone::clone)?, start);
+            decode_chunk(self.get_id(), chunk, stored.as_deref())
+        };
+        chunks.iter().map(decode).collect()
+    }
+
+    /// Returns the content of `chunks`, which the caller has not found in the cache.
+    pub(crate) async fn fetch_chunks(
+        self: &Arc<Self>,
+        chunks: &[ChunkRef],
+        priority: Priority,
+    ) -> Result<Vec<Bytes>> {
+        let downloads = self.start_downloads(chunks, priority);
+        let wait_for_chunk = async |(chunk, download): (&ChunkRef, Arc<Download>)| {
+            match download.result.wait().await {
+                // The shared download used another copy, for example one that has been collected.
+                Err(_) if download.chunk.location != chunk.location => {
+                    self.download_chunks(&[*chunk], priority).await.remove(0)
+                }
+                result => result.clone(),
+            }
+        };
+        try_join_all(chunks.iter().zip(downloads).map(wait_for_chunk)).await
+    }
+
+    /// Returns a download for each of `chunks`, starting those that are not in progress.
+    fn start_downloads(
+        self: &Arc<Self>,
+        chunks: &[ChunkRef],
+        priority: Priority,
+    ) -> Vec<Arc<Download>> {
+        let mut started = Vec::new();
+        let mut in_progress = self.downloads.0.lock();
+        let join_or_start = |&chunk: &ChunkRef| {
+            if let Some(download) = in_progress.get(&chunk.hash) {
+                return download.clone();
+            }
+            // A download can have ended since the caller looked in the cache.
+            let cached = self.cache.get_from_memory(chunk.hash).map(Ok);
+            let download = Arc::new(Download { chunk, result: SetOnce::new_with(cached) });
+            if !download.result.initialized() {
+                in_progress.insert(chunk.hash, download.clone());
+                started.push(download.clone());
+            }
+            download
+        };
+        let downloads = chunks.iter().map(join_or_start).collect();
+        drop(in_progress);
+        started.sort_by_key(|download| download.chunk.location);
+        for request in group_into_requests(&started, |download| download.chunk.location) {
+            // A task of its own, so that cancelling the first caller does not strand the others.
+            let task = self.clone().run_request(request.to_vec(), priority);
+            self.store.get_platform().spawn_task(Box::pin(task));
+        }
+        downloads
+    }
+
+    async fn run_request(self: Arc<Self>, downloads: Vec<Arc<Download>>, priority: Priority) {
+        let chunks: Vec<ChunkRef> = downloads.iter().map(|download| download.chunk).collect();
+        let results = self.download_chunks(&chunks, priority).await;
+        for (download, result) in downloads.iter().zip(&results) {
+            match result {
+                Ok(content) => self.cache.insert_in_memory(download.chunk.hash, content.clone()),
+                Err(_) => drop(self.downloads.0.lock().remove(&download.chunk.hash)),
+            }
+            download.result.set(result.clone()).expect("only this task completes the download");
+        }
+        for (chunk, result) in chunks.iter().zip(results) {
+            if let Ok(content) = result {
+                self.cache.insert_on_disk(chunk.hash, content).await;
+                self.downloads.0.lock().remove(&chunk.hash);
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The manifest: the root of everything in a volume.
+//!
+//! Invariants:
+//!
+//! - Every object that a manifest refers to was stored before the manifest was sent, or is
+//!   carried inline by that manifest.
+//! - No two manifests have the same bytes, since an ETag can be the MD5 of the body: each has a
+//!   new version, and rivals for one version differ in their writer id.
+//! - Its size does not depend on the number of commits.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ChunkRef, Envelope, Index, ObjectId, Value, VolumeId, WriterId};
+use crate::{ChunkKey, Epoch, Version};
+
+/// How many replaced writers can still learn whether their last write landed.
+const MAX_PREVIOUS_WRITERS: usize = 16;
+
+/// One version of a volume.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Distinguishes the volume from an earlier or later one under the same URL.
+    pub volume_id: VolumeId,
+    /// Increases by one with each manifest.
+    pub version: Version,
+    /// The last version that changed chunks or metadata. Later ones only moved them.
+    pub sync_version: Version,
+    /// The epoch of the current writer.
+    pub epoch: Epoch,
+    /// The current writer.
+    pub writer_id: WriterId,
+    /// The host and process of the current writer, for operators.
+    pub writer_host: String,
+    /// The most recently replaced writers, oldest first.
+    pub previous_writers: Vec<WriterRecord>,
+    /// The file layer's namespace. The engine does not interpret it.
+    pub metadata: Bytes,
+    /// Where each chunk is stored.
+    pub chunks: Index<ChunkKey, ChunkRef>,
+    /// The liveness record of each log object, and of each table that no layer lists any more.
+    pub objects: Index<ObjectId, ObjectRecord>,
+    /// Totals as of the last flush.
+    pub usage: Usage,
+    /// Whole log objects that may not be stored under their own key yet.
+    pub inline_objects: BTreeMap<ObjectId, Bytes>,
+}
+
+/// A writer that has been replaced.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct WriterRecord {
+    /// The writer.
+    pub writer_id: WriterId,
+    /// The last version that it published.
+    pub last_version: Version,
+}
+
+/// The liveness of an object. The versions from `added` up to, but without, `retired` may refer
+/// to it. [`Version`] 0 stands for the version of the layer that holds the record, which is not
+/// known when a table is written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectRecord {
+    /// The size of the object.
+    pub size: u32,
+    /// The stored size of all chunks in the object, which is the offset of its index.
+    pub data_bytes: u32,
+    /// The stored size of the chunks that the flushed layers refer to.
+    pub live_bytes: u32,
+    /// The first version that refers to the object.
+    pub added: Version,
+    /// A version from which on nothing refers to the object.
+    pub retired: Option<Version>,
+}
+
+impl ObjectRecord {
+    /// The placeholder for the version of the record's layer.
+    pub const LAYER_VERSION: Version = Version(0);
+}
+
+impl Value for ObjectRecord {
+    fn resolve(self, layer_version: Version) -> Self {
+        let resolve =
+            |version| if version == Self::LAYER_VERSION { layer_version } else { version };
+        Self { added: resolve(self.added), retired: self.retired.map(resolve), ..self }
+    }
+}
+
+/// How much a volume stores.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// The number of chunks.
+    pub chunk_count: u64,
+    /// The stored size of those chunks.
+    pub live_bytes: u64,
+    /// The size of the log objects that are not retired.
+    pub log_bytes: u64,
+    /// The size of the objects that are retired and not yet deleted.
+    pub retired_bytes: u64,
+}
+
+impl Envelope for Manifest {
+    const MAGIC: &[u8; 8] = b"pailfsMF";
+
+    fn validate(&self) -> Result<(), &'static str> {
+        let counters_are_valid = self.sync_version <= self.version
+            && self.epoch.0 <= self.version.0
+            && self.version.0 < u64::MAX / 2;
+        if counters_are_valid && self.chunks.is_well_formed() && self.objects.is_well_formed() {
+            Ok(())
+        } else {
+            Err("its counters or index layers are inconsistent")
+        }
+    }
+}
+
+impl Manifest {
+    /// Returns a copy with the next version.
+    pub fn create_successor(&self) -> Self {
+        Self { version: Version(self.version.0 + 1), ..self.clone() }
+    }
+
+    /// Returns the successor by which `writer_id` takes the volume over.
+    pub fn create_takeover(&self, writer_id: WriterId, writer_host: &str) -> Self {
+        let mut next = self.create_successor();
+        if self.epoch == Epoch(0) {
+            next.sync_version = next.version;
+        } else {
+            let replaced = WriterRecord { writer_id: self.writer_id, last_version: self.version };
+            next.previous_writers.push(replaced);
+        }
+        next.previous_writers
+            .drain(..next.previous_writers.len().saturating_sub(MAX_PREVIOUS_WRITERS));
+        Self { epoch: Epoch(self.epoch.0 + 1), writer_id, writer_host: writer_host.into(), ..next }
+    }
+
+    /// Returns the last version of the replaced writer `writer_id`, if it is still recorded.
+    pub fn find_last_version(&self, writer_id: WriterId) -> Option<Version> {
+        let record = self.previous_writers.iter().find(|record| record.writer_id == writer_id);
+        record.map(|record| record.last_version)
+    }
+
+    /// Returns the id and size of each table of both indexes.
+    pub fn list_tables(&self) -> impl Iterator<Item = (ObjectId, u32)> {
+        let chunk_tables = self.chunks.list_tables().map(|table| (table.object_id, table.size));
+        chunk_tables.chain(self.objects.list_tables().map(|table| (table.object_id, table.size)))
+    }
+}

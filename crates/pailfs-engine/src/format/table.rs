@@ -1,0 +1,61 @@
+//! Sorted tables: index entries in key order, in pages that are decoded only when needed.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Envelope, Key, Value, decode_value, encode_value};
+use crate::{Error, Result};
+
+/// A lookup decodes one page, so pages are small.
+const PAGE_ENTRY_COUNT: usize = 32;
+
+/// A table in memory. Its pages stay encoded, which takes about half the memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Table {
+    pages: Vec<Bytes>,
+}
+
+impl Envelope for Table {
+    const MAGIC: &[u8; 8] = b"pailfsTB";
+}
+
+impl Table {
+    /// Builds a table from `entries`, which are sorted by key.
+    pub fn build<K: Key, V: Value>(entries: &[Entry<K, V>]) -> Self {
+        let pages = entries.chunks(PAGE_ENTRY_COUNT).map(|page| encode_value(&page).into());
+        Self { pages: pages.collect() }
+    }
+
+    /// Returns the approximate memory use.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.pages.iter().map(|page| (page.len() + size_of::<Bytes>()) as u64).sum()
+    }
+
+    /// Returns the entry for `key`. Errors name the table as `table_key`.
+    pub fn find_entry<K: Key, V: Value>(
+        &self,
+        table_key: &str,
+        key: &K,
+    ) -> Result<Option<Entry<K, V>>> {
+        let (mut low, mut high) = (0, self.pages.len());
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            // A page starts with its entry count and its first key.
+            let ((_, first_key), _) = postcard::take_from_bytes::<(usize, K)>(&self.pages[middle])
+                .map_err(|error| Error::corrupt(table_key, error))?;
+            if first_key <= *key { low = middle } else { high = middle }
+        }
+        let Some(page) = self.pages.get(low) else { return Ok(None) };
+        let entries: Vec<Entry<K, V>> = decode_value(table_key, page)?;
+        Ok(entries.into_iter().find(|entry| entry.0 == *key))
+    }
+
+    /// Returns all entries. Errors name the table as `table_key`.
+    pub fn decode_entries<K: Key, V: Value>(&self, table_key: &str) -> Result<Vec<Entry<K, V>>> {
+        let mut entries = Vec::new();
+        for page in &self.pages {
+            entries.extend(decode_value::<Vec<Entry<K, V>>>(table_key, page)?);
+        }
+        Ok(entries)
+    }
+}

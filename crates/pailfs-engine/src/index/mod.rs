@@ -1,0 +1,45 @@
+//! Reading and writing the layers of an index. The chunk index and the object index share it.
+
+mod build;
+mod lookup;
+mod scan;
+
+use std::sync::Arc;
+
+pub(crate) use build::{LayerBuilder, StoredLayer};
+use pailfs_store::Priority;
+pub(crate) use scan::Scan;
+
+use crate::format::{ContentHash, Envelope, Layer, Table, TableRef};
+use crate::{Error, Result, Volume};
+
+/// Adjacent layers of an index, oldest first.
+pub(crate) type Layers<K, V> = [Arc<Layer<K, V>>];
+
+impl Volume {
+    /// Reads and verifies a table, bypassing the cache.
+    pub(crate) async fn download_table<K>(
+        &self,
+        table: &TableRef<K>,
+        priority: Priority,
+    ) -> Result<Arc<Table>> {
+        let key = table.object_id.format_key(self.get_id());
+        let body = self.read_object(table.object_id, 0..u64::from(table.size), priority).await?;
+        if ContentHash::compute(self.get_id(), &body) != table.hash {
+            return Err(Error::corrupt(&key, "its checksum does not match"));
+        }
+        Table::decode(&key, &body).map(Arc::new)
+    }
+
+    /// Returns a table through the cache. A table is read whole: at about 1.4 MB it takes one
+    /// round trip, where a directory and a page would take two.
+    pub(crate) async fn load_table<K>(
+        &self,
+        table: &TableRef<K>,
+        priority: Priority,
+    ) -> Result<Arc<Table>> {
+        self.tables
+            .get_or_insert_async(&table.object_id, self.download_table(table, priority))
+            .await
+    }
+}

@@ -1,0 +1,60 @@
+//! The names of the objects in a volume.
+
+use crate::Epoch;
+use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
+
+pub(crate) const MANIFEST_KEY: &str = "manifest";
+pub(crate) const TAKEOVER_KEY: &str = "takeover";
+pub(crate) const LEASE_PREFIX: &str = "leases/";
+pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
+
+impl ObjectId {
+    /// Returns the object's key inside the volume.
+    pub fn format_key(&self, volume_id: VolumeId) -> String {
+        let directory = match self.kind {
+            ObjectKind::Log => "logs",
+            ObjectKind::Table => "tables",
+        };
+        let Self { epoch, writer_id, counter, .. } = self;
+        format!("{directory}/{volume_id}-{epoch:0>8}-{writer_id}-{counter:010}")
+    }
+
+    /// Returns the id whose key is exactly `key`, or `None` for any foreign object.
+    pub fn parse_key(key: &str, volume_id: VolumeId) -> Option<Self> {
+        let (directory, name) = key.split_once('/')?;
+        let mut fields = name.split('-').skip(1);
+        let id = Self {
+            epoch: Epoch(fields.next()?.parse().ok()?),
+            writer_id: WriterId(u64::from_str_radix(fields.next()?, 16).ok()?),
+            counter: fields.next()?.parse().ok()?,
+            kind: if directory == "logs" { ObjectKind::Log } else { ObjectKind::Table },
+        };
+        (id.format_key(volume_id) == key).then_some(id)
+    }
+}
+
+/// Whether `key` is `prefix` followed by a random id, as the keys of leases and probes are.
+pub(crate) fn is_random_key(key: &str, prefix: &str) -> bool {
+    key.strip_prefix(prefix)
+        .is_some_and(|id| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_only_keys_of_the_same_volume() {
+        let id = ObjectId {
+            epoch: Epoch(3),
+            writer_id: WriterId(77),
+            counter: 9,
+            kind: ObjectKind::Table,
+        };
+        let key = id.format_key(VolumeId(5));
+        assert_eq!(ObjectId::parse_key(&key, VolumeId(5)), Some(id));
+        assert_eq!(ObjectId::parse_key(&key, VolumeId(6)), None);
+        assert_eq!(ObjectId::parse_key(&format!("{key}.bak"), VolumeId(5)), None);
+        assert_eq!(ObjectId::parse_key(&key.replace("tables", "other"), VolumeId(5)), None);
+    }
+}

@@ -1,0 +1,38 @@
+//! A log-structured chunk store on a bucket, with one fenced writer and snapshot readers.
+//!
+//! Chunks are packed into immutable log objects. A layered index maps each [`ChunkKey`] to its
+//! location. The manifest names the layers, and replacing it by conditional PUT is the only commit
+//! point. `docs/architecture.md` explains the protocol, and `docs/storage-format.md` the bytes.
+
+mod cache;
+mod catalog;
+mod collector;
+mod error;
+mod fetch;
+pub mod format;
+mod ids;
+mod index;
+mod keys;
+mod lease;
+mod maintenance;
+mod named_snapshot;
+mod options;
+mod reader;
+mod snapshot;
+mod tasks;
+mod volume;
+mod writer;
+
+pub use cache::CacheMetrics;
+pub use collector::CollectionReport;
+pub use error::{Error, Result};
+pub use ids::{ChunkKey, Epoch, FileId, Version};
+pub use lease::LeaseInfo;
+pub use named_snapshot::{NamedSnapshotInfo, SnapshotName};
+pub use options::Options;
+pub use pailfs_disk_cache::DiskCache;
+pub use reader::{Head, Reader};
+pub use snapshot::Snapshot;
+pub use tasks::TaskError;
+pub use volume::Volume;
+pub use writer::{Batch, StagedChunk, Writer};

@@ -1,0 +1,157 @@
+//! Compaction: copies the live chunks out of sparse and small objects, so that they can be retired.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use pailfs_store::Priority;
+
+use super::Maintenance;
+use super::flush::Relocation;
+use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord, decode_chunk};
+use crate::{ChunkKey, Result, Snapshot};
+
+/// Compaction starts when log objects exceed this multiple of their live bytes. The promised bound
+/// is 1.3; the rest is for the index, and for what dies between two rounds.
+const START_SPACE_RATIO: f64 = 1.24;
+/// It takes the sparsest objects until this multiple is reached. A lower one would copy more.
+const TARGET_SPACE_RATIO: f64 = 1.2;
+/// Copying an object that is fuller than this would not reduce the ratio.
+const MAX_LIVE_FRACTION: f64 = 0.8;
+/// An object is small below this fraction of the full size.
+const SMALL_OBJECT_DIVISOR: u64 = 16;
+/// Most small objects hold a write-ahead log and die at the next checkpoint, so they are merged
+/// only when there are many.
+const MAX_SMALL_OBJECTS: usize = 1024;
+/// Relocations are published in batches of this many buffers, which bounds their memory.
+const BUFFERS_PER_FLUSH: u64 = 64;
+const MAX_CONCURRENT_READS: usize = 16;
+
+type Candidate = (ObjectId, ObjectRecord);
+/// A live chunk, with its stored form.
+type LiveChunk = (ChunkKey, ChunkRef, Bytes);
+
+impl Maintenance {
+    /// Compacts all objects that need it. A damaged one is reported, and does not stop the others.
+    pub(super) async fn compact_objects(&self, flush_delay: Duration) -> Result<()> {
+        let mut candidates = self.choose_objects().await?.into_iter().peekable();
+        let buffer_bytes = self.state.volume.options.get_compaction_buffer_bytes();
+        let mut outcome = Ok(());
+        while candidates.peek().is_some() {
+            let mut relocations = Vec::new();
+            for _ in 0..BUFFERS_PER_FLUSH {
+                let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+                while let Some(candidate) =
+                    candidates.next_if(|_| batch.is_empty() || batch_bytes < buffer_bytes)
+                {
+                    batch_bytes += u64::from(candidate.1.size);
+                    batch.push(candidate);
+                }
+                outcome = outcome.and(self.copy_objects(batch, &mut relocations).await);
+            }
+            for relocation in &relocations {
+                self.uploader.seal_object(&relocation.object);
+            }
+            for relocation in &relocations {
+                relocation.object.stored.wait().await;
+            }
+            self.flush_index(relocations, flush_delay).await?;
+        }
+        outcome
+    }
+
+    /// Returns the objects to compact, in the order in which they were written.
+    async fn choose_objects(&self) -> Result<Vec<Candidate>> {
+        let mut ledger = self.ledger.lock().await;
+        let snapshot = self.state.get_snapshot();
+        let manifest = snapshot.get_manifest();
+        ledger.catalog.update(&self.state.volume, manifest).await?;
+        let in_use = ledger.catalog.records.iter().filter(|(_, record)| record.live_bytes > 0);
+        let in_use = in_use.map(|(&object_id, &record)| (object_id, record));
+
+        // An older writer may not have uploaded its inline objects.
+        let is_inherited =
+            |id: &ObjectId| id.epoch < manifest.epoch && manifest.inline_objects.contains_key(id);
+        let mut chosen: BTreeSet<ObjectId> =
+            in_use.clone().map(|(id, _)| id).filter(is_inherited).collect();
+
+        let small_bytes = self.state.volume.options.log_object_bytes / SMALL_OBJECT_DIVISOR;
+        let small = in_use.clone().filter(|(_, record)| u64::from(record.size) < small_bytes);
+        if small.clone().count() > MAX_SMALL_OBJECTS {
+            chosen.extend(small.map(|(object_id, _)| object_id));
+        }
+
+        let live_bytes = manifest.usage.live_bytes as f64;
+        let mut stored_bytes = manifest.usage.log_bytes as f64;
+        if stored_bytes > live_bytes * START_SPACE_RATIO {
+            let get_live_fraction =
+                |record: &ObjectRecord| f64::from(record.live_bytes) / f64::from(record.data_bytes);
+            let mut sparse: Vec<Candidate> = in_use
+                .clone()
+                .filter(|(_, record)| get_live_fraction(record) <= MAX_LIVE_FRACTION)
+                .collect();
+            sparse.sort_by(|a, b| get_live_fraction(&a.1).total_cmp(&get_live_fraction(&b.1)));
+            for (object_id, record) in sparse {
+                if stored_bytes <= live_bytes * TARGET_SPACE_RATIO {
+                    break;
+                }
+                stored_bytes -= f64::from(record.size) * (1.0 - get_live_fraction(&record));
+                chosen.insert(object_id);
+            }
+        }
+        Ok(chosen
+            .into_iter()
+            .map(|object_id| (object_id, ledger.catalog.records[&object_id]))
+            .collect())
+    }
+
+    /// Copies the live chunks of `batch` in key order, and appends them to `relocations`.
+    async fn copy_objects(
+        &self,
+        batch: Vec<Candidate>,
+        relocations: &mut Vec<Relocation>,
+    ) -> Result<()> {
+        let snapshot = self.state.get_snapshot();
+        let reads =
+            stream::iter(batch).map(|candidate| self.read_live_chunks(&snapshot, candidate));
+        let (mut chunks, mut outcome) = (Vec::new(), Ok(()));
+        for result in reads.buffered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await {
+            outcome = outcome.and(result.map(|live_chunks| chunks.extend(live_chunks)));
+        }
+        chunks.sort_by_key(|(key, ..)| *key);
+        for (key, source, stored) in chunks {
+            let (target, object) = self.uploader.copy_chunk(key, &source, stored).await?;
+            relocations.push(Relocation { key, source, target, object });
+        }
+        outcome
+    }
+
+    async fn read_live_chunks(
+        &self,
+        snapshot: &Snapshot,
+        (object_id, record): Candidate,
+    ) -> Result<Vec<LiveChunk>> {
+        let (volume, manifest) = (&self.state.volume, snapshot.get_manifest());
+        let body = match manifest.inline_objects.get(&object_id) {
+            Some(body) => body.clone(),
+            None => {
+                volume.read_object(object_id, 0..record.size.into(), Priority::Background).await?
+            }
+        };
+        let frame = body.get(record.data_bytes as usize..).unwrap_or_default();
+        let LogIndex(entries) = LogIndex::decode(&object_id.format_key(manifest.volume_id), frame)?;
+        let keys: Vec<ChunkKey> = entries.iter().map(|(key, _)| *key).collect();
+        let current_chunks = snapshot.find_chunks(&keys, Priority::Background).await?;
+        let mut live_chunks = Vec::new();
+        for ((key, chunk), current) in entries.into_iter().zip(current_chunks) {
+            if current == Some(chunk) {
+                let stored = chunk.location.slice_from(&body, 0);
+                decode_chunk(manifest.volume_id, &chunk, stored.as_deref())?;
+                live_chunks
+                    .extend(stored.map(|stored| (key, chunk, Bytes::copy_from_slice(&stored))));
+            }
+        }
+        Ok(live_chunks)
+    }
+}

@@ -1,0 +1,105 @@
+//! A writer's background work: flush the index, compact sparse objects, collect garbage.
+//!
+//! None of it changes a chunk or the metadata, and no sync waits for it.
+
+mod collect;
+mod compact;
+mod flush;
+mod liveness;
+mod merge;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_store::{ListCursor, Priority};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use crate::Result;
+use crate::catalog::Catalog;
+use crate::format::ObjectId;
+use crate::writer::{Uploader, WriterState};
+
+/// A flush waits this fraction of the maintenance interval for a sync to share its manifest.
+const FLUSH_DELAY_DIVISOR: u32 = 10;
+
+pub(crate) struct Maintenance {
+    state: Arc<WriterState>,
+    uploader: Arc<Uploader>,
+    /// Locked for a whole flush, so that only one at a time replaces layers.
+    ledger: Arc<Mutex<Ledger>>,
+    /// Locked for a whole round.
+    round: Mutex<RoundState>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    catalog: Catalog,
+    /// Objects whose delete is confirmed, and whose record the next flush removes.
+    deleted_objects: BTreeSet<ObjectId>,
+}
+
+#[derive(Default)]
+struct RoundState {
+    /// Where the orphan sweep continues.
+    sweep_cursor: Option<ListCursor>,
+}
+
+impl Maintenance {
+    pub fn start(state: &Arc<WriterState>) -> Arc<Self> {
+        let buffer_bytes = state.volume.options.get_compaction_buffer_bytes();
+        let maintenance = Arc::new(Self {
+            state: state.clone(),
+            uploader: Uploader::new(state, Priority::Background, buffer_bytes),
+            ledger: Arc::default(),
+            round: Mutex::default(),
+        });
+        state.volume.spawn_task(&state.shutdown, maintenance.clone().run_periodically());
+        state.volume.spawn_task(&state.shutdown, maintenance.clone().flush_on_demand());
+        maintenance
+    }
+
+    fn get_flush_delay(&self) -> Duration {
+        self.state.volume.options.maintenance_interval / FLUSH_DELAY_DIVISOR
+    }
+
+    async fn run_periodically(self: Arc<Self>) {
+        let interval = self.state.volume.options.maintenance_interval;
+        // The first round comes early, in case writers are replaced more often than the interval.
+        sleep(self.get_flush_delay()).await;
+        loop {
+            let next_round = sleep(interval);
+            // The round records its own errors.
+            drop(self.run_round(self.get_flush_delay()).await);
+            next_round.await;
+        }
+    }
+
+    async fn flush_on_demand(self: Arc<Self>) {
+        loop {
+            self.state.flush_needed.notified().await;
+            if self.state.needs_flush() {
+                let outcome = self.flush_index(Vec::new(), self.get_flush_delay()).await;
+                self.state.volume.record_outcome("flush", &outcome);
+            }
+        }
+    }
+
+    /// Runs each step even if another fails, and returns the first error. A flush waits up to
+    /// `flush_delay` for a sync to share its manifest.
+    pub async fn run_round(&self, flush_delay: Duration) -> Result<()> {
+        if flush_delay.is_zero() {
+            self.state.expedite_edits();
+        }
+        let volume = &self.state.volume;
+        let mut round = self.round.lock().await;
+        let flushed = self.flush_index(Vec::new(), flush_delay).await;
+        volume.record_outcome("flush", &flushed);
+        let compacted = self.compact_objects(flush_delay).await;
+        volume.record_outcome("compaction", &compacted);
+        let collected = self.collect_garbage(&mut round).await;
+        volume.record_outcome("collection", &collected);
+        flushed.and(compacted).and(collected)
+    }
+}

@@ -1,0 +1,188 @@
+//! Named snapshots: copies of a manifest that protect its objects until they are deleted.
+//!
+//! Names are reused, so every write is conditional, and a request that lands late changes nothing:
+//!
+//! - A snapshot is stored as pending under a lease, and confirmed only if that lease was still
+//!   valid afterwards. A creator that stalls and dies cannot leave a usable snapshot whose objects
+//!   are gone.
+//! - A delete writes a tombstone. A late DELETE could remove a newer snapshot of the same name.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::try_join_all;
+use pailfs_store::{Condition, ETag, PutOutcome};
+
+use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
+use crate::format::{Envelope, Manifest, NamedSnapshotRecord};
+use crate::keys::SNAPSHOT_PREFIX;
+use crate::{Error, Reader, Result, Snapshot, Version, Volume};
+
+const MAX_NAME_BYTES: usize = 200;
+const READ_BATCH_SIZE: usize = 32;
+
+/// A valid name for a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SnapshotName(String);
+
+impl FromStr for SnapshotName {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let has_invalid_character = name.chars().any(|c| c == '/' || c.is_control());
+        if matches!(name, "" | "." | "..") || name.len() > MAX_NAME_BYTES || has_invalid_character {
+            return Err(Error::InvalidArgument(format!(
+                "invalid snapshot name {name:?}: it must have 1 to {MAX_NAME_BYTES} bytes, \
+                 no '/' or control character, and must not be '.' or '..'"
+            )));
+        }
+        Ok(Self(name.to_owned()))
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
+impl SnapshotName {
+    fn format_key(&self) -> String {
+        format!("{SNAPSHOT_PREFIX}{self}")
+    }
+
+    fn report_missing(&self) -> Error {
+        Error::InvalidArgument(format!("snapshot {:?} does not exist", self.0))
+    }
+}
+
+/// A named snapshot as found in the bucket.
+#[derive(Debug, Clone)]
+pub struct NamedSnapshotInfo {
+    /// The name.
+    pub name: SnapshotName,
+    /// When it was created, on the store's clock.
+    pub created_at: SystemTime,
+    /// The version of its manifest.
+    pub version: Version,
+    /// The version of its last sync.
+    pub sync_version: Version,
+    /// False if its creation is running or was interrupted.
+    pub is_confirmed: bool,
+}
+
+impl Volume {
+    /// Names the newest version, and returns the version of its last sync.
+    pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
+        let condition = match self.store.get(&name.format_key()).await? {
+            None => Condition::IfAbsent,
+            Some(object) => {
+                match NamedSnapshotRecord::decode(&name.format_key(), &object.body)?.state {
+                    Confirmed(_) => {
+                        return Err(Error::InvalidArgument(format!(
+                            "snapshot {:?} already exists",
+                            name.0
+                        )));
+                    }
+                    Pending(_) | Deleted => Condition::IfMatch(object.etag),
+                }
+            }
+        };
+        let reader = Reader::open(self).await?;
+        let (lease_id, head) = (reader.get_lease_id(), reader.get_head());
+        let manifest = head.snapshot.get_manifest();
+        let pending_etag = self.replace_record(name, Pending(manifest.clone()), condition).await;
+        let was_protected = lease_id.is_some() && reader.get_lease_id() == lease_id;
+        reader.close().await;
+        let condition = Condition::IfMatch(pending_etag?);
+        if !was_protected {
+            return self
+                .replace_record(name, Deleted, condition)
+                .await
+                .and(Err(Error::LeaseExpired));
+        }
+        self.replace_record(name, Confirmed(manifest.clone()), condition).await?;
+        Ok(manifest.sync_version)
+    }
+
+    /// Deletes a named snapshot, even an unconfirmed or damaged one.
+    pub async fn delete_named_snapshot(&self, name: &SnapshotName) -> Result<()> {
+        self.read_manifest().await?;
+        let object =
+            self.store.get(&name.format_key()).await?.ok_or_else(|| name.report_missing())?;
+        if let Ok(NamedSnapshotRecord { state: Deleted, .. }) =
+            Envelope::decode(&name.format_key(), &object.body)
+        {
+            return Err(name.report_missing());
+        }
+        self.replace_record(name, Deleted, Condition::IfMatch(object.etag)).await.map(drop)
+    }
+
+    /// Opens a named snapshot. It needs no lease, and is protected until it is deleted.
+    pub async fn open_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Snapshot> {
+        self.read_manifest().await?;
+        match self.read_state(name).await? {
+            Confirmed(manifest) => {
+                Ok(Snapshot::new(self, self.accept_manifest(manifest)?, &Arc::default()))
+            }
+            Pending(_) | Deleted => Err(name.report_missing()),
+        }
+    }
+
+    /// Returns the named snapshots, sorted by name.
+    pub async fn list_named_snapshots(&self) -> Result<Vec<NamedSnapshotInfo>> {
+        let tombstone_size =
+            NamedSnapshotRecord { nonce: [0; 8], state: Deleted }.encode().len() as u64;
+        let mut names: Vec<(SnapshotName, SystemTime)> = Vec::new();
+        for object in self.store.list(SNAPSHOT_PREFIX).await? {
+            let name = object.key.strip_prefix(SNAPSHOT_PREFIX).and_then(|name| name.parse().ok());
+            names.extend(
+                name.filter(|_| object.size != tombstone_size)
+                    .map(|name| (name, object.modified_at)),
+            );
+        }
+        names.sort();
+        let mut snapshots = Vec::new();
+        for batch in names.chunks(READ_BATCH_SIZE) {
+            let states = try_join_all(batch.iter().map(|(name, _)| self.read_state(name))).await?;
+            for ((name, created_at), state) in batch.iter().cloned().zip(states) {
+                let is_confirmed = matches!(state, Confirmed(_));
+                if let Pending(manifest) | Confirmed(manifest) = state {
+                    let Manifest { version, sync_version, .. } = self.accept_manifest(manifest)?;
+                    snapshots.push(NamedSnapshotInfo {
+                        name,
+                        created_at,
+                        version,
+                        sync_version,
+                        is_confirmed,
+                    });
+                }
+            }
+        }
+        Ok(snapshots)
+    }
+
+    async fn read_state(&self, name: &SnapshotName) -> Result<NamedSnapshotState> {
+        let key = name.format_key();
+        let Some(object) = self.store.get(&key).await? else { return Ok(Deleted) };
+        Ok(NamedSnapshotRecord::decode(&key, &object.body)?.state)
+    }
+
+    async fn replace_record(
+        &self,
+        name: &SnapshotName,
+        state: NamedSnapshotState,
+        condition: Condition,
+    ) -> Result<ETag> {
+        let record = NamedSnapshotRecord { nonce: self.generate_random().to_le_bytes(), state };
+        match self.store.put_if(&name.format_key(), record.encode(), condition).await? {
+            PutOutcome::Applied(etag) => Ok(etag),
+            PutOutcome::Superseded(_) => Err(Error::InvalidArgument(format!(
+                "snapshot {:?} was changed by another process",
+                name.0
+            ))),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Settings, and the limits and intervals derived from them.
+
+use std::time::Duration;
+
+/// Engine settings. No value can lose data; the sizes are settable so that tests can reach every
+/// code path with little data.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// Bounds caches and buffers together.
+    pub memory_limit: u64,
+    /// How long a sync, a write or a read waits for the store.
+    pub sync_timeout: Duration,
+    /// How long a snapshot stays readable after it is superseded or its reader is cut off.
+    pub lease_duration: Duration,
+    /// The interval of compaction and garbage collection in a writer.
+    pub maintenance_interval: Duration,
+    /// The interval at which an active reader polls the manifest.
+    pub poll_interval: Duration,
+    /// The size at which a log object is sealed and uploaded.
+    pub log_object_bytes: u64,
+    /// How many bytes of log objects a manifest may carry inline.
+    pub max_inline_bytes: u64,
+    /// An index layer with more entries is stored in tables instead of in the manifest.
+    pub max_inline_entries: usize,
+    /// The number of entries in a full table.
+    pub table_entry_count: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            memory_limit: 1 << 30,
+            sync_timeout: Duration::from_secs(5 * 60),
+            lease_duration: Duration::from_secs(30 * 60),
+            maintenance_interval: Duration::from_secs(60),
+            poll_interval: Duration::from_secs(1),
+            log_object_bytes: 8 << 20,
+            max_inline_bytes: 1 << 20,
+            max_inline_entries: 256,
+            table_entry_count: 32 << 10,
+        }
+    }
+}
+
+impl Options {
+    /// The largest `lease_duration`. It bounds how long an unreadable lease can block collection.
+    pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
+
+    pub(crate) fn get_chunk_cache_bytes(&self) -> u64 {
+        self.memory_limit / 4
+    }
+
+    pub(crate) fn get_table_cache_bytes(&self) -> u64 {
+        self.memory_limit / 4
+    }
+
+    pub(crate) fn get_upload_buffer_bytes(&self) -> u64 {
+        self.memory_limit * 3 / 8
+    }
+
+    pub(crate) fn get_compaction_buffer_bytes(&self) -> u64 {
+        self.memory_limit / 16
+    }
+
+    pub(crate) fn get_lease_renewal_interval(&self) -> Duration {
+        self.lease_duration / 30
+    }
+
+    /// How long a holder relies on a lease after sending a renewal, and keeps a superseded
+    /// snapshot: 35 minutes by default.
+    pub fn get_lease_validity(&self) -> Duration {
+        self.lease_duration * 7 / 6
+    }
+}

@@ -1,0 +1,144 @@
+//! Snapshots: reads at one version, and the record of which versions are in use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use pailfs_store::Priority;
+use parking_lot::Mutex;
+
+use crate::format::{ChunkRef, Manifest, decode_chunk};
+use crate::{ChunkKey, Result, Version, Volume};
+
+/// How many tables a preload reads at once.
+const PRELOAD_BATCH_SIZE: usize = 16;
+
+/// The number of live snapshots of each version. The process's lease covers all of them.
+#[derive(Default)]
+pub(crate) struct VersionPins(Mutex<BTreeMap<Version, usize>>);
+
+impl VersionPins {
+    pub fn get_oldest_version(&self) -> Version {
+        self.0.lock().keys().next().copied().unwrap_or_default()
+    }
+}
+
+/// An immutable view of a volume. Its objects are protected while a clone of it exists and the
+/// reader or writer that it came from is open.
+#[derive(Clone)]
+pub struct Snapshot(Arc<PinnedManifest>);
+
+struct PinnedManifest {
+    volume: Arc<Volume>,
+    manifest: Manifest,
+    pins: Arc<VersionPins>,
+}
+
+impl Drop for PinnedManifest {
+    fn drop(&mut self) {
+        let mut counts = self.pins.0.lock();
+        match counts.get_mut(&self.manifest.version) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(counts.remove(&self.manifest.version)),
+        }
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn new(volume: &Arc<Volume>, manifest: Manifest, pins: &Arc<VersionPins>) -> Self {
+        *pins.0.lock().entry(manifest.version).or_default() += 1;
+        Self(Arc::new(PinnedManifest { volume: volume.clone(), manifest, pins: pins.clone() }))
+    }
+
+    /// Returns the manifest.
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
+    /// Returns the connection that the snapshot reads through.
+    pub fn get_volume(&self) -> &Arc<Volume> {
+        &self.0.volume
+    }
+
+    /// Returns the index entry of each of `keys`, or `None` for a key that has no chunk.
+    pub async fn find_chunks(
+        &self,
+        keys: &[ChunkKey],
+        priority: Priority,
+    ) -> Result<Vec<Option<ChunkRef>>> {
+        let PinnedManifest { volume, manifest, .. } = &*self.0;
+        let find_chunk =
+            |&key: &ChunkKey| volume.find_chunk(&manifest.chunks.layers, key, priority);
+        try_join_all(keys.iter().map(find_chunk)).await
+    }
+
+    /// Returns the content of each of `keys`. A key that has no chunk has no bytes.
+    pub async fn read_chunks(&self, keys: &[ChunkKey]) -> Result<Vec<Bytes>> {
+        let volume = self.get_volume();
+        let chunks = self.find_chunks(keys, Priority::Foreground).await?;
+        let mut contents = vec![Bytes::new(); keys.len()];
+        let (mut missing_positions, mut missing_chunks) = (Vec::new(), Vec::new());
+        for (position, chunk) in chunks.into_iter().enumerate() {
+            let Some(chunk) = chunk else { continue };
+            if let Some(content) = volume.cache.get(volume.get_id(), chunk.hash).await {
+                contents[position] = content;
+            } else if let Some(content) = self.read_inline_chunk(&chunk) {
+                contents[position] = content?;
+            } else {
+                missing_positions.push(position);
+                missing_chunks.push(chunk);
+            }
+        }
+        if !missing_chunks.is_empty() {
+            let fetched = volume.fetch_chunks(&missing_chunks, Priority::Foreground).await?;
+            for (position, content) in missing_positions.into_iter().zip(fetched) {
+                contents[position] = content;
+            }
+        }
+        Ok(contents)
+    }
+
+    /// Brings the chunks of `keys` into the cache, all at once and at background priority.
+    pub async fn prefetch_chunks(&self, keys: &[ChunkKey]) -> Result<()> {
+        let volume = self.get_volume();
+        let mut missing_chunks = Vec::new();
+        for chunk in self.find_chunks(keys, Priority::Background).await?.into_iter().flatten() {
+            if volume.cache.contains(chunk.hash) {
+                continue;
+            }
+            match self.read_inline_chunk(&chunk) {
+                Some(content) => volume.cache.insert_on_disk(chunk.hash, content?).await,
+                None => missing_chunks.push(chunk),
+            }
+        }
+        volume.fetch_chunks(&missing_chunks, Priority::Background).await.map(drop)
+    }
+
+    /// Loads the tables of the chunk index, newest first, as far as the cache holds them.
+    pub async fn preload_index(&self) -> Result<()> {
+        let PinnedManifest { volume, manifest, .. } = &*self.0;
+        let mut remaining_bytes = volume.options.get_table_cache_bytes() / 2;
+        let mut missing_tables = Vec::new();
+        for table in manifest.chunks.list_tables() {
+            let Some(rest) = remaining_bytes.checked_sub(table.size.into()) else { break };
+            remaining_bytes = rest;
+            if !volume.tables.contains_key(&table.object_id) {
+                missing_tables.push(table);
+            }
+        }
+        for batch in missing_tables.chunks(PRELOAD_BATCH_SIZE) {
+            try_join_all(batch.iter().map(|t| volume.load_table(t, Priority::Background))).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the content of `chunk` if the manifest carries its object.
+    pub(crate) fn read_inline_chunk(&self, chunk: &ChunkRef) -> Option<Result<Bytes>> {
+        let PinnedManifest { volume, manifest, .. } = &*self.0;
+        let object = manifest.inline_objects.get(&chunk.location.object_id)?;
+        let stored = chunk.location.slice_from(object, 0);
+        let content = decode_chunk(manifest.volume_id, chunk, stored.as_deref());
+        Some(content.inspect(|content| volume.cache.insert_in_memory(chunk.hash, content.clone())))
+    }
+}

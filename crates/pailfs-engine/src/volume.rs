@@ -1,0 +1,154 @@
+//! What all users of a volume in one process share: the store, the caches and the settings.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pailfs_store::{ETag, Object, Priority, RetryPolicy, Store, StoreError};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::cache::{ChunkCache, TableCache, create_memory_cache};
+use crate::fetch::Downloads;
+use crate::format::{Envelope, Manifest, ObjectId, VolumeId};
+use crate::keys::MANIFEST_KEY;
+use crate::tasks::TaskErrors;
+use crate::{CacheMetrics, DiskCache, Error, Options, Result};
+
+/// A connection to one volume, from which a [`Reader`](crate::Reader) or a
+/// [`Writer`](crate::Writer) is opened.
+pub struct Volume {
+    /// Has control priority and fails fast.
+    pub(crate) store: Store,
+    pub(crate) options: Options,
+    pub(crate) host: String,
+    pub(crate) cache: ChunkCache,
+    pub(crate) tables: TableCache,
+    pub(crate) downloads: Downloads,
+    pub(crate) task_errors: Mutex<TaskErrors>,
+    /// Set by the first manifest that is accepted.
+    id: OnceLock<VolumeId>,
+}
+
+impl Volume {
+    /// Creates the connection, without any request. `host` identifies this process to operators.
+    pub fn new(
+        store: Store,
+        options: Options,
+        disk_cache: Option<DiskCache>,
+        host: String,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            cache: ChunkCache::new(&options, disk_cache),
+            tables: create_memory_cache(options.get_table_cache_bytes()),
+            downloads: Downloads::default(),
+            task_errors: Mutex::default(),
+            id: OnceLock::new(),
+            store,
+            options,
+            host,
+        })
+    }
+
+    /// Returns the settings.
+    pub fn get_options(&self) -> &Options {
+        &self.options
+    }
+
+    /// Returns the store.
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Returns the counters of the chunk cache.
+    pub fn get_cache_metrics(&self) -> CacheMetrics {
+        self.cache.get_metrics()
+    }
+
+    /// Saves the state of the disk cache for the next process.
+    pub async fn close_cache(&self) {
+        self.cache.close().await;
+    }
+
+    /// Returns the time on the monotonic clock that all of the engine's times refer to.
+    pub fn get_time(&self) -> Duration {
+        self.store.get_platform().get_time()
+    }
+
+    pub(crate) fn generate_random(&self) -> u64 {
+        self.store.get_platform().generate_random()
+    }
+
+    /// Runs `task` in the background until it ends or `shutdown` is cancelled.
+    pub fn spawn_task(
+        &self,
+        shutdown: &CancellationToken,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let task = shutdown.clone().run_until_cancelled_owned(task);
+        self.store.get_platform().spawn_task(Box::pin(async move { task.await.unwrap_or(()) }));
+    }
+
+    /// Returns a store handle that waits through outages up to the sync timeout.
+    pub(crate) fn get_persistent_store(&self, priority: Priority) -> Store {
+        let policy = RetryPolicy::persist_for(self.options.sync_timeout);
+        self.store.with_priority(priority).with_retry_policy(policy)
+    }
+
+    pub(crate) fn get_id(&self) -> VolumeId {
+        *self.id.get().expect("a manifest is read before any other object")
+    }
+
+    /// Binds this connection to the volume that `manifest` belongs to, or checks that it is.
+    pub(crate) fn accept_manifest(&self, manifest: Manifest) -> Result<Manifest> {
+        if *self.id.get_or_init(|| manifest.volume_id) != manifest.volume_id {
+            return Err(Error::VolumeReplaced("its manifest has another volume id".into()));
+        }
+        Ok(manifest)
+    }
+
+    /// Decodes the manifest in `object`, where `None` stands for a missing one.
+    pub(crate) fn decode_manifest(&self, object: Option<Object>) -> Result<(Manifest, ETag)> {
+        let object = object.ok_or_else(|| match self.id.get() {
+            Some(_) => Error::VolumeReplaced("its manifest is missing".into()),
+            None => Error::VolumeNotFound,
+        })?;
+        Ok((self.accept_manifest(Manifest::decode(MANIFEST_KEY, &object.body)?)?, object.etag))
+    }
+
+    /// Reads the newest manifest. Without a lease, the objects that it refers to can vanish.
+    pub async fn read_manifest(&self) -> Result<(Manifest, ETag)> {
+        self.decode_manifest(self.store.get(MANIFEST_KEY).await?)
+    }
+
+    /// Reads the newest manifest through `store`, or returns `None` if it still has `etag`.
+    pub(crate) async fn poll_manifest(
+        &self,
+        store: &Store,
+        etag: &ETag,
+    ) -> Result<Option<(Manifest, ETag)>> {
+        match store.get_if_changed(MANIFEST_KEY, etag).await {
+            Ok(None) => Ok(None),
+            Err(StoreError::NotFound(_)) => self.decode_manifest(None).map(Some),
+            result => self.decode_manifest(result?).map(Some),
+        }
+    }
+
+    /// Reads a range of an object that a manifest refers to, and that must therefore exist.
+    pub(crate) async fn read_object(
+        &self,
+        id: ObjectId,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        let key = id.format_key(self.get_id());
+        match self.get_persistent_store(priority).get_range(&key, range).await {
+            Err(StoreError::NotFound(_)) => {
+                Err(Error::corrupt(&key, "it is missing from the bucket"))
+            }
+            Err(StoreError::InvalidRange(_)) => Err(Error::corrupt(&key, "it is truncated")),
+            result => Ok(result?),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The one task that replaces the manifest, which is the only commit point.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pailfs_store::{Condition, ETag, Priority, PutOutcome};
+use tokio::sync::{SetOnce, mpsc, oneshot};
+use tokio::time::{sleep_until, timeout};
+
+use super::{LogObject, ObjectPin, WriterState};
+use crate::format::{Envelope, Manifest, ObjectId};
+use crate::keys::MANIFEST_KEY;
+use crate::{Error, Result, Snapshot, Version};
+
+/// More recent layers than this are flushed at once, to keep the manifest and lookups small.
+const MAX_RECENT_LAYERS: usize = 48;
+
+type ApplyEdit = Box<dyn FnOnce(&mut Manifest) + Send>;
+
+/// A change to the manifest, with the pins on the objects that it starts to refer to.
+pub(crate) struct Edit {
+    apply: Option<ApplyEdit>,
+    /// How long the edit may wait to share a manifest with a sync, instead of delaying one.
+    pub max_delay: Duration,
+    /// Objects for the manifest to carry until their upload is confirmed.
+    pub inline_objects: Vec<(Arc<LogObject>, Bytes)>,
+    pub log_objects: Vec<Arc<LogObject>>,
+    pub table_pins: Vec<ObjectPin>,
+    /// Released when the edit is settled, even if its caller has been cancelled.
+    pub guard: Option<Box<dyn Send>>,
+}
+
+impl Edit {
+    /// `apply` gets the next manifest, which already has its version.
+    pub fn new(apply: impl FnOnce(&mut Manifest) + Send + 'static) -> Self {
+        Self {
+            apply: Some(Box::new(apply)),
+            max_delay: Duration::ZERO,
+            inline_objects: Vec::new(),
+            log_objects: Vec::new(),
+            table_pins: Vec::new(),
+            guard: None,
+        }
+    }
+}
+
+pub(super) enum Request {
+    Publish(Edit, oneshot::Sender<Version>),
+    /// Ends the wait of a delayed edit.
+    Expedite,
+}
+
+impl WriterState {
+    /// Publishes `edit`, and returns the version that has it.
+    pub async fn publish(&self, edit: Edit) -> Result<Version> {
+        let (sender, receiver) = oneshot::channel();
+        // Both channels close only when the committer ends, which is after the writer has failed.
+        drop(self.edits.send(Request::Publish(edit, sender)));
+        receiver.await.map_err(|_| self.fail(Error::Closed))
+    }
+
+    /// Whether the recent layers are too many or too large to wait for the next round.
+    pub fn needs_flush(&self) -> bool {
+        let snapshot = self.get_snapshot();
+        let recent_layers = snapshot.get_manifest().chunks.get_recent_layers();
+        let inline_entry_count: usize = recent_layers.iter().map(|layer| layer.entries.len()).sum();
+        recent_layers.len() > MAX_RECENT_LAYERS
+            || inline_entry_count > self.volume.options.max_inline_entries * 2
+    }
+
+    /// Publishes a delayed edit now.
+    pub fn expedite_edits(&self) {
+        drop(self.edits.send(Request::Expedite));
+    }
+
+    /// Returns the error that `manifest`, read from the store, means for this writer, if any.
+    pub(super) fn check_owner(&self, manifest: &Manifest) -> Result<()> {
+        if manifest.writer_id == self.allocator.writer_id {
+            Ok(())
+        } else if manifest.epoch > self.allocator.epoch {
+            Err(Error::Fenced(manifest.epoch))
+        } else {
+            Err(Error::VolumeReplaced("its manifest has an older epoch than before".into()))
+        }
+    }
+}
+
+pub(super) async fn run_committer(
+    state: Arc<WriterState>,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+) {
+    // The inline objects of this writer. An inherited one may never be uploaded, and stays inline
+    // until compaction has emptied it.
+    let mut inline_uploads: BTreeMap<ObjectId, Arc<SetOnce<()>>> = BTreeMap::new();
+    while let Some(first_request) = requests.recv().await {
+        let Request::Publish(edit, reply) = first_request else { continue };
+        let max_delay = edit.max_delay;
+        let mut group = vec![(edit, reply)];
+        let mut next_request = None;
+        if !max_delay.is_zero() {
+            next_request = timeout(max_delay, requests.recv()).await.ok().flatten();
+        }
+        let paused_until = state.paused_until.lock().take();
+        if let Some(deadline) = paused_until {
+            sleep_until(deadline).await;
+        }
+        while let Some(request) = next_request.take().or_else(|| requests.try_recv().ok()) {
+            if let Request::Publish(edit, reply) = request {
+                group.push((edit, reply));
+            }
+        }
+
+        let (snapshot, etag) = state.head.lock().clone();
+        let mut manifest = snapshot.get_manifest().create_successor();
+        drop(snapshot);
+        for (edit, _) in &mut group {
+            edit.apply.take().into_iter().for_each(|apply| apply(&mut manifest));
+            for (object, body) in &edit.inline_objects {
+                manifest.inline_objects.insert(object.get_id(), body.clone());
+                inline_uploads.insert(object.get_id(), object.stored.clone());
+            }
+        }
+        for (object_id, _) in inline_uploads.extract_if(.., |_, stored| stored.initialized()) {
+            manifest.inline_objects.remove(&object_id);
+        }
+        let version = manifest.version;
+        let (is_published, failure) = replace_manifest(&state, manifest, etag).await;
+        if let Some(error) = failure {
+            state.fail(error);
+        }
+        for (edit, reply) in group {
+            drop(edit);
+            if is_published {
+                // The caller may have timed out.
+                reply.send(version).unwrap_or(());
+            }
+        }
+        if state.check_failure().is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns whether `manifest` was published, and the error if the writer cannot go on. Both can
+/// hold: the write can land just before a takeover, with its reply lost.
+async fn replace_manifest(
+    state: &WriterState,
+    manifest: Manifest,
+    etag: ETag,
+) -> (bool, Option<Error>) {
+    let store = state.get_store(Priority::Control);
+    let current =
+        match store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await {
+            Ok(PutOutcome::Applied(etag)) => {
+                *state.head.lock() =
+                    (Snapshot::new(&state.volume, manifest, &state.version_pins), etag);
+                if state.needs_flush() {
+                    state.flush_needed.notify_one();
+                }
+                return (true, None);
+            }
+            Ok(PutOutcome::Superseded(current)) => state.volume.decode_manifest(current),
+            Err(error) => Err(error.into()),
+        };
+    let current = match current {
+        Ok((current, _)) => current,
+        Err(error) => return (false, Some(error)),
+    };
+    let replaced =
+        || Error::VolumeReplaced("its manifest was overwritten with an older one".into());
+    let failure = state.check_owner(&current).err().unwrap_or_else(replaced);
+    let is_published = current.find_last_version(manifest.writer_id) == Some(manifest.version);
+    if is_published {
+        state.head.lock().0 = Snapshot::new(&state.volume, manifest, &state.version_pins);
+    }
+    (is_published, Some(failure))
+}

@@ -1,0 +1,220 @@
+//! The writer: stages chunks, and publishes batches of them atomically.
+//!
+//! Invariants:
+//!
+//! - One task, the committer, makes all manifest changes.
+//! - The first failure is permanent: every later call fails with it, and all background work
+//!   stops. Nothing re-acquires an epoch.
+//! - Only a waiting caller times out. Uploads and manifest writes retry until then, so an outage
+//!   that no sync runs into costs nothing.
+
+mod allocator;
+mod batch;
+mod committer;
+mod log_object;
+mod monitor;
+mod takeover;
+mod uploader;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub(crate) use allocator::{ObjectAllocator, ObjectPin, PinSet};
+pub use batch::Batch;
+use bytes::Bytes;
+pub(crate) use committer::Edit;
+pub(crate) use log_object::LogObject;
+use pailfs_store::{ETag, Priority, RetryPolicy, Store};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio_util::sync::CancellationToken;
+pub use uploader::StagedChunk;
+pub(crate) use uploader::Uploader;
+
+use crate::format::{MAX_CHUNK_BYTES, Manifest};
+use crate::lease::Lease;
+use crate::maintenance::Maintenance;
+use crate::snapshot::VersionPins;
+use crate::{ChunkKey, Error, Result, Snapshot, Version, Volume};
+
+/// How long closing may spend on its last round of maintenance.
+const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The one owner of a volume. Dropping it is like a crash: nothing further is published.
+pub struct Writer {
+    state: Arc<WriterState>,
+    uploader: Arc<Uploader>,
+    maintenance: Arc<Maintenance>,
+}
+
+/// What the writer's tasks share.
+pub(crate) struct WriterState {
+    pub volume: Arc<Volume>,
+    pub allocator: Arc<ObjectAllocator>,
+    pub version_pins: Arc<VersionPins>,
+    pub lease: Lease,
+    /// Notified when the recent layers should be flushed before the next round of maintenance.
+    pub flush_needed: Notify,
+    /// Cancelled after `failure` is set.
+    pub shutdown: CancellationToken,
+    failure: OnceLock<Error>,
+    /// The last manifest that this writer has published.
+    head: Mutex<(Snapshot, ETag)>,
+    edits: mpsc::UnboundedSender<committer::Request>,
+    /// Commits wait until this time, to let a new writer take over.
+    paused_until: Mutex<Option<tokio::time::Instant>>,
+}
+
+impl WriterState {
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.head.lock().0.clone()
+    }
+
+    /// Fails the writer for good, and returns its first failure.
+    pub fn fail(&self, error: Error) -> Error {
+        let failure = self.failure.get_or_init(|| {
+            if !matches!(error, Error::Closed) {
+                tracing::error!(%error, "the writer has failed; all further writes and syncs fail");
+            }
+            error
+        });
+        self.shutdown.cancel();
+        failure.clone()
+    }
+
+    pub fn check_failure(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns a store handle that retries until the writer fails.
+    pub fn get_store(&self, priority: Priority) -> Store {
+        self.volume
+            .store
+            .with_priority(priority)
+            .with_retry_policy(RetryPolicy::persist_for(Duration::MAX))
+    }
+
+    /// Waits for `operation`, unless the writer fails first.
+    async fn run_until_failure<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let result = self.shutdown.run_until_cancelled(operation).await;
+        result.unwrap_or_else(|| Err(self.fail(Error::Closed)))
+    }
+
+    /// Waits for `operation` up to the sync timeout. Any error fails the writer.
+    async fn run_with_timeout<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check_failure()?;
+        let timeout = self.volume.options.sync_timeout;
+        let result = tokio::time::timeout(timeout, operation).await.unwrap_or_else(|_| {
+            let cause =
+                self.volume.store.get_last_error().unwrap_or_else(|| "it is too slow".into());
+            Err(Error::WriteTimeout { timeout, cause })
+        });
+        result.map_err(|error| self.fail(error))
+    }
+}
+
+impl Writer {
+    /// Creates the volume if it is absent, and fences every older writer.
+    pub async fn open(volume: &Arc<Volume>) -> Result<Self> {
+        Self::open_if(volume, |_| Ok(())).await
+    }
+
+    /// Like [`Writer::open`], but only replaces a manifest that `check_manifest` accepts. The check
+    /// and the takeover are atomic. An absent volume is shown as a manifest of version 0.
+    pub async fn open_if(
+        volume: &Arc<Volume>,
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Self> {
+        let (manifest, etag) = takeover::acquire_epoch(volume, check_manifest).await?;
+        tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
+        let version_pins = Arc::default();
+        let (edits, requests) = mpsc::unbounded_channel();
+        let state = Arc::new(WriterState {
+            volume: volume.clone(),
+            allocator: ObjectAllocator::new(manifest.epoch, manifest.writer_id),
+            lease: Lease::new(volume, &version_pins, Some(manifest.epoch)),
+            head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
+            version_pins,
+            flush_needed: Notify::new(),
+            shutdown: CancellationToken::new(),
+            failure: OnceLock::new(),
+            edits,
+            paused_until: Mutex::new(None),
+        });
+        volume.spawn_task(&state.shutdown, committer::run_committer(state.clone(), requests));
+        monitor::start_monitoring(&state);
+        let buffer_bytes = volume.options.get_upload_buffer_bytes();
+        Ok(Self {
+            uploader: Uploader::new(&state, Priority::Foreground, buffer_bytes),
+            maintenance: Maintenance::start(&state),
+            state,
+        })
+    }
+
+    /// Returns the last published snapshot.
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.state.get_snapshot()
+    }
+
+    /// Returns the error that has ended this writer, if any.
+    pub fn check_failure(&self) -> Result<()> {
+        self.state.check_failure()
+    }
+
+    /// Fails the writer for good, because the caller can no longer vouch for its unsynced data.
+    pub fn fail(&self, error: Error) -> Error {
+        self.state.fail(error)
+    }
+
+    /// Starts to upload `content`, for a later batch. Waits while the upload buffer is full.
+    pub async fn stage_chunk(&self, key: ChunkKey, content: Bytes) -> Result<StagedChunk> {
+        if content.is_empty() || content.len() > MAX_CHUNK_BYTES as usize {
+            let length = content.len();
+            return Err(Error::InvalidArgument(format!(
+                "a chunk has 1 to {MAX_CHUNK_BYTES} bytes, not {length}"
+            )));
+        }
+        self.state
+            .run_with_timeout(self.state.run_until_failure(self.uploader.stage_chunk(key, content)))
+            .await
+    }
+
+    /// Publishes `batch` atomically, and returns its version once it is durable.
+    pub async fn commit(&self, batch: Batch) -> Result<Version> {
+        let state = &self.state;
+        let commit = async {
+            let edit =
+                state.run_until_failure(batch::prepare_edit(state, &self.uploader, batch)).await?;
+            state.publish(edit).await
+        };
+        state.run_with_timeout(commit).await
+    }
+
+    /// A sync with nothing to write: succeeds only if no newer writer had opened when it started.
+    pub async fn confirm_ownership(&self) -> Result<()> {
+        let state = &self.state;
+        state.run_with_timeout(state.run_until_failure(state.check_ownership())).await
+    }
+
+    /// Runs one round of flush, compaction and collection now.
+    pub async fn run_maintenance(&self) -> Result<()> {
+        self.state.run_until_failure(self.maintenance.run_round(Duration::ZERO)).await
+    }
+
+    /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
+    /// writer that lives for less than the maintenance interval would otherwise never run one.
+    pub async fn close(&self) {
+        if self.check_failure().is_ok() {
+            // The round records its own errors, and the next writer repeats what is left.
+            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
+        }
+        self.state.fail(Error::Closed);
+        self.state.lease.release().await;
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.state.fail(Error::Closed);
+    }
+}

@@ -1,0 +1,92 @@
+//! A writer's periodic requests: the takeover notice, its ownership and its lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_store::Priority;
+use tokio::time::{Instant, sleep};
+
+use super::WriterState;
+use crate::format::{Envelope, TakeoverNotice};
+use crate::keys::TAKEOVER_KEY;
+use crate::{Error, Result};
+
+/// How often a writer that has committed since the last check looks for a takeover notice.
+const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds what a notice can cost the incumbent, for example if its sender has died.
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+/// How often a writer that publishes nothing checks whether it has been fenced.
+const OWNERSHIP_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) fn start_monitoring(state: &Arc<WriterState>) {
+    state.volume.spawn_task(&state.shutdown, watch_notices(state.clone()));
+    state.volume.spawn_task(&state.shutdown, watch_ownership(state.clone()));
+    state.volume.spawn_task(&state.shutdown, renew_periodically(state.clone()));
+}
+
+impl WriterState {
+    /// Fails if the store's manifest belongs to another writer.
+    pub(super) async fn check_ownership(&self) -> Result<()> {
+        let etag = self.head.lock().1.clone();
+        match self.volume.poll_manifest(&self.get_store(Priority::Control), &etag).await? {
+            Some((manifest, _)) => self.check_owner(&manifest),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once `interval` has passed, with whether a manifest was published in it.
+    async fn observe_commits(&self, interval: Duration) -> bool {
+        let version = self.get_snapshot().get_manifest().version;
+        sleep(interval).await;
+        self.get_snapshot().get_manifest().version != version
+    }
+}
+
+async fn watch_notices(state: Arc<WriterState>) {
+    loop {
+        if !state.observe_commits(NOTICE_INTERVAL).await {
+            continue;
+        }
+        let Ok(Some(object)) = state.volume.store.get(TAKEOVER_KEY).await else { continue };
+        let Ok(notice) = TakeoverNotice::decode(TAKEOVER_KEY, &object.body) else { continue };
+        if notice.epoch <= state.allocator.epoch {
+            let pause = if notice.epoch == state.allocator.epoch {
+                notice.pause.min(MAX_PAUSE)
+            } else {
+                Duration::ZERO
+            };
+            tracing::info!(?pause, "found a takeover notice");
+            *state.paused_until.lock() = Some(Instant::now() + pause);
+            sleep(pause).await;
+            // A newcomer that is still waiting writes the notice again, so each pauses once.
+            state.volume.record_outcome(
+                "takeover",
+                &state.volume.store.delete(&[TAKEOVER_KEY.into()]).await,
+            );
+        }
+    }
+}
+
+/// Only the committer can tell whether a write in flight has landed, so this leaves the verdict
+/// to it: the empty edit queues behind that write, and then fails.
+async fn watch_ownership(state: Arc<WriterState>) {
+    loop {
+        if state.observe_commits(OWNERSHIP_INTERVAL).await {
+            continue;
+        }
+        match state.check_ownership().await {
+            Err(Error::Fenced(_)) => drop(state.publish(super::Edit::new(|_| {})).await),
+            Err(error @ Error::VolumeReplaced(_)) => drop(state.fail(error)),
+            outcome => state.volume.record_outcome("poll", &outcome),
+        }
+    }
+}
+
+/// The lease protects this writer's reads from `pailfs gc`. It needs no second read of the
+/// manifest, because only this writer retires objects.
+async fn renew_periodically(state: Arc<WriterState>) {
+    loop {
+        state.lease.renew().await;
+        sleep(state.volume.options.get_lease_renewal_interval()).await;
+    }
+}

@@ -1,0 +1,109 @@
+//! Opening a writer: raising the epoch in the manifest.
+//!
+//! A newcomer needs two round trips to replace the manifest and a busy incumbent one, so the
+//! newcomer could lose forever. After a lost race it therefore writes a notice, on which the
+//! incumbent pauses once. Safety never depends on the notice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome};
+use tokio_util::sync::CancellationToken;
+
+use crate::format::{Envelope, Manifest, TakeoverNotice, VolumeId, WriterId};
+use crate::keys::{MANIFEST_KEY, TAKEOVER_KEY, is_random_key};
+use crate::{Error, Result, Volume};
+
+/// The pause that a notice asks for, in multiples of the newcomer's last attempt. An attempt that
+/// began before the pause can fail, and the next one must fit in whole.
+const ATTEMPTS_PER_PAUSE: u32 = 3;
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+
+/// Publishes a manifest that has a new epoch and a new writer id, and returns it.
+pub(super) async fn acquire_epoch(
+    volume: &Arc<Volume>,
+    check_manifest: impl Fn(&Manifest) -> Result<()>,
+) -> Result<(Manifest, ETag)> {
+    let (mut current, mut condition) = read_predecessor(volume).await?;
+    check_manifest(&current)?;
+    volume.store.probe_conditional_writes().await?;
+
+    let store = volume.get_persistent_store(Priority::Control);
+    let writer_id = WriterId(volume.generate_random());
+    let notices = CancellationToken::new();
+    let _stop_notices = notices.drop_guard_ref();
+    let started_at = tokio::time::Instant::now();
+    let mut has_sent_notice = false;
+    loop {
+        let sent_at = volume.get_time();
+        let manifest = current.create_takeover(writer_id, &volume.host);
+        let rival: Option<Object> =
+            match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
+                PutOutcome::Superseded(rival) => rival,
+                PutOutcome::Applied(etag) => {
+                    if has_sent_notice {
+                        // A notice that stays behind names an old epoch, and is ignored.
+                        let store = volume.store.clone();
+                        let cleanup =
+                            async move { store.delete(&[TAKEOVER_KEY.into()]).await.unwrap_or(()) };
+                        volume.spawn_task(&CancellationToken::new(), cleanup);
+                    }
+                    return Ok((volume.accept_manifest(manifest)?, etag));
+                }
+            };
+        let (rival, etag) = volume.decode_manifest(rival)?;
+        if rival.find_last_version(writer_id).is_some() {
+            // The write landed, its reply was lost, and a newer writer has opened since.
+            return Err(Error::Fenced(rival.epoch));
+        }
+        check_manifest(&rival)?;
+        let timeout = volume.options.sync_timeout;
+        if started_at.elapsed() > timeout {
+            return Err(Error::WriteTimeout {
+                timeout,
+                cause: "the manifest keeps changing".into(),
+            });
+        }
+        let pause = ((volume.get_time() - sent_at) * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);
+        let notice = TakeoverNotice { epoch: rival.epoch, nonce: writer_id.0, pause };
+        let notice_store = volume.store.clone();
+        volume.spawn_task(&notices, async move {
+            drop(notice_store.put(TAKEOVER_KEY, notice.encode()).await)
+        });
+        has_sent_notice = true;
+        (current, condition) = (rival, Condition::IfMatch(etag));
+    }
+}
+
+/// Returns the manifest to replace, which has version 0 for a new volume, and the condition.
+async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condition)> {
+    let mut foreign_key = None;
+    loop {
+        match (volume.read_manifest().await, foreign_key) {
+            (Ok((manifest, etag)), _) => return Ok((manifest, Condition::IfMatch(etag))),
+            (Err(Error::VolumeNotFound), Some(key)) => return Err(Error::PrefixNotEmpty(key)),
+            (Err(Error::VolumeNotFound), None) => {}
+            (Err(error), _) => return Err(error),
+        }
+        // The objects can belong to a volume that another writer has just created, so the
+        // manifest is read once more before they count as foreign.
+        foreign_key = find_foreign_key(volume).await?;
+        if foreign_key.is_none() {
+            let volume_id = VolumeId(volume.generate_random());
+            return Ok((Manifest { volume_id, ..Manifest::default() }, Condition::IfAbsent));
+        }
+    }
+}
+
+async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
+    let mut cursor = None;
+    loop {
+        let page = volume.store.list_page("", cursor.as_ref()).await?;
+        let mut keys = page.objects.into_iter().map(|object| object.key);
+        let foreign_key = keys.find(|key| !is_random_key(key, PROBE_PREFIX));
+        cursor = page.next;
+        if foreign_key.is_some() || cursor.is_none() {
+            return Ok(foreign_key);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Packs chunks into log objects and uploads them in the background, under a memory limit.
+//!
+//! Each file fills objects of its own. A small sync of one file then does not wait for the bulk
+//! writes of another, and chunks that are deleted together share their objects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pailfs_store::{Priority, Store};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+
+use super::log_object::EncodedChunk;
+use super::{LogObject, WriterState};
+use crate::format::{
+    ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk, decode_chunk,
+};
+use crate::{ChunkKey, Error, FileId, Result, Volume};
+
+/// A chunk that is on its way to the store, and that a batch can publish.
+#[derive(Clone)]
+pub struct StagedChunk(Arc<SetOnce<(ChunkRef, Arc<LogObject>)>>);
+
+impl StagedChunk {
+    /// Waits until the chunk is compressed and has its location.
+    pub(super) async fn wait_for_location(&self) -> &(ChunkRef, Arc<LogObject>) {
+        self.0.wait().await
+    }
+
+    /// Whether both values came from the same call of `stage_chunk`.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Returns the content.
+    pub async fn read_content(&self, volume: &Arc<Volume>) -> Result<Bytes> {
+        let (chunk, object) = self.wait_for_location().await;
+        if let Some(content) = volume.cache.get(volume.get_id(), chunk.hash).await {
+            return Ok(content);
+        }
+        match object.get_stored_chunk(&chunk.location) {
+            Some(stored) => decode_chunk(volume.get_id(), chunk, Some(&stored)),
+            None => Ok(volume.fetch_chunks(&[*chunk], Priority::Foreground).await?.remove(0)),
+        }
+    }
+}
+
+pub(crate) struct Uploader {
+    state: Arc<WriterState>,
+    store: Store,
+    buffer: Arc<Semaphore>,
+    buffer_bytes: u64,
+    /// The object that each file is filling, with its size so far.
+    open_objects: Mutex<BTreeMap<FileId, (Arc<LogObject>, u64)>>,
+}
+
+impl Uploader {
+    pub fn new(state: &Arc<WriterState>, priority: Priority, buffer_bytes: u64) -> Arc<Self> {
+        let buffer_bytes = buffer_bytes.max(2 * u64::from(MAX_CHUNK_BYTES));
+        Arc::new(Self {
+            state: state.clone(),
+            store: state.get_store(priority),
+            buffer: Arc::new(Semaphore::new(buffer_bytes as usize)),
+            buffer_bytes,
+            open_objects: Mutex::default(),
+        })
+    }
+
+    async fn reserve_buffer(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+        self.buffer.clone().acquire_many_owned(byte_count as u32).await.map_err(|_| Error::Closed)
+    }
+
+    /// Hashes, caches and compresses `content` on another task, so that one caller can use
+    /// several cores.
+    pub async fn stage_chunk(
+        self: &Arc<Self>,
+        key: ChunkKey,
+        content: Bytes,
+    ) -> Result<StagedChunk> {
+        let buffer_permit = self.reserve_buffer(content.len()).await?;
+        let staged = StagedChunk(Arc::default());
+        let (uploader, location) = (self.clone(), staged.0.clone());
+        // Not cancelled when the writer fails, since reads of the chunk wait for it.
+        self.store.get_platform().spawn_task(Box::pin(async move {
+            let volume = &uploader.state.volume;
+            let hash = ContentHash::compute(volume.get_id(), &content);
+            let (length, stored) = (content.len() as u32, compress_chunk(&content));
+            volume.cache.insert_in_memory(hash, content.clone());
+            volume.cache.insert_on_disk(hash, content).await;
+            drop(location.set(uploader.append_chunk(EncodedChunk {
+                key,
+                hash,
+                length,
+                stored,
+                buffer_permit,
+            })));
+        }));
+        Ok(staged)
+    }
+
+    /// Appends a copy of `chunk`, whose stored form is `stored`.
+    pub async fn copy_chunk(
+        &self,
+        key: ChunkKey,
+        chunk: &ChunkRef,
+        stored: Bytes,
+    ) -> Result<(ChunkRef, Arc<LogObject>)> {
+        let buffer_permit = self.reserve_buffer(stored.len()).await?;
+        Ok(self.append_chunk(EncodedChunk {
+            key,
+            hash: chunk.hash,
+            length: chunk.length,
+            stored,
+            buffer_permit,
+        }))
+    }
+
+    fn append_chunk(&self, mut chunk: EncodedChunk) -> (ChunkRef, Arc<LogObject>) {
+        // Compression returns a part of the reserved buffer.
+        drop(chunk.buffer_permit.split(chunk.buffer_permit.num_permits() - chunk.stored.len()));
+        let file_id = chunk.key.file_id;
+        let mut open_objects = self.open_objects.lock();
+        // An object that no staged chunk refers to will never be needed.
+        open_objects.retain(|_, (object, _)| Arc::strong_count(object) > 1);
+        let create_object = || (LogObject::new(self.state.allocator.allocate(ObjectKind::Log)), 0);
+        let (object, size) = open_objects.entry(file_id).or_insert_with(create_object);
+        let (chunk, object) = (object.append_chunk(chunk), object.clone());
+        *size += u64::from(chunk.location.length);
+        let is_full = *size >= self.state.volume.options.log_object_bytes;
+        // Open objects must leave room for the next chunk, since only uploads free the buffer.
+        let open_bytes: u64 = open_objects.values().map(|(_, size)| size).sum();
+        if is_full || open_bytes > self.buffer_bytes / 2 {
+            open_objects.remove(&file_id);
+            drop(open_objects);
+            object.seal(&self.state, &self.store);
+        }
+        (chunk, object)
+    }
+
+    /// Closes `object` for further chunks. See [`LogObject::seal`].
+    pub fn seal_object(&self, object: &Arc<LogObject>) -> (ObjectRecord, Option<Bytes>) {
+        self.open_objects.lock().retain(|_, (open_object, _)| !Arc::ptr_eq(open_object, object));
+        object.seal(&self.state, &self.store)
+    }
+}

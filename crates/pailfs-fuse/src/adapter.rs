@@ -1,0 +1,401 @@
+//! Translates FUSE requests into calls on a [`Mount`].
+//!
+//! File locks are not handled here, so the kernel keeps them local to the mount.
+
+use std::ffi::OsStr;
+use std::io::{self, IoSlice};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
+    ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+};
+use futures::FutureExt;
+use pailfs_vfs::{MAX_FILE_COUNT, MAX_NAME_BYTES};
+
+use crate::error::{FuseError, FuseResult};
+use crate::handles::Handle;
+use crate::inodes::Node;
+use crate::{Mount, Role};
+
+/// Attributes change only through the kernel, or never.
+const ATTRIBUTE_TTL: Duration = Duration::from_secs(60);
+/// The kernel's default of 16 would limit how many reads are in flight.
+const MAX_BACKGROUND_REQUESTS: u16 = 1024;
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// A bucket has no capacity, so `df` shows 1 PiB.
+const STATFS_BLOCK_COUNT: u64 = (1 << 50) / STATFS_BLOCK_BYTES as u64;
+/// For directory entries that the kernel has not looked up yet.
+const UNKNOWN_INODE: INodeNo = INodeNo(u32::MAX as u64);
+
+pub(crate) struct Adapter {
+    /// Set before the first request is read.
+    pub mount: Arc<OnceLock<Arc<Mount>>>,
+    pub runtime: tokio::runtime::Handle,
+}
+
+/// Sends `$result` as an error, or binds its value and evaluates `$send`.
+macro_rules! send_reply {
+    ($reply:ident, $result:expr, $value:pat => $send:expr) => {
+        match $result {
+            Ok($value) => $send,
+            Err(FuseError(errno)) => $reply.error(errno),
+        }
+    };
+}
+
+fn decode_name(name: &OsStr) -> FuseResult<&str> {
+    Ok(name.to_str().ok_or(Errno::EILSEQ)?)
+}
+
+/// Only the names in the root are cached: a released snapshot must fail its next lookup.
+fn choose_entry_ttl(parent: INodeNo) -> Duration {
+    if parent == INodeNo::ROOT { ATTRIBUTE_TTL } else { Duration::ZERO }
+}
+
+impl Adapter {
+    fn get_mount(&self) -> &Arc<Mount> {
+        self.mount.get().expect("requests are read only once the volume is open")
+    }
+
+    fn get_node(&self, number: INodeNo) -> FuseResult<Node> {
+        self.get_mount().inodes.lock().get_node(number)
+    }
+
+    /// Runs a request on this thread until it has to wait, and the rest on the runtime. A cache
+    /// hit thus costs no thread switch, and a miss blocks no thread.
+    fn run_request<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        start: impl FnOnce(Arc<Mount>) -> F,
+    ) {
+        let _runtime = self.runtime.enter();
+        let mut request = Box::pin(start(self.get_mount().clone()));
+        if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.runtime.spawn(request);
+        }
+    }
+
+    /// Registers the child `name` of `parent` that `get_child` finds or creates.
+    fn resolve_child(
+        &self,
+        parent: INodeNo,
+        name: &OsStr,
+        get_child: impl FnOnce(&Mount, Node, &str) -> FuseResult<Node>,
+    ) -> FuseResult<FileAttr> {
+        let (mount, parent) = (self.get_mount(), self.get_node(parent)?);
+        mount.register_child(parent, get_child(mount, parent, decode_name(name)?)?)
+    }
+
+    fn remove_child(&self, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let result = self
+            .get_node(parent)
+            .and_then(|parent| self.get_mount().remove_child(parent, decode_name(name)?));
+        send_reply!(reply, result, () => reply.ok());
+    }
+}
+
+fn send_entry(reply: ReplyEntry, parent: INodeNo, result: FuseResult<FileAttr>) {
+    let entry_ttl = choose_entry_ttl(parent);
+    send_reply!(reply, result, attributes => reply.entry_with_ttls(&ATTRIBUTE_TTL, &entry_ttl, &attributes, Generation(0)));
+}
+
+impl Filesystem for Adapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let unsupported = |_| io::Error::other("the kernel's FUSE limits are too low");
+        config.set_max_write(MAX_WRITE_BYTES).map_err(|limit| unsupported(limit.into()))?;
+        config
+            .set_max_background(MAX_BACKGROUND_REQUESTS)
+            .map_err(|limit| unsupported(u64::from(limit)))?;
+        // Without large requests, the kernel would split the write of a block.
+        config
+            .add_capabilities(InitFlags::FUSE_MAX_PAGES | InitFlags::FUSE_PARALLEL_DIROPS)
+            .map_err(|_| unsupported(0))
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        send_entry(reply, parent, self.resolve_child(parent, name, Mount::find_child));
+    }
+
+    fn forget(&self, _: &Request, number: INodeNo, count: u64) {
+        let forgotten = self.get_mount().inodes.lock().forget(number, count);
+        forgotten.inspect(|&node| self.get_mount().spill.lock().forget_node(node));
+    }
+
+    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let result =
+            self.get_node(number).and_then(|node| self.get_mount().get_attributes(number, node));
+        send_reply!(reply, result, attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));
+    }
+
+    /// Only the size is stored. Other changes succeed without effect, so that `cp -p` works.
+    fn setattr(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let node = self.get_node(number);
+        self.run_request(|mount| async move {
+            let result = async {
+                if let Some(size) = changes.size {
+                    let file = mount.open_file(number, true).await?;
+                    file.set_size(size).await?;
+                    if handle.is_none() {
+                        // No close follows a truncation by path.
+                        file.flush().await?;
+                    }
+                }
+                mount.get_attributes(number, node?)
+            };
+            send_reply!(reply, result.await, attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));
+        });
+    }
+
+    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
+        let node = self.get_node(number);
+        self.run_request(|mount| async move {
+            send_reply!(reply, async { mount.read_link(node?).await }.await, target => reply.data(target.as_bytes()));
+        });
+    }
+
+    fn mkdir(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        send_entry(reply, parent, self.resolve_child(parent, name, Mount::create_directory));
+    }
+
+    fn symlink(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: &OsStr,
+        _: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        reply.error(Errno::EPERM);
+    }
+
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_child(parent, name, reply);
+    }
+
+    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_child(parent, name, reply);
+    }
+
+    fn rename(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let rename = || {
+            // The kernel itself refuses RENAME_NOREPLACE if the target exists.
+            if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+                return Err(Errno::EINVAL.into());
+            }
+            let (parent, new_parent) = (self.get_node(parent)?, self.get_node(new_parent)?);
+            self.get_mount().rename_child(
+                parent,
+                decode_name(name)?,
+                new_parent,
+                decode_name(new_name)?,
+            )
+        };
+        send_reply!(reply, rename(), () => reply.ok());
+    }
+
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let attributes = self.resolve_child(parent, name, Mount::create_file);
+        self.run_request(|mount| async move {
+            let result = async {
+                let attributes = attributes?;
+                Ok((attributes, mount.insert_handle(mount.open_file(attributes.ino, true).await?)?))
+            };
+            send_reply!(reply, result.await, (attributes, (handle, flags)) => {
+                reply.created_with_ttls(&ATTRIBUTE_TTL, &Duration::ZERO, &attributes, Generation(0), handle, flags);
+            });
+        });
+    }
+
+    fn open(&self, _: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.run_request(|mount| async move {
+            let handle = mount.open_file(number, flags.acc_mode() != OpenAccMode::O_RDONLY).await;
+            send_reply!(reply, handle.and_then(|handle| mount.insert_handle(handle)), (handle, flags) => reply.opened(handle, flags));
+        });
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.run_request(|mount| async move {
+            let result = async { mount.read_file(mount.get_handle(handle)?, offset, size as usize).await };
+            send_reply!(reply, result.await, segments => {
+                reply.data_vectored(&segments.iter().map(|segment| IoSlice::new(segment)).collect::<Vec<_>>());
+            });
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let (data, length) = (Bytes::copy_from_slice(data), data.len() as u32);
+        self.run_request(|mount| async move {
+            send_reply!(reply, async { mount.get_handle(handle)?.write_at(offset, data).await }.await, () => reply.written(length));
+        });
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        self.run_request(|mount| async move {
+            send_reply!(reply, async { mount.get_handle(handle)?.flush().await }.await, () => reply.ok());
+        });
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run_request(|mount| async move {
+            send_reply!(reply, async { mount.get_handle(handle)?.sync().await }.await, () => reply.ok());
+        });
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.get_mount().release_handle(handle);
+        reply.ok();
+    }
+
+    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let open = || {
+            let (mount, node) = (self.get_mount(), self.get_node(number)?);
+            let mut entries = vec![(".".to_owned(), node), ("..".to_owned(), Node::Root)];
+            entries.extend(mount.list_children(node)?);
+            mount.insert_handle(Handle::Directory(entries.into()))
+        };
+        send_reply!(reply, open(), (handle, flags) => reply.opened(handle, flags));
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let Ok(Handle::Directory(entries)) = self.get_mount().get_handle(handle) else {
+            return reply.error(Errno::EBADF);
+        };
+        for (next_offset, (name, node)) in (1..).zip(&*entries).skip(offset as usize) {
+            let number = self.get_mount().inodes.lock().find_number(node).unwrap_or(UNKNOWN_INODE);
+            let file_type: FileType = node.get_file_type();
+            if reply.add(number, next_offset, file_type, name) {
+                break;
+            }
+        }
+        reply.ok();
+    }
+
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.get_mount().release_handle(handle);
+        reply.ok();
+    }
+
+    fn fsyncdir(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        let (Ok(Node::Directory(_)), Role::Writer(directory)) =
+            (self.get_node(number), self.get_mount().get_role().clone())
+        else {
+            return reply.ok();
+        };
+        self.run_request(|_| async move {
+            send_reply!(reply, directory.sync_directory().await.map_err(FuseError::from), () => reply.ok());
+        });
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        let files = self.get_mount().get_role().list_files();
+        let used_blocks: u64 =
+            files.iter().map(|(_, file)| file.size.div_ceil(STATFS_BLOCK_BYTES.into())).sum();
+        let free_blocks = STATFS_BLOCK_COUNT.saturating_sub(used_blocks);
+        let (file_limit, free_files) =
+            (MAX_FILE_COUNT as u64, MAX_FILE_COUNT.saturating_sub(files.len()) as u64);
+        let (block_bytes, name_bytes) = (STATFS_BLOCK_BYTES, MAX_NAME_BYTES as u32);
+        reply.statfs(
+            STATFS_BLOCK_COUNT,
+            free_blocks,
+            free_blocks,
+            file_limit,
+            free_files,
+            block_bytes,
+            name_bytes,
+            block_bytes,
+        );
+    }
+}

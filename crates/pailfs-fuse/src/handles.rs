@@ -1,0 +1,161 @@
+//! Open files and directories.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
+use pailfs_vfs::{FileRecord, SnapshotDirectory, SnapshotSet, WritableFile};
+
+use crate::error::FuseResult;
+use crate::inodes::{ControlFile, Node};
+use crate::{Mount, Role};
+
+#[derive(Clone)]
+pub(crate) enum Handle {
+    /// The entries at the time of the open, so that offsets stay valid.
+    Directory(Arc<[(String, Node)]>),
+    /// The content at the time of the open.
+    Control(ControlFile, Bytes),
+    Writable(WritableFile),
+    /// Keeps every snapshot retained that the open may have come through. The last is the newest.
+    Snapshot(FileRecord, Arc<[Arc<SnapshotDirectory>]>),
+    Spill(Arc<File>),
+}
+
+impl Handle {
+    pub fn get_open_flags(&self) -> FopenFlags {
+        match self {
+            Self::Directory(_) => FopenFlags::empty(),
+            // The page cache would split a block's write, and let a sync publish a part of it.
+            _ => FopenFlags::FOPEN_DIRECT_IO,
+        }
+    }
+}
+
+impl Mount {
+    pub(crate) fn insert_handle(&self, handle: Handle) -> FuseResult<(FileHandle, FopenFlags)> {
+        self.count_open(&handle)?;
+        let (number, flags) = (self.next_handle.fetch_add(1, Relaxed), handle.get_open_flags());
+        self.handles.lock().insert(number, handle);
+        Ok((FileHandle(number), flags))
+    }
+
+    pub(crate) fn get_handle(&self, number: FileHandle) -> FuseResult<Handle> {
+        Ok(self.handles.lock().get(&number.0).ok_or(Errno::EBADF)?.clone())
+    }
+
+    pub(crate) fn release_handle(&self, number: FileHandle) {
+        let handle = self.handles.lock().remove(&number.0);
+        handle.inspect(|handle| self.count_release(handle));
+    }
+
+    pub(crate) async fn open_file(&self, number: INodeNo, is_writing: bool) -> FuseResult<Handle> {
+        let node = self.inodes.lock().get_node(number)?;
+        Ok(match (node, self.get_role()) {
+            (Node::WriterFile(file_id), Role::Writer(directory)) => {
+                Handle::Writable(directory.open_file(file_id)?)
+            }
+            (Node::SpillFile(id), _) => Handle::Spill(self.spill.lock().get_file(id)?),
+            (Node::Control(ControlFile::Shutdown), _) if is_writing => {
+                let error = self.shut_down_on_request().await?.err().unwrap_or_default();
+                Handle::Control(ControlFile::Shutdown, error.into())
+            }
+            _ if is_writing => return Err(Errno::EROFS.into()),
+            (Node::SnapshotFile(file), Role::Reader(snapshots)) => {
+                self.open_snapshot_file(number, file, snapshots)?
+            }
+            (Node::Control(file @ ControlFile::Status), _) => {
+                Handle::Control(file, (self.config.render_status)(self).into())
+            }
+            (Node::Control(file @ ControlFile::Freshness), Role::Reader(snapshots)) => {
+                snapshots.get_reader().map(pailfs_engine::Reader::record_activity);
+                // The client may open the version that it reads here.
+                snapshots.get_latest();
+                Handle::Control(
+                    file,
+                    serde_json::to_vec(&snapshots.get_freshness())
+                        .map_err(std::io::Error::from)?
+                        .into(),
+                )
+            }
+            (Node::Control(file @ ControlFile::Keepalive), _) => {
+                Handle::Control(file, Bytes::new())
+            }
+            _ => return Err(Errno::EACCES.into()),
+        })
+    }
+
+    fn open_snapshot_file(
+        &self,
+        number: INodeNo,
+        file: FileRecord,
+        snapshots: &SnapshotSet,
+    ) -> FuseResult<Handle> {
+        let versions = self.inodes.lock().list_recent_snapshots(number);
+        let directories: Arc<[_]> =
+            versions.iter().filter_map(|&version| snapshots.get_snapshot(version).ok()).collect();
+        if directories.is_empty() {
+            return Err(Errno::EIO.into());
+        }
+        Ok(Handle::Snapshot(file, directories))
+    }
+
+    pub(crate) async fn read_file(
+        &self,
+        handle: Handle,
+        offset: u64,
+        length: usize,
+    ) -> FuseResult<Vec<Bytes>> {
+        match handle {
+            Handle::Snapshot(file, directories) => {
+                let newest = directories.last().ok_or(Errno::EIO)?;
+                Ok(self.record_read_error(newest.read_at(&file, offset, length).await)?)
+            }
+            Handle::Writable(file) => {
+                Ok(self.record_read_error(file.read_at(offset, length).await)?)
+            }
+            Handle::Control(_, content) => {
+                let start = content.len().min(offset as usize);
+                Ok(vec![content.slice(start..content.len().min(start + length))])
+            }
+            Handle::Spill(file) => {
+                let mut buffer = vec![0; length];
+                let read_length = file.read_at(&mut buffer, offset)?;
+                buffer.truncate(read_length);
+                Ok(vec![buffer.into()])
+            }
+            Handle::Directory(_) => Err(Errno::EISDIR.into()),
+        }
+    }
+}
+
+impl Handle {
+    pub async fn write_at(&self, offset: u64, data: Bytes) -> FuseResult<()> {
+        match self {
+            Self::Writable(file) => Ok(file.write_at(offset, data).await?),
+            Self::Spill(file) => Ok(file.write_all_at(&data, offset)?),
+            _ => Err(Errno::EBADF.into()),
+        }
+    }
+
+    pub async fn set_size(&self, size: u64) -> FuseResult<()> {
+        match self {
+            Self::Writable(file) => Ok(file.set_size(size).await?),
+            Self::Spill(file) => Ok(file.set_len(size)?),
+            _ => Err(Errno::EROFS.into()),
+        }
+    }
+
+    pub async fn flush(&self) -> FuseResult<()> {
+        let Self::Writable(file) = self else { return Ok(()) };
+        Ok(file.flush().await?)
+    }
+
+    pub async fn sync(&self) -> FuseResult<()> {
+        let Self::Writable(file) = self else { return Ok(()) };
+        Ok(file.sync().await?)
+    }
+}

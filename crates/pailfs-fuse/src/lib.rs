@@ -1,0 +1,24 @@
+//! The FUSE front end: presents a writer's directory or a reader's snapshots as a mount.
+//!
+//! ```text
+//! latest -> writers/<writer id> | snapshots/<version>
+//! status.json  keepalive                        both roles
+//! freshness.json  refresh -> snapshots/<version>    reader
+//! ```
+
+mod adapter;
+mod error;
+mod handles;
+mod inodes;
+mod lifecycle;
+mod mount;
+mod mountpoint;
+mod names;
+mod session;
+mod spill;
+
+pub use error::MountError;
+pub use inodes::{SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
+pub use mount::{Mount, Role};
+pub use mountpoint::{MountpointState, detach_mount, inspect_mountpoint};
+pub use session::{Attachment, MountConfig, PendingMount};

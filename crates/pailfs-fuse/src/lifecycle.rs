@@ -1,0 +1,135 @@
+//! Who is using a mount, and how it ends.
+
+use std::time::Duration;
+
+use fuser::Errno;
+use tokio::time::timeout;
+
+use crate::error::FuseResult;
+use crate::handles::Handle;
+use crate::inodes::ControlFile;
+use crate::{Mount, Role};
+
+/// The kernel reports a close after `close` has returned, so an unmount waits briefly for it.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Usage {
+    open_file_count: usize,
+    keepalive_count: usize,
+    /// Set when the mount has decided to end. No data file or keepalive opens afterwards.
+    is_closing: bool,
+    /// Set when the client that asked for the shutdown has read the result.
+    is_shutdown_acknowledged: bool,
+}
+
+impl Usage {
+    fn select_counter(&mut self, handle: &Handle) -> Option<&mut usize> {
+        match handle {
+            Handle::Writable(_) | Handle::Snapshot(..) | Handle::Spill(_) => {
+                Some(&mut self.open_file_count)
+            }
+            Handle::Control(ControlFile::Keepalive, _) => Some(&mut self.keepalive_count),
+            Handle::Control(..) | Handle::Directory(_) => None,
+        }
+    }
+}
+
+impl Mount {
+    /// Returns the number of open data files.
+    pub fn count_open_files(&self) -> usize {
+        self.usage.borrow().open_file_count
+    }
+
+    pub(crate) fn count_open(&self, handle: &Handle) -> FuseResult<()> {
+        let mut result = Ok(());
+        self.usage.send_modify(|usage| match (usage.is_closing, usage.select_counter(handle)) {
+            (true, Some(_)) => result = Err(Errno::EIO.into()),
+            (false, Some(count)) => *count += 1,
+            (_, None) => {}
+        });
+        result
+    }
+
+    pub(crate) fn count_release(&self, handle: &Handle) {
+        self.usage.send_modify(|usage| {
+            usage.is_shutdown_acknowledged |=
+                matches!(handle, Handle::Control(ControlFile::Shutdown, _));
+            if let Some(count) = usage.select_counter(handle) {
+                *count -= 1;
+            }
+        });
+    }
+
+    async fn wait_for_usage(&self, condition: impl Fn(&Usage) -> bool) {
+        // The sender lives as long as `self`.
+        drop(self.usage.subscribe().wait_for(condition).await);
+    }
+
+    /// Starts closing if `condition` holds, atomically with respect to opens.
+    fn start_closing_if(&self, condition: impl Fn(&Usage) -> bool) -> bool {
+        self.usage.send_if_modified(|usage| {
+            usage.is_closing |= condition(usage);
+            usage.is_closing
+        })
+    }
+
+    /// Returns once `keepalive` has been opened and is closed by everyone, or was never opened.
+    pub async fn wait_until_unused(&self) {
+        let is_used = |usage: &Usage| usage.keepalive_count > 0;
+        drop(timeout(FIRST_KEEPALIVE_TIMEOUT, self.wait_for_usage(is_used)).await);
+        loop {
+            self.wait_for_usage(|usage| !is_used(usage)).await;
+            let stayed_unused =
+                timeout(UNUSED_TIMEOUT, self.wait_for_usage(is_used)).await.is_err();
+            if stayed_unused && self.start_closing_if(|usage| !is_used(usage)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns once `pailfs unmount` has shut the mount down, and has read the result.
+    pub async fn wait_for_unmount_request(&self) {
+        self.wait_for_usage(|usage| usage.is_shutdown_acknowledged).await;
+    }
+
+    /// Waits briefly for all files to be closed. If they are, starts closing and returns true.
+    pub async fn stop_if_files_closed(&self) -> bool {
+        let has_no_files = |usage: &Usage| usage.open_file_count == 0;
+        drop(timeout(RELEASE_TIMEOUT, self.wait_for_usage(has_no_files)).await);
+        self.start_closing_if(has_no_files) && self.count_open_files() == 0
+    }
+
+    pub(crate) async fn shut_down_on_request(&self) -> FuseResult<Result<(), String>> {
+        if !self.stop_if_files_closed().await {
+            return Err(Errno::EBUSY.into());
+        }
+        Ok(self.shut_down(true).await)
+    }
+
+    /// Ends the use of the volume. With `publish_files`, a writer first publishes all files as one
+    /// version. Only the first call acts, and all calls return its result.
+    pub async fn shut_down(&self, publish_files: bool) -> Result<(), String> {
+        self.start_closing_if(|_| true);
+        let shut_down = async || {
+            let mut result = Ok(());
+            match self.get_role() {
+                Role::Reader(snapshots) => snapshots.close().await,
+                Role::Writer(directory) => {
+                    if publish_files {
+                        result = directory
+                            .sync_all_files()
+                            .await
+                            .map_err(|error| format!("the final sync failed: {error}"));
+                    }
+                    directory.get_writer().close().await;
+                }
+            }
+            self.get_volume().close_cache().await;
+            result
+        };
+        self.shutdown_result.get_or_init(shut_down).await.clone()
+    }
+}

@@ -1,0 +1,84 @@
+//! The state of a running mount.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use pailfs_engine::Volume;
+use pailfs_vfs::{FileRecord, SnapshotSet, WritableDirectory};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::MountConfig;
+use crate::handles::Handle;
+use crate::inodes::InodeTable;
+use crate::lifecycle::Usage;
+use crate::spill::SpillTree;
+
+/// What a mount shows.
+#[derive(Clone)]
+pub enum Role {
+    /// The files of the volume's writer.
+    Writer(Arc<WritableDirectory>),
+    /// A reader's snapshots.
+    Reader(Arc<SnapshotSet>),
+}
+
+/// A running mount.
+pub struct Mount {
+    pub(crate) config: MountConfig,
+    pub(crate) inodes: Mutex<InodeTable>,
+    pub(crate) handles: Mutex<HashMap<u64, Handle>>,
+    pub(crate) next_handle: AtomicU64,
+    pub(crate) spill: Mutex<SpillTree>,
+    pub(crate) usage: watch::Sender<Usage>,
+    /// The result of the one shutdown.
+    pub(crate) shutdown_result: tokio::sync::OnceCell<Result<(), String>>,
+}
+
+impl Mount {
+    pub(crate) fn new(config: MountConfig) -> Self {
+        Self {
+            config,
+            inodes: Mutex::default(),
+            handles: Mutex::default(),
+            next_handle: AtomicU64::new(1),
+            spill: Mutex::default(),
+            usage: watch::Sender::default(),
+            shutdown_result: tokio::sync::OnceCell::new(),
+        }
+    }
+
+    /// Returns what the mount shows.
+    pub fn get_role(&self) -> &Role {
+        &self.config.role
+    }
+
+    /// Returns the connection to the volume.
+    pub fn get_volume(&self) -> &Arc<Volume> {
+        &self.config.volume
+    }
+
+    /// Keeps the cause of a failed read for `pailfs status`, since an errno cannot carry it.
+    pub(crate) fn record_read_error<T>(
+        &self,
+        result: pailfs_vfs::Result<T>,
+    ) -> pailfs_vfs::Result<T> {
+        if result.as_ref().is_err_and(|error| !matches!(error, pailfs_vfs::Error::NotFound)) {
+            self.get_volume().record_outcome("read", &result);
+        }
+        result
+    }
+}
+
+impl Role {
+    /// Returns the writer's files, or those of the reader's latest snapshot.
+    pub fn list_files(&self) -> Vec<(String, FileRecord)> {
+        match self {
+            Self::Writer(directory) => directory.list_files(),
+            Self::Reader(snapshots) => {
+                snapshots.get_latest().namespace.files.clone().into_iter().collect()
+            }
+        }
+    }
+}

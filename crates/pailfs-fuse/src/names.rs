@@ -1,0 +1,231 @@
+//! The directory tree: lookups, listings, attributes, links and changes of names.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use fuser::{Errno, FileAttr, FileType, INodeNo};
+use pailfs_engine::Version;
+use pailfs_engine::format::MAX_CHUNK_BYTES;
+use pailfs_vfs::{FileRecord, WritableDirectory};
+use rustix::process::{getegid, geteuid};
+
+use crate::error::FuseResult;
+use crate::inodes::{ControlFile, DataDirectory, Node, SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
+use crate::{Mount, Role};
+
+/// Longer than any link target. Programs use a link's size only to size their buffer.
+const LINK_SIZE: u64 = 32;
+
+/// The writer's files are under a path that no other mount ever has. DuckDB recreates its WAL by
+/// path, so a process that outlives its mount would otherwise commit into the next one.
+fn format_writer_name(directory: &WritableDirectory) -> String {
+    directory.get_writer().get_snapshot().get_manifest().writer_id.to_string()
+}
+
+impl Mount {
+    fn list_root(&self) -> Vec<(&'static str, Node)> {
+        let mut entries = vec![
+            ("latest", Node::LatestLink),
+            ("keepalive", Node::Control(ControlFile::Keepalive)),
+            (STATUS_FILE_NAME, Node::Control(ControlFile::Status)),
+        ];
+        match self.get_role() {
+            Role::Writer(_) => entries.push(("writers", Node::Container)),
+            Role::Reader(_) => entries.extend([
+                ("snapshots", Node::Container),
+                ("refresh", Node::RefreshLink),
+                ("freshness.json", Node::Control(ControlFile::Freshness)),
+            ]),
+        }
+        entries
+    }
+
+    pub(crate) fn list_children(&self, parent: Node) -> FuseResult<Vec<(String, Node)>> {
+        let mut entries: Vec<(String, Node)> = match (parent, self.get_role()) {
+            (Node::Root, _) => {
+                self.list_root().into_iter().map(|(name, node)| (name.into(), node)).collect()
+            }
+            (Node::Container, Role::Writer(directory)) => {
+                vec![(format_writer_name(directory), Node::Directory(DataDirectory::Writer))]
+            }
+            (Node::Container, Role::Reader(snapshots)) => {
+                let versions = snapshots.get_freshness().staleness_seconds.into_keys();
+                versions
+                    .map(|version| {
+                        (version.to_string(), Node::Directory(DataDirectory::Snapshot(version)))
+                    })
+                    .collect()
+            }
+            (Node::Directory(_), Role::Writer(directory)) => directory
+                .list_files()
+                .into_iter()
+                .map(|(name, file)| (name, Node::WriterFile(file.id)))
+                .collect(),
+            (Node::Directory(DataDirectory::Snapshot(version)), Role::Reader(snapshots)) => {
+                let snapshot = self.record_read_error(snapshots.get_snapshot(version))?;
+                snapshot
+                    .namespace
+                    .files
+                    .iter()
+                    .map(|(name, file)| (name.clone(), Node::SnapshotFile(*file)))
+                    .collect()
+            }
+            (Node::SpillDirectory(_), _) => Vec::new(),
+            _ => return Err(Errno::ENOTDIR.into()),
+        };
+        entries.extend(self.spill.lock().list_children(parent));
+        Ok(entries)
+    }
+
+    pub(crate) fn find_child(&self, parent: Node, name: &str) -> FuseResult<Node> {
+        match (parent, self.get_role()) {
+            (Node::Root, _) if name == SHUTDOWN_FILE_NAME => {
+                Ok(Node::Control(ControlFile::Shutdown))
+            }
+            (Node::Container, Role::Reader(snapshots)) => {
+                let version =
+                    name.parse().ok().map(Version).filter(|version| version.to_string() == name);
+                let snapshot =
+                    self.record_read_error(snapshots.get_snapshot(version.ok_or(Errno::ENOENT)?))?;
+                Ok(Node::Directory(DataDirectory::Snapshot(snapshot.version)))
+            }
+            _ => {
+                let child = self
+                    .list_children(parent)?
+                    .into_iter()
+                    .find(|(child_name, _)| child_name == name);
+                Ok(child.ok_or(Errno::ENOENT)?.1)
+            }
+        }
+    }
+
+    /// Gives the kernel a reference to `node`, a child of `parent`, and returns its attributes.
+    pub(crate) fn register_child(&self, parent: Node, node: Node) -> FuseResult<FileAttr> {
+        let attributes = self.get_attributes(INodeNo(0), node)?;
+        let origin = match parent {
+            Node::Directory(DataDirectory::Snapshot(version)) => {
+                Some((version, self.get_volume().get_time()))
+            }
+            _ => None,
+        };
+        Ok(FileAttr { ino: self.inodes.lock().add_lookup(node, origin), ..attributes })
+    }
+
+    pub(crate) fn get_attributes(&self, number: INodeNo, node: Node) -> FuseResult<FileAttr> {
+        let describe = |file: FileRecord| {
+            (file.size, UNIX_EPOCH + Duration::from_secs(file.modified_at.into()))
+        };
+        let (size, time) = match (node, self.get_role()) {
+            (Node::SnapshotFile(file), _) => describe(file),
+            (Node::WriterFile(file_id), Role::Writer(directory)) => {
+                describe(directory.get_record(file_id)?)
+            }
+            (Node::SpillFile(id), _) => {
+                let metadata = self.spill.lock().get_file(id)?.metadata()?;
+                (metadata.len(), metadata.modified()?)
+            }
+            (Node::LatestLink | Node::RefreshLink, _) => (LINK_SIZE, self.config.started_at),
+            _ => (0, self.config.started_at),
+        };
+        let kind = node.get_file_type();
+        let permissions = match node {
+            Node::WriterFile(_) | Node::SpillFile(_) | Node::Control(ControlFile::Shutdown) => {
+                0o600
+            }
+            _ if kind == FileType::RegularFile => 0o400,
+            _ => 0o700,
+        };
+        Ok(FileAttr {
+            ino: number,
+            size,
+            blocks: size.div_ceil(512),
+            atime: time,
+            mtime: time,
+            ctime: time,
+            crtime: time,
+            kind,
+            perm: permissions,
+            nlink: 1,
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            rdev: 0,
+            blksize: MAX_CHUNK_BYTES,
+            flags: 0,
+        })
+    }
+
+    pub(crate) async fn read_link(&self, node: Node) -> FuseResult<String> {
+        let snapshot = match (node, self.get_role()) {
+            (Node::LatestLink, Role::Writer(directory)) => {
+                return Ok(format!("writers/{}", format_writer_name(directory)));
+            }
+            (Node::LatestLink, Role::Reader(snapshots)) => snapshots.wait_for_latest().await,
+            (Node::RefreshLink, Role::Reader(snapshots)) => {
+                snapshots.wait_for_snapshot(Duration::ZERO).await
+            }
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        Ok(format!("snapshots/{}", self.record_read_error(snapshot)?.version))
+    }
+
+    /// Returns the writer's directory if `parent` is it.
+    fn get_writable_directory(
+        &self,
+        parent: Node,
+    ) -> FuseResult<&std::sync::Arc<WritableDirectory>> {
+        match (parent, self.get_role()) {
+            (Node::Directory(_), Role::Writer(directory)) => Ok(directory),
+            _ => Err(Errno::EROFS.into()),
+        }
+    }
+
+    pub(crate) fn create_file(&self, parent: Node, name: &str) -> FuseResult<Node> {
+        if let Node::SpillDirectory(_) = parent {
+            return self.spill.lock().create_file(parent, name, &self.config.spill_directory);
+        }
+        Ok(Node::WriterFile(
+            self.get_writable_directory(parent)?.create_file(name)?.get_record().id,
+        ))
+    }
+
+    pub(crate) fn create_directory(&self, parent: Node, name: &str) -> FuseResult<Node> {
+        let mut spill = self.spill.lock();
+        if let Role::Reader(snapshots) = self.get_role() {
+            // A client that is killed leaves its spill files behind.
+            let retained = snapshots.get_freshness().staleness_seconds;
+            spill.remove_subtrees(|node| {
+                matches!(node, Node::Directory(DataDirectory::Snapshot(version)) if !retained.contains_key(&version))
+            });
+        }
+        spill.create_directory(parent, name)
+    }
+
+    pub(crate) fn remove_child(&self, parent: Node, name: &str) -> FuseResult<()> {
+        match self.find_child(parent, name)? {
+            Node::SpillDirectory(_) | Node::SpillFile(_) => {
+                self.spill.lock().remove_child(parent, name)
+            }
+            _ => Ok(self.get_writable_directory(parent)?.unlink_file(name)?),
+        }
+    }
+
+    pub(crate) fn rename_child(
+        &self,
+        parent: Node,
+        name: &str,
+        new_parent: Node,
+        new_name: &str,
+    ) -> FuseResult<()> {
+        match (self.find_child(parent, name)?, new_parent) {
+            (Node::SpillFile(_), Node::SpillDirectory(_)) => {
+                self.spill.lock().rename_file(parent, name, new_parent, new_name)
+            }
+            (Node::SpillFile(_) | Node::SpillDirectory(_), _) | (_, Node::SpillDirectory(_)) => {
+                Err(Errno::EXDEV.into())
+            }
+            (Node::WriterFile(_), _) => {
+                Ok(self.get_writable_directory(new_parent)?.rename_file(name, new_name)?)
+            }
+            _ => Err(Errno::EROFS.into()),
+        }
+    }
+}

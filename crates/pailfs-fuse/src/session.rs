@@ -1,0 +1,128 @@
+//! Attaching to the kernel.
+//!
+//! The mountpoint is claimed before the volume is opened, so that a mount that cannot start fences
+//! no one. Requests are served only afterwards, so no file is visible before the epoch is raised.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
+
+use fuser::{Config, MountOption, Session, SessionACL};
+use pailfs_engine::Volume;
+use tokio::sync::oneshot;
+
+use crate::adapter::Adapter;
+use crate::mountpoint::find_mounted_device;
+use crate::{Mount, MountError, MountpointState, Role, detach_mount, inspect_mountpoint};
+
+/// These threads copy cached data to the kernel. Requests that wait do not occupy them.
+const MAX_THREAD_COUNT: usize = 16;
+
+type RenderStatus = Box<dyn Fn(&Mount) -> Vec<u8> + Send + Sync>;
+
+/// What a mount serves.
+pub struct MountConfig {
+    /// The connection to the volume.
+    pub volume: Arc<Volume>,
+    /// The files.
+    pub role: Role,
+    /// A local directory for the content of spill files.
+    pub spill_directory: PathBuf,
+    /// Returns the content of `status.json`.
+    pub render_status: RenderStatus,
+    /// The timestamp of the directories.
+    pub started_at: SystemTime,
+}
+
+/// A claimed mountpoint. Requests wait until [`PendingMount::serve`] is called.
+pub struct PendingMount {
+    attachment: Attachment,
+    session: Session<Adapter>,
+    mount: Arc<OnceLock<Arc<Mount>>>,
+}
+
+/// Detaches the mount when it is dropped, unless another mount has taken the path since.
+pub struct Attachment {
+    path: PathBuf,
+    device: Option<(u32, u32)>,
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        if find_mounted_device(&self.path).is_ok_and(|device| device == self.device)
+            && let Err(error) = detach_mount(&self.path)
+        {
+            tracing::warn!(%error, "cannot detach the mount");
+        }
+    }
+}
+
+impl PendingMount {
+    /// Mounts on `path`, creating it or replacing a dead mount if necessary. With `allow_other`,
+    /// all users can access the mount.
+    pub fn attach(path: &Path, allow_other: bool) -> Result<Self, MountError> {
+        let fail = |action| move |cause| MountError::Io { action, path: path.to_owned(), cause };
+        let in_use = |cause| MountError::InUse { path: path.to_owned(), cause };
+        fs::metadata("/dev/fuse").map_err(MountError::MissingDevice)?;
+        loop {
+            match inspect_mountpoint(path) {
+                Ok(MountpointState::Unmounted) => break,
+                Ok(MountpointState::Mounted(_)) => {
+                    return Err(in_use("a file system is mounted there"));
+                }
+                Ok(MountpointState::Dead) => {
+                    detach_mount(path).map_err(fail("detach the dead mount at"))?
+                }
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    DirBuilder::new()
+                        .recursive(true)
+                        .mode(0o700)
+                        .create(path)
+                        .map_err(fail("create"))?;
+                }
+                Err(error) => return Err(fail("inspect")(error)),
+            }
+        }
+        // Of two mounts that start at once, the second finds the lock or the first mount.
+        let directory = File::open(path).map_err(fail("open"))?;
+        if directory.try_lock().is_err()
+            || find_mounted_device(path).map_err(fail("inspect"))?.is_some()
+        {
+            return Err(in_use("another mount is starting there"));
+        }
+        if fs::read_dir(path).map_err(fail("list"))?.next().is_some() {
+            return Err(in_use("the directory is not empty"));
+        }
+
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName("pailfs".into()),
+            MountOption::Subtype("pailfs".into()),
+            MountOption::NoAtime,
+        ];
+        config.acl = if allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.n_threads = Some(
+            std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREAD_COUNT),
+        );
+        let mount = Arc::new(OnceLock::new());
+        let adapter = Adapter { mount: mount.clone(), runtime: tokio::runtime::Handle::current() };
+        let path = fs::canonicalize(path).map_err(fail("resolve"))?;
+        let session = Session::new(adapter, &path, &config).map_err(fail("attach FUSE to"))?;
+        let device = find_mounted_device(&path).map_err(fail("inspect"))?;
+        Ok(Self { attachment: Attachment { path, device }, session, mount })
+    }
+
+    /// Starts to serve requests. The receiver completes when the mount is unmounted externally.
+    pub fn serve(
+        self,
+        config: MountConfig,
+    ) -> (Arc<Mount>, Attachment, oneshot::Receiver<io::Result<()>>) {
+        let mount = self.mount.get_or_init(|| Arc::new(Mount::new(config))).clone();
+        let (sender, receiver) = oneshot::channel();
+        std::thread::spawn(move || sender.send(self.session.run()));
+        (mount, self.attachment, receiver)
+    }
+}

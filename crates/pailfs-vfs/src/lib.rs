@@ -1,0 +1,16 @@
+//! A flat directory of files over the pailfs chunk store, independent of any front end.
+//!
+//! A [`WritableDirectory`] is the writer's view, and a [`SnapshotSet`] holds a reader's immutable
+//! [`SnapshotDirectory`]s. `docs/file-semantics.md` states what a sync publishes.
+
+mod error;
+mod grid;
+mod namespace;
+mod reader;
+mod writer;
+
+pub use error::{Error, Result};
+pub use grid::Grid;
+pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
+pub use reader::{Freshness, SnapshotDirectory, SnapshotSet};
+pub use writer::{WritableDirectory, WritableFile};

@@ -1,0 +1,86 @@
+//! The file records, which the manifest stores as its metadata.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use pailfs_engine::format::{Manifest, decode_value, encode_value};
+use pailfs_engine::{ChunkKey, FileId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Grid, Result};
+
+/// Every manifest lists every file, so their number is limited.
+pub const MAX_FILE_COUNT: usize = 1000;
+/// The limit of Linux.
+pub const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_FILE_BYTES: u64 = 1 << 50;
+
+/// One state of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileRecord {
+    /// Stays the same across renames. No other published file ever has it.
+    pub id: FileId,
+    /// Increases with each change, so that the id and the revision identify the content.
+    pub revision: u64,
+    /// The size in bytes.
+    pub size: u64,
+    /// How the bytes are divided into chunks.
+    pub grid: Grid,
+    /// The writer's wall clock at the last change, in seconds since 1970. For display only.
+    pub modified_at: u32,
+}
+
+impl FileRecord {
+    /// Returns the key of the chunk at `index`.
+    pub fn get_chunk_key(&self, index: u64) -> ChunkKey {
+        ChunkKey { file_id: self.id, index }
+    }
+
+    /// Returns the part of `length` bytes at `offset` that lies inside the file.
+    pub(crate) fn clamp_range(&self, offset: u64, length: usize) -> Range<u64> {
+        offset.min(self.size)..offset.saturating_add(length as u64).min(self.size)
+    }
+}
+
+/// All files of one version.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Namespace {
+    /// The id of the next file that is created.
+    pub next_file_id: u64,
+    /// The files by name.
+    pub files: BTreeMap<String, FileRecord>,
+    /// Files that were unlinked while open. They still have chunks, which a later sync deletes.
+    pub unlinked_files: Vec<FileId>,
+}
+
+pub(crate) fn validate_name(name: &str) -> Result<()> {
+    let is_invalid = matches!(name, "" | "." | "..")
+        || name.len() > MAX_NAME_BYTES
+        || name.contains(['/', '\0']);
+    if is_invalid { Err(Error::InvalidName) } else { Ok(()) }
+}
+
+impl Namespace {
+    /// Returns the files of `manifest`. A new volume has no metadata, and no files.
+    pub fn decode(manifest: &Manifest) -> pailfs_engine::Result<Self> {
+        if manifest.metadata.is_empty() {
+            return Ok(Self::default());
+        }
+        let namespace: Self = decode_value("manifest", &manifest.metadata)?;
+        let is_valid = |(name, file): (&String, &FileRecord)| {
+            validate_name(name).is_ok()
+                && file.grid.is_valid()
+                && file.size <= MAX_FILE_BYTES
+                && file.id.0 < namespace.next_file_id
+        };
+        if !namespace.files.iter().all(is_valid) {
+            return Err(pailfs_engine::Error::corrupt("manifest", "it has an invalid file record"));
+        }
+        Ok(namespace)
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        encode_value(self).into()
+    }
+}

@@ -1,0 +1,241 @@
+//! A reader's snapshots: which one is the latest, and how long older ones are retained.
+//!
+//! Invariants:
+//!
+//! - The latest version never decreases.
+//! - A snapshot's files never change. A manifest that only moves chunks gets no snapshot of its
+//!   own; the latest snapshot is rebased on it, which lets the lease advance.
+
+mod directory;
+mod prefetch;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+pub use directory::SnapshotDirectory;
+use pailfs_engine::{Reader, Snapshot, SnapshotName, Version, Volume};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{Error, Result};
+
+/// How long an unused snapshot outlives its last use. No file is open between a client's
+/// `readlink` and its first `open`, or between DuckDB's two opens of the database.
+const RELEASE_GRACE_PERIOD: Duration = Duration::from_secs(10);
+const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
+/// The mount's share of the 15 s freshness bound.
+const MAX_STALENESS: Duration = Duration::from_secs(10);
+
+/// How current each retained snapshot is.
+#[derive(Debug, Serialize)]
+pub struct Freshness {
+    /// The latest version.
+    pub version: Version,
+    /// Whether the store answers requests.
+    pub reachable: bool,
+    /// Each snapshot includes every sync that completed more than this many seconds ago.
+    pub staleness_seconds: BTreeMap<Version, f64>,
+}
+
+/// The snapshots that one reader process retains.
+pub struct SnapshotSet {
+    volume: Arc<Volume>,
+    /// `None` if the set shows one named snapshot, which never becomes stale.
+    reader: Option<Reader>,
+    /// Never empty. The last entry is the latest snapshot.
+    retained: Mutex<BTreeMap<Version, Retained>>,
+    shutdown: DropGuard,
+}
+
+struct Retained {
+    /// Each open file holds a further reference.
+    directory: Arc<SnapshotDirectory>,
+    confirmed_at: Duration,
+    superseded_at: Option<Duration>,
+    last_used_at: Option<Duration>,
+}
+
+impl SnapshotSet {
+    /// Follows the volume's newest version.
+    pub async fn open(volume: &Arc<Volume>) -> Result<Arc<Self>> {
+        let reader = Reader::open(volume).await?;
+        let head = reader.get_head();
+        let set = Self::new(volume, Some(reader));
+        if let Err(error) = set.adopt_snapshot(head.snapshot, head.confirmed_at) {
+            set.close().await;
+            return Err(error);
+        }
+        volume.spawn_task(set.shutdown.token(), Self::follow_head(Arc::downgrade(&set)));
+        Ok(set)
+    }
+
+    /// Shows the named snapshot `name`, and nothing else.
+    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Arc<Self>> {
+        let set = Self::new(volume, None);
+        set.adopt_snapshot(volume.open_named_snapshot(name).await?, Duration::MAX)?;
+        Ok(set)
+    }
+
+    fn new(volume: &Arc<Volume>, reader: Option<Reader>) -> Arc<Self> {
+        let shutdown = CancellationToken::new().drop_guard();
+        Arc::new(Self { volume: volume.clone(), reader, retained: Mutex::default(), shutdown })
+    }
+
+    /// Returns the engine's reader, unless the set shows a named snapshot.
+    pub fn get_reader(&self) -> Option<&Reader> {
+        self.reader.as_ref()
+    }
+
+    async fn follow_head(set: Weak<Self>) {
+        let Some(mut heads) = set.upgrade().and_then(|set| Some(set.reader.as_ref()?.subscribe()))
+        else {
+            return;
+        };
+        let mut prefetcher = prefetch::Prefetcher::default();
+        while let Some(set) = set.upgrade() {
+            let head = heads.borrow_and_update().clone();
+            let outcome = set.adopt_snapshot(head.snapshot, head.confirmed_at);
+            set.volume.record_outcome("advance", &outcome);
+            set.release_unused_snapshots();
+            if let Ok(latest) = outcome
+                && set.reader.as_ref().is_some_and(|reader| !reader.is_idle())
+            {
+                prefetcher.start_prefetch(&latest, set.shutdown.token());
+            }
+            drop(set);
+            drop(timeout(RELEASE_INTERVAL, heads.changed()).await);
+        }
+    }
+
+    /// Makes `snapshot` the latest unless a newer one is known, and returns the latest.
+    fn adopt_snapshot(
+        &self,
+        snapshot: Snapshot,
+        confirmed_at: Duration,
+    ) -> Result<Arc<SnapshotDirectory>> {
+        let mut retained = self.retained.lock();
+        let version = snapshot.get_manifest().sync_version;
+        let latest = retained.values_mut().next_back();
+        match latest {
+            Some(latest) if latest.directory.version >= version => {
+                latest.confirmed_at = latest.confirmed_at.max(confirmed_at);
+                latest.directory.rebase(snapshot);
+                Ok(latest.directory.clone())
+            }
+            _ => {
+                let directory = Arc::new(SnapshotDirectory::new(snapshot)?);
+                if let Some(superseded) = latest {
+                    superseded.superseded_at = Some(self.volume.get_time());
+                }
+                let entry = Retained {
+                    directory: directory.clone(),
+                    confirmed_at,
+                    superseded_at: None,
+                    last_used_at: None,
+                };
+                retained.insert(version, entry);
+                Ok(directory)
+            }
+        }
+    }
+
+    /// One forgotten reader must not grow the bucket without bound, so even a snapshot that is in
+    /// use is released in the end.
+    fn release_unused_snapshots(&self) {
+        let (now, max_age) =
+            (self.volume.get_time(), self.volume.get_options().get_lease_validity());
+        self.retained.lock().retain(|_, entry| {
+            if Arc::strong_count(&entry.directory) > 1 {
+                entry.last_used_at = Some(now);
+            }
+            let is_used = entry
+                .last_used_at
+                .is_some_and(|time| now.saturating_sub(time) < RELEASE_GRACE_PERIOD);
+            let is_retained = entry
+                .superseded_at
+                .is_none_or(|time| is_used && now.saturating_sub(time) < max_age);
+            if !is_retained {
+                entry.directory.release();
+            }
+            is_retained
+        });
+    }
+
+    /// Returns the latest snapshot, without checking how current it is.
+    pub fn get_latest(&self) -> Arc<SnapshotDirectory> {
+        let mut retained = self.retained.lock();
+        let latest =
+            retained.values_mut().next_back().expect("the latest snapshot is never released");
+        latest.last_used_at = Some(self.volume.get_time());
+        latest.directory.clone()
+    }
+
+    /// Returns the engine's snapshot behind the latest directory.
+    pub fn get_latest_snapshot(&self) -> Snapshot {
+        let retained = self.retained.lock();
+        let latest =
+            retained.values().next_back().and_then(|entry| entry.directory.get_snapshot().ok());
+        latest.expect("the latest snapshot is never released")
+    }
+
+    /// Returns a snapshot within the freshness bound, waiting for a poll if necessary. While the
+    /// store is unreachable, returns the old one.
+    pub async fn wait_for_latest(&self) -> Result<Arc<SnapshotDirectory>> {
+        let was_idle = self.reader.as_ref().is_some_and(Reader::record_activity);
+        self.wait_for_snapshot(if was_idle {
+            self.volume.get_options().poll_interval
+        } else {
+            MAX_STALENESS
+        })
+        .await
+    }
+
+    /// Like [`SnapshotSet::wait_for_latest`], with the bound `max_staleness`.
+    pub async fn wait_for_snapshot(
+        &self,
+        max_staleness: Duration,
+    ) -> Result<Arc<SnapshotDirectory>> {
+        if let Some(reader) = &self.reader {
+            let head = reader.wait_for_head(max_staleness).await?;
+            self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
+        }
+        Ok(self.get_latest())
+    }
+
+    /// Returns the snapshot `version`, and starts its grace period again.
+    pub fn get_snapshot(&self, version: Version) -> Result<Arc<SnapshotDirectory>> {
+        let mut retained = self.retained.lock();
+        if retained.range(version..).next().is_none() {
+            return Err(Error::NotFound);
+        }
+        let entry = retained.get_mut(&version).ok_or(Error::SnapshotReleased(version))?;
+        entry.last_used_at = Some(self.volume.get_time());
+        Ok(entry.directory.clone())
+    }
+
+    /// Returns how current each retained snapshot is. Never waits.
+    pub fn get_freshness(&self) -> Freshness {
+        let retained = self.retained.lock();
+        let now = self.volume.get_time();
+        let get_staleness = |entry: &Retained| now.saturating_sub(entry.confirmed_at).as_secs_f64();
+        Freshness {
+            version: retained.keys().next_back().copied().unwrap_or_default(),
+            reachable: self.volume.get_store().is_reachable(),
+            staleness_seconds: retained
+                .iter()
+                .map(|(&version, entry)| (version, get_staleness(entry)))
+                .collect(),
+        }
+    }
+
+    /// Stops following the volume, and releases the lease.
+    pub async fn close(&self) {
+        self.shutdown.token().cancel();
+        if let Some(reader) = &self.reader {
+            reader.close().await;
+        }
+    }
+}

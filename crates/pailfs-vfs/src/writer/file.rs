@@ -1,0 +1,248 @@
+//! Reads and writes of one open file.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use pailfs_engine::{ChunkKey, FileId, Snapshot};
+
+use super::WritableDirectory;
+use super::changes::{ChunkSource, FileState};
+use crate::grid::{Span, slice_spans};
+use crate::namespace::MAX_FILE_BYTES;
+use crate::{Error, FileRecord, Grid, Result};
+
+type EngineResult<T> = pailfs_engine::Result<T>;
+
+/// An open file of a [`WritableDirectory`]. The future of a write must not be dropped before it
+/// completes.
+#[derive(Clone)]
+pub struct WritableFile {
+    directory: Arc<WritableDirectory>,
+    id: FileId,
+    write_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub(super) fn read_wall_clock() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32
+}
+
+impl WritableFile {
+    pub(super) fn new(
+        directory: Arc<WritableDirectory>,
+        id: FileId,
+        write_lock: Arc<tokio::sync::Mutex<()>>,
+    ) -> Self {
+        Self { directory, id, write_lock }
+    }
+
+    fn with_state<T>(&self, access: impl FnOnce(&mut FileState) -> T) -> T {
+        access(
+            self.directory.state.lock().files.get_mut(&self.id).expect("an open file has a state"),
+        )
+    }
+
+    /// Returns the current state of the file.
+    pub fn get_record(&self) -> FileRecord {
+        self.with_state(|file| file.record)
+    }
+
+    /// Returns up to `length` bytes at `offset`, in consecutive segments.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        let (spans, sources, snapshot) = self.with_state(|file| {
+            let spans = file.record.grid.split_range(file.record.clamp_range(offset, length));
+            let sources =
+                spans.iter().map(|span| (span.index, file.locate_chunk(span.index))).collect();
+            // Under the lock: a sync drops its changes only after its snapshot is visible.
+            (spans, sources, self.directory.writer.get_snapshot())
+        });
+        Ok(slice_spans(&spans, &self.read_sources(&snapshot, sources).await?))
+    }
+
+    async fn read_sources(
+        &self,
+        snapshot: &Snapshot,
+        sources: Vec<(u64, ChunkSource)>,
+    ) -> EngineResult<Vec<Bytes>> {
+        let published =
+            sources.iter().filter(|(_, source)| matches!(source, ChunkSource::Published));
+        let keys: Vec<ChunkKey> =
+            published.map(|&(index, _)| ChunkKey { file_id: self.id, index }).collect();
+        let read_unpublished = async |(_, source): (u64, ChunkSource)| match source {
+            ChunkSource::Memory(content) => Ok(Some(content)),
+            ChunkSource::Staged(chunk) => chunk.read_content(snapshot.get_volume()).await.map(Some),
+            ChunkSource::Published => Ok(None),
+        };
+        let unpublished = try_join_all(sources.into_iter().map(read_unpublished));
+        let (published, contents) = try_join(snapshot.read_chunks(&keys), unpublished).await?;
+        let mut published = published.into_iter();
+        Ok(contents
+            .into_iter()
+            .filter_map(|content| content.or_else(|| published.next()))
+            .collect())
+    }
+
+    async fn read_chunk(&self, index: u64) -> EngineResult<Bytes> {
+        let (source, snapshot) = self.with_state(|file| {
+            let is_in_file = file.record.grid.get_chunk_range(index).start < file.record.size;
+            let source = if is_in_file {
+                file.locate_chunk(index)
+            } else {
+                ChunkSource::Memory(Bytes::new())
+            };
+            (source, self.directory.writer.get_snapshot())
+        });
+        Ok(self.read_sources(&snapshot, vec![(index, source)]).await?.remove(0))
+    }
+
+    /// Runs `change` under the write lock. A change that fails half-way fails the writer, so that
+    /// no sync publishes a part of it.
+    async fn apply_change(
+        &self,
+        new_end: u64,
+        change: impl Future<Output = EngineResult<()>>,
+    ) -> Result<()> {
+        if new_end > MAX_FILE_BYTES {
+            return Err(Error::FileTooLarge);
+        }
+        let _guard = self.write_lock.lock().await;
+        let writer = &self.directory.writer;
+        writer.check_failure()?;
+        change.await.map_err(|error| writer.fail(error))?;
+        self.with_state(|file| {
+            file.record.revision += 1;
+            file.record.modified_at = read_wall_clock();
+        });
+        Ok(())
+    }
+
+    /// Writes `data` at `offset`. Waits only while the upload buffer is full.
+    pub async fn write_at(&self, offset: u64, mut data: Bytes) -> Result<()> {
+        let end = offset.saturating_add(data.len() as u64);
+        let write = async {
+            // The header comes first, because it determines the grid of the rest.
+            let header_end = u64::from(self.get_record().grid.header_bytes).clamp(offset, end);
+            self.write_range(offset, data.split_to((header_end - offset) as usize)).await?;
+            if !data.is_empty() {
+                self.prepare_growth(data.len() as u64).await?;
+            }
+            self.write_range(header_end, data).await
+        };
+        self.apply_change(end, write).await
+    }
+
+    /// Chooses the grid if the file has nothing but a header, so that no chunk depends on it yet.
+    async fn prepare_growth(&self, write_length: u64) -> EngineResult<()> {
+        let record = self.get_record();
+        if record.size <= record.grid.header_bytes.into() {
+            let header = self.read_chunk(0).await?;
+            let names = self.directory.list_files();
+            let name =
+                names.iter().find(|(_, file)| file.id == self.id).map_or("", |(name, _)| name);
+            let chunk_bytes = Grid::choose(name, &header, write_length).chunk_bytes;
+            self.with_state(|file| file.record.grid.chunk_bytes = chunk_bytes);
+        }
+        Ok(())
+    }
+
+    async fn write_range(&self, offset: u64, mut data: Bytes) -> EngineResult<()> {
+        let grid = self.get_record().grid;
+        let is_single_chunk =
+            grid.find_index(offset) + 1 == grid.count_chunks(offset + data.len() as u64);
+        for Span { index, range } in grid.split_range(offset..offset + data.len() as u64) {
+            let (piece, chunk) = (data.split_to(range.len()), grid.get_chunk_range(index));
+            let end = chunk.start + range.end as u64;
+            if range.start == 0 && end == chunk.end {
+                // A cached slice would keep the rest of the caller's buffer allocated.
+                let content = if is_single_chunk { piece } else { Bytes::copy_from_slice(&piece) };
+                self.stage_chunk(index, content).await?;
+            } else {
+                self.modify_chunk(index, |content| {
+                    content.resize(content.len().max(range.end), 0);
+                    content[range].copy_from_slice(&piece);
+                })
+                .await?;
+            }
+            self.with_state(|file| file.record.size = file.record.size.max(end));
+        }
+        Ok(())
+    }
+
+    /// Makes the chunk at `index` the partial chunk, and applies `modify` to it.
+    async fn modify_chunk(
+        &self,
+        index: u64,
+        modify: impl FnOnce(&mut Vec<u8>),
+    ) -> EngineResult<()> {
+        if self.with_state(|file| file.partial_chunk.as_ref().map(|partial| partial.0))
+            != Some(index)
+        {
+            self.stage_partial_chunk().await?;
+            let content = self.read_chunk(index).await?.to_vec();
+            self.with_state(|file| file.partial_chunk = Some((index, content)));
+        }
+        self.with_state(|file| file.partial_chunk.as_mut().map(|(_, content)| modify(content)));
+        Ok(())
+    }
+
+    async fn stage_partial_chunk(&self) -> EngineResult<()> {
+        let copy = |(index, content): &(u64, Vec<u8>)| (*index, Bytes::copy_from_slice(content));
+        match self.with_state(|file| file.partial_chunk.as_ref().map(copy)) {
+            Some((index, content)) if !content.is_empty() => self.stage_chunk(index, content).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn stage_chunk(&self, index: u64, content: Bytes) -> EngineResult<()> {
+        let chunk = self
+            .directory
+            .writer
+            .stage_chunk(ChunkKey { file_id: self.id, index }, content)
+            .await?;
+        self.with_state(|file| {
+            file.partial_chunk.take_if(|partial| partial.0 == index);
+            file.open_changes.chunks.insert(index, chunk);
+        });
+        Ok(())
+    }
+
+    /// Truncates the file, or extends it with zeros.
+    pub async fn set_size(&self, size: u64) -> Result<()> {
+        let resize = async {
+            let FileRecord { size: old_size, grid, .. } = self.get_record();
+            if size >= old_size {
+                self.prepare_growth(0).await?;
+                self.with_state(|file| file.record.size = size);
+                return Ok(());
+            }
+            let (index, chunk_count) = (grid.find_index(size), grid.count_chunks(size));
+            self.with_state(|file| {
+                file.record.size = size;
+                file.partial_chunk.take_if(|partial| partial.0 >= chunk_count);
+                file.open_changes.truncate(chunk_count);
+            });
+            if index < chunk_count {
+                // Bytes past the end must not reappear when the file grows again.
+                let length = (size - grid.get_chunk_range(index).start) as usize;
+                self.modify_chunk(index, |content| content.truncate(length)).await?;
+            }
+            Ok(())
+        };
+        self.apply_change(size, resize).await
+    }
+
+    /// To be called on close: the next sync of any file publishes the writes so far.
+    pub async fn flush(&self) -> Result<()> {
+        let _guard = self.write_lock.lock().await;
+        self.stage_partial_chunk().await?;
+        self.with_state(FileState::close_changes);
+        Ok(())
+    }
+
+    /// Returns once the writes so far are durable in the bucket.
+    pub async fn sync(&self) -> Result<()> {
+        self.flush().await?;
+        self.directory.sync_directory().await
+    }
+}
