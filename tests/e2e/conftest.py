@@ -1,0 +1,81 @@
+"""Fixtures that run a store, mounts and client processes, and clean them up."""
+
+import os
+import signal
+from contextlib import ExitStack, suppress
+
+import pytest
+
+import pailfs
+from e2e.support import PythonProcess, find_mount_processes, wait_until
+from testkit.mount import Mount
+from testkit.store import Store
+
+
+@pytest.fixture
+def store(isolate_environment, monkeypatch, tmp_path):
+    """A store with low latency, selected by the environment. Fails if a mount outlives the test."""
+    with Store(latency_ms=(2, 10)) as store:
+        for name, value in store.get_environment().items():
+            monkeypatch.setenv(name, value)
+        yield store
+        try:
+            wait_until(lambda: not find_mount_processes(tmp_path))
+        finally:
+            for pid in find_mount_processes(tmp_path):
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+
+
+@pytest.fixture
+def url(store):
+    return store.get_url()
+
+
+@pytest.fixture
+def cleanup(store):
+    with ExitStack() as stack:
+        yield stack
+        store.release_all_rules()
+
+
+@pytest.fixture
+def start_mount(store, url, cleanup, tmp_path):
+    """Starts a mount at `tmp_path / name`, as the store client `name`."""
+
+    def start(name, *, url=url, **arguments):
+        environment = store.get_environment(name)
+        mount = Mount(url, tmp_path / name, environment=environment, **arguments)
+        return cleanup.enter_context(mount)
+
+    return start
+
+
+@pytest.fixture
+def start_python(url, cleanup):
+    return lambda source: cleanup.enter_context(PythonProcess(source, url))
+
+
+@pytest.fixture
+def open_writer(url, cleanup):
+    return lambda url=url, **arguments: cleanup.enter_context(pailfs.open_writer(url, **arguments))
+
+
+@pytest.fixture
+def open_reader(store, url, cleanup):
+    """Opens a Reader as the store client `reader`, so that faults can exclude the writer."""
+
+    def open_as_client(url=url, **arguments):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("reader"))
+            return cleanup.enter_context(pailfs.open_reader(url, **arguments))
+
+    return open_as_client
+
+
+@pytest.fixture
+def writer(open_writer):
+    """A writer whose table `items` has one row."""
+    writer = open_writer()
+    writer.execute("CREATE TABLE items (id BIGINT PRIMARY KEY); INSERT INTO items VALUES (0)")
+    return writer

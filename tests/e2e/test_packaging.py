@@ -1,0 +1,44 @@
+"""The package installs from a git URL, and runs the README's example outside the checkout."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+
+from e2e.support import count_rows
+from testkit.mount import REPOSITORY_ROOT
+
+
+@pytest.mark.packaging
+@pytest.mark.timeout(1200)
+def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    example = re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1]
+    environment = {
+        **{name: value for name, value in os.environ.items() if name != "PAILFS_BINARY"},
+        # An unoptimized build in a persistent directory keeps this test short.
+        "CARGO_TARGET_DIR": str(REPOSITORY_ROOT / "target/packaging-test"),
+        "CARGO_PROFILE_RELEASE_OPT_LEVEL": "0",
+        "CARGO_PROFILE_RELEASE_LTO": "off",
+    }
+
+    def run_command(*command):
+        result = subprocess.run(
+            command, cwd=tmp_path, env=environment, capture_output=True, text=True
+        )
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    run_command(sys.executable, "-m", "venv", "venv")
+    run_command("venv/bin/pip", "install", f"git+{REPOSITORY_ROOT.as_uri()}")
+    [site_packages] = tmp_path.glob("venv/lib/python*/site-packages")
+    installed = {path.name for path in site_packages.iterdir()}
+    assert "pailfs" in installed
+    assert not installed & {"testkit", "zinfandel"}
+    assert run_command("venv/bin/pailfs", "--version").startswith("pailfs ")
+
+    store.s3.create_bucket(Bucket="bucket")
+    run_command("venv/bin/python", "-c", example)
+    assert count_rows(open_reader("s3://bucket/shipments"), "shipments") > 0

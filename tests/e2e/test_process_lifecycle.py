@@ -1,0 +1,162 @@
+"""Mounts that the Python package starts: sharing, exit, recovery and fork."""
+
+import os
+import signal
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.support import (
+    count_rows,
+    get_mount_pid,
+    get_mountpoint,
+    is_mounted,
+    is_running,
+    list_open_snapshots,
+    wait_until,
+)
+
+
+def test_concurrent_readers_share_one_mount_until_the_last_exits(writer, start_python):
+    source = """
+        print("ready")
+        input()
+        reader = pailfs.open_reader(url + "/" * (os.getpid() % 2))
+        print(get_mount_pid(reader))
+        for _ in sys.stdin:
+            print(count_rows(reader, max_staleness=0), get_mount_pid(reader))
+    """
+    processes = [start_python(source) for _ in range(5)]
+    assert [process.read_line() for process in processes] == ["ready"] * 5
+    for process in processes:
+        process.send_line()
+    [pid] = {process.read_line() for process in processes}
+    for index, process in enumerate(processes, start=1):
+        writer.execute("INSERT INTO items VALUES (?)", [index])
+        process.send_line()
+        assert process.read_line() == f"{index + 1} {pid}"
+        process.kill()
+    wait_until(lambda: not is_running(pid))
+
+
+def test_different_settings_do_not_share_a_mount(writer, open_reader, monkeypatch, tmp_path):
+    pid = get_mount_pid(open_reader())
+    assert get_mount_pid(open_reader(config={"threads": 1})) == pid
+    assert get_mount_pid(open_reader(cache_directory=tmp_path / "other")) != pid
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
+    with pytest.raises(pailfs.MountError):
+        open_reader()
+
+
+@pytest.mark.parametrize("delay", [0.9, 1.0, 1.1])
+def test_reader_opens_while_the_previous_mount_exits(writer, start_python, delay):
+    process = start_python(f"""
+        for _ in range(4):
+            with pailfs.open_reader(url) as reader:
+                print(count_rows(reader))
+            time.sleep({delay})
+    """)
+    assert [process.read_line() for _ in range(4)] == ["1"] * 4
+
+
+def test_readers_recover_from_a_killed_mount(writer, open_reader):
+    writer.execute("INSERT INTO items FROM range(1, 500_000)").checkpoint()
+    readers = [open_reader(), open_reader()]
+    pid, mountpoint = get_mount_pid(readers[0]), get_mountpoint(readers[0])
+    cursor = readers[0].cursor()
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(pid))
+    for reader in readers:
+        assert reader.execute("SELECT sum(id) FROM items").fetchone() == (sum(range(500_000)),)
+    with pytest.raises(duckdb.IOException, match=r"mount process .* has exited"):
+        cursor.execute("SELECT sum(id) FROM items").fetchall()
+    writer.execute("INSERT INTO items VALUES (-1)")
+    assert [count_rows(reader, min_version=writer.version) for reader in readers] == [500_001] * 2
+    assert get_mount_pid(readers[0]) == get_mount_pid(readers[1]) != pid
+    wait_until(lambda: not is_mounted(mountpoint))
+
+
+def test_writer_reports_a_killed_mount(writer, open_reader):
+    pid, mountpoint = get_mount_pid(writer), get_mountpoint(writer)
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(pid))
+    with pytest.raises(duckdb.Error, match=r"mount process .* has exited"):
+        writer.execute("INSERT INTO items VALUES (1)")
+    writer.close()
+    assert not is_mounted(mountpoint)
+    assert count_rows(open_reader()) == 1
+
+
+@pytest.mark.parametrize("ending", ["writer.close()", "sys.exit()", "os.kill(os.getpid(), 9)"])
+def test_writer_mount_ends_with_its_process(start_python, open_reader, ending):
+    process = start_python(f"""
+        writer = pailfs.open_writer(url)
+        writer.execute("CREATE TABLE items AS FROM range(3)")
+        print(get_mount_pid(writer), get_mountpoint(writer))
+        {ending}
+    """)
+    pid, mountpoint = process.read_line().split()
+    assert process.wait(60) == (-9 if "kill" in ending else 0)
+    wait_until(lambda: not is_running(pid) and not is_mounted(mountpoint))
+    assert count_rows(open_reader()) == 3
+
+
+def test_reader_works_in_forked_children_while_it_advances(start_python):
+    process = start_python("""
+        import multiprocessing
+        writer = pailfs.open_writer(url).execute("CREATE TABLE items (id BIGINT)")
+        reader = pailfs.open_reader(url, prepare_instance=lambda _: time.sleep(0.1))
+
+        def query(version):
+            return count_rows(reader, min_version=version), get_mount_pid(reader)
+
+        for index in range(1, 9):
+            writer.execute("INSERT INTO items VALUES (?)", [index])
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                results = pool.map(query, [writer.version] * 4)
+            assert set(results) == {(index, get_mount_pid(reader))}
+        print(count_rows(reader, min_version=writer.version))
+    """)
+    assert process.read_line() == "8"
+    assert process.wait(60) == 0
+
+
+def test_child_cannot_use_or_close_the_parents_connections(start_python, open_reader):
+    process = start_python("""
+        import duckdb, pytest
+        writer = pailfs.open_writer(url).execute("CREATE TABLE items AS SELECT 0 AS id")
+        reader = pailfs.open_reader(url)
+        cursor = reader.cursor()
+        version = writer.begin().execute("INSERT INTO items VALUES (1)").version
+        if os.fork() == 0:
+            for connection in (writer, cursor):
+                with pytest.raises(duckdb.ConnectionException, match="before a fork"):
+                    connection.execute("SELECT 1")
+                connection.close()
+            reader.close()
+            sys.exit(0)
+        print(os.wait()[1], writer.version == version, count_rows(cursor), count_rows(reader))
+        writer.commit()
+    """)
+    assert process.read_line() == "0 True 1 1"
+    assert process.wait(60) == 0
+    assert count_rows(open_reader()) == 2
+
+
+def test_child_holds_no_mount_or_snapshot_of_its_parent(start_python):
+    process = start_python("""
+        writer = pailfs.open_writer(url).execute("CREATE TABLE items (id BIGINT)")
+        reader = pailfs.open_reader(url)
+        print(get_mount_pid(writer), get_mountpoint(reader))
+        if os.fork() == 0:
+            print(os.getpid())
+        sys.stdin.read()
+    """)
+    writer_mount_pid, mountpoint = process.read_line().split()
+    child_pid = process.read_line()
+    assert list_open_snapshots(mountpoint, process.pid)
+    assert not list_open_snapshots(mountpoint, child_pid)
+    process.kill()
+    wait_until(lambda: not is_running(writer_mount_pid))
+    assert is_running(child_pid)

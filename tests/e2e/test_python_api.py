@@ -1,0 +1,190 @@
+"""The writer and the cursor behave like DuckDB connections."""
+
+import gc
+import stat
+from pathlib import Path
+
+import duckdb
+import pandas
+import pyarrow
+import pytest
+
+import pailfs
+from e2e.support import (
+    count_rows,
+    get_database_path,
+    get_mount_pid,
+    get_mountpoint,
+    is_running,
+    wait_until,
+)
+from testkit.mount import run_pailfs
+
+
+def test_every_connection_attribute_is_available(writer, open_reader):
+    expected = {name for name in dir(duckdb.DuckDBPyConnection) if not name.startswith("_")}
+    assert expected <= set(dir(writer))
+    with open_reader().cursor() as cursor:
+        assert expected <= set(dir(cursor))
+        assert cursor.execute("SELECT id FROM items") is cursor
+        assert cursor.description[0][0] == "id"
+        assert cursor.df()["id"].tolist() == [0]
+        assert cursor.table("items").filter("id = 0").fetchall() == [(0,)]
+        assert count_rows(cursor.cursor()) == 1
+        assert duckdb.sql("FROM items", connection=cursor.duckdb_connection).fetchall() == [(0,)]
+    with pytest.raises(duckdb.ConnectionException):
+        cursor.execute("SELECT 1")
+
+
+def test_replacement_scans_see_only_the_callers_variables(writer, open_reader):
+    # These names are also local variables inside the package.
+    result = pandas.DataFrame({"id": [1, 2]})  # noqa: F841
+    query = pyarrow.table({"id": [2, 3]})  # noqa: F841
+    writer.execute("INSERT INTO items SELECT * FROM result")
+    reader = open_reader()
+    assert reader.execute("FROM items JOIN query USING (id)").fetchall() == [(2,)]
+    assert reader.sql("FROM items JOIN query USING (id)").fetchall() == [(2,)]
+    assert reader.cursor().sql("SELECT sum(id) FROM result").fetchall() == [(3,)]
+    with pytest.raises(duckdb.CatalogException):
+        count_rows(reader, "result")
+
+
+def test_errors_are_duckdb_exceptions(writer, open_reader):
+    with pytest.raises(duckdb.ConstraintException):
+        writer.execute("INSERT INTO items VALUES (?)", [0])
+    reader = open_reader()
+    with pytest.raises(duckdb.ParserException):
+        reader.execute("SELEC 1")
+    for statement in ("INSERT INTO items VALUES (1)", "CREATE TABLE other (id INTEGER)"):
+        with pytest.raises(duckdb.InvalidInputException, match="read-only"):
+            reader.execute(statement)
+    reader.close()
+    with pytest.raises(duckdb.ConnectionException, match="closed"):
+        reader.execute("SELECT 1")
+
+
+def test_transactions_and_writer_cursors(writer, open_reader):
+    with writer.cursor() as cursor:
+        cursor.begin().executemany("INSERT INTO items VALUES (?)", [[1], [2]])
+        assert count_rows(open_reader()) == count_rows(writer) == 1
+        cursor.commit()
+    writer.begin().execute("INSERT INTO items VALUES (3)").rollback()
+    assert count_rows(open_reader()) == count_rows(writer) == 3
+
+
+def test_relation_outlives_its_writer_and_reader_objects(url):
+    relation = pailfs.open_writer(url).execute("CREATE TABLE items AS FROM range(5)").table("items")
+    gc.collect()
+    relation.insert([5])
+    pid = get_mount_pid(pailfs.open_reader(url))
+    relation = pailfs.open_reader(url, idle_timeout=0.1).sql("SELECT count(*) FROM items")
+    gc.collect()
+    assert relation.fetchall() == [(6,)]
+    assert is_running(pid)
+    del relation
+    wait_until(lambda: gc.collect() >= 0 and not is_running(pid), timeout=120)
+
+
+def test_default_settings_and_overrides(writer, open_reader, tmp_path):
+    query = "SELECT current_setting('storage_block_prefetch'), current_setting('temp_directory')"
+    spill_directories = set()
+    for connection in (writer, open_reader(), open_reader()):
+        prefetch, spill_directory = connection.execute(query).fetchone()
+        assert prefetch == "ALWAYS_PREFETCH"
+        assert Path(spill_directory).is_relative_to(tmp_path / "default-cache")
+        spill_directories.add(spill_directory)
+    assert len(spill_directories) == 3
+    config = {"storage_block_prefetch": "NEVER", "temp_directory": str(tmp_path)}
+    assert open_reader(config=config).execute(query).fetchone() == ("NEVER", str(tmp_path))
+
+
+def test_reader_can_be_restricted_to_its_database(writer, open_reader):
+    reader = open_reader(config={"enable_external_access": False, "lock_configuration": True})
+    assert count_rows(reader) == 1
+    with pytest.raises(duckdb.PermissionException):
+        reader.execute("FROM read_text(?)", [__file__])
+    with pytest.raises(duckdb.InvalidInputException, match="locked"):
+        reader.execute("SET threads = 1")
+
+
+def test_directories_are_private(writer, open_reader, tmp_path):
+    cache_directory = tmp_path / "cache"
+    reader = open_reader(cache_directory=cache_directory)
+    paths = [cache_directory, *cache_directory.iterdir()]
+    for connection in (writer, reader):
+        paths += [get_mountpoint(connection), get_mountpoint(connection).parent]
+    assert [path for path in paths if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
+
+
+def test_prepare_instance_runs_for_each_snapshot(writer, open_reader):
+    def prepare_instance(connection):
+        connection.execute("CREATE MACRO add_one(x) AS x + 1; SET GLOBAL threads = 3")
+        connection.execute("CREATE VIEW newest AS SELECT max(id) AS id FROM items")
+        connection.create_function("negate", lambda x: -x, [int], int)
+
+    reader = open_reader(prepare_instance=prepare_instance)
+    query = "SELECT add_one(id), negate(id), current_setting('threads') FROM newest"
+    assert reader.execute(query).fetchall() == [(1, 0, 3)]
+    writer.execute("INSERT INTO items VALUES (7)")
+    assert reader.execute(query, min_version=writer.version).fetchall() == [(8, -7, 3)]
+    with pytest.raises(ZeroDivisionError):
+        open_reader(prepare_instance=lambda connection: 1 / 0)
+
+
+@pytest.mark.parametrize("database", ['Größe "a", it\'s.duckdb', "memory.db", "main"])
+def test_special_characters_in_names(store, open_writer, open_reader, tmp_path, database):
+    url = store.get_url("Lieferungen für 東京/it's 100%")
+    cache_directory = tmp_path / "cache ü, 'x'"
+    writer = open_writer(url + "/", database=database, cache_directory=cache_directory)
+    writer.execute("CREATE TABLE items AS FROM range(3)")
+    reader = open_reader(url, cache_directory=cache_directory)
+    assert get_database_path(reader).name == database
+    assert count_rows(reader) == 3
+
+
+def test_database_selection(open_writer, open_reader):
+    with open_writer(database="first.duckdb") as writer:
+        writer.execute("CREATE TABLE items AS FROM range(1)")
+    with open_writer() as writer:
+        assert get_database_path(writer).name == "first.duckdb"
+    earlier_reader = open_reader()
+    writer = open_writer(database="second.duckdb")
+    writer.execute("CREATE TABLE items AS FROM range(2)")
+    assert count_rows(earlier_reader, min_version=writer.version) == 1
+    assert count_rows(open_reader(database="second.duckdb")) == 2
+    with pytest.raises(pailfs.DatabaseNotFoundError, match=r"first\.duckdb, second\.duckdb"):
+        open_reader()
+    with pytest.raises(pailfs.DatabaseNotFoundError, match=r"no database 'third\.duckdb'"):
+        open_reader(database="third.duckdb")
+
+
+def test_reader_on_a_volume_without_a_database(start_mount, open_reader):
+    start_mount("writer", writer=True)
+    with pytest.raises(pailfs.DatabaseNotFoundError, match="no database yet"):
+        open_reader()
+
+
+def test_invalid_arguments_fence_no_writer(writer, open_writer, open_reader):
+    with pytest.raises(duckdb.Error, match="no_such_setting"):
+        open_writer(config={"no_such_setting": 1})
+    with pytest.raises(ValueError, match="database"):
+        open_writer(database="../x.duckdb")
+    with pytest.raises(pailfs.MountError, match="cache-size"):
+        open_writer(mount_options=["--cache-size=many"])
+    with pytest.raises(ValueError, match="max_staleness"):
+        open_reader(max_staleness=-1)
+    writer.execute("INSERT INTO items VALUES (1)")
+    assert count_rows(open_reader()) == 2
+
+
+def test_named_snapshot(url, writer, open_reader):
+    result = run_pailfs("snapshot", "create", url, "monday")
+    assert result.returncode == 0, result.stderr
+    writer.execute("INSERT INTO items VALUES (1); CHECKPOINT")
+    reader = open_reader(snapshot="monday", max_staleness=0)
+    assert count_rows(open_reader()) == 2
+    assert count_rows(reader) == 1
+    with pytest.raises(pailfs.StaleSnapshotError):
+        reader.cursor(min_version=writer.version)
+    with pytest.raises(pailfs.MountError, match="tuesday"):
+        open_reader(snapshot="tuesday")
