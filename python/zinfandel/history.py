@@ -5,7 +5,7 @@ Every record has `type` and `process`, the name of the writer or reader. Times a
 
 | `type` | Fields |
 |---|---|
-| `open` | `role`, `started_at`, `ended_at`, `error`; `workload`, `commit_number`, `writer_name` |
+| `open` | `role`, `target`, `started_at`, `ended_at`, `error`; `workload`, `commit_number` |
 | `commit_start` | `first_commit_number`, `commit_number`, `started_at` |
 | `commit` | the same, `ended_at`, `error`; `commit_sent_at`, `wal_bytes` |
 | `audit` | `started_at`, `ended_at`, `error`; `failures` |
@@ -18,7 +18,7 @@ Every record has `type` and `process`, the name of the writer or reader. Times a
   so 0 marks a checkpoint.
 - The `Answer` fields are `commit_number`, `writer_name` and `rows`.
 - In an `open` record, `commit_number` is the newest commit found, or -1 in an empty database.
-  On a pailfs mount, the record also has `mountpoint` and `mount_pid`.
+  `writer_name` made that commit. On a pailfs mount, there are also `mountpoint` and `mount_pid`.
 """
 
 import contextlib

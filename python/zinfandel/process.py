@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
+from zinfandel.connections import Target
 from zinfandel.history import HistoryFollower, Record, select_successes
 
 _POLL_SECONDS = 0.05
@@ -130,7 +131,7 @@ class ProcessGroup:
             with process, contextlib.suppress(subprocess.TimeoutExpired):
                 process.process.wait(max(deadline - time.monotonic(), 0))
         for record in self.read_records():
-            if "mount_pid" in record:
+            if "mount_pid" in record and Target(record["target"]).is_url:
                 wait_for_mount_exit(record["mount_pid"])
 
 

@@ -44,7 +44,7 @@ class Reader:
     def __init__(self, target: Target, history: HistoryWriter) -> None:
         self._history = history
         with contextlib.ExitStack() as cleanup:
-            with history.record_operation("open", role="reader") as record:
+            with history.record_operation("open", role="reader", target=target.location) as record:
                 self._source: SnapshotSource = open_snapshot_source(target)
                 cleanup.callback(self._source.close)
                 with self._source.cursor() as cursor:

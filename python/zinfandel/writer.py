@@ -37,7 +37,7 @@ class Writer:
         self._history = history
         self.workload = options.workload
         self.commit_number = -1
-        with history.record_operation("open", role="writer") as record:
+        with history.record_operation("open", role="writer", target=target.location) as record:
             self.connection = open_writer_connection(target, options.row_group_size)
             writer_name = None
             if ingest.has_schema(self.connection):

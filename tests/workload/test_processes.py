@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import duckdb
 import pytest
 
 from zinfandel import summary
@@ -73,6 +74,16 @@ def test_long_scan_keeps_its_snapshot_while_other_requests_advance(tmp_path):
         query["commit_number"] == 2 and query["ended_at"] > advanced["ended_at"]
         for query in select_successes(records, "query")
     )
+
+
+def test_row_group_size_and_checkpoint_interval_take_effect(tmp_path):
+    arguments = ["write", tmp_path / "x.duckdb", "--row-group-size=2048", "--initial-rows=100000"]
+    arguments += ["--commits=4", "--commit-interval=0", "--checkpoint-every=2"]
+    records = run_process("writer", tmp_path, *arguments)
+    assert len(select_successes(records, "checkpoint")) == 3
+    with duckdb.connect(tmp_path / "x.duckdb") as connection:
+        query = "SELECT count(DISTINCT row_group_id) FROM pragma_storage_info('shipments')"
+        assert connection.execute(query).fetchone()[0] >= 120_000 // 2048
 
 
 def test_failed_open_is_recorded_and_reported(tmp_path):

@@ -1,0 +1,130 @@
+"""The command line of `scripts/benchmark`."""
+
+import argparse
+import dataclasses
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+from benchmarks import cold_start, commit, dashboard, load, scan, sync
+from benchmarks.context import Context, Options, open_context
+from benchmarks.report import Report, print_report
+from testkit.mount import REPOSITORY_ROOT
+
+BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
+    "dashboard": dashboard.measure_dashboard,
+    "small-sync": sync.measure_small_sync,
+    "commit": commit.measure_commit,
+    "large-sync": sync.measure_large_sync,
+    "load": load.measure_load,
+    "scan": scan.measure_scan,
+    "cold-start": cold_start.measure_cold_start,
+    "uuid-ingest": dashboard.measure_uuid_ingest,
+}
+_QUICK_SCALE = 0.1
+
+
+def _parse_name(text: str) -> str:
+    if text not in BENCHMARKS:
+        raise argparse.ArgumentTypeError(f"expected one of {', '.join(BENCHMARKS)}, got {text!r}")
+    return text
+
+
+def _parse_scale(text: str) -> float:
+    if not float(text) > 0:
+        raise argparse.ArgumentTypeError(f"expected a positive number, got {text!r}")
+    return float(text)
+
+
+def _parse_arguments() -> argparse.Namespace:
+    summaries = [
+        f"  {name:12} {(function.__doc__ or '').splitlines()[0]}"
+        for name, function in BENCHMARKS.items()
+    ]
+    parser = argparse.ArgumentParser(
+        prog="scripts/benchmark",
+        epilog="\n".join(["benchmarks:", *summaries]),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add = parser.add_argument
+    work_directory = REPOSITORY_ROOT / "target/benchmark"
+    add("names", metavar="NAME", nargs="*", type=_parse_name, help="default: all")
+    add("--scale", type=_parse_scale, help="multiplies data sizes")
+    add("--time-scale", type=_parse_scale, help="multiplies durations and sample counts")
+    add("--quick", action="store_true", help=f"both scales default to {_QUICK_SCALE}, not 1")
+    add("--repeats", type=int, default=3, help="runs of each single-shot measurement (default: 3)")
+    add("--no-peers", action="store_true", help="skip SlateDB, httpfs and DuckLake; keep floors")
+    add("--cold-cache", action="store_true", help="dashboard: do not preload the readers' cache")
+    add("--work-dir", type=Path, default=work_directory, help="keeps generated inputs and peers")
+    add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")
+    add("--store-dir", type=Path, help="the store's objects (default: the scratch directory)")
+    add("--output-dir", type=Path, help="results.json and histories (default: WORK_DIR/results)")
+    return parser.parse_args()
+
+
+def _build_options(arguments: argparse.Namespace) -> Options:
+    default_scale = _QUICK_SCALE if arguments.quick else 1.0
+    return Options(
+        scale=arguments.scale or default_scale,
+        time_scale=arguments.time_scale or default_scale,
+        repeat_count=max(arguments.repeats, 1),
+        with_peers=not arguments.no_peers,
+        cold_cache=arguments.cold_cache,
+        work_directory=arguments.work_dir.resolve(),
+        scratch_directory=arguments.scratch_dir.resolve(),
+        store_directory=(arguments.store_dir or arguments.scratch_dir).resolve(),
+        output_directory=(arguments.output_dir or arguments.work_dir / "results").resolve(),
+    )
+
+
+def _describe_environment() -> dict[str, Any]:
+    command = ["git", "describe", "--always", "--dirty"]
+    revision = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True).stdout
+    return {
+        "revision": revision.strip(),
+        "duckdb_version": duckdb.__version__,
+        "cpu_count": len(os.sched_getaffinity(0)),
+    }
+
+
+def _run_benchmark(name: str, options: Options) -> Report:
+    print(f"Running {name}", file=sys.stderr)
+    report = Report(name)
+    try:
+        with open_context(name, options) as context:
+            BENCHMARKS[name](context, report)
+    except Exception as error:
+        traceback.print_exc()
+        report.error = f"{type(error).__name__}: {error}"
+    report.parameters["load_average"] = round(os.getloadavg()[0], 1)
+    return report
+
+
+def main() -> int:
+    """Run the selected benchmarks, and return 1 if any of them failed."""
+    arguments = _parse_arguments()
+    options = _build_options(arguments)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    results_path = options.output_directory / "results.json"
+    results = {**_describe_environment(), "options": vars(options)}
+    reports = []
+    for name in arguments.names or BENCHMARKS:
+        reports.append(_run_benchmark(name, options))
+        results["benchmarks"] = [dataclasses.asdict(report) for report in reports]
+        results_path.write_text(json.dumps(results, indent=2, default=str) + "\n")
+        print_report(reports[-1])
+    print(f"Wrote {results_path}", file=sys.stderr)
+    return 1 if any(report.error for report in reports) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,129 @@
+"""TPC-H Q1, Q3 and Q6, each in a new process.
+
+A cold time starts with an empty cache, and includes the mount and the attach. A warm time is that
+of a second process on the same mount. The bytes needed are those that DuckDB reads from a local
+file without prefetch. Every subject's rows must equal the local file's.
+"""
+
+import shutil
+from pathlib import Path
+
+from benchmarks import datasets, sql_process
+from benchmarks.context import MEGABYTE, Context, read_peak_rss
+from benchmarks.report import Report
+from benchmarks.sql_process import DUCKLAKE_VERSION, HTTPFS_VERSION, SqlResult, run_sql
+
+_HTTPFS_THREAD_COUNTS = (4, 16, 64)
+_DUCKLAKE_THREAD_COUNT = 64
+
+_QUERIES = {
+    "Q1": """
+        SELECT l_returnflag, l_linestatus, sum(l_quantity), sum(l_extendedprice),
+               sum(l_extendedprice * (1 - l_discount)),
+               sum(l_extendedprice * (1 - l_discount) * (1 + l_tax)),
+               round(avg(l_quantity), 4), round(avg(l_extendedprice), 4),
+               round(avg(l_discount), 4), count(*)
+        FROM lineitem WHERE l_shipdate <= DATE '1998-09-02'
+        GROUP BY l_returnflag, l_linestatus ORDER BY l_returnflag, l_linestatus""",
+    "Q3": """
+        SELECT l_orderkey, sum(l_extendedprice * (1 - l_discount)) AS revenue,
+               o_orderdate, o_shippriority
+        FROM customer, orders, lineitem
+        WHERE c_mktsegment = 'BUILDING' AND c_custkey = o_custkey AND l_orderkey = o_orderkey
+          AND o_orderdate < DATE '1995-03-15' AND l_shipdate > DATE '1995-03-15'
+        GROUP BY l_orderkey, o_orderdate, o_shippriority
+        ORDER BY revenue DESC, o_orderdate LIMIT 10""",
+    "Q6": """
+        SELECT sum(l_extendedprice * l_discount) FROM lineitem
+        WHERE l_shipdate >= DATE '1994-01-01' AND l_shipdate < DATE '1995-01-01'
+          AND l_discount BETWEEN 0.05 AND 0.07 AND l_quantity < 24""",
+}
+
+
+class _QueryRun:
+    """One repeat of one query, on every subject."""
+
+    def __init__(self, context: Context, report: Report, query_name: str, repeat: int) -> None:
+        self._context = context
+        self._report = report
+        self._name = query_name
+        self._client_prefix = f"{query_name}-{repeat}"
+        self._statements = [_QUERIES[query_name]]
+        self._expected_rows: object = None
+
+    def measure_local(self, path: Path) -> None:
+        access = sql_process.build_local_access(path, read_only=True)
+        result = run_sql(self._context, access, self._statements)
+        self._expected_rows = result.rows
+        self._add_time("warm", "local", result)
+        self._report.add_sample(f"{self._name} read", "local", result.read_bytes / MEGABYTE, "MB")
+
+    def measure_pailfs(self, url: str) -> None:
+        context, client_name = self._context, f"{self._client_prefix}-pailfs"
+        access = sql_process.build_pailfs_access(client_name, "reader", url)
+        with sql_process.open_sql_process(context, access, self._statements) as cold:
+            self._add_cold_result("pailfs", client_name, cold)
+            self._add_time("warm", "pailfs", run_sql(context, access, self._statements))
+            assert cold.mount_pid
+            self._report.add_sample(
+                "mount peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB"
+            )
+        shutil.rmtree(context.get_cache_directory(client_name))
+
+    def measure_peers(self, object_url: str) -> None:
+        context, client_name = self._context, f"{self._client_prefix}-ducklake"
+        accesses = {
+            f"httpfs, {count} threads": sql_process.build_httpfs_access(
+                context, f"{self._client_prefix}-httpfs-{count}", object_url, count
+            )
+            for count in _HTTPFS_THREAD_COUNTS
+        }
+        accesses[f"DuckLake, {_DUCKLAKE_THREAD_COUNT} threads"] = sql_process.build_ducklake_access(
+            context, client_name, _DUCKLAKE_THREAD_COUNT
+        )
+        for subject, access in accesses.items():
+            result = run_sql(context, access, self._statements)
+            self._add_cold_result(subject, access.client_name, result)
+
+    def _add_cold_result(self, subject: str, client_name: str, result: SqlResult) -> None:
+        self._add_time("cold", subject, result)
+        request_count, _, downloaded = self._context.count_traffic(client_name)
+        self._report.add_sample(f"{self._name} read", subject, downloaded, "MB")
+        self._report.add_sample(f"{self._name} requests", subject, request_count, "")
+
+    def _add_time(self, cache_state: str, subject: str, result: SqlResult) -> None:
+        if result.rows != self._expected_rows:
+            raise RuntimeError(
+                f"{self._name} on {subject} returned {result.rows}, expected {self._expected_rows}"
+            )
+        self._report.add_sample(f"{self._name} {cache_state}", subject, result.total_seconds, "s")
+
+
+def measure_scan(context: Context, report: Report) -> None:
+    """TPC-H queries from an empty cache and from a warm mount."""
+    options, store = context.options, context.store
+    report.parameters["tpch_scale_factor"] = datasets.get_tpch_scale_factor(options)
+    directory = datasets.prepare_tpch_directory(options)
+    path = directory / datasets.TPCH_FILE_NAME
+    context.upload_database(path, store.get_url("tpch"), "loader")
+    if options.with_peers:
+        report.parameters |= {"httpfs_duckdb": HTTPFS_VERSION, "ducklake_duckdb": DUCKLAKE_VERSION}
+        store.s3.upload_file(str(path), store.bucket, path.name)
+        access = sql_process.build_ducklake_access(context, "loader", _DUCKLAKE_THREAD_COUNT)
+        run_sql(context, access, datasets.build_tpch_load_statements(directory))
+
+    for repeat in range(options.repeat_count):
+        for name in _QUERIES:
+            run = _QueryRun(context, report, name, repeat)
+            run.measure_local(path)
+            run.measure_pailfs(store.get_url("tpch"))
+            if options.with_peers:
+                run.measure_peers(store.get_url(path.name))
+
+    for name in _QUERIES:
+        if options.with_peers:
+            cold = report.measurements[f"{name} cold"]
+            _, best = min((cold[peer].value, peer) for peer in cold if peer.startswith("httpfs"))
+            report.add_ratio_target(f"{name} cold", best, 0.5)
+        report.add_ratio_target(f"{name} read", "local", 1.5)
+        report.add_ratio_target(f"{name} warm", "local", 1.15)

@@ -1,0 +1,144 @@
+"""The ways to reach a database, and running timed SQL on each in a new process."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+from urllib.parse import urlsplit
+
+from benchmarks.context import DUCKDB_THREAD_COUNT, Context
+from benchmarks.datasets import prepare_virtual_environment
+from zinfandel.ingest import quote_string
+from zinfandel.process import wait_for_mount_exit
+
+# The newest DuckDB versions for which PyPI has each extension.
+HTTPFS_VERSION = "2.0.0"
+DUCKLAKE_VERSION = "1.5.5"
+
+
+@dataclass(frozen=True)
+class Access:
+    """How `sql_worker` opens a database: with a pailfs function, or with `attach_statement`."""
+
+    client_name: str
+    api_function: str = ""
+    location: str = ""
+    attach_statement: str = ""
+    untimed_statements: Sequence[str] = ()
+    python: str = sys.executable
+    config: dict[str, Any] = field(default_factory=lambda: {"threads": DUCKDB_THREAD_COUNT})
+
+
+@dataclass(frozen=True)
+class SqlResult:
+    """Times and rows of each statement. `read_bytes` counts what the process read from files."""
+
+    open_seconds: float
+    statement_seconds: list[float]
+    rows: list[list[Any]]
+    read_bytes: int
+    mount_pid: int | None
+
+    @property
+    def total_seconds(self) -> float:
+        """The time of the open and of all statements."""
+        return self.open_seconds + sum(self.statement_seconds)
+
+
+@contextlib.contextmanager
+def open_sql_process(
+    context: Context, access: Access, statements: Sequence[str], *, owns_mount: bool = True
+) -> Iterator[SqlResult]:
+    """Run `statements` in a new process, which keeps the database open during the block."""
+    cache_directory = context.get_cache_directory(access.client_name)
+    request = {**vars(access), "statements": statements, "cache_directory": str(cache_directory)}
+    with subprocess.Popen(
+        [access.python, "-P", Path(__file__).with_name("sql_worker.py")],
+        env=os.environ | context.store.get_environment(access.client_name),
+        cwd=context.directory,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        assert process.stdin and process.stdout
+        print(json.dumps(request), file=process.stdin, flush=True)
+        line = process.stdout.readline()
+        if not line:
+            raise RuntimeError(f"{access.client_name} ended with exit status {process.wait()}")
+        result = SqlResult(**json.loads(line))
+        yield result
+    if owns_mount and result.mount_pid:
+        wait_for_mount_exit(result.mount_pid)
+
+
+def run_sql(context: Context, access: Access, statements: Sequence[str]) -> SqlResult:
+    """Run `statements` in a new process, and close the database."""
+    with open_sql_process(context, access, statements, owns_mount=False) as result:
+        return result
+
+
+def build_pailfs_access(client_name: str, role: Literal["reader", "writer"], url: str) -> Access:
+    """Open `url` through the Python API."""
+    return Access(client_name, api_function=f"open_{role}", location=url)
+
+
+def build_local_access(path: Path, *, read_only: bool) -> Access:
+    """Attach a local file."""
+    return Access("local", attach_statement=_build_attach(str(path), f"READ_ONLY {read_only}"))
+
+
+def build_httpfs_access(context: Context, client_name: str, url: str, thread_count: int) -> Access:
+    """Attach the database file that is the S3 object `url`."""
+    attach = _build_attach(url, "READ_ONLY")
+    return _build_s3_access(context, client_name, attach, thread_count, HTTPFS_VERSION, ["httpfs"])
+
+
+def build_ducklake_access(context: Context, client_name: str, thread_count: int) -> Access:
+    """Attach a DuckLake whose data is in the bucket, and whose catalog is a local file."""
+    data_path = quote_string(context.store.get_url("ducklake/"))
+    attach = _build_attach(f"ducklake:{context.directory}/lake.db", f"DATA_PATH {data_path}")
+    extensions = ["httpfs", "ducklake"]
+    return _build_s3_access(
+        context, client_name, attach, thread_count, DUCKLAKE_VERSION, extensions
+    )
+
+
+def _build_attach(location: str, options: str) -> str:
+    return f"ATTACH {quote_string(location)} AS db ({options}); USE db"
+
+
+def _build_s3_access(
+    context: Context,
+    client_name: str,
+    attach_statement: str,
+    thread_count: int,
+    version: str,
+    extensions: list[str],
+) -> Access:
+    packages = [f"duckdb-extension-{extension}=={version}" for extension in extensions]
+    environment = prepare_virtual_environment(context.options, f"duckdb=={version}", *packages)
+    statements = [
+        f"LOAD {quote_string(str(path))}"
+        for extension in extensions
+        for path in environment.glob(f"lib/*/*/*/extensions/*/{extension}.duckdb_extension")
+    ]
+    variables = context.store.get_environment(client_name)
+    statements.append(
+        f"""CREATE SECRET (
+            TYPE s3, URL_STYLE 'path', USE_SSL false, REGION '{variables["AWS_REGION"]}',
+            ENDPOINT '{urlsplit(variables["AWS_ENDPOINT_URL"]).netloc}',
+            KEY_ID '{variables["AWS_ACCESS_KEY_ID"]}',
+            SECRET '{variables["AWS_SECRET_ACCESS_KEY"]}')"""
+    )
+    return Access(
+        client_name,
+        attach_statement=attach_statement,
+        untimed_statements=statements,
+        python=str(environment / "bin/python"),
+        config={"threads": thread_count},
+    )

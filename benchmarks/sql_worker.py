@@ -1,0 +1,65 @@
+"""Times SQL statements in a new process. Runs in any environment that has some DuckDB version.
+
+Reads one JSON request from standard input and prints one JSON result. It then keeps the database
+open until standard input closes. `sql_process.py` describes both messages.
+"""
+
+import functools
+import json
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+
+def _count_read_bytes() -> int:
+    return int(Path("/proc/self/io").read_text().split()[1])
+
+
+def _import_opener(request: dict[str, Any]) -> Callable[[], Any]:
+    config = request["config"]
+    if request["api_function"]:
+        import pailfs
+
+        function = getattr(pailfs, request["api_function"])
+        cache_directory = request["cache_directory"]
+        return functools.partial(
+            function, request["location"], cache_directory=cache_directory, config=config
+        )
+    # Extensions come only from the environment's packages, and are loaded before the timer starts.
+    connection = duckdb.connect(config={**config, "autoinstall_known_extensions": False})
+    for statement in request["untimed_statements"]:
+        connection.execute(statement)
+    return lambda: connection.execute(request["attach_statement"])
+
+
+def main() -> None:
+    """Serve one request."""
+    request = json.loads(sys.stdin.readline())
+    open_database = _import_opener(request)
+    read_bytes_before = _count_read_bytes()
+    started_at = time.perf_counter()
+    database = open_database()
+    result: dict[str, Any] = {"open_seconds": time.perf_counter() - started_at}
+    result |= {"statement_seconds": [], "rows": []}
+    for statement in request["statements"]:
+        started_at = time.perf_counter()
+        rows = database.execute(statement).fetchall()
+        result["statement_seconds"].append(time.perf_counter() - started_at)
+        result["rows"].append(rows)
+    result["read_bytes"] = _count_read_bytes() - read_bytes_before
+    result["mount_pid"] = None
+    if request["api_function"]:
+        from zinfandel.connections import describe_mount, find_database_path
+
+        result["mount_pid"] = describe_mount(find_database_path(database))["mount_pid"]
+    print(json.dumps(result, default=str), flush=True)
+    sys.stdin.read()
+    database.close()
+
+
+if __name__ == "__main__":
+    main()

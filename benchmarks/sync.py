@@ -1,0 +1,136 @@
+"""Plain writes and `fdatasync` on a writer mount, against raw PUTs and SlateDB as a block store.
+
+All data is random and new. A new reader mount must return the bytes that were written.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.context import (
+    MEBIBYTE,
+    Context,
+    compute_file_digests,
+    parse_peak_rss,
+    read_peak_rss,
+)
+from benchmarks.report import Report
+
+_SMALL_SYNC_BYTES = 200_000
+_SMALL_SYNC_COUNT = 200
+_BLOCK_COUNT = 8_000
+_BLOCK_BYTES = 256 * 1024
+_HEADER_BYTES = 12_288
+_RAW_PUT_BYTES = 8 * MEBIBYTE
+_SLATEDB_METHODS = {"SlateDB, WAL on": "slatedb-wal", "SlateDB, WAL off": "slatedb-no-wal"}
+
+
+def measure_small_sync(context: Context, report: Report) -> None:
+    """Append and sync 200 KB, against one PUT of that size."""
+    sync_count = context.options.scale_sample_count(_SMALL_SYNC_COUNT)
+    report.parameters["sync_count"] = sync_count
+    content = os.urandom(sync_count * _SMALL_SYNC_BYTES)
+    durations = []
+    with context.start_mount(context.store.get_url(), "writer", writer=True) as mount:
+        context.store.reset_counters()
+        with (mount.latest / "data.wal").open("ab", buffering=0) as file:
+            for offset in range(0, len(content), _SMALL_SYNC_BYTES):
+                started_at = time.perf_counter()
+                file.write(content[offset : offset + _SMALL_SYNC_BYTES])
+                os.fdatasync(file.fileno())
+                durations.append(time.perf_counter() - started_at)
+        report.add_percentiles("sync", "pailfs", durations)
+        _report_traffic(context, report, "pailfs", "writer", sync_count)
+    _verify_content(context, context.store.get_url(), "data.wal", content)
+
+    methods = {"raw PUT": "put"} | (_SLATEDB_METHODS if context.options.with_peers else {})
+    for subject, method in methods.items():
+        durations, _ = _run_peer(context, method, method, _SMALL_SYNC_BYTES, 1, sync_count)
+        report.add_percentiles("sync", subject, durations)
+        _report_traffic(context, report, subject, method, sync_count)
+    report.add_ratio_target("sync p50", "raw PUT", 1.15)
+
+
+def measure_large_sync(context: Context, report: Report) -> None:
+    """Write and sync 8,000 incompressible blocks, against parallel PUTs of 8 MiB."""
+    block_count = context.options.scale_size(_BLOCK_COUNT)
+    report.parameters["block_count"] = block_count
+    peers = {"raw PUT": ("put", _RAW_PUT_BYTES, -(-block_count * _BLOCK_BYTES // _RAW_PUT_BYTES))}
+    if context.options.with_peers:
+        peers |= {
+            subject: (method, _BLOCK_BYTES, block_count)
+            for subject, method in _SLATEDB_METHODS.items()
+        }
+    for repeat in range(context.options.repeat_count):
+        _measure_block_writes(context, report, block_count, f"writer-{repeat}")
+        for subject, (method, value_bytes, value_count) in peers.items():
+            name = f"{method}-{repeat}"
+            [duration], peak_rss = _run_peer(context, name, method, value_bytes, value_count, 1)
+            report.add_sample("write and sync", subject, duration, "s")
+            # A peer's figure includes the batch itself, which the caller has to hold in memory.
+            report.add_sample("peak RSS", subject, peak_rss, "MiB")
+            _report_traffic(context, report, subject, name, 1)
+        for key in context.store.list_objects():
+            context.store.delete_object(key)
+    report.add_ratio_target("write and sync", "raw PUT", 2)
+    report.add_limit_target("peak RSS", 1024)
+
+
+def _measure_block_writes(context: Context, report: Report, block_count: int, name: str) -> None:
+    word_count = (_HEADER_BYTES + block_count * _BLOCK_BYTES) // 8
+    content = np.random.SFC64().random_raw(word_count).data.cast("B")
+    url = context.store.get_url(name)
+    with (
+        context.start_mount(url, name, writer=True) as mount,
+        (mount.latest / "data").open("wb", buffering=0) as file,
+    ):
+        file.write(content[:_HEADER_BYTES])
+        os.fdatasync(file.fileno())
+        context.store.reset_counters()
+        started_at = time.perf_counter()
+        for offset in range(_HEADER_BYTES, len(content), _BLOCK_BYTES):
+            file.write(content[offset : offset + _BLOCK_BYTES])
+        os.fdatasync(file.fileno())
+        report.add_sample("write and sync", "pailfs", time.perf_counter() - started_at, "s")
+        report.add_sample("peak RSS", "pailfs", read_peak_rss(mount.process.pid), "MiB")
+        _report_traffic(context, report, "pailfs", name, 1)
+    shutil.rmtree(context.get_cache_directory(name))
+    _verify_content(context, url, "data", content)
+
+
+def _verify_content(context: Context, url: str, name: str, content: bytes | memoryview) -> None:
+    expected_path = context.directory / "expected"
+    expected_path.write_bytes(content)
+    with context.start_mount(url, "verifier") as mount:
+        if compute_file_digests(mount.latest / name) != compute_file_digests(expected_path):
+            raise RuntimeError(f"{url}/{name} does not hold the {len(content)} bytes written")
+    expected_path.unlink()
+    shutil.rmtree(context.get_cache_directory("verifier"))
+
+
+def _report_traffic(
+    context: Context, report: Report, subject: str, client_name: str, sync_count: int
+) -> None:
+    request_count, uploaded, _ = context.count_traffic(client_name)
+    report.add_sample("requests for each sync", subject, request_count / sync_count, "")
+    report.add_sample("uploaded for each sync", subject, uploaded / sync_count, "MB")
+
+
+def _run_peer(
+    context: Context, name: str, method: str, value_bytes: int, value_count: int, round_count: int
+) -> tuple[list[float], float]:
+    """Build and run the `peers` package. Return the time of each round, and the peak RSS in MiB."""
+    manifest_path = Path(__file__).with_name("peers") / "Cargo.toml"
+    command = ["cargo", "run", "--quiet", "--release", f"--manifest-path={manifest_path}"]
+    command += [f"--target-dir={context.options.work_directory / 'peers'}", "--", method]
+    command += [f"--bucket={context.store.bucket}", f"--prefix={name}"]
+    command += [f"--value-bytes={value_bytes}", f"--value-count={value_count}"]
+    command += [f"--round-count={round_count}"]
+    environment = os.environ | context.store.get_environment(name)
+    result = json.loads(subprocess.check_output(command, env=environment))
+    return result["durations"], parse_peak_rss(result["status"])
