@@ -11,6 +11,7 @@
 | `writer`, `reader` | The two kinds of process |
 | `cli`, `process` | Their command line, and a wrapper that starts them |
 | `history` | The JSON-lines records that those processes emit |
+| `demo`, `demo_view` | `scripts/demo` |
 | `checker`, `summary` | Wrong answers, latency and staleness in a history |
 
 `python -m zinfandel --help` lists the commands.

@@ -1,0 +1,204 @@
+"""The demo: a store, a writer and readers as separate processes, with a takeover half-way."""
+
+import argparse
+import contextlib
+import signal
+import sys
+import tempfile
+import time
+import uuid
+from pathlib import Path
+
+from rich.console import Console
+from rich.live import Live
+
+from testkit.store import Store
+from zinfandel.demo_view import DemoView
+from zinfandel.history import read_clock, select_successes
+from zinfandel.process import ProcessGroup, WorkloadProcess
+
+_REFRESH_SECONDS = 0.25
+_TAKEOVER_TIMEOUT_SECONDS = 120
+_THREADS_SETTING = "--set=threads=2"
+
+
+class _Interruption:
+    """Records SIGINT, SIGTERM or SIGHUP. Nothing is raised, so clean-up cannot be interrupted."""
+
+    def __init__(self) -> None:
+        self.signal_number = 0
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, lambda number, _: setattr(self, "signal_number", number))
+
+
+class _Demo:
+    """The running processes, and the steps of the demo."""
+
+    def __init__(
+        self,
+        arguments: argparse.Namespace,
+        store: Store | None,
+        directory: Path,
+        group: ProcessGroup,
+        live: Live,
+        interruption: _Interruption,
+    ) -> None:
+        self._arguments = arguments
+        self._store = store
+        self._directory = directory
+        self._group = group
+        self._live = live
+        self._interruption = interruption
+        self._url: str = store.get_url("shipments") if store else arguments.url
+        # A real volume may hold commits of earlier runs, under other writer names.
+        self._run_id = "" if store else f"-{uuid.uuid4().hex[:4]}"
+        self.view = DemoView(self._url, live.console)
+
+    def run_steps(self) -> list[str]:
+        """Run until the end, and describe every problem. A signal raises KeyboardInterrupt."""
+        arguments = self._arguments
+        self._live.console.print(f"Loading {arguments.rows:,} shipments into {self._url}")
+        first_writer = self._start_writer("writer-1")
+        while not self._has_loaded_rows(first_writer):
+            self._refresh_view(first_writer)
+        reader_arguments = ["read", "--rate=4"]
+        readers = [
+            self._start_process(f"reader-{index + 1}", f"machine-{index % 2}", *reader_arguments)
+            for index in range(arguments.readers)
+        ]
+        self._wait_seconds(arguments.duration / 2, first_writer, *readers)
+
+        self._live.console.print("Starting writer-2, while writer-1 is still committing")
+        second_writer = self._start_writer("writer-2", "--audit")
+        self._wait_seconds(arguments.duration / 2, second_writer, *readers)
+        deadline = read_clock() + _TAKEOVER_TIMEOUT_SECONDS
+        while first_writer.process.poll() is None or not all(
+            self.view.get_visible_writer(reader.name) == second_writer.name for reader in readers
+        ):
+            if read_clock() > deadline:
+                raise RuntimeError(
+                    f"the takeover is incomplete after {_TAKEOVER_TIMEOUT_SECONDS} s"
+                )
+            self._refresh_view(second_writer, *readers)
+
+        for process in (second_writer, *readers):
+            process.request_stop()
+        for process in (second_writer, *readers):
+            process.wait_for_success()
+        self._refresh_view()
+        return [*self.view.problems, *_check_takeover(first_writer, second_writer)]
+
+    def _start_writer(self, name: str, *arguments: str) -> WorkloadProcess:
+        interval = f"--commit-interval={self._arguments.commit_interval}"
+        rows = f"--initial-rows={self._arguments.rows}"
+        return self._start_process(name + self._run_id, name, "write", interval, rows, *arguments)
+
+    def _start_process(self, name: str, machine: str, *arguments: str) -> WorkloadProcess:
+        """Start a process. Those of one `machine` share a cache directory and a reader mount."""
+        cache_option = f"--cache-dir={self._directory / machine}"
+        environment = self._store.get_environment(machine) if self._store else None
+        command = [*arguments, cache_option, _THREADS_SETTING, self._url]
+        return self._group.start_process(name, command, environment)
+
+    def _has_loaded_rows(self, writer: WorkloadProcess) -> bool:
+        records = writer.read_records()
+        return any(
+            commit["commit_number"] * opened["workload"]["batch_size"] >= self._arguments.rows
+            for opened in select_successes(records, "open")
+            for commit in select_successes(records, "commit")
+        )
+
+    def _wait_seconds(self, seconds: float, *required: WorkloadProcess) -> None:
+        deadline = read_clock() + seconds
+        while read_clock() < deadline:
+            self._refresh_view(*required)
+
+    def _refresh_view(self, *required: WorkloadProcess) -> None:
+        """Show new records. Raise if a signal arrived, or if one of `required` has exited."""
+        time.sleep(_REFRESH_SECONDS)
+        if self._interruption.signal_number:
+            raise KeyboardInterrupt
+        for process in required:
+            if process.process.poll() is not None:
+                raise RuntimeError(f"{process.name} exited: {process.log_path.read_text().strip()}")
+        for process in self._group.processes:
+            self.view.update_process(process.name, process.read_records())
+        self._live.update(self.view.render_table(), refresh=True)
+
+
+def _check_takeover(first_writer: WorkloadProcess, second_writer: WorkloadProcess) -> list[str]:
+    opened = second_writer.wait_for_record("open")
+    records = first_writer.read_records()
+    problems = [
+        f"{first_writer.name} acknowledged commit {commit['commit_number']}, but "
+        f"{second_writer.name} resumed after commit {opened['commit_number']}"
+        for commit in select_successes(records, "commit")
+        if commit["commit_number"] > opened["commit_number"]
+    ]
+    if "fenced" not in (records[-1].get("error") or ""):
+        problems.append(f"{first_writer.name} did not end with a fencing error: {records[-1]}")
+    return problems
+
+
+def _parse_positive(text: str) -> int:
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError(f"expected a positive integer, got {text!r}")
+    return int(text)
+
+
+def _parse_url(text: str) -> str:
+    if not text.startswith("s3://"):
+        raise argparse.ArgumentTypeError(f"expected s3://BUCKET/PREFIX, got {text!r}")
+    return text
+
+
+def _parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="scripts/demo",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add(
+        "--url",
+        type=_parse_url,
+        help="a volume in a real bucket, reached with the AWS_* variables, in place of the "
+        "emulator. The demo fences that volume's writer, and leaves its data there",
+    )
+    add("--duration", type=_parse_positive, default=60, help="seconds, after the initial load")
+    add("--readers", type=_parse_positive, default=4, help="reader processes, on two mounts")
+    add("--rows", type=_parse_positive, default=1_000_000, help="shipments in the initial load")
+    add("--commit-interval", type=_parse_positive, default=5, help="seconds between commits")
+    return parser.parse_args()
+
+
+def main() -> int:
+    """Run the demo, and return its exit status."""
+    arguments = _parse_arguments()
+    interruption = _Interruption()
+    console = Console(markup=False, highlight=False)
+    try:
+        with (
+            tempfile.TemporaryDirectory(prefix="pailfs-demo-") as directory,
+            contextlib.nullcontext() if arguments.url else Store() as store,
+            ProcessGroup(Path(directory)) as group,
+            Live(console=console, auto_refresh=False) as live,
+        ):
+            demo = _Demo(arguments, store, Path(directory), group, live, interruption)
+            problems = demo.run_steps()
+    except KeyboardInterrupt:
+        console.print("Interrupted. Every process and mount of the demo has ended.")
+        return 128 + interruption.signal_number
+    except RuntimeError as error:
+        problems = [str(error)]
+    for problem in problems:
+        print(f"error: {problem}", file=sys.stderr)
+    if problems:
+        return 1
+    console.print(f"All {demo.view.checked_count} answers were right.")
+    console.print("The first writer was fenced, and no acknowledged commit was lost.")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
