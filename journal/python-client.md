@@ -57,7 +57,9 @@ The background thread reads the mount's `freshness.json` five times a second, an
 the time before which it includes every sync. A request compares that with `CLOCK_BOOTTIME`. Whatever
 stops the thread or the mount makes the stored time old, and the request then advances by itself. A
 report that the bucket is unreachable lifts the bound for only one second, so a process that was paused
-during an outage does not serve old data after it.
+during an outage does not serve old data after it. The first version trusted that report alone. The mount
+makes it after two failed requests, so a short burst of errors could have failed a `min_version` request.
+It now counts only once no poll has succeeded for 3 s.
 
 A reader that has had no request for 15 s closes its snapshot and ends its thread. The next request
 pays for one poll and one open. A shorter timeout would put that into the p99 of a quiet dashboard: with

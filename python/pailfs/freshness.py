@@ -1,6 +1,8 @@
 """Decides whether an open snapshot may serve a request."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Any
 
 from .errors import StaleSnapshotError
 from .snapshot import Snapshot
@@ -9,6 +11,15 @@ from .snapshot import Snapshot
 FRESHNESS_BOUND_SECONDS = 14.0
 # How long a report that the bucket is unreachable exempts requests from the bound.
 OUTAGE_REPORT_VALIDITY_SECONDS = 1.0
+# The mount reports the bucket as unreachable after two failed requests. That counts as an outage
+# only once no poll has succeeded for this long, so sporadic errors fail no request.
+OUTAGE_MIN_DURATION_SECONDS = 3.0
+
+
+def is_outage_reported(freshness: Mapping[str, Any]) -> bool:
+    """Returns whether the mount's `freshness.json` shows an outage of the bucket."""
+    staleness: float = min(freshness["staleness_seconds"].values())
+    return not freshness["reachable"] and staleness > OUTAGE_MIN_DURATION_SECONDS
 
 
 @dataclass(slots=True)

@@ -21,7 +21,7 @@ import duckdb
 
 from .errors import MountError
 from .forking import register_for_fork
-from .freshness import Request
+from .freshness import Request, is_outage_reported
 from .mount import Mount, acquire_shared_mount, logger, start_mount
 from .options import Options
 from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
@@ -136,8 +136,12 @@ class SnapshotTracker:
             )
         snapshot = self._current
         # During an outage, the blocks of a newer snapshot may be unavailable.
-        is_outdated = snapshot is not None and snapshot.version < version and freshness["reachable"]
-        if snapshot is None or not snapshot.is_valid or is_outdated:
+        may_advance = not is_outage_reported(freshness)
+        if (
+            snapshot is None
+            or not snapshot.is_valid
+            or (snapshot.version < version and may_advance)
+        ):
             directory = mount.mountpoint / "snapshots" / str(version)
             snapshot = open_snapshot(
                 mount, directory, self._options, self._prepare_instance, self._notify_unused
@@ -158,7 +162,7 @@ class SnapshotTracker:
         freshness = mount.read_freshness()
         staleness = freshness["staleness_seconds"].get(str(snapshot.version), math.inf)
         snapshot.confirmed_at = max(snapshot.confirmed_at, checked_at - staleness)
-        snapshot.unreachable_at = -math.inf if freshness["reachable"] else checked_at
+        snapshot.unreachable_at = checked_at if is_outage_reported(freshness) else -math.inf
 
     def _replace_current(self, snapshot: Snapshot | None) -> None:
         previous, self._current = self._current, snapshot

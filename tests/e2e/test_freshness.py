@@ -182,3 +182,30 @@ def test_outage_serves_the_old_snapshot_unless_max_staleness_forbids(store, writ
             reader.cursor(min_version=writer.version)
     wait_until(lambda: count_rows(reader) == 2)
     assert reader.cursor().staleness < FRESHNESS_BOUND_SECONDS
+
+
+def test_min_version_waits_through_a_burst_of_store_errors(store, writer, open_reader):
+    reader = open_reader()
+    writer.execute("INSERT INTO items VALUES (1)")
+    reader.cursor(max_staleness=0).close()
+    with store.add_rule("error", client="reader", key_contains="manifest", count=3) as rule:
+        writer.execute("INSERT INTO items VALUES (2)")
+        assert count_rows(reader, min_version=writer.version) == 3
+        rule.wait_until_triggered(3)
+
+
+def test_large_tables_are_warmed_up_in_the_background(writer, open_reader):
+    reader = open_reader(prepare_instance=lambda root: root.execute("CALL enable_logging()"))
+    writer.execute("""
+        BEGIN;
+        CREATE SCHEMA "it's";
+        CREATE TABLE "it's"."first ""one" AS FROM range(300_000);
+        CREATE TABLE second AS FROM range(200_000);
+        INSERT INTO items VALUES (1);
+        COMMIT""")
+    wait_until(lambda: count_rows(reader) == 2)
+    samples = reader.execute("SELECT message FROM duckdb_logs WHERE message LIKE 'FROM %SAMPLE%'")
+    assert [message.split(" USING")[0] for (message,) in samples.fetchall()] == [
+        '''FROM "it's"."first ""one"''',
+        'FROM "main"."second"',
+    ]

@@ -1,6 +1,7 @@
 """The writer and the cursor behave like DuckDB connections."""
 
 import gc
+import re
 import stat
 from pathlib import Path
 
@@ -18,7 +19,7 @@ from e2e.support import (
     is_running,
     wait_until,
 )
-from testkit.mount import run_pailfs
+from testkit.mount import REPOSITORY_ROOT, run_pailfs
 
 
 def test_every_connection_attribute_is_available(writer, open_reader):
@@ -76,7 +77,7 @@ def test_relation_outlives_its_writer_and_reader_objects(url):
     relation = pailfs.open_writer(url).execute("CREATE TABLE items AS FROM range(5)").table("items")
     gc.collect()
     relation.insert([5])
-    pid = get_mount_pid(pailfs.open_reader(url))
+    pid = get_mount_pid(pailfs.open_reader(url, idle_timeout=0.1))
     relation = pailfs.open_reader(url, idle_timeout=0.1).sql("SELECT count(*) FROM items")
     gc.collect()
     assert relation.fetchall() == [(6,)]
@@ -188,3 +189,12 @@ def test_named_snapshot(url, writer, open_reader):
         reader.cursor(min_version=writer.version)
     with pytest.raises(pailfs.MountError, match="tuesday"):
         open_reader(snapshot="tuesday")
+
+
+def test_examples_in_the_manual(store, capsys):
+    store.s3.create_bucket(Bucket="bucket")
+    manual = (REPOSITORY_ROOT / "docs/python.md").read_text()
+    for example in re.findall(r"```python\n(.*?)```", manual, re.DOTALL):
+        exec(example, {})
+    lines = capsys.readouterr().out.splitlines()
+    assert (lines[0], *lines[2:]) == ("[(1000,)]", "[(999,)]", "[(0.999,)]")
