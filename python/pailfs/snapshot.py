@@ -60,6 +60,7 @@ def open_snapshot(
     config = options.build_config(spill_directory.path)
     deferred_settings = {name: config.pop(name) for name in _DEFERRED_SETTINGS if name in config}
     with mount.explain_errors(), ExitStack() as cleanup:
+        cleanup.callback(spill_directory.release)
         with FORK_LOCK:
             root = cleanup.enter_context(duckdb.connect(":memory:", config=config))
         alias = "AS memory_db" if path.name.lower().split(".")[0] == "memory" else ""

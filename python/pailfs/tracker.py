@@ -19,7 +19,7 @@ from typing import TypeVar
 
 import duckdb
 
-from .errors import MountError
+from .errors import STORAGE_ERRORS, MountError
 from .forking import register_for_fork
 from .freshness import Request, is_outage_reported
 from .mount import Mount, acquire_shared_mount, logger, start_mount
@@ -102,7 +102,7 @@ class SnapshotTracker:
             if self._mount is not None:
                 self._mount.release()
 
-    def _advance(self, *, poll_bucket: bool) -> None:
+    def _advance(self, *, poll_bucket: bool, may_retry: bool = True) -> None:
         """Updates `_current` from the mount, after replacing the mount if it has failed."""
         if self._is_closed:
             raise duckdb.ConnectionException("the Reader is closed")
@@ -114,9 +114,15 @@ class SnapshotTracker:
             self._mount = self._acquire_mount()
         try:
             self._follow_mount(self._mount, poll_bucket)
-        except OSError as error:
-            cause = self._mount.find_failure() or error
-            raise MountError(f"cannot open a snapshot of {self._options.url}: {cause}") from error
+        except (OSError, *STORAGE_ERRORS) as error:
+            failure = self._mount.find_failure()
+            if failure is not None and may_retry:
+                self._advance(poll_bucket=poll_bucket, may_retry=False)
+            elif isinstance(error, OSError):
+                message = f"cannot open a snapshot of {self._options.url}: {failure or error}"
+                raise MountError(message) from error
+            else:
+                raise
 
     def _acquire_mount(self) -> Mount:
         if self._snapshot_name is None:

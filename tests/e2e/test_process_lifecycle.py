@@ -77,6 +77,21 @@ def test_readers_recover_from_a_killed_mount(writer, open_reader):
     wait_until(lambda: not is_mounted(mountpoint))
 
 
+def test_reader_recovers_when_the_mount_is_killed_during_an_open(writer, open_reader):
+    killed_pids = []
+
+    def kill_first_mount(connection):
+        if not killed_pids:
+            connection.execute("USE pailfs")
+            killed_pids.append(get_mount_pid(connection))
+            os.kill(killed_pids[0], signal.SIGKILL)
+            wait_until(lambda: not is_running(killed_pids[0]))
+
+    reader = open_reader(prepare_instance=kill_first_mount)
+    assert count_rows(reader) == 1
+    assert get_mount_pid(reader) != killed_pids[0]
+
+
 def test_writer_reports_a_killed_mount(writer, open_reader):
     pid, mountpoint = get_mount_pid(writer), get_mountpoint(writer)
     os.kill(pid, signal.SIGKILL)
