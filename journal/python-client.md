@@ -1,7 +1,7 @@
 # The Python client
 
-The client's job is to keep the cost of advancing out of a dashboard request. All figures are from
-DuckDB 2.0.1 on local files, on a shared 32-core machine whose load average was 5 to 70, so they
+The client's job is to keep the cost of advancing out of a dashboard request. Figures are from
+DuckDB 2.0.1, on local files unless a mount is named, on a shared 32-core machine whose load average was 5 to 70, so they
 compare options and are not benchmarks.
 
 ## How a snapshot is opened
@@ -64,6 +64,34 @@ It now counts only once no poll has succeeded for 3 s.
 A reader that has had no request for 15 s closes its snapshot and ends its thread. The next request
 pays for one poll and one open. A shorter timeout would put that into the p99 of a quiet dashboard: with
 Poisson arrivals at one request a second, 0.7% of the gaps exceed 5 s.
+
+## The first request
+
+The first version always polled the bucket and then opened the snapshot. The poll is now skipped when the
+mount confirmed its snapshot after the request arrived, as a mount that was just started has. On a
+running mount, the known snapshot is opened during the poll. Opening it on the request's thread would gain
+at most one round trip and lose a whole open whenever the poll finds a newer version, so it has a thread
+of its own, and a wrong guess is closed there.
+
+## Read-ahead
+
+DuckDB's automatic `read_ahead_depth` limits a cold scan to about 55 reads in flight. These times are from
+TPC-H at scale factor 5, on a mount with an empty cache and 4 threads.
+
+| `read_ahead_depth` | `async_threads` | Q6, s | Q3, s |
+|---|---|---|---|
+| automatic | default | 2.37 | 3.08 |
+| 64 | 256 | 0.75 | 1.13 |
+| 128 | 256 | 0.63 | 0.96 |
+| 128 | 128 | 0.99 | 1.51 |
+
+Depth has a cost: `LIMIT 5` on a wide table reads 444 MB at 128 and 56 MB at the automatic depth (86 ms
+against 12 ms, warm). 256 threads raise the time to create an instance from 25 to 36 ms. The default is
+64 and 256.
+
+That pair made a scan of 12 columns fail with an out-of-memory error at `memory_limit='100MB'`, where
+either setting alone succeeded. It succeeded at 300 MB, and with 80 columns at 1 GB. Those runs were on
+local files, and slow reads keep more buffers in flight, so the fixed depth applies only from 2 GiB.
 
 ## Replacement scans through a proxy
 

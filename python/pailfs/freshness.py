@@ -16,9 +16,14 @@ OUTAGE_REPORT_VALIDITY_SECONDS = 1.0
 OUTAGE_MIN_DURATION_SECONDS = 3.0
 
 
+def get_newest_staleness(freshness: Mapping[str, Any]) -> float:
+    """Returns the staleness of the newest snapshot in the mount's `freshness.json`."""
+    return float(freshness["staleness_seconds"][str(freshness["version"])])
+
+
 def is_outage_reported(freshness: Mapping[str, Any]) -> bool:
     """Returns whether the mount's `freshness.json` shows an outage of the bucket."""
-    staleness: float = min(freshness["staleness_seconds"].values())
+    staleness = get_newest_staleness(freshness)
     return not freshness["reachable"] and staleness > OUTAGE_MIN_DURATION_SECONDS
 
 

@@ -8,12 +8,15 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
+import duckdb
+
 from .directories import TemporaryDirectory, create_private_directory
 from .errors import DatabaseNotFoundError, MountError
 
 SettingValue: TypeAlias = str | bool | int | float | list[str]
 
 DEFAULT_DATABASE = "pailfs.duckdb"
+_FIXED_DEPTH_MIN_MEMORY_BYTES = 2 * 1024**3
 _DUCKDB_MAGIC = b"DUCK"
 _DUCKDB_MAGIC_OFFSET = 8
 
@@ -75,9 +78,24 @@ class Options:
         """Returns the settings of one DuckDB instance. The user's override the defaults."""
         return {
             "storage_block_prefetch": "ALWAYS_PREFETCH",
+            "async_threads": 256,
             "temp_directory": str(spill_directory),
             **self.config,
         }
+
+    def choose_read_ahead_depth(self, connection: duckdb.DuckDBPyConnection) -> int:
+        """Returns the `read_ahead_depth` for an instance with the settings of `connection`.
+
+        The automatic depth keeps too few reads in flight for the latency of a bucket. A fixed
+        depth ignores `memory_limit`, so a small instance keeps the automatic one.
+        """
+        [(depth, thread_count, memory_bytes)] = connection.execute(
+            "SELECT current_setting('read_ahead_depth'), current_setting('threads'), "
+            "try(parse_formatted_bytes(current_setting('memory_limit')))"
+        ).fetchall()
+        if "read_ahead_depth" in self.config or (memory_bytes or 0) < _FIXED_DEPTH_MIN_MEMORY_BYTES:
+            return int(depth)
+        return max(64, 4 * int(thread_count))
 
     def find_database(self, directory: Path) -> str | None:
         """Returns `database`, else the only database in `directory`, else None if it has none."""

@@ -63,6 +63,7 @@ def open_snapshot(
         cleanup.callback(spill_directory.release)
         with FORK_LOCK:
             root = cleanup.enter_context(duckdb.connect(":memory:", config=config))
+        root.execute(f"SET GLOBAL read_ahead_depth = {options.choose_read_ahead_depth(root)}")
         alias = "AS memory_db" if path.name.lower().split(".")[0] == "memory" else ""
         root.execute(f"ATTACH {_quote_string(str(path))} {alias} (READ_ONLY)")
         [(name,)] = root.execute(
@@ -107,16 +108,17 @@ def warm_up_snapshot(snapshot: Snapshot) -> None:
 
 
 def _locate_database(directory: Path, options: Options) -> Path:
-    # The first choice is kept, so a second database in a later snapshot is not ambiguous.
-    options.database = options.find_database(directory)
-    if options.database is None:
+    database = options.find_database(directory)
+    if database is None:
         raise DatabaseNotFoundError(f"{options.url} has no database yet: a writer must create one")
-    if not (directory / options.database).exists():
+    # The first choice is kept, so a second database in a later snapshot is not ambiguous.
+    options.database = database
+    if not (directory / database).exists():
         file_names = ", ".join(sorted(path.name for path in directory.iterdir())) or "none"
         raise DatabaseNotFoundError(
-            f"{options.url} has no database {options.database!r} (files: {file_names})"
+            f"{options.url} has no database {database!r} (files: {file_names})"
         )
-    return directory / options.database
+    return directory / database
 
 
 def _quote_string(text: str) -> str:

@@ -14,17 +14,19 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from typing import TypeVar
 
 import duckdb
 
 from .errors import STORAGE_ERRORS, MountError
 from .forking import register_for_fork
-from .freshness import Request, is_outage_reported
+from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, is_outage_reported
 from .mount import Mount, acquire_shared_mount, logger, start_mount
 from .options import Options
 from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
+from .speculation import SpeculativeOpen
 
 # How often the background thread reads the mount's state. This sends no request to the bucket.
 CHECK_INTERVAL_SECONDS = 0.2
@@ -80,7 +82,7 @@ class SnapshotTracker:
             while (snapshot := self._current) is None or not request.accepts(snapshot):
                 if poll_count > 0:
                     time.sleep(POLL_RETRY_INTERVAL_SECONDS)
-                self._advance(poll_bucket=True)
+                self._advance(request)
                 poll_count += 1
             self._last_request_at = read_clock()
             return create_cursor(snapshot)
@@ -102,7 +104,7 @@ class SnapshotTracker:
             if self._mount is not None:
                 self._mount.release()
 
-    def _advance(self, *, poll_bucket: bool, may_retry: bool = True) -> None:
+    def _advance(self, request: Request | None, may_retry: bool = True) -> None:
         """Updates `_current` from the mount, after replacing the mount if it has failed."""
         if self._is_closed:
             raise duckdb.ConnectionException("the Reader is closed")
@@ -113,11 +115,13 @@ class SnapshotTracker:
         if self._mount is None:
             self._mount = self._acquire_mount()
         try:
-            self._follow_mount(self._mount, poll_bucket)
+            with ExitStack() as cleanup:
+                speculation = self._poll_bucket(self._mount, request, cleanup) if request else None
+                self._follow_mount(self._mount, speculation)
         except (OSError, *STORAGE_ERRORS) as error:
             failure = self._mount.find_failure()
             if failure is not None and may_retry:
-                self._advance(poll_bucket=poll_bucket, may_retry=False)
+                self._advance(request, may_retry=False)
             elif isinstance(error, OSError):
                 message = f"cannot open a snapshot of {self._options.url}: {failure or error}"
                 raise MountError(message) from error
@@ -130,9 +134,30 @@ class SnapshotTracker:
         # Not shared, since the name may have been given to another version after a mount started.
         return start_mount(self._options, f"--snapshot={self._snapshot_name}")
 
-    def _follow_mount(self, mount: Mount, poll_bucket: bool) -> None:
-        if poll_bucket and self._snapshot_name is None:
-            mount.resolve_link("refresh")
+    def _poll_bucket(
+        self, mount: Mount, request: Request, cleanup: ExitStack
+    ) -> SpeculativeOpen | None:
+        """Makes the mount confirm its newest snapshot, unless it did after `request` arrived."""
+        waited_seconds = read_clock() - request.arrived_at
+        freshness = mount.read_freshness()
+        staleness = get_newest_staleness(freshness)
+        if self._snapshot_name is not None or staleness <= waited_seconds:
+            return None
+        speculation = None
+        # The snapshot of a mount that was idle is probably superseded, and costly to open.
+        if self._current is None and staleness <= FRESHNESS_BOUND_SECONDS:
+            speculation = SpeculativeOpen(freshness["version"], partial(self._open_version, mount))
+            cleanup.callback(speculation.discard)
+        mount.resolve_link("refresh")
+        return speculation
+
+    def _open_version(self, mount: Mount, version: int) -> Snapshot:
+        directory = mount.mountpoint / "snapshots" / str(version)
+        return open_snapshot(
+            mount, directory, self._options, self._prepare_instance, self._notify_unused
+        )
+
+    def _follow_mount(self, mount: Mount, speculation: SpeculativeOpen | None) -> None:
         freshness = mount.read_freshness()
         version = freshness["version"]
         if version < self._highest_version:
@@ -148,10 +173,10 @@ class SnapshotTracker:
             or not snapshot.is_valid
             or (snapshot.version < version and may_advance)
         ):
-            directory = mount.mountpoint / "snapshots" / str(version)
-            snapshot = open_snapshot(
-                mount, directory, self._options, self._prepare_instance, self._notify_unused
-            )
+            if speculation is not None and speculation.version == version:
+                snapshot = speculation.take_snapshot()
+            else:
+                snapshot = self._open_version(mount, version)
             if threading.current_thread() is self._thread:
                 warm_up_snapshot(snapshot)
         try:
@@ -209,7 +234,7 @@ class SnapshotTracker:
             self._replace_current(None)
             return CHECK_INTERVAL_SECONDS
         try:
-            self._advance(poll_bucket=False)
+            self._advance(None)
         except Exception as error:
             # A request repeats the attempt, and gets the error, once `_current` is too stale.
             if not self._is_closed:

@@ -38,8 +38,8 @@ class Writer(WriterCursor):
             spill_directory = options.create_spill_directory()
             config = options.build_config(spill_directory.path)
             # Mounting fences the running writer, so invalid settings must fail first.
-            with FORK_LOCK:
-                duckdb.connect(":memory:", config=config).close()
+            with FORK_LOCK, duckdb.connect(":memory:", config=config) as probe:
+                config["read_ahead_depth"] = options.choose_read_ahead_depth(probe)
             mount = start_mount(options, "--writer")
             cleanup.callback(mount.unmount)
             directory = mount.resolve_link("latest")

@@ -193,7 +193,7 @@ def test_python_reports_the_cause(store, url, tmp_path, open_volume):
 def test_credentials_appear_in_no_output(
     store, url, open_writer, open_reader, monkeypatch, tmp_path
 ):
-    monkeypatch.setenv("RUST_LOG", "trace")
+    monkeypatch.setenv("PAILFS_LOG", "trace")
     secret = store.get_environment()["AWS_SECRET_ACCESS_KEY"]
     writer = open_writer().execute("CREATE TABLE items AS FROM range(3)")
     assert count_rows(open_reader()) == 3

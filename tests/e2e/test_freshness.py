@@ -209,3 +209,16 @@ def test_large_tables_are_warmed_up_in_the_background(writer, open_reader):
         '''FROM "it's"."first ""one"''',
         'FROM "main"."second"',
     ]
+
+
+def test_new_reader_discards_a_snapshot_that_its_poll_supersedes(store, writer, open_reader):
+    first_reader = open_reader(idle_timeout=0.1)
+    mountpoint = get_mountpoint(first_reader)
+    wait_until(lambda: not list_open_snapshots(mountpoint))
+    row_counts = []
+    with store.add_rule("pause", client="reader", key_contains="manifest", delay_ms=1000):
+        writer.execute("INSERT INTO items VALUES (1)")
+        reader = open_reader(prepare_instance=lambda root: row_counts.append(count_rows(root)))
+    assert count_rows(reader) == 2
+    wait_until(lambda: sorted(row_counts) == [1, 2])
+    wait_until(lambda: list_open_snapshots(mountpoint) == {reader.cursor().version})

@@ -99,6 +99,21 @@ def test_default_settings_and_overrides(writer, open_reader, tmp_path):
     assert open_reader(config=config).execute(query).fetchone() == ("NEVER", str(tmp_path))
 
 
+@pytest.mark.parametrize(
+    ("config", "expected_depth"),
+    [
+        ({"memory_limit": "4GB", "threads": 2}, 64),
+        ({"memory_limit": "4GB", "threads": 20}, 80),
+        ({"memory_limit": "4GB", "read_ahead_depth": 3}, 3),
+        ({"memory_limit": "100MB"}, -1),
+    ],
+)
+def test_read_ahead_depth(open_writer, open_reader, config, expected_depth):
+    for connection in (open_writer(config=config), open_reader(config=config)):
+        [(depth,)] = connection.execute("SELECT current_setting('read_ahead_depth')").fetchall()
+        assert depth == expected_depth
+
+
 def test_reader_can_be_restricted_to_its_database(writer, open_reader):
     reader = open_reader(config={"enable_external_access": False, "lock_configuration": True})
     assert count_rows(reader) == 1
