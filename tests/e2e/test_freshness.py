@@ -216,9 +216,14 @@ def test_new_reader_discards_a_snapshot_that_its_poll_supersedes(store, writer, 
     mountpoint = get_mountpoint(first_reader)
     wait_until(lambda: not list_open_snapshots(mountpoint))
     row_counts = []
-    with store.add_rule("pause", client="reader", key_contains="manifest", delay_ms=1000):
-        writer.execute("INSERT INTO items VALUES (1)")
-        reader = open_reader(prepare_instance=lambda root: row_counts.append(count_rows(root)))
+
+    def count_rows_and_resume_polls(connection):
+        row_counts.append(count_rows(connection))
+        store.release_all_rules()
+
+    store.add_rule("pause", client="reader", key_contains="manifest")
+    writer.execute("INSERT INTO items VALUES (1)")
+    reader = open_reader(prepare_instance=count_rows_and_resume_polls)
     assert count_rows(reader) == 2
-    wait_until(lambda: sorted(row_counts) == [1, 2])
+    assert row_counts == [1, 2]
     wait_until(lambda: list_open_snapshots(mountpoint) == {reader.cursor().version})
