@@ -44,6 +44,7 @@ const MAX_READ_THREAD_COUNT: usize = 16;
 /// A bounded cache of values of up to 256 KiB in a local directory.
 pub struct DiskCache {
     directory: PathBuf,
+    capacity_bytes: u64,
     /// In ascending order of slot size. Empty if the cache is disabled or closed.
     slabs: RwLock<Vec<Arc<Slab>>>,
     read_pool: ThreadPool,
@@ -60,6 +61,7 @@ impl DiskCache {
     pub async fn open(directory: &Path, capacity_bytes: u64) -> io::Result<DiskCache> {
         let cache = DiskCache {
             directory: directory.to_owned(),
+            capacity_bytes,
             slabs: RwLock::default(),
             read_pool: ThreadPool::new("cache-read", MAX_READ_THREAD_COUNT)?,
             write_pool: ThreadPool::new("cache-write", STRIPE_COUNT as usize)?,
@@ -97,6 +99,11 @@ impl DiskCache {
     /// Returns whether `key` is present. Does no I/O.
     pub fn contains(&self, key: u128) -> bool {
         self.find_slab(hash_key(key)).is_some()
+    }
+
+    /// Returns the capacity that the cache was opened with, or 0 if it is disabled.
+    pub fn get_capacity(&self) -> u64 {
+        if self.slabs.read().is_empty() { 0 } else { self.capacity_bytes }
     }
 
     /// Queues `value` for writing, and waits while the queue is full. The value is readable when

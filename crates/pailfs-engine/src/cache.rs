@@ -90,6 +90,10 @@ impl ChunkCache {
         }
     }
 
+    pub fn get_capacity(&self) -> u64 {
+        self.memory.capacity().max(self.disk.as_ref().map_or(0, DiskCache::get_capacity))
+    }
+
     pub fn contains(&self, hash: ContentHash) -> bool {
         self.memory.contains_key(&hash)
             || self.disk.as_ref().is_some_and(|disk| disk.contains(to_disk_key(hash)))

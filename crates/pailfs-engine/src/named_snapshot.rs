@@ -125,7 +125,7 @@ impl Volume {
         self.read_manifest().await?;
         match self.read_state(name).await? {
             Confirmed(manifest) => {
-                Ok(Snapshot::new(self, self.accept_manifest(manifest)?, &Arc::default()))
+                Ok(Snapshot::new_unprotected(self, self.accept_manifest(manifest)?))
             }
             Pending(_) | Deleted => Err(name.report_missing()),
         }

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::format::Manifest;
 use crate::lease::Lease;
 use crate::snapshot::VersionPins;
 use crate::{Error, Result, Snapshot, Volume};
@@ -65,12 +66,18 @@ struct PollState {
 impl Reader {
     /// Reads the manifest, takes a lease, and reads the manifest again.
     pub async fn open(volume: &Arc<Volume>) -> Result<Self> {
+        Self::open_if(volume, |_| Ok(())).await
+    }
+
+    /// Like [`Reader::open`], but first passes the first manifest to `check_manifest`.
+    pub async fn open_if(
+        volume: &Arc<Volume>,
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Self> {
         let (manifest, etag) = volume.read_manifest().await?;
+        check_manifest(&manifest)?;
         let pins = Arc::default();
         let snapshot = Snapshot::new(volume, manifest, &pins);
-        // Safe without a lease: tables are verified, and a failure only leaves the cache cold.
-        let (shutdown, preloaded) = (CancellationToken::new(), snapshot.clone());
-        volume.spawn_task(&shutdown, async move { preloaded.preload_index().await.unwrap_or(()) });
         let now = volume.get_time();
         let reader = Self(Arc::new(Poller {
             volume: volume.clone(),
@@ -82,7 +89,7 @@ impl Reader {
                 last_activity_at: now,
                 ..PollState::default()
             }),
-            shutdown,
+            shutdown: CancellationToken::new(),
         }));
         let poller = &reader.0;
         while !poller.poll_once(&volume.store, true).await? {}

@@ -51,6 +51,11 @@ impl Snapshot {
         Self(Arc::new(PinnedManifest { volume: volume.clone(), manifest, pins: pins.clone() }))
     }
 
+    /// Creates a snapshot that no lease covers. Its reads fail if an object has been collected.
+    pub fn new_unprotected(volume: &Arc<Volume>, manifest: Manifest) -> Self {
+        Self::new(volume, manifest, &Arc::default())
+    }
+
     /// Returns the manifest.
     pub fn get_manifest(&self) -> &Manifest {
         &self.0.manifest
@@ -91,6 +96,7 @@ impl Snapshot {
             }
         }
         if !missing_chunks.is_empty() {
+            let _waiting = volume.waiting_reads.clone();
             let fetched = volume.fetch_chunks(&missing_chunks, Priority::Foreground).await?;
             for (position, content) in missing_positions.into_iter().zip(fetched) {
                 contents[position] = content;

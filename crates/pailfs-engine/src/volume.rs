@@ -26,6 +26,8 @@ pub struct Volume {
     pub(crate) cache: ChunkCache,
     pub(crate) tables: TableCache,
     pub(crate) downloads: Downloads,
+    /// Each read that waits for a download holds a clone.
+    pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,
     /// Set by the first manifest that is accepted.
     id: OnceLock<VolumeId>,
@@ -43,6 +45,7 @@ impl Volume {
             cache: ChunkCache::new(&options, disk_cache),
             tables: create_memory_cache(options.get_table_cache_bytes()),
             downloads: Downloads::default(),
+            waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
             id: OnceLock::new(),
             store,
@@ -64,6 +67,16 @@ impl Volume {
     /// Returns the counters of the chunk cache.
     pub fn get_cache_metrics(&self) -> CacheMetrics {
         self.cache.get_metrics()
+    }
+
+    /// Returns how many bytes of chunks the cache can hold.
+    pub fn get_cache_capacity(&self) -> u64 {
+        self.cache.get_capacity()
+    }
+
+    /// Returns the number of reads that are waiting for the store.
+    pub fn count_waiting_reads(&self) -> usize {
+        Arc::strong_count(&self.waiting_reads) - 1
     }
 
     /// Saves the state of the disk cache for the next process.

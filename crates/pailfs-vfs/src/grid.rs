@@ -9,11 +9,8 @@ use bytes::Bytes;
 use pailfs_engine::format::MAX_CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 
-/// DuckDB's three 4 KiB headers precede its first block.
-const DUCKDB_HEADER_BYTES: u32 = 12_288;
-const DUCKDB_MAGIC_RANGE: Range<usize> = 8..12;
-/// The block size field of the first database header. It is unreadable in an encrypted file.
-const DUCKDB_BLOCK_SIZE_OFFSET: usize = 4_136;
+use crate::duckdb::{HEADER_BYTES, is_database_header, is_wal_name, read_block_sizes};
+
 const MIN_BLOCK_BYTES: u64 = 16 << 10;
 /// A commit uploads the last chunk of the write-ahead log again, so its chunks are small.
 const WAL_CHUNK_BYTES: u32 = 32 << 10;
@@ -32,7 +29,7 @@ pub struct Grid {
 
 impl Default for Grid {
     fn default() -> Self {
-        Self { header_bytes: DUCKDB_HEADER_BYTES, chunk_bytes: MAX_CHUNK_BYTES }
+        Self { header_bytes: HEADER_BYTES, chunk_bytes: MAX_CHUNK_BYTES }
     }
 }
 
@@ -44,11 +41,6 @@ pub(crate) struct Span {
     pub range: Range<usize>,
 }
 
-/// Whether `name` is one of DuckDB's write-ahead logs.
-pub(crate) fn is_wal_name(name: &str) -> bool {
-    [".wal", ".wal.checkpoint", ".wal.recovery"].iter().any(|suffix| name.ends_with(suffix))
-}
-
 impl Grid {
     /// Chooses the grid of the file `name`, when it first grows past `header` with a write of
     /// `write_length` bytes.
@@ -56,10 +48,9 @@ impl Grid {
         let is_block_size = |size: &u64| {
             size.is_power_of_two() && (MIN_BLOCK_BYTES..=MAX_CHUNK_BYTES.into()).contains(size)
         };
-        let chunk_bytes = if header.get(DUCKDB_MAGIC_RANGE) == Some(b"DUCK") {
-            let field = header.get(DUCKDB_BLOCK_SIZE_OFFSET..).and_then(<[u8]>::first_chunk);
-            let mut sizes =
-                field.map(|field| u64::from_le_bytes(*field)).into_iter().chain([write_length]);
+        let chunk_bytes = if is_database_header(header) {
+            // In an encrypted file, only the length of a write reveals the block size.
+            let mut sizes = read_block_sizes(header).chain([write_length]);
             sizes.find(is_block_size).map_or(MAX_CHUNK_BYTES, |size| size as u32)
         } else if is_wal_name(name) {
             WAL_CHUNK_BYTES

@@ -3,14 +3,18 @@
 //! A [`WritableDirectory`] is the writer's view, and a [`SnapshotSet`] holds a reader's immutable
 //! [`SnapshotDirectory`]s. `docs/file-semantics.md` states what a sync publishes.
 
+mod duckdb;
 mod error;
 mod grid;
 mod namespace;
+mod prefetch;
 mod reader;
 mod writer;
 
+pub use duckdb::is_database_header;
 pub use error::{Error, Result};
 pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
+pub use prefetch::{ChunkList, PrefetchHints};
 pub use reader::{Freshness, SnapshotDirectory, SnapshotSet};
 pub use writer::{WritableDirectory, WritableFile};

@@ -8,7 +8,7 @@ use pailfs_engine::format::{Manifest, decode_value, encode_value};
 use pailfs_engine::{ChunkKey, FileId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Grid, Result};
+use crate::{Error, Grid, PrefetchHints, Result};
 
 /// Every manifest lists every file, so their number is limited.
 pub const MAX_FILE_COUNT: usize = 1000;
@@ -52,6 +52,8 @@ pub struct Namespace {
     pub files: BTreeMap<String, FileRecord>,
     /// Files that were unlinked while open. They still have chunks, which a later sync deletes.
     pub unlinked_files: Vec<FileId>,
+    /// What to prefetch from each database file.
+    pub hints: BTreeMap<FileId, PrefetchHints>,
 }
 
 pub(crate) fn validate_name(name: &str) -> Result<()> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
-use pailfs_engine::{DiskCache, Volume, Writer};
+use pailfs_engine::{DiskCache, Volume};
 use pailfs_fuse::{MountConfig, PendingMount, Role};
-use pailfs_vfs::{Namespace, SnapshotSet, WritableDirectory};
+use pailfs_vfs::{SnapshotSet, WritableDirectory};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
@@ -91,11 +91,7 @@ fn create_cache_directory(arguments: &Arguments) -> Result<PathBuf> {
 async fn open_role(volume: &Arc<Volume>, arguments: &Arguments) -> Result<Role> {
     Ok(match &arguments.snapshot {
         Some(name) => Role::Reader(SnapshotSet::open_named(volume, name).await?),
-        None if arguments.writer => {
-            let writer =
-                Writer::open_if(volume, |manifest| Namespace::decode(manifest).map(drop)).await?;
-            Role::Writer(WritableDirectory::new(writer)?)
-        }
+        None if arguments.writer => Role::Writer(WritableDirectory::open(volume).await?),
         None => Role::Reader(SnapshotSet::open(volume).await?),
     })
 }

@@ -1,10 +1,13 @@
 //! The immutable files of one snapshot.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pailfs_engine::{ChunkKey, Snapshot, Version};
 use parking_lot::RwLock;
 
 use crate::grid::slice_spans;
+use crate::prefetch::Prefetcher;
 use crate::{Error, FileRecord, Namespace, Result};
 
 /// The files as one sync left them.
@@ -15,14 +18,20 @@ pub struct SnapshotDirectory {
     pub namespace: Namespace,
     /// `None` once the snapshot is released.
     snapshot: RwLock<Option<Snapshot>>,
+    prefetcher: Arc<Prefetcher>,
 }
 
 impl SnapshotDirectory {
     /// Shows the files of `snapshot`.
     pub fn new(snapshot: Snapshot) -> Result<Self> {
+        let prefetcher = Arc::new(Prefetcher::new(snapshot.get_volume()));
+        Self::with_prefetcher(snapshot, prefetcher)
+    }
+
+    pub(super) fn with_prefetcher(snapshot: Snapshot, prefetcher: Arc<Prefetcher>) -> Result<Self> {
         let manifest = snapshot.get_manifest();
         let (version, namespace) = (manifest.sync_version, Namespace::decode(manifest)?);
-        Ok(Self { version, namespace, snapshot: RwLock::new(Some(snapshot)) })
+        Ok(Self { version, namespace, snapshot: RwLock::new(Some(snapshot)), prefetcher })
     }
 
     /// Returns the engine's snapshot.
@@ -39,7 +48,9 @@ impl SnapshotDirectory {
     ) -> Result<Vec<Bytes>> {
         let spans = file.grid.split_range(file.clamp_range(offset, length));
         let keys: Vec<ChunkKey> = spans.iter().map(|span| file.get_chunk_key(span.index)).collect();
-        Ok(slice_spans(&spans, &self.get_snapshot()?.read_chunks(&keys).await?))
+        let snapshot = self.get_snapshot()?;
+        self.prefetcher.record_read(&snapshot, file, &spans);
+        Ok(slice_spans(&spans, &snapshot.read_chunks(&keys).await?))
     }
 
     /// Reads through `candidate` from now on, if it is newer and has the same content.
@@ -50,6 +61,13 @@ impl SnapshotDirectory {
             && manifest.version > snapshot.get_manifest().version
         {
             *snapshot = candidate;
+        }
+    }
+
+    /// Starts to load what a client needs to open the snapshot, unless that has been done.
+    pub(super) fn start_prefetch(&self) {
+        if let Ok(snapshot) = self.get_snapshot() {
+            self.prefetcher.prefetch_snapshot(&snapshot, &self.namespace);
         }
     }
 

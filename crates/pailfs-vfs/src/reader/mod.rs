@@ -7,7 +7,6 @@
 //!   own; the latest snapshot is rebased on it, which lets the lease advance.
 
 mod directory;
-mod prefetch;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -20,6 +19,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::prefetch::Prefetcher;
 use crate::{Error, Result};
 
 /// How long an unused snapshot outlives its last use. No file is open between a client's
@@ -47,6 +47,7 @@ pub struct SnapshotSet {
     reader: Option<Reader>,
     /// Never empty. The last entry is the latest snapshot.
     retained: Mutex<BTreeMap<Version, Retained>>,
+    prefetcher: Arc<Prefetcher>,
     shutdown: DropGuard,
 }
 
@@ -61,9 +62,12 @@ struct Retained {
 impl SnapshotSet {
     /// Follows the volume's newest version.
     pub async fn open(volume: &Arc<Volume>) -> Result<Arc<Self>> {
-        let reader = Reader::open(volume).await?;
+        let prefetcher = Prefetcher::new(volume);
+        let reader =
+            Reader::open_if(volume, |manifest| prefetcher.prefetch_first_manifest(manifest))
+                .await?;
         let head = reader.get_head();
-        let set = Self::new(volume, Some(reader));
+        let set = Self::new(volume, Some(reader), prefetcher);
         if let Err(error) = set.adopt_snapshot(head.snapshot, head.confirmed_at) {
             set.close().await;
             return Err(error);
@@ -74,14 +78,21 @@ impl SnapshotSet {
 
     /// Shows the named snapshot `name`, and nothing else.
     pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Arc<Self>> {
-        let set = Self::new(volume, None);
-        set.adopt_snapshot(volume.open_named_snapshot(name).await?, Duration::MAX)?;
+        let set = Self::new(volume, None, Prefetcher::new(volume));
+        set.adopt_snapshot(volume.open_named_snapshot(name).await?, Duration::MAX)?
+            .start_prefetch();
         Ok(set)
     }
 
-    fn new(volume: &Arc<Volume>, reader: Option<Reader>) -> Arc<Self> {
+    fn new(volume: &Arc<Volume>, reader: Option<Reader>, prefetcher: Prefetcher) -> Arc<Self> {
         let shutdown = CancellationToken::new().drop_guard();
-        Arc::new(Self { volume: volume.clone(), reader, retained: Mutex::default(), shutdown })
+        Arc::new(Self {
+            volume: volume.clone(),
+            reader,
+            retained: Mutex::default(),
+            prefetcher: Arc::new(prefetcher),
+            shutdown,
+        })
     }
 
     /// Returns the engine's reader, unless the set shows a named snapshot.
@@ -94,7 +105,6 @@ impl SnapshotSet {
         else {
             return;
         };
-        let mut prefetcher = prefetch::Prefetcher::default();
         while let Some(set) = set.upgrade() {
             let head = heads.borrow_and_update().clone();
             let outcome = set.adopt_snapshot(head.snapshot, head.confirmed_at);
@@ -103,7 +113,7 @@ impl SnapshotSet {
             if let Ok(latest) = outcome
                 && set.reader.as_ref().is_some_and(|reader| !reader.is_idle())
             {
-                prefetcher.start_prefetch(&latest, set.shutdown.token());
+                latest.start_prefetch();
             }
             drop(set);
             drop(timeout(RELEASE_INTERVAL, heads.changed()).await);
@@ -126,7 +136,10 @@ impl SnapshotSet {
                 Ok(latest.directory.clone())
             }
             _ => {
-                let directory = Arc::new(SnapshotDirectory::new(snapshot)?);
+                let directory = Arc::new(SnapshotDirectory::with_prefetcher(
+                    snapshot,
+                    self.prefetcher.clone(),
+                )?);
                 if let Some(superseded) = latest {
                     superseded.superseded_at = Some(self.volume.get_time());
                 }
@@ -202,7 +215,9 @@ impl SnapshotSet {
             let head = reader.wait_for_head(max_staleness).await?;
             self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
         }
-        Ok(self.get_latest())
+        let latest = self.get_latest();
+        latest.start_prefetch();
+        Ok(latest)
     }
 
     /// Returns the snapshot `version`, and starts its grace period again.

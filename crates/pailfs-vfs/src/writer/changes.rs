@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pailfs_engine::StagedChunk;
 
 use crate::FileRecord;
+use crate::prefetch::AccessRecorder;
 
 /// A truncation, followed by chunk writes.
 #[derive(Default)]
@@ -49,6 +50,7 @@ pub(super) struct FileState {
     pub closed_changes: Changes,
     /// Part of the sync in progress.
     pub committing_changes: Changes,
+    pub recorder: AccessRecorder,
     /// Held for a whole write, so that no sync publishes a part of it. Each open handle has a
     /// reference.
     pub write_lock: Arc<tokio::sync::Mutex<()>>,
@@ -63,6 +65,7 @@ impl FileState {
             open_changes: Changes::default(),
             closed_changes: Changes::default(),
             committing_changes: Changes::default(),
+            recorder: AccessRecorder::default(),
             write_lock: Arc::default(),
         }
     }

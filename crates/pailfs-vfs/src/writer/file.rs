@@ -1,17 +1,22 @@
 //! Reads and writes of one open file.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use pailfs_engine::{ChunkKey, FileId, Snapshot};
+use tokio::time::timeout;
 
 use super::WritableDirectory;
 use super::changes::{ChunkSource, FileState};
+use crate::duckdb::{is_database_header, read_block_lists};
 use crate::grid::{Span, slice_spans};
 use crate::namespace::MAX_FILE_BYTES;
 use crate::{Error, FileRecord, Grid, Result};
+
+/// Hints are optional, so a sync does not wait long for the blocks that they are derived from.
+const HINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 type EngineResult<T> = pailfs_engine::Result<T>;
 
@@ -50,13 +55,18 @@ impl WritableFile {
 
     /// Returns up to `length` bytes at `offset`, in consecutive segments.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
-        let (spans, sources, snapshot) = self.with_state(|file| {
+        let (record, spans, sources, snapshot) = self.with_state(|file| {
             let spans = file.record.grid.split_range(file.record.clamp_range(offset, length));
+            // Index blocks are read one at a time. Larger reads come from scans.
+            if let [span] = &spans[..] {
+                file.recorder.record_read(span.index);
+            }
             let sources =
                 spans.iter().map(|span| (span.index, file.locate_chunk(span.index))).collect();
             // Under the lock: a sync drops its changes only after its snapshot is visible.
-            (spans, sources, self.directory.writer.get_snapshot())
+            (file.record, spans, sources, self.directory.writer.get_snapshot())
         });
+        self.directory.prefetcher.record_read(&snapshot, &record, &spans);
         Ok(slice_spans(&spans, &self.read_sources(&snapshot, sources).await?))
     }
 
@@ -203,6 +213,7 @@ impl WritableFile {
         self.with_state(|file| {
             file.partial_chunk.take_if(|partial| partial.0 == index);
             file.open_changes.chunks.insert(index, chunk);
+            file.recorder.record_write(index);
         });
         Ok(())
     }
@@ -236,8 +247,20 @@ impl WritableFile {
     pub async fn flush(&self) -> Result<()> {
         let _guard = self.write_lock.lock().await;
         self.stage_partial_chunk().await?;
+        if self.with_state(|file| file.recorder.is_header_changed()) {
+            timeout(HINT_TIMEOUT, self.record_checkpoint()).await.unwrap_or(());
+        }
         self.with_state(FileState::close_changes);
         Ok(())
+    }
+
+    /// Updates the prefetch hints from a new header, whose blocks are normally still cached.
+    async fn record_checkpoint(&self) {
+        let Ok(header) = self.read_chunk(0).await else { return };
+        let block_bytes = self.get_record().grid.chunk_bytes.into();
+        let read_block = async |block: u64| self.read_chunk(block + 1).await.ok();
+        let lists = read_block_lists(&header, block_bytes, read_block).await;
+        self.with_state(|file| file.recorder.record_checkpoint(is_database_header(&header), lists));
     }
 
     /// Returns once the writes so far are durable in the bucket.

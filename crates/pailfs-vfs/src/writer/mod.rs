@@ -15,15 +15,17 @@ use std::sync::Arc;
 
 use changes::{Changes, FileState};
 pub use file::WritableFile;
-use pailfs_engine::{Batch, FileId, Writer};
+use pailfs_engine::{Batch, FileId, Volume, Writer};
 use parking_lot::Mutex;
 
 use crate::namespace::validate_name;
+use crate::prefetch::{AccessRecorder, Prefetcher};
 use crate::{Error, FileRecord, Grid, MAX_FILE_COUNT, Namespace, Result};
 
 /// The files of a volume, as its writer sees them.
 pub struct WritableDirectory {
     writer: Writer,
+    prefetcher: Prefetcher,
     state: Mutex<DirectoryState>,
     /// The last published namespace. Locked for a whole sync.
     published: tokio::sync::Mutex<Namespace>,
@@ -56,6 +58,7 @@ impl DirectoryState {
                     .map(|(&index, chunk)| (record.get_chunk_key(index), chunk.clone())),
             );
             namespace.files.insert(name.clone(), record);
+            namespace.hints.extend(file.recorder.build_hints().map(|hints| (record.id, hints)));
             file.committing_changes = changes;
         }
         let linked_ids: BTreeSet<&FileId> = self.names.values().collect();
@@ -75,19 +78,39 @@ impl DirectoryState {
 }
 
 impl WritableDirectory {
+    /// Opens `volume` as its writer, and prefetches what DuckDB reads first.
+    pub async fn open(volume: &Arc<Volume>) -> Result<Arc<Self>> {
+        let prefetcher = Prefetcher::new(volume);
+        let writer =
+            Writer::open_if(volume, |manifest| prefetcher.prefetch_first_manifest(manifest))
+                .await?;
+        Self::with_prefetcher(writer, prefetcher)
+    }
+
     /// Shows the files that `writer` found when it opened.
     pub fn new(writer: Writer) -> Result<Arc<Self>> {
+        let prefetcher = Prefetcher::new(writer.get_snapshot().get_volume());
+        Self::with_prefetcher(writer, prefetcher)
+    }
+
+    fn with_prefetcher(writer: Writer, prefetcher: Prefetcher) -> Result<Arc<Self>> {
         let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
+        let create_state = |record: &FileRecord| {
+            let recorder =
+                published.hints.get(&record.id).map(AccessRecorder::new).unwrap_or_default();
+            (record.id, FileState { recorder, ..FileState::new(*record) })
+        };
         let state = DirectoryState {
             next_file_id: published.next_file_id,
             names: published.files.iter().map(|(name, record)| (name.clone(), record.id)).collect(),
-            files: published
-                .files
-                .values()
-                .map(|&record| (record.id, FileState::new(record)))
-                .collect(),
+            files: published.files.values().map(create_state).collect(),
         };
-        Ok(Arc::new(Self { writer, state: Mutex::new(state), published: published.into() }))
+        Ok(Arc::new(Self {
+            writer,
+            prefetcher,
+            state: Mutex::new(state),
+            published: published.into(),
+        }))
     }
 
     /// Returns the engine's writer.
@@ -168,8 +191,10 @@ impl WritableDirectory {
         let mut published = self.published.lock().await;
         self.writer.check_failure()?;
         let (batch, namespace) = self.state.lock().start_commit(&published);
-        // Every change of a file raises its revision, so an equal namespace means an empty batch.
-        if namespace == *published {
+        // Every change of a file raises its revision, so equal records mean an empty batch.
+        if namespace.files == published.files
+            && namespace.unlinked_files == published.unlinked_files
+        {
             return Ok(self.writer.confirm_ownership().await?);
         }
         // If this future is dropped, it is unknown whether the batch was published.

@@ -1,0 +1,193 @@
+//! Fetches chunks before they are read.
+//!
+//! DuckDB opens a database with a chain of dependent reads: metadata blocks, then the index blocks
+//! that replaying the WAL touches. With the writer's hints, that chain costs one round trip.
+
+mod hints;
+mod read_ahead;
+mod recorder;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::{join, try_join_all};
+pub use hints::{ChunkList, PrefetchHints};
+use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
+use pailfs_engine::{ChunkKey, FileId, Snapshot, Version, Volume};
+use parking_lot::Mutex;
+use read_ahead::ReadAhead;
+pub(crate) use recorder::AccessRecorder;
+use tokio::sync::Semaphore;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::duckdb::is_wal_name;
+use crate::grid::Span;
+use crate::{FileRecord, Namespace};
+
+/// DuckDB checkpoints when its write-ahead log reaches 16 MiB, unless told otherwise.
+const MAX_WAL_BYTES: u64 = 64 << 20;
+/// More new `read` hints than this can come from a scan in the writer, which no reader needs.
+const MAX_TRUSTED_HINT_COUNT: usize = 1024;
+/// Such hints are followed once clients have read this many of them.
+const CONFIRMING_READ_COUNT: usize = 4;
+const BATCH_CHUNK_COUNT: usize = 32;
+/// A client with this many downloads in flight does its own read-ahead, and knows better.
+const MIN_PARALLEL_CLIENT_READS: usize = 12;
+
+/// The prefetching of one process.
+pub(crate) struct Prefetcher {
+    volume: Arc<Volume>,
+    state: Mutex<State>,
+    /// Bounds the memory of the downloads in flight.
+    batch_permits: Arc<Semaphore>,
+    max_chunks_in_flight: u64,
+    shutdown: DropGuard,
+}
+
+#[derive(Default)]
+struct State {
+    last_version: Version,
+    files: BTreeMap<FileId, FileHints>,
+    read_ahead: ReadAhead,
+}
+
+/// The progress on the hints of one revision of a file.
+#[derive(Default)]
+struct FileHints {
+    revision: u64,
+    handled: BTreeSet<u64>,
+    /// Hints that wait for confirming reads.
+    deferred: BTreeSet<u64>,
+    confirming_read_count: usize,
+}
+
+impl Prefetcher {
+    pub fn new(volume: &Arc<Volume>) -> Self {
+        let max_chunks_in_flight =
+            volume.get_options().memory_limit / 8 / u64::from(MAX_CHUNK_BYTES);
+        Self {
+            volume: volume.clone(),
+            state: Mutex::default(),
+            batch_permits: Arc::new(Semaphore::new(
+                (max_chunks_in_flight as usize).div_ceil(BATCH_CHUNK_COUNT).max(1),
+            )),
+            max_chunks_in_flight,
+            shutdown: CancellationToken::new().drop_guard(),
+        }
+    }
+
+    /// Starts on the first `manifest` of a process, while it is still taking its lease or epoch.
+    /// That is safe, since all content is verified and a failure only leaves the cache cold.
+    pub fn prefetch_first_manifest(&self, manifest: &Manifest) -> pailfs_engine::Result<()> {
+        let namespace = Namespace::decode(manifest)?;
+        self.prefetch_snapshot(
+            &Snapshot::new_unprotected(&self.volume, manifest.clone()),
+            &namespace,
+        );
+        Ok(())
+    }
+
+    /// Starts to load what a client needs to open `snapshot`, unless that has been done.
+    pub fn prefetch_snapshot(&self, snapshot: &Snapshot, namespace: &Namespace) {
+        let mut state = self.state.lock();
+        let version = snapshot.get_manifest().version;
+        let previous_version = state.last_version;
+        if version <= previous_version {
+            return;
+        }
+        state.last_version = version;
+        state.files.retain(|file_id, _| namespace.hints.contains_key(file_id));
+        let (mut required, mut hinted) = (Vec::new(), Vec::new());
+        for (name, file) in &namespace.files {
+            let size = file.size.min(if is_wal_name(name) { MAX_WAL_BYTES } else { 1 });
+            required
+                .extend((0..file.grid.count_chunks(size)).map(|index| file.get_chunk_key(index)));
+            if let Some(hints) = namespace.hints.get(&file.id) {
+                let progress = state.files.entry(file.id).or_default();
+                // The written chunks can wait while a process starts.
+                let indexes = progress.select_hints(file, hints, previous_version != Version(0));
+                hinted.extend(indexes.into_iter().map(|index| file.get_chunk_key(index)));
+            }
+        }
+        drop(state);
+        self.start_download(snapshot, hinted);
+        let snapshot = snapshot.clone();
+        self.volume.spawn_task(self.shutdown.token(), async move {
+            let (chunks, index) =
+                join(snapshot.prefetch_chunks(&required), snapshot.preload_index()).await;
+            snapshot.get_volume().record_outcome("prefetch", &chunks.and(index));
+        });
+    }
+
+    /// Notes that a client reads `spans` of `file`.
+    pub fn record_read(&self, snapshot: &Snapshot, file: &FileRecord, spans: &[Span]) {
+        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return };
+        let indexes = first.index..last.index + 1;
+        let is_parallel = self.volume.count_waiting_reads() >= MIN_PARALLEL_CLIENT_READS;
+        let max_window = if is_parallel { 0 } else { self.max_chunks_in_flight };
+        let mut state = self.state.lock();
+        let confirmed = state
+            .files
+            .get_mut(&file.id)
+            .map(|progress| progress.confirm_hints(file, indexes.start));
+        let ahead = state.read_ahead.record_read(file.id, indexes, max_window);
+        drop(state);
+        let ahead = ahead.start..ahead.end.min(file.grid.count_chunks(file.size));
+        let indexes = confirmed.into_iter().flatten().chain(ahead);
+        self.start_download(snapshot, indexes.map(|index| file.get_chunk_key(index)).collect());
+    }
+
+    fn start_download(&self, snapshot: &Snapshot, mut keys: Vec<ChunkKey>) {
+        // More would evict itself before it is read.
+        keys.truncate((self.volume.get_cache_capacity() / 2 / u64::from(MAX_CHUNK_BYTES)) as usize);
+        if keys.is_empty() {
+            return;
+        }
+        let (snapshot, permits) = (snapshot.clone(), self.batch_permits.clone());
+        self.volume.spawn_task(self.shutdown.token(), async move {
+            let download = async |batch: &[ChunkKey]| {
+                let _permit = permits.acquire().await;
+                snapshot.prefetch_chunks(batch).await
+            };
+            let outcome = try_join_all(keys.chunks(BATCH_CHUNK_COUNT).map(download)).await;
+            snapshot.get_volume().record_outcome("prefetch", &outcome);
+        });
+    }
+}
+
+impl FileHints {
+    /// Returns the hints to follow now, most urgent first, and defers those that need confirming.
+    fn select_hints(
+        &mut self,
+        file: &FileRecord,
+        hints: &PrefetchHints,
+        include_written: bool,
+    ) -> Vec<u64> {
+        if self.revision != file.revision {
+            *self = Self { revision: file.revision, ..Self::default() };
+        }
+        let mut select_new = |list: &ChunkList| -> Vec<u64> {
+            list.list_indexes().filter(|&index| self.handled.insert(index)).collect()
+        };
+        let (mut indexes, read) = (select_new(&hints.metadata), select_new(&hints.read));
+        let written = if include_written { select_new(&hints.written) } else { Vec::new() };
+        if read.len() > MAX_TRUSTED_HINT_COUNT {
+            self.deferred.extend(read);
+        } else {
+            indexes.extend(read);
+        }
+        indexes.extend(written);
+        indexes
+    }
+
+    /// Returns the deferred hints if a read of `index` confirms them.
+    fn confirm_hints(&mut self, file: &FileRecord, index: u64) -> BTreeSet<u64> {
+        self.confirming_read_count +=
+            usize::from(self.revision == file.revision && self.deferred.remove(&index));
+        if self.confirming_read_count < CONFIRMING_READ_COUNT {
+            return BTreeSet::new();
+        }
+        self.confirming_read_count = 0;
+        std::mem::take(&mut self.deferred)
+    }
+}

@@ -1,0 +1,83 @@
+//! The writer's record of its accesses to one file, from which it derives the hints.
+
+use std::collections::BTreeSet;
+
+use super::hints::{ChunkList, MAX_HINT_COUNT, PrefetchHints};
+use crate::duckdb::BlockLists;
+
+/// Every reader machine downloads the `written` hint, so a bulk load must not have one.
+const MAX_WRITTEN_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct AccessRecorder {
+    metadata: BTreeSet<u64>,
+    read: BTreeSet<u64>,
+    written_by_last_checkpoint: BTreeSet<u64>,
+    written_since_checkpoint: BTreeSet<u64>,
+    is_header_changed: bool,
+    is_database: bool,
+}
+
+impl AccessRecorder {
+    /// Continues from the hints of the previous writer.
+    pub fn new(hints: &PrefetchHints) -> Self {
+        Self {
+            metadata: hints.metadata.list_indexes().collect(),
+            read: hints.read.list_indexes().collect(),
+            written_by_last_checkpoint: hints.written.list_indexes().collect(),
+            is_database: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn record_read(&mut self, index: u64) {
+        if self.read.len() < MAX_HINT_COUNT {
+            self.read.insert(index);
+        }
+    }
+
+    pub fn record_write(&mut self, index: u64) {
+        self.is_header_changed |= index == 0;
+        self.read.remove(&index);
+        if self.written_since_checkpoint.len() <= MAX_WRITTEN_COUNT {
+            self.written_since_checkpoint.insert(index);
+        }
+    }
+
+    /// Whether the header has been written since [`Self::record_checkpoint`].
+    pub fn is_header_changed(&self) -> bool {
+        self.is_header_changed
+    }
+
+    /// Notes a new header, with its block lists if they could be read.
+    pub fn record_checkpoint(&mut self, is_database: bool, lists: Option<BlockLists>) {
+        self.is_database = is_database;
+        self.is_header_changed = false;
+        self.written_by_last_checkpoint = std::mem::take(&mut self.written_since_checkpoint);
+        if self.written_by_last_checkpoint.len() > MAX_WRITTEN_COUNT {
+            self.written_by_last_checkpoint.clear();
+        }
+        // DuckDB keeps unchanged index blocks in memory, and will not read them again although a
+        // replay needs them. They stay in the record, unless scans have nearly filled it.
+        self.read.retain(|index| {
+            lists.as_ref().is_some_and(|lists| !lists.free.contains(&index.wrapping_sub(1)))
+        });
+        if self.read.len() > MAX_HINT_COUNT * 3 / 4 {
+            self.read.clear();
+        }
+        self.metadata = lists
+            .iter()
+            .flat_map(|lists| &lists.metadata)
+            .map(|block| block.saturating_add(1))
+            .collect();
+    }
+
+    /// Returns the hints, which only a database file has.
+    pub fn build_hints(&self) -> Option<PrefetchHints> {
+        self.is_database.then(|| PrefetchHints {
+            metadata: ChunkList::new(&self.metadata),
+            read: ChunkList::new(&self.read),
+            written: ChunkList::new(&self.written_by_last_checkpoint),
+        })
+    }
+}
