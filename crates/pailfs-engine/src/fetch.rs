@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use pailfs_store::Priority;
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 
 use crate::format::{ChunkRef, ContentHash, Location, decode_chunk};
 use crate::{Result, Volume};
@@ -24,8 +24,18 @@ struct Download {
 }
 
 /// The downloads in progress.
-#[derive(Default)]
-pub(crate) struct Downloads(Mutex<HashMap<ContentHash, Arc<Download>>>);
+pub(crate) struct Downloads {
+    in_progress: Mutex<HashMap<ContentHash, Arc<Download>>>,
+    /// Bounds the bytes of content between the request and the disk cache.
+    buffer: Semaphore,
+}
+
+impl Downloads {
+    pub fn new(buffer_bytes: u64) -> Self {
+        let buffer = Semaphore::new(buffer_bytes.max(MAX_REQUEST_BYTES) as usize);
+        Self { in_progress: Mutex::default(), buffer }
+    }
+}
 
 /// Splits `items`, which are sorted by location, into runs that one request each should read.
 pub(crate) fn group_into_requests<T>(items: &[T], locate: impl Fn(&T) -> Location) -> Vec<&[T]> {
@@ -89,7 +99,7 @@ impl Volume {
         priority: Priority,
     ) -> Vec<Arc<Download>> {
         let mut started = Vec::new();
-        let mut in_progress = self.downloads.0.lock();
+        let mut in_progress = self.downloads.in_progress.lock();
         let join_or_start = |&chunk: &ChunkRef| {
             if let Some(download) = in_progress.get(&chunk.hash) {
                 return download.clone();
@@ -116,18 +126,21 @@ impl Volume {
 
     async fn run_request(self: Arc<Self>, downloads: Vec<Arc<Download>>, priority: Priority) {
         let chunks: Vec<ChunkRef> = downloads.iter().map(|download| download.chunk).collect();
+        let length: u64 = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
+        let _permit =
+            self.downloads.buffer.acquire_many(length.min(MAX_REQUEST_BYTES) as u32).await;
         let results = self.download_chunks(&chunks, priority).await;
         for (download, result) in downloads.iter().zip(&results) {
             match result {
                 Ok(content) => self.cache.insert_in_memory(download.chunk.hash, content.clone()),
-                Err(_) => drop(self.downloads.0.lock().remove(&download.chunk.hash)),
+                Err(_) => drop(self.downloads.in_progress.lock().remove(&download.chunk.hash)),
             }
             download.result.set(result.clone()).expect("only this task completes the download");
         }
         for (chunk, result) in chunks.iter().zip(results) {
             if let Ok(content) = result {
                 self.cache.insert_on_disk(chunk.hash, content).await;
-                self.downloads.0.lock().remove(&chunk.hash);
+                self.downloads.in_progress.lock().remove(&chunk.hash);
             }
         }
     }

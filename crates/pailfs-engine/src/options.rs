@@ -58,6 +58,11 @@ impl Options {
         self.memory_limit * 3 / 8
     }
 
+    /// A download is in memory twice, as the reply and as its chunks.
+    pub(crate) fn get_download_buffer_bytes(&self) -> u64 {
+        self.get_upload_buffer_bytes() / 2
+    }
+
     pub(crate) fn get_compaction_buffer_bytes(&self) -> u64 {
         self.memory_limit / 16
     }

@@ -44,7 +44,7 @@ impl Volume {
         Arc::new(Self {
             cache: ChunkCache::new(&options, disk_cache),
             tables: create_memory_cache(options.get_table_cache_bytes()),
-            downloads: Downloads::default(),
+            downloads: Downloads::new(options.get_download_buffer_bytes()),
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
             id: OnceLock::new(),

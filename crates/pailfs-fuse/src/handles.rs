@@ -29,6 +29,8 @@ impl Handle {
     pub fn get_open_flags(&self) -> FopenFlags {
         match self {
             Self::Directory(_) => FopenFlags::empty(),
+            // The content of this inode never changes, so the kernel serves repeated reads.
+            Self::Snapshot(..) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
             // The page cache would split a block's write, and let a sync publish a part of it.
             _ => FopenFlags::FOPEN_DIRECT_IO,
         }

@@ -78,6 +78,7 @@ impl Store {
         range: Option<Range<u64>>,
         etag: Option<&ETag>,
     ) -> Result<Object> {
+        tracing::trace!(key, ?range, priority = ?self.priority, "GET");
         let call = self.describe_call(false, range.as_ref().map_or(0, |r| r.end - r.start));
         let object =
             self.executor.execute(call, || self.backend.get(key, range.clone(), etag)).await?;
@@ -125,6 +126,7 @@ impl Store {
         condition: &Condition,
     ) -> Result<ETag> {
         let size = body.len() as u64;
+        tracing::trace!(key, size, priority = ?self.priority, "PUT");
         let call = self.describe_call(true, size);
         let send = || self.backend.put(key, body.clone(), condition);
         let etag = self.executor.execute(call, send).await?;

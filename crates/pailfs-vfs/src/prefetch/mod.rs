@@ -8,14 +8,17 @@ mod read_ahead;
 mod recorder;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use futures::future::{join, try_join_all};
+use futures::poll;
 pub use hints::{ChunkList, PrefetchHints};
 use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
 use pailfs_engine::{ChunkKey, FileId, Snapshot, Version, Volume};
 use parking_lot::Mutex;
-use read_ahead::ReadAhead;
+use read_ahead::{Read, ReadAhead};
 pub(crate) use recorder::AccessRecorder;
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -31,8 +34,6 @@ const MAX_TRUSTED_HINT_COUNT: usize = 1024;
 /// Such hints are followed once clients have read this many of them.
 const CONFIRMING_READ_COUNT: usize = 4;
 const BATCH_CHUNK_COUNT: usize = 32;
-/// A client with this many downloads in flight does its own read-ahead, and knows better.
-const MIN_PARALLEL_CLIENT_READS: usize = 12;
 
 /// The prefetching of one process.
 pub(crate) struct Prefetcher {
@@ -119,22 +120,36 @@ impl Prefetcher {
         });
     }
 
-    /// Notes that a client reads `spans` of `file`.
-    pub fn record_read(&self, snapshot: &Snapshot, file: &FileRecord, spans: &[Span]) {
-        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return };
-        let indexes = first.index..last.index + 1;
-        let is_parallel = self.volume.count_waiting_reads() >= MIN_PARALLEL_CLIENT_READS;
-        let max_window = if is_parallel { 0 } else { self.max_chunks_in_flight };
-        let mut state = self.state.lock();
-        let confirmed = state
-            .files
-            .get_mut(&file.id)
-            .map(|progress| progress.confirm_hints(file, indexes.start));
-        let ahead = state.read_ahead.record_read(file.id, indexes, max_window);
-        drop(state);
-        let ahead = ahead.start..ahead.end.min(file.grid.count_chunks(file.size));
-        let indexes = confirmed.into_iter().flatten().chain(ahead);
-        self.start_download(snapshot, indexes.map(|index| file.get_chunk_key(index)).collect());
+    /// Runs `read`, a client's read of `spans` of `file`, and prefetches what may follow it.
+    pub async fn observe_read<T>(
+        &self,
+        snapshot: &Snapshot,
+        file: &FileRecord,
+        spans: &[Span],
+        read: impl Future<Output = T>,
+    ) -> T {
+        let mut read = pin!(read);
+        let first_poll = poll!(&mut read);
+        if let (Some(first), Some(last)) = (spans.first(), spans.last()) {
+            let waiting_count = self.volume.count_waiting_reads();
+            let (indexes, time) = (first.index..last.index + 1, self.volume.get_time());
+            let is_miss = first_poll.is_pending() && waiting_count > 0;
+            let mut state = self.state.lock();
+            let confirmed = state
+                .files
+                .get_mut(&file.id)
+                .map(|progress| progress.confirm_hints(file, first.index));
+            let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
+            let ahead = state.read_ahead.record_read(&access, self.max_chunks_in_flight);
+            drop(state);
+            let ahead = ahead.start..ahead.end.min(file.grid.count_chunks(file.size));
+            let indexes = confirmed.into_iter().flatten().chain(ahead);
+            self.start_download(snapshot, indexes.map(|index| file.get_chunk_key(index)).collect());
+        }
+        match first_poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => read.await,
+        }
     }
 
     fn start_download(&self, snapshot: &Snapshot, mut keys: Vec<ChunkKey>) {

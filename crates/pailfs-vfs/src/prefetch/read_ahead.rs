@@ -1,56 +1,100 @@
-//! Detects sequential reads, for clients that keep few reads in flight, such as `cp`.
+//! Read-ahead for clients that keep few reads in flight: `cp`, or DuckDB without its prefetch.
+//!
+//! Such a client is limited to about 2.5 MB/s for each thread, so fetching the blocks of other
+//! columns along with its own is still many times faster.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use pailfs_engine::FileId;
 
-/// How many interleaved sequential streams are followed.
+/// How many interleaved streams are followed.
 const MAX_STREAM_COUNT: usize = 64;
-/// A column's blocks lie in short runs, so a short stream reads little ahead.
-const LONG_STREAM_LENGTH: u64 = 32;
+const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read this many chunks from the end of a stream continues it. Scans skip other columns, and
+/// the kernel skips what it has cached.
+const MAX_GAP: u64 = 32;
+/// A few reads near each other are common in an index, so shorter streams get no read-ahead.
+const MIN_STREAM_LENGTH: u64 = 8;
+/// A run this long without a gap is no column, and gets read-ahead beside parallel clients too.
+const MIN_SEQUENTIAL_LENGTH: u64 = 64;
+/// A client with this many reads in flight does its own read-ahead, and knows better.
+const MIN_PARALLEL_READ_COUNT: usize = 12;
+
+/// One read by a client.
+pub(super) struct Read {
+    pub file_id: FileId,
+    pub indexes: Range<u64>,
+    pub is_miss: bool,
+    /// How many reads of all clients are waiting for the store.
+    pub waiting_count: usize,
+    pub time: Duration,
+}
 
 struct Stream {
     file_id: FileId,
-    /// The chunks read so far.
-    indexes: Range<u64>,
+    /// The end of the furthest read.
+    end: u64,
+    /// How many chunks were read, and how many were skipped.
+    length: u64,
+    skipped_count: u64,
     prefetched_end: u64,
+    last_read_at: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
     /// The most recently used is first.
     streams: VecDeque<Stream>,
+    parallel_until: Duration,
 }
 
 impl ReadAhead {
-    /// Notes a read of `indexes`, and returns the chunks to prefetch, at most `max_window` ahead.
-    pub fn record_read(
-        &mut self,
-        file_id: FileId,
-        indexes: Range<u64>,
-        max_window: u64,
-    ) -> Range<u64> {
-        let is_continued = |stream: &Stream| {
-            stream.file_id == file_id
-                && (stream.indexes.end - 1..=stream.indexes.end).contains(&indexes.start)
-        };
-        let stream =
-            self.streams.iter().position(is_continued).and_then(|index| self.streams.remove(index));
-        let is_new = stream.is_none();
-        let mut stream =
-            stream.unwrap_or(Stream { file_id, indexes: indexes.clone(), prefetched_end: 0 });
-        stream.indexes.end = indexes.end;
-        let length = stream.indexes.end - stream.indexes.start;
-        let window = match length {
-            _ if is_new => 0,
-            ..LONG_STREAM_LENGTH => length / 2,
-            _ => length * 2,
+    /// Notes `read`, and returns the chunks to prefetch, at most `max_window` ahead of it.
+    pub fn record_read(&mut self, read: &Read, max_window: u64) -> Range<u64> {
+        let Read { file_id, indexes, time, .. } = read;
+        if read.waiting_count >= MIN_PARALLEL_READ_COUNT {
+            self.parallel_until = *time + STREAM_TIMEOUT;
         }
-        .min(max_window);
+        self.streams.retain(|stream| time.saturating_sub(stream.last_read_at) < STREAM_TIMEOUT);
+        let is_near = |stream: &Stream| {
+            stream.file_id == *file_id && stream.end.abs_diff(indexes.start) <= MAX_GAP
+        };
+        let mut stream = match self
+            .streams
+            .iter()
+            .position(is_near)
+            .and_then(|index| self.streams.remove(index))
+        {
+            Some(stream) => stream,
+            None if read.is_miss => Stream {
+                file_id: *file_id,
+                end: indexes.start,
+                length: 0,
+                skipped_count: 0,
+                prefetched_end: 0,
+                last_read_at: *time,
+            },
+            None => return 0..0,
+        };
+        stream.skipped_count += indexes.start.saturating_sub(stream.end);
+        stream.length += indexes.end.saturating_sub(stream.end.max(indexes.start));
+        stream.end = stream.end.max(indexes.end);
+        stream.last_read_at = *time;
+
+        let is_sequential =
+            stream.length >= MIN_SEQUENTIAL_LENGTH && stream.skipped_count < stream.length / 4;
+        let is_enabled =
+            is_sequential || (stream.length >= MIN_STREAM_LENGTH && *time >= self.parallel_until);
+        let window = if is_enabled {
+            ((stream.length + stream.skipped_count) * 2).min(max_window)
+        } else {
+            0
+        };
         // Refilling in large steps lets neighbouring chunks share a request.
-        let start = stream.prefetched_end.max(indexes.end);
-        let end = if start - indexes.end <= window * 3 / 4 { indexes.end + window } else { start };
+        let start = stream.prefetched_end.max(stream.end);
+        let end = if start - stream.end <= window * 3 / 4 { stream.end + window } else { start };
         stream.prefetched_end = end;
         self.streams.truncate(MAX_STREAM_COUNT - 1);
         self.streams.push_front(stream);
@@ -62,22 +106,31 @@ impl ReadAhead {
 mod tests {
     use super::*;
 
-    #[test]
-    fn prefetches_each_chunk_of_a_long_stream_once() {
+    fn list_prefetched(stride: u64, is_miss: bool, waiting_count: usize) -> Vec<u64> {
         let mut read_ahead = ReadAhead::default();
-        let ranges = (0..500).map(|index| read_ahead.record_read(FileId(1), index..index + 1, 100));
-        let indexes: Vec<u64> = ranges.flatten().collect();
-        assert!(indexes.is_sorted_by(|a, b| a + 1 == *b));
-        assert!((575..=600).contains(indexes.last().unwrap()));
+        let create_read = |step| Read {
+            file_id: FileId(1),
+            indexes: step * stride..step * stride + 1,
+            is_miss,
+            waiting_count,
+            time: Duration::from_millis(step),
+        };
+        (0..500).flat_map(|step| read_ahead.record_read(&create_read(step), 100)).collect()
     }
 
     #[test]
-    fn ignores_scattered_reads() {
-        let mut read_ahead = ReadAhead::default();
-        assert!(
-            (0..200).all(|step| read_ahead
-                .record_read(FileId(1), step * 7..step * 7 + 4, 100)
-                .is_empty())
-        );
+    fn prefetches_each_chunk_of_a_stream_once() {
+        for (stride, waiting_count) in [(1, 1), (1, 100), (5, 4)] {
+            let indexes = list_prefetched(stride, true, waiting_count);
+            assert!(indexes.is_sorted_by(|a, b| a + 1 == *b));
+            assert!((70..=100).contains(&(indexes.last().unwrap() - 499 * stride)));
+        }
+    }
+
+    #[test]
+    fn ignores_scattered_reads_cached_reads_and_parallel_scans() {
+        assert!(list_prefetched(100, true, 1).is_empty());
+        assert!(list_prefetched(1, false, 0).is_empty());
+        assert!(list_prefetched(5, true, 100).is_empty());
     }
 }

@@ -49,8 +49,9 @@ impl SnapshotDirectory {
         let spans = file.grid.split_range(file.clamp_range(offset, length));
         let keys: Vec<ChunkKey> = spans.iter().map(|span| file.get_chunk_key(span.index)).collect();
         let snapshot = self.get_snapshot()?;
-        self.prefetcher.record_read(&snapshot, file, &spans);
-        Ok(slice_spans(&spans, &snapshot.read_chunks(&keys).await?))
+        let read =
+            self.prefetcher.observe_read(&snapshot, file, &spans, snapshot.read_chunks(&keys));
+        Ok(slice_spans(&spans, &read.await?))
     }
 
     /// Reads through `candidate` from now on, if it is newer and has the same content.

@@ -66,8 +66,10 @@ impl WritableFile {
             // Under the lock: a sync drops its changes only after its snapshot is visible.
             (file.record, spans, sources, self.directory.writer.get_snapshot())
         });
-        self.directory.prefetcher.record_read(&snapshot, &record, &spans);
-        Ok(slice_spans(&spans, &self.read_sources(&snapshot, sources).await?))
+        let read = self.read_sources(&snapshot, sources);
+        let contents =
+            self.directory.prefetcher.observe_read(&snapshot, &record, &spans, read).await?;
+        Ok(slice_spans(&spans, &contents))
     }
 
     async fn read_sources(
