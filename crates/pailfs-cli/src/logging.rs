@@ -1,7 +1,7 @@
 //! Log output. `PAILFS_LOG` sets the level of pailfs's own messages.
 //!
 //! Libraries log warnings only: at lower levels, they print request headers and replies, which
-//! can hold credentials.
+//! can hold credentials. The AWS SDK does so in warnings too, so it logs nothing.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, IsTerminal};
@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use tracing::Level;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
@@ -40,6 +40,7 @@ pub fn start_logging(default_level: Level, format: LogFormat, file: Option<File>
         .unwrap_or(default_level);
     let filter = Targets::new()
         .with_default(Level::WARN)
+        .with_target("aws", LevelFilter::OFF)
         .with_target("fuser", Level::ERROR)
         .with_target("pailfs", level);
     let use_color = file.is_none() && io::stderr().is_terminal();

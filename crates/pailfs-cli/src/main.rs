@@ -19,8 +19,9 @@ const MAX_WORKER_THREADS: usize = 16;
 
 /// Keeps a DuckDB database file in an S3 bucket: one fenced writer, many snapshot readers.
 ///
-/// A volume URL is s3://bucket/prefix. The store is configured by AWS_ACCESS_KEY_ID,
-/// AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL.
+/// A volume URL is s3://bucket/prefix. The store is configured like the AWS CLI: by
+/// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL,
+/// by a profile (AWS_PROFILE), or by the role of the container or instance.
 #[derive(Parser)]
 #[command(name = "pailfs", version)]
 struct Arguments {

@@ -17,6 +17,9 @@ pub(super) fn classify_error(
 ) -> StoreError {
     let root: &(dyn Error + 'static) = error;
     let chain: Vec<_> = std::iter::successors(Some(root), |&error| error.source()).collect();
+    if let Some(error) = chain.iter().find_map(|error| error.downcast_ref::<StoreError>()) {
+        return error.clone();
+    }
     let reply = chain.iter().find_map(|error| error.downcast_ref::<RetryError>());
     if let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body()))) {
         return classify_status(url, key, status.as_u16(), parse_error_code(body.unwrap_or("")));
@@ -28,7 +31,7 @@ pub(super) fn classify_error(
     StoreError::Unreachable(format!("request for {url}/{key} failed: {cause}"))
 }
 
-fn parse_error_code(body: &str) -> &str {
+pub(super) fn parse_error_code(body: &str) -> &str {
     body.split_once("<Code>")
         .and_then(|(_, rest)| rest.split_once('<'))
         .map_or("", |(code, _)| code)
@@ -56,7 +59,7 @@ fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> Store
             url.bucket
         )),
         (_, "RequestTimeTooSkewed") => StoreError::Rejected(format!(
-            "this machine's clock differs too much from the store's to sign requests ({reply})"
+            "the store rejects signatures made at the time in its own Date header ({reply})"
         )),
         (401 | 403, _) | (_, "ExpiredToken" | "InvalidToken") => StoreError::Rejected(format!(
             "access denied: the credentials are wrong or lack permission ({reply})"

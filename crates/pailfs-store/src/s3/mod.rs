@@ -2,6 +2,10 @@
 
 mod classify;
 mod client;
+mod clock;
+mod credentials;
+mod settings;
+mod signing;
 
 use std::ops::Range;
 
@@ -25,7 +29,7 @@ pub struct S3Backend {
 }
 
 impl S3Backend {
-    /// Configures a client for `url` from the standard AWS settings.
+    /// Configures a client for `url` from the standard AWS settings, and loads the credentials.
     pub async fn connect(url: &VolumeUrl) -> Result<Self> {
         Ok(Self { client: client::build_client(url).await?, url: url.clone() })
     }

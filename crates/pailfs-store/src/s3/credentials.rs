@@ -1,0 +1,110 @@
+//! Credentials from the AWS SDK's default provider chain, reloaded by a background task.
+//!
+//! A request never waits for a provider, and always uses the last credentials that were loaded:
+//! only the store can tell whether they have expired.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use aws_config::Region;
+use aws_config::default_provider::credentials::DefaultCredentialsChain;
+use aws_credential_types::Credentials;
+use aws_credential_types::provider::ProvideCredentials;
+use aws_credential_types::provider::error::CredentialsError;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::clock::SigningClock;
+use crate::{Result, StoreError};
+
+const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+/// Limits the effect of a wrong clock on the reload of expiring credentials.
+const MAX_RELOAD_INTERVAL: Duration = Duration::from_secs(30 * 60);
+
+pub(super) struct CredentialCache {
+    state: Arc<State>,
+    _reload_task: AbortOnDropHandle<()>,
+}
+
+struct State {
+    current: Mutex<Credentials>,
+    rejection: Notify,
+}
+
+impl CredentialCache {
+    /// Loads the credentials, and keeps reloading them until the cache is dropped.
+    pub async fn load(region: Region, clock: Arc<SigningClock>) -> Result<Self> {
+        let current = Mutex::new(load_credentials(&region).await?);
+        let state = Arc::new(State { current, rejection: Notify::new() });
+        let task = tokio::spawn(reload_credentials(state.clone(), region, clock));
+        Ok(Self { state, _reload_task: AbortOnDropHandle::new(task) })
+    }
+
+    pub fn get_credentials(&self) -> Credentials {
+        self.state.current.lock().clone()
+    }
+
+    /// Schedules a reload, because the store refused the credentials.
+    pub fn report_rejection(&self) {
+        self.state.rejection.notify_one();
+    }
+}
+
+async fn reload_credentials(state: Arc<State>, region: Region, clock: Arc<SigningClock>) {
+    let mut previous_error = None;
+    loop {
+        sleep(MIN_RELOAD_INTERVAL).await;
+        let expiry = state.current.lock().expiry();
+        let delay = compute_reload_delay(expiry, clock.get_time());
+        timeout(delay, state.rejection.notified()).await.ok();
+        match load_credentials(&region).await {
+            Ok(credentials) => {
+                *state.current.lock() = credentials;
+                previous_error = None;
+            }
+            Err(error) => {
+                let message = Some(error.to_string());
+                if message != previous_error {
+                    tracing::warn!(%error, "cannot refresh the credentials");
+                }
+                previous_error = message;
+            }
+        }
+    }
+}
+
+/// Returns half of the remaining lifetime, so that a provider outage leaves several attempts.
+fn compute_reload_delay(expiry: Option<SystemTime>, now: SystemTime) -> Duration {
+    expiry.map_or(Duration::MAX, |expiry| {
+        (expiry.duration_since(now).unwrap_or_default() / 2).min(MAX_RELOAD_INTERVAL)
+    })
+}
+
+/// Builds a new chain each time, because a chain reads the profile files only once.
+async fn load_credentials(region: &Region) -> Result<Credentials> {
+    let chain = DefaultCredentialsChain::builder().region(region.clone()).build().await;
+    let result = timeout(LOAD_TIMEOUT, chain.provide_credentials()).await;
+    result.unwrap_or(Err(CredentialsError::provider_timed_out(LOAD_TIMEOUT))).map_err(|error| {
+        let summary = match error {
+            CredentialsError::CredentialsNotLoaded(_) => {
+                "missing credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE"
+            }
+            _ => "cannot load the credentials",
+        };
+        let cause = describe_error(error.source().unwrap_or(&error));
+        StoreError::InvalidConfiguration(format!("{summary}: {cause}"))
+    })
+}
+
+/// Joins the messages of `error` and its sources. The SDK's own formatter adds the `Debug` output,
+/// which contains raw replies and therefore credentials.
+pub(super) fn describe_error(error: &(dyn Error + 'static)) -> String {
+    let chain = std::iter::successors(Some(error), |&error| error.source());
+    let mut messages: Vec<_> = chain.map(ToString::to_string).collect();
+    messages.dedup();
+    messages.join(": ")
+}

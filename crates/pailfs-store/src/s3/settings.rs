@@ -1,0 +1,77 @@
+//! The region and the endpoint, from the AWS variables and profiles.
+
+use aws_config::environment::EnvironmentVariableRegionProvider;
+use aws_config::meta::region::RegionProviderChain;
+use aws_config::profile::ProfileFileRegionProvider;
+use aws_config::{BehaviorVersion, Region, SdkConfig};
+use aws_types::service_config::ServiceConfigKey;
+use url::Url;
+
+use super::credentials::describe_error;
+use crate::{Result, StoreError};
+
+const DEFAULT_REGION: Region = Region::from_static("us-east-1");
+
+pub(super) struct Settings {
+    pub region: Region,
+    /// `None` selects Amazon S3.
+    pub endpoint: Option<Url>,
+}
+
+impl Settings {
+    /// Reads variables and files only. The SDK's default region chain is not used, because its
+    /// instance metadata request delays every start outside EC2.
+    pub async fn load() -> Result<Self> {
+        // The SDK ignores a malformed file, and the endpoint that it configures.
+        let (files, variables, paths) = Default::default();
+        aws_config::profile::load(&files, &variables, &paths, None).await.map_err(|error| {
+            let cause = describe_error(&error);
+            StoreError::InvalidConfiguration(format!("invalid AWS configuration: {cause}"))
+        })?;
+        let regions = RegionProviderChain::first_try(EnvironmentVariableRegionProvider::new())
+            .or_else(ProfileFileRegionProvider::new());
+        let region = parse_region(regions.region().await.as_ref().map_or("", Region::as_ref))?;
+        let loader = aws_config::defaults(BehaviorVersion::latest());
+        let config = loader.region(region.clone()).no_credentials().load().await;
+        let endpoint = read_endpoint(&config).map(|text| parse_endpoint(&text)).transpose()?;
+        Ok(Self { region, endpoint })
+    }
+}
+
+fn parse_region(text: &str) -> Result<Region> {
+    match text.trim() {
+        "" => Ok(DEFAULT_REGION),
+        name if name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)) => {
+            Ok(Region::new(name.to_owned()))
+        }
+        name => Err(StoreError::InvalidConfiguration(format!(
+            "invalid AWS_REGION {name:?}: expected a name such as us-east-1"
+        ))),
+    }
+}
+
+/// Returns the unvalidated text. `SdkConfig::endpoint_url` drops a malformed value, which would
+/// send the requests to Amazon S3.
+fn read_endpoint(config: &SdkConfig) -> Option<String> {
+    let key = ServiceConfigKey::builder().service_id("S3");
+    let key = key.env("AWS_ENDPOINT_URL").profile("endpoint_url").build().ok()?;
+    config.service_config()?.load_config(key).filter(|text| !text.trim().is_empty())
+}
+
+/// Never quotes `text`, which can hold a password.
+fn parse_endpoint(text: &str) -> Result<Url> {
+    let cause = match Url::parse(text) {
+        Ok(url) if !matches!(url.scheme(), "http" | "https") => "the scheme is not http or https",
+        Ok(url) if !url.username().is_empty() || url.password().is_some() => {
+            "it contains a user name or password"
+        }
+        Ok(url) if url.query().is_some() || url.fragment().is_some() => {
+            "it contains a query or fragment"
+        }
+        Ok(url) => return Ok(url),
+        Err(_) => "it is not a URL",
+    };
+    Err(StoreError::InvalidConfiguration(format!(
+        "invalid AWS_ENDPOINT_URL or endpoint_url: {cause}; expected http://host or https://host"
+    )))
+}
