@@ -1,8 +1,8 @@
 """TPC-H Q1, Q3 and Q6, each in a new process.
 
 A cold time starts with an empty cache, and includes the mount and the attach. A warm time is that
-of a second process on the same mount. The bytes needed are those that DuckDB reads from a local
-file without prefetch. Every subject's rows must equal the local file's.
+of a second process on the same mount, with and without its open. The bytes needed are those that
+DuckDB reads from a local file without prefetch. Every subject's rows must equal the local file's.
 """
 
 import shutil
@@ -97,6 +97,9 @@ class _QueryRun:
                 f"{self._name} on {subject} returned {result.rows}, expected {self._expected_rows}"
             )
         self._report.add_sample(f"{self._name} {cache_state}", subject, result.total_seconds, "s")
+        if cache_state == "warm":
+            [query_seconds] = result.statement_seconds
+            self._report.add_sample(f"{self._name} warm, query only", subject, query_seconds, "s")
 
 
 def measure_scan(context: Context, report: Report) -> None:
@@ -127,3 +130,4 @@ def measure_scan(context: Context, report: Report) -> None:
             report.add_ratio_target(f"{name} cold", best, 0.5)
         report.add_ratio_target(f"{name} read", "local", 1.5)
         report.add_ratio_target(f"{name} warm", "local", 1.15)
+        report.add_ratio_target(f"{name} warm, query only", "local", 1.15)

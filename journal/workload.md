@@ -89,3 +89,13 @@ httpfs on 1.5.5, where an earlier measurement of TPC-H SF5 took 22-35 s with 4 t
 | Local file, 4 threads | 0.38 s | 0.25 s | 0.11 s |
 
 The benchmark uses the stronger one. DuckLake is available only for 1.5.5.
+
+## What the first runs showed about the method
+
+- The first full dashboard run gave a request p99 of 32 ms against the peer's 478 ms, and a staleness
+  p99 of 9.0 s. Every commit reached all readers within 3.1 s, except those just after a checkpoint.
+  A run without a checkpoint would have reported every target as met.
+- With UUID keys, requests waited 110 s for a snapshot while the staleness bound held, since
+  staleness counts to a request's arrival. `uuid-ingest` therefore also limits the request time.
+- A warm scan in a new process includes one poll of the store, which hides the cost of reading
+  through the mount. `scan` reports it with and without the open.

@@ -195,7 +195,7 @@ def main() -> int:
         print(f"error: {problem}", file=sys.stderr)
     if problems:
         return 1
-    console.print(f"All {demo.view.checked_count} answers were right.")
+    console.print(f"\nAll {demo.view.checked_count} answers were right.")
     console.print("The first writer was fenced, and no acknowledged commit was lost.")
     return 0
 
