@@ -1,0 +1,192 @@
+"""The command line: `python -m fleet local|store|load|writer|readers|mark|report`."""
+
+import argparse
+import re
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from fleet import store_role, writer_role
+from fleet.client import Machine, create_stop_event
+from fleet.reader_role import ReaderLoad, run_reader_role
+from fleet.recorder import Address
+from zinfandel.workload import Workload
+
+Command = Callable[[argparse.Namespace], int | None]
+
+_SIZE_UNITS = {"": 1, "MB": 10**6, "GB": 10**9, "MiB": 2**20, "GiB": 2**30}
+
+
+def _parse_address(text: str) -> Address:
+    if not (match := re.fullmatch(r"(.+):(\d+)", text)):
+        raise argparse.ArgumentTypeError(f"expected HOST:PORT, got {text!r}")
+    return match[1], int(match[2])
+
+
+def _parse_size(text: str) -> int:
+    if not (match := re.fullmatch(rf"(\d+)({'|'.join(_SIZE_UNITS)})", text)):
+        raise argparse.ArgumentTypeError(f"expected a size such as 512MiB or 100GB, got {text!r}")
+    return int(match[1]) * _SIZE_UNITS[match[2]]
+
+
+# Flag: type, default (None if required) and description.
+_OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
+    "--name": (str, None, "name of this machine in the records"),
+    "--store": (_parse_address, None, "HOST:PORT of the emulator"),
+    "--recorder": (_parse_address, None, "HOST:PORT of the recorder"),
+    "--recorder-port": (int, None, "port of the recorder"),
+    "--output-dir": (Path, None, "directory of the history, the report and the plot"),
+    "--cache-dir": (Path, None, "directory for caches"),
+    "--cache-size": (_parse_size, "2GiB", "disk cache of a reader's mount"),
+    "--memory-limit": (_parse_size, "1GiB", "memory limit of a reader's mount"),
+    "--writer-cache-size": (_parse_size, "2GiB", "disk cache of a writer's mount"),
+    "--threads": (int, 4, "DuckDB threads of a reader"),
+    "--async-threads": (int, 32, "DuckDB async_threads of a reader"),
+    "--duckdb-memory": (_parse_size, "1GiB", "DuckDB memory_limit of a reader"),
+    "--read-rate": (int, 5500, "reads a second that the store serves"),
+    "--database-size": (_parse_size, None, "size of the database, such as 100GB"),
+    "--batch-size": (int, 1000, "shipments in each commit"),
+    "--document-bytes": (int, 1024, "incompressible bytes in each shipment"),
+    "--rewrite-blocks": (int, 8000, "blocks of the large checkpoint"),
+    "--commit-interval": (float, 5.0, "seconds between commits"),
+    "--maintenance-interval": (int, 60, "seconds between compaction and collection rounds"),
+    "--takeover-timeout": (float, 15.0, "seconds of the writer's silence before a takeover"),
+    "--mounts": (int, 60, "reader mounts"),
+    "--readers": (int, None, "reader processes"),
+    "--scanners": (int, 0, "how many of the readers run long queries"),
+    "--rate": (float, 1.0, "requests a second of each other reader"),
+    "--scan-seconds": (float, 1200.0, "duration of a long query"),
+    "--idle-seconds": (float, 0.0, "seconds for which reader mounts outlast the requests"),
+    "--baseline-seconds": (float, 300.0, "seconds of ingest before the readers start"),
+    "--load-seconds": (float, 1800.0, "seconds of ingest with readers"),
+    "--fault-seconds": (float, 40.0, "duration of each fault"),
+}
+_MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
+_WRITER = ["--writer-cache-size", "--rewrite-blocks", "--maintenance-interval"]
+_SCHEDULE = ["--mounts", "--baseline-seconds", "--load-seconds", "--fault-seconds"]
+LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes"]
+WRITER_FLAGS = [*_WRITER, "--commit-interval", "--takeover-timeout"]
+READER_FLAGS = ["--cache-size", "--memory-limit", "--threads", "--async-threads"]
+READER_FLAGS += ["--duckdb-memory", "--rate", "--scan-seconds", "--idle-seconds"]
+
+
+def _build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python -m fleet")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def add_command(name: str, run: Command, flags: list[str]) -> argparse.ArgumentParser:
+        command = commands.add_parser(name, help=run.__doc__, description=run.__doc__)
+        command.set_defaults(run=run)
+        for flag in dict.fromkeys(flags):
+            parse, default, text = _OPTIONS[flag]
+            text += "" if default is None else " (default: %(default)s)"
+            command.add_argument(
+                flag, type=parse, default=default, required=default is None, help=text
+            )
+        return command
+
+    counts, output = ["--readers", "--scanners"], ["--output-dir", "--read-rate"]
+    for command in (add_command("store", _run_store, ["--store", "--recorder-port", *output]),):
+        command.add_argument(
+            "--data-dir", type=Path, action="append", required=True, help="of the store; repeatable"
+        )
+    add_command("load", _run_load, _MACHINE + LOAD_FLAGS)
+    add_command("writer", _run_writer, _MACHINE + WRITER_FLAGS).add_argument(
+        "--standby-for", metavar="NAME", help="open only when the writer NAME falls silent"
+    )
+    add_command("readers", _run_readers, _MACHINE + counts + READER_FLAGS)
+    add = add_command("mark", _run_mark, ["--recorder"]).add_argument
+    add("boundary", choices=["start", "end"])
+    add("label", help="unique name of the fault")
+    add("machines", nargs="*", help="name patterns of the machines whose readers it affects")
+    add("--unreachable", action="store_true", help="those machines cannot reach the store")
+    return parser
+
+
+def _build_machine(
+    arguments: argparse.Namespace, mount_options: tuple[str, ...], settings: dict[str, str]
+) -> Machine:
+    endpoint = "http://{}:{}".format(*arguments.store)
+    return Machine(
+        arguments.name, endpoint, arguments.recorder, arguments.cache_dir, mount_options, settings
+    )
+
+
+def _build_writer_machine(arguments: argparse.Namespace) -> Machine:
+    mount_options = (
+        f"--cache-size={arguments.writer_cache_size}",
+        f"--maintenance-interval={arguments.maintenance_interval}s",
+    )
+    return _build_machine(arguments, mount_options, {})
+
+
+def _run_store(arguments: argparse.Namespace) -> None:
+    """Run the emulator and the recorder until SIGTERM."""
+    stop_event = create_stop_event()
+    with store_role.run_store(
+        arguments.store,
+        arguments.recorder_port,
+        arguments.data_dir,
+        arguments.output_dir,
+        arguments.read_rate,
+    ):
+        stop_event.wait()
+
+
+def _run_load(arguments: argparse.Namespace) -> None:
+    """Create the database in the store."""
+    workload = Workload(batch_size=arguments.batch_size, document_bytes=arguments.document_bytes)
+    machine = _build_writer_machine(arguments)
+    writer_role.load_database(machine, workload, arguments.database_size, arguments.rewrite_blocks)
+
+
+def _run_writer(arguments: argparse.Namespace) -> None:
+    """Ingest until SIGTERM. SIGUSR1 requests the large checkpoint."""
+    writer_role.run_writer_role(
+        _build_writer_machine(arguments),
+        arguments.commit_interval,
+        arguments.rewrite_blocks,
+        arguments.standby_for,
+        arguments.takeover_timeout,
+    )
+
+
+def _run_readers(arguments: argparse.Namespace) -> None:
+    """Run the readers of one machine until SIGTERM."""
+    mount_options = (
+        f"--cache-size={arguments.cache_size}",
+        f"--memory-limit={arguments.memory_limit}",
+    )
+    settings = {
+        "threads": str(arguments.threads),
+        "async_threads": str(arguments.async_threads),
+        "memory_limit": f"{arguments.duckdb_memory}B",
+    }
+    load = ReaderLoad(
+        arguments.readers,
+        arguments.scanners,
+        arguments.rate,
+        arguments.scan_seconds,
+        arguments.idle_seconds,
+    )
+    run_reader_role(_build_machine(arguments, mount_options, settings), load)
+
+
+def _run_mark(arguments: argparse.Namespace) -> None:
+    """Record the start or the end of a fault that another tool injects."""
+    if arguments.boundary == "start":
+        store_role.mark_fault_start(
+            arguments.recorder, arguments.label, arguments.machines, arguments.unreachable
+        )
+    else:
+        store_role.mark_fault_end(arguments.recorder, arguments.label)
+
+
+def main() -> int:
+    """Run the command in `sys.argv`, and return the exit status."""
+    arguments = _build_parser().parse_args()
+    try:
+        return arguments.run(arguments) or 0
+    except Exception as error:
+        print(f"error: {type(error).__name__}: {error}", file=sys.stderr)
+        return 1

@@ -1,0 +1,74 @@
+"""A reader machine: several reader processes that share one mount.
+
+An `idle` record (`started_at`, `ended_at`) is the time for which the mount ran without requests.
+"""
+
+import dataclasses
+import multiprocessing
+import os
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from fleet.client import Machine, ObservedHistory, create_stop_event
+from fleet.sampling import start_client_samplers
+from zinfandel.reader import ReaderOptions, run_reader
+
+# Enough that a request never queues behind others that wait for the store.
+_WORKER_COUNT = 16
+
+
+@dataclass(frozen=True)
+class ReaderLoad:
+    """The processes of one machine. `scanner_count` of the `reader_count` run long queries."""
+
+    reader_count: int
+    scanner_count: int
+    request_rate: float
+    scan_seconds: float
+    idle_seconds: float
+
+
+def run_reader_role(machine: Machine, load: ReaderLoad) -> None:
+    """Run the readers until SIGTERM. Raises RuntimeError if one of them fails."""
+    stop_event = create_stop_event()
+    context = multiprocessing.get_context("spawn")
+    processes = [
+        context.Process(target=_run_reader_process, args=(machine, load, index))
+        for index in range(load.reader_count)
+    ]
+    for process in processes:
+        process.start()
+    while not stop_event.wait(1) and any(process.is_alive() for process in processes):
+        pass
+    for process in processes:
+        process.terminate()
+    for process in processes:
+        process.join()
+    exit_codes = [process.exitcode for process in processes]
+    if any(exit_codes):
+        raise RuntimeError(f"readers of {machine.name} ended with {exit_codes=}")
+
+
+def _run_reader_process(machine: Machine, load: ReaderLoad, index: int) -> None:
+    """Run one reader. That of `index` 0 also samples the mount, and keeps it running while idle."""
+    stop_event = create_stop_event()
+    history = ObservedHistory(machine.open_history())
+    options = ReaderOptions(request_rate=load.request_rate, worker_count=_WORKER_COUNT)
+    if index >= load.reader_count - load.scanner_count:
+        options = dataclasses.replace(
+            options, request_rate=0, mix={"full_scan": 1}, scan_duration_seconds=load.scan_seconds
+        )
+    if index == 0:
+        start_client_samplers(machine, history)
+        threading.Thread(target=_hold_mount, args=(history,), daemon=True).start()
+    run_reader(machine.prepare_target("reader"), options, history, stop_event)
+    if index == 0 and load.idle_seconds:
+        with history.record_operation("idle"):
+            time.sleep(load.idle_seconds)
+
+
+def _hold_mount(history: ObservedHistory) -> None:
+    """Keep the mount running until this process exits."""
+    os.open(Path(history.wait_for_open()["mountpoint"], "keepalive"), os.O_RDONLY)

@@ -1,0 +1,104 @@
+"""Periodic records of the store, of mounts and of machines. `started_at` is the sample's time.
+
+| `type` | Fields |
+|---|---|
+| `store_sample` | `object_count`, `stored_bytes`, `counters` (the emulator's rows) |
+| `mount_sample` | `machine`, `rss_bytes`, `descriptor_count`, `thread_count`, `cpu_seconds`, |
+| | and the `_STATUS_FIELDS` of `status.json` |
+| `machine_sample` | `machine`, `core_count`, `cpu_share`, `available_bytes`, `round_trip_seconds` |
+"""
+
+import json
+import os
+import re
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from fleet.client import BUCKET, Machine, ObservedHistory
+from fleet.recorder import Address, RecorderClient
+from testkit.store_control import StoreControl
+from zinfandel.history import HistoryWriter, Record, read_clock
+
+SAMPLE_INTERVAL_SECONDS = 2.0
+_STATUS_FIELDS = (
+    "pid",
+    "role",
+    "state",
+    "staleness_seconds",
+    "files",
+    "live_bytes",
+    "retired_bytes",
+    "task_errors",
+)
+
+
+def start_sampler(
+    history: HistoryWriter, record_type: str, generate_samples: Callable[[], Iterator[Record]]
+) -> None:
+    """Record one sample each interval on a daemon thread, until the generator ends."""
+
+    def record_samples() -> None:
+        for sample in generate_samples():
+            history.append_record(record_type, started_at=read_clock(), **sample)
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    threading.Thread(target=record_samples, name=record_type, daemon=True).start()
+
+
+def start_client_samplers(machine: Machine, history: ObservedHistory) -> None:
+    """Sample `machine`, and its mount from the time when `history` has an `open` record."""
+    start_sampler(
+        history, "machine_sample", lambda: generate_machine_samples(machine.name, machine.recorder)
+    )
+    start_sampler(
+        history,
+        "mount_sample",
+        lambda: _generate_mount_samples(machine.name, Path(history.wait_for_open()["mountpoint"])),
+    )
+
+
+def generate_store_samples(control: StoreControl) -> Iterator[Record]:
+    """Yield the bucket's size and the request counters."""
+    while True:
+        usage = control.send_command("get_usage", bucket=BUCKET, prefix="")
+        yield usage | control.send_command("get_counters")
+
+
+def generate_machine_samples(machine: str, recorder: Address) -> Iterator[Record]:
+    """Yield the CPU use since the previous sample, and the round-trip time to the recorder."""
+    client = RecorderClient(recorder)
+    previous_idle = previous_total = 0
+    while True:
+        ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+        idle, total = ticks[3] + ticks[4], sum(ticks)
+        [available] = re.findall(r"MemAvailable:\s*(\d+) kB", Path("/proc/meminfo").read_text())
+        yield {
+            "machine": machine,
+            "core_count": os.cpu_count(),
+            "cpu_share": 1 - (idle - previous_idle) / (total - previous_total),
+            "available_bytes": int(available) * 1024,
+            "round_trip_seconds": client.probe_clock()[0],
+        }
+        previous_idle, previous_total = idle, total
+
+
+def _generate_mount_samples(machine: str, mountpoint: Path) -> Iterator[Record]:
+    """Yield samples until the mount exits. A frozen mount blocks the read of `status.json`."""
+    while True:
+        try:
+            status = json.loads((mountpoint / "status.json").read_bytes())
+            process = Path("/proc", str(status["pid"]))
+            # The list starts at field 3 of proc_pid_stat(5).
+            fields = (process / "stat").read_text().rpartition(")")[2].split()
+            descriptor_count = len(list((process / "fd").iterdir()))
+        except OSError:
+            return
+        yield {name: status[name] for name in _STATUS_FIELDS} | {
+            "machine": machine,
+            "rss_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
+            "descriptor_count": descriptor_count,
+            "thread_count": int(fields[17]),
+            "cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+        }

@@ -1,0 +1,79 @@
+"""The writer's and the standby's machines, and the initial load.
+
+A `rewrite` record (`block_count`, `started_at`, `ended_at`, `error`) is one large checkpoint.
+"""
+
+import signal
+import time
+
+from fleet.client import Machine, ObservedHistory, create_signal_event, create_stop_event
+from fleet.recorder import RecorderClient
+from fleet.sampling import start_client_samplers
+from zinfandel.history import HistoryWriter
+from zinfandel.workload import WORD_BYTES, Workload
+from zinfandel.writer import Writer, WriterOptions, run_writer
+
+BLOCK_BYTES = 256 * 1024
+# The measured size of a shipment without its document, with its share of the indexes and events.
+_ROW_OVERHEAD_BYTES = 88
+_STANDBY_POLL_SECONDS = 0.25
+
+
+def load_database(
+    machine: Machine, workload: Workload, database_bytes: int, rewrite_block_count: int
+) -> None:
+    """Create a database of about `database_bytes` straight in the store."""
+    history = ObservedHistory(machine.open_history())
+    start_client_samplers(machine, history)
+    writer = Writer(machine.prepare_target("loader"), WriterOptions(workload), history)
+    shipment_bytes = database_bytes - rewrite_block_count * BLOCK_BYTES
+    row_count = shipment_bytes // (workload.document_bytes + _ROW_OVERHEAD_BYTES)
+    writer.load_rows(row_count, create_stop_event())
+    _rewrite_blocks(writer, history, rewrite_block_count)
+    writer.close()
+
+
+def run_writer_role(
+    machine: Machine,
+    commit_interval_seconds: float,
+    rewrite_block_count: int,
+    primary_name: str | None,
+    takeover_timeout_seconds: float,
+) -> None:
+    """Ingest until SIGTERM. SIGUSR1 requests a large checkpoint after the next commit.
+
+    With `primary_name`, this is a standby: it opens when that machine's mount has sent samples
+    and then none for `takeover_timeout_seconds`.
+    """
+    stop_event = create_stop_event()
+    rewrite_event = create_signal_event(signal.SIGUSR1)
+    if primary_name is not None:
+        client = RecorderClient(machine.recorder)
+        while not client.query_status(primary_name)["sample_age"] > takeover_timeout_seconds:
+            if stop_event.wait(_STANDBY_POLL_SECONDS):
+                return
+    history = ObservedHistory(machine.open_history())
+    start_client_samplers(machine, history)
+
+    def rewrite_if_requested(writer: Writer) -> None:
+        if rewrite_event.is_set():
+            rewrite_event.clear()
+            _rewrite_blocks(writer, history, rewrite_block_count)
+
+    options = WriterOptions(commit_interval_seconds=commit_interval_seconds)
+    run_writer(machine.prepare_target("writer"), options, history, stop_event, rewrite_if_requested)
+
+
+def _rewrite_blocks(writer: Writer, history: HistoryWriter, block_count: int) -> None:
+    """Replace a table of `block_count` incompressible blocks in one checkpoint.
+
+    Without optimistic writes, the rows stay in memory until the checkpoint writes them.
+    """
+    with history.record_operation("rewrite", block_count=block_count):
+        writer.connection.execute(f"""
+            SET enable_optimistic_write = false;
+            CREATE OR REPLACE TABLE rewritten AS
+                SELECT hash(range + {time.time_ns()}) AS payload
+                FROM range({block_count * BLOCK_BYTES // WORD_BYTES});
+            CHECKPOINT;
+            RESET enable_optimistic_write""")
