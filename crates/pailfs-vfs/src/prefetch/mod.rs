@@ -64,8 +64,10 @@ struct FileHints {
 
 impl Prefetcher {
     pub fn new(volume: &Arc<Volume>) -> Self {
-        let max_chunks_in_flight =
-            volume.get_options().memory_limit / 8 / u64::from(MAX_CHUNK_BYTES);
+        // A cache in memory alone keeps only about a quarter of itself for unused entries.
+        let bytes_in_flight =
+            (volume.get_options().memory_limit / 8).min(volume.get_cache_capacity() / 4);
+        let max_chunks_in_flight = bytes_in_flight / u64::from(MAX_CHUNK_BYTES);
         Self {
             volume: volume.clone(),
             state: Mutex::default(),
