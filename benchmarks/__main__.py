@@ -15,7 +15,7 @@ from typing import Any
 
 import duckdb
 
-from benchmarks import cold_start, commit, dashboard, load, scan, sync
+from benchmarks import cold_start, commit, dashboard, engine_shape, load, scan, sync
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report
 from testkit.mount import REPOSITORY_ROOT
@@ -29,6 +29,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "scan": scan.measure_scan,
     "cold-start": cold_start.measure_cold_start,
     "uuid-ingest": dashboard.measure_uuid_ingest,
+    "engine-shape": engine_shape.measure_engine_shape,
 }
 _QUICK_SCALE = 0.1
 
