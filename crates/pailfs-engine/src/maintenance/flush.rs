@@ -17,7 +17,7 @@ use pailfs_store::Priority;
 use super::liveness::ReferenceChanges;
 use super::merge::MergePlan;
 use super::{Ledger, Maintenance};
-use crate::format::{ChunkRef, Manifest, ObjectId, ObjectRecord, Usage};
+use crate::format::{ChunkRef, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
 use crate::writer::{Edit, LogObject, PinSet};
 use crate::{ChunkKey, Error, Result};
 
@@ -126,8 +126,17 @@ impl Maintenance {
         chunk_count: u64,
     ) -> Result<Edit> {
         let known = &ledger.catalog.records;
-        let chunk_plan = MergePlan::new(&manifest.chunks, moved_chunks.len(), chunk_count);
-        let object_plan = MergePlan::new(&manifest.objects, records.len(), known.len() as u64);
+        let mut chunk_plan = MergePlan::new(&manifest.chunks, moved_chunks.len(), chunk_count);
+        let mut object_plan = MergePlan::new(&manifest.objects, records.len(), known.len() as u64);
+        // A flush that only removes the records of deleted tables must retire no table. Deleting
+        // that table would require another such flush, and an idle writer would never stop.
+        let removes_table = |(id, record): (&ObjectId, &Option<ObjectRecord>)| {
+            id.kind == ObjectKind::Table && record.is_none()
+        };
+        if records.iter().all(removes_table) && manifest.chunks.get_recent_layers().is_empty() {
+            chunk_plan.exclude_tables(&manifest.chunks);
+            object_plan.exclude_tables(&manifest.objects);
+        }
         let retired_tables = [
             chunk_plan.retire_tables(&manifest.chunks),
             object_plan.retire_tables(&manifest.objects),

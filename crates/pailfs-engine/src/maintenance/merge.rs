@@ -39,6 +39,13 @@ impl MergePlan {
         Self(start..end)
     }
 
+    /// Narrows the plan to the newest flushed layers that have no table, and the recent layers.
+    pub fn exclude_tables<K: Key, V>(&mut self, index: &Index<K, V>) {
+        let last_with_tables =
+            index.get_flushed_layers().iter().rposition(|l| !l.tables.is_empty());
+        self.0.start = self.0.start.max(last_with_tables.map_or(0, |position| position + 1));
+    }
+
     /// Returns the liveness records that retire the tables of the replaced layers.
     pub fn retire_tables<K, V>(&self, index: &Index<K, V>) -> Vec<(ObjectId, ObjectRecord)> {
         let mut records = Vec::new();
