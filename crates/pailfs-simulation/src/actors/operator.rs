@@ -1,0 +1,68 @@
+//! One-shot commands: garbage collection, and creating, reading and deleting named snapshots.
+
+use pailfs_engine::Error::{Corrupt, InvalidArgument, LeaseExpired};
+use pailfs_engine::SnapshotName;
+use pailfs_vfs::{Error, SnapshotSet};
+
+use super::check_open_error;
+use super::writer::list_written_ranges;
+use crate::script::check_snapshot;
+use crate::world::Node;
+
+fn choose_name(node: &Node) -> SnapshotName {
+    let name = node.get_world().get_random().choose_value(&["daily", "weekly"]);
+    name.parse().expect("the name is valid")
+}
+
+pub(crate) async fn collect_garbage(node: &Node) {
+    let volume_existed = node.get_world().has_volume();
+    match node.volume.collect_garbage(false).await {
+        Ok(report) if report.deleted_bytes > 0 => node.get_world().count_event("standalone delete"),
+        Ok(_) => {}
+        // The command holds no lease, so a writer can delete the tables that it is reading.
+        Err(Corrupt { .. }) if node.had_faults() => {}
+        Err(error) => check_open_error(node, "collect_garbage", volume_existed, &error.into()),
+    }
+}
+
+pub(crate) async fn create_snapshot(node: &Node) {
+    let world = node.get_world();
+    let volume_existed = world.has_volume();
+    let expected = world.checker.lock().get_completed_version(world.get_time());
+    match node.volume.create_named_snapshot(&choose_name(node)).await {
+        Ok(version) => assert!(version >= expected, "freshness: named {version}, not {expected}"),
+        // The name is in use.
+        Err(InvalidArgument(_)) => {}
+        Err(LeaseExpired) if node.had_faults() => world.count_event("expired snapshot creation"),
+        Err(error) => check_open_error(node, "snapshot create", volume_existed, &error.into()),
+    }
+}
+
+pub(crate) async fn delete_snapshot(node: &Node) {
+    let volume_existed = node.get_world().has_volume();
+    match node.volume.delete_named_snapshot(&choose_name(node)).await {
+        Ok(()) | Err(InvalidArgument(_)) => {}
+        Err(error) => check_open_error(node, "snapshot delete", volume_existed, &error.into()),
+    }
+}
+
+pub(crate) async fn read_snapshot(node: &Node) {
+    let (world, name) = (node.get_world(), choose_name(node));
+    let get_etag = || {
+        let key = format!("snapshots/{name}");
+        let is_confirmed = world.checker.lock().named_versions.contains_key(&key);
+        is_confirmed.then(|| world.bucket.lock().objects[&key].etag.clone())
+    };
+    let (volume_existed, etag) = (world.has_volume(), get_etag());
+    let outcome = async {
+        let snapshots = SnapshotSet::open_named(&node.volume, &name).await?;
+        check_snapshot(world, &snapshots.get_latest(), list_written_ranges).await
+    }
+    .await;
+    let existed_throughout = etag.is_some() && etag == get_etag();
+    match outcome {
+        Ok(()) => world.count_event("named snapshot read"),
+        Err(Error::Engine(InvalidArgument(_) | Corrupt { .. })) if !existed_throughout => {}
+        Err(error) => check_open_error(node, "reading a named snapshot", volume_existed, &error),
+    }
+}

@@ -1,0 +1,112 @@
+//! A reader process whose clients take the latest snapshot, hold it and read it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pailfs_engine::Error::Corrupt;
+use pailfs_engine::Version;
+use pailfs_vfs::{Error, SnapshotDirectory, SnapshotSet};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::writer::list_written_ranges;
+use super::{Context, check_open_error, check_transient_error};
+use crate::checker::HeldSnapshot;
+use crate::script::check_snapshot;
+use crate::world::Node;
+
+/// The promised freshness bound.
+const MAX_STALENESS: Duration = Duration::from_secs(15);
+
+pub(crate) async fn run_reader(context: &Context) {
+    let (node, world) = (&context.node, context.node.get_world());
+    let volume_existed = world.has_volume();
+    let snapshots = match SnapshotSet::open(&node.volume).await {
+        Ok(snapshots) => snapshots,
+        Err(error) => return check_open_error(node, "opening a reader", volume_existed, &error),
+    };
+    let newest_version = Mutex::default();
+    let client_count = world.get_random().generate_number(1..3);
+    join_all((0..client_count).map(|_| run_client(context, &snapshots, &newest_version))).await;
+    if world.get_random().generate_bool(0.7) {
+        snapshots.close().await;
+    }
+}
+
+/// `newest_version` is the newest one that any client of the process has been given.
+async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: &Mutex<Version>) {
+    let (node, world) = (&context.node, context.node.get_world());
+    let (random, lease_duration) = (world.get_random(), world.settings.options.lease_duration);
+    while context.is_running() {
+        let arrived_at = world.get_time();
+        match snapshots.wait_for_latest().await {
+            Ok(directory) => {
+                let previous = std::mem::replace(&mut *newest_version.lock(), directory.version);
+                let version = directory.version;
+                assert!(version >= previous, "backward: version {version} follows {previous}");
+                check_freshness(node, version, arrived_at);
+                let limit = random.choose_value(&[0, 0, 1, 1, 6]) * lease_duration / 4;
+                hold_snapshot(node, snapshots, directory, random.generate_duration(limit)).await;
+            }
+            Err(error) => check_transient_error(node, "wait_for_latest", &error),
+        }
+        if random.generate_bool(0.05) {
+            return;
+        }
+        // The longest interval makes the reader idle.
+        let seconds = random.choose_value(&[1, 1, 1, 3, 3, 3, 3, 10, 10, 60]);
+        sleep(random.generate_duration(Duration::from_secs(seconds))).await;
+    }
+}
+
+fn check_freshness(node: &Node, version: Version, arrived_at: Duration) {
+    let world = node.get_world();
+    let required_at = arrived_at.saturating_sub(MAX_STALENESS);
+    let expected = world.checker.lock().get_completed_version(required_at);
+    if version >= expected {
+        return world.count_event("fresh snapshot");
+    }
+    // Pauses and throttling are no excuse; only requests without a timely reply are.
+    let unreachable_until = node.connection.history.lock().unreachable_until;
+    assert!(
+        unreachable_until.is_some_and(|time| time >= required_at),
+        "freshness: process {} got version {version} at {arrived_at:?}, expected {expected}",
+        node.get_id()
+    );
+    world.count_event("stale snapshot during an outage");
+}
+
+/// Reads a part of `directory` now, and all of it after `duration`.
+async fn hold_snapshot(
+    node: &Node,
+    snapshots: &SnapshotSet,
+    directory: Arc<SnapshotDirectory>,
+    duration: Duration,
+) {
+    let world = node.get_world();
+    let staleness = snapshots.get_freshness().staleness_seconds[&directory.version];
+    let held = Arc::new(HeldSnapshot {
+        directory,
+        connection: node.connection.clone(),
+        confirmed_at: world.get_time().saturating_sub(Duration::from_secs_f64(staleness)),
+    });
+    world.checker.lock().held_snapshots.push(Arc::downgrade(&held));
+    for (delay, read_fraction) in [(Duration::ZERO, 0.1), (duration, 0.5)] {
+        sleep(delay).await;
+        let list_ranges = |size| {
+            let mut ranges = list_written_ranges(size);
+            ranges.retain(|_| world.get_random().generate_bool(read_fraction));
+            ranges
+        };
+        let outcome = check_snapshot(world, &held.directory, list_ranges).await;
+        let is_protected = world.checker.lock().is_protected(&held, world.get_time());
+        match outcome {
+            Ok(()) => world.count_event("snapshot read"),
+            Err(Error::Engine(Corrupt { .. }) | Error::SnapshotReleased(_)) if !is_protected => {
+                world.count_event("failed read of an expired snapshot");
+            }
+            Err(error) => check_transient_error(node, "reading a leased snapshot", &error),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Checks of each manifest, at the instant when it lands.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pailfs_engine::format::{ChunkRef, Manifest, ObjectId, ObjectRecord};
+use pailfs_engine::{ChunkKey, Options};
+use pailfs_vfs::Namespace;
+
+use super::index::apply_layers;
+use crate::bucket::Bucket;
+
+/// The limit on a manifest without its inline objects, for the simulation's options and files.
+const MAX_INDEX_BYTES: u64 = 32 << 10;
+
+/// A manifest, with its indexes decoded.
+#[derive(Default)]
+pub(crate) struct DecodedManifest {
+    pub manifest: Manifest,
+    pub chunks: BTreeMap<ChunkKey, ChunkRef>,
+    pub records: BTreeMap<ObjectId, ObjectRecord>,
+    flushed_chunks: BTreeMap<ChunkKey, ChunkRef>,
+}
+
+impl DecodedManifest {
+    pub fn new(bucket: &Bucket, manifest: Manifest) -> Self {
+        let (flushed, recent) =
+            (manifest.chunks.get_flushed_layers(), manifest.chunks.get_recent_layers());
+        let flushed_chunks = apply_layers(bucket, &manifest, flushed, BTreeMap::new());
+        let chunks = apply_layers(bucket, &manifest, recent, flushed_chunks.clone());
+        let records = apply_layers(bucket, &manifest, &manifest.objects.layers, BTreeMap::new());
+        Self { manifest, chunks, records, flushed_chunks }
+    }
+
+    /// Returns the objects that must exist under their own keys for this version to be readable.
+    pub fn list_required_objects(&self) -> BTreeSet<ObjectId> {
+        let logs = self.chunks.values().map(|chunk| chunk.location.object_id);
+        let logs = logs.filter(|id| !self.manifest.inline_objects.contains_key(id));
+        logs.chain(self.manifest.list_tables().map(|(id, _)| id)).collect()
+    }
+
+    pub fn check_size(&self, byte_count: u64, options: &Options) {
+        let inline_bytes: u64 = self.manifest.inline_objects.values().map(|b| b.len() as u64).sum();
+        assert!(
+            inline_bytes <= options.max_inline_bytes
+                && byte_count - inline_bytes <= MAX_INDEX_BYTES,
+            "manifest size: version {} has {byte_count} bytes, {inline_bytes} of them inline objects; \
+             it lists {} tables and {} recent layers",
+            self.manifest.version,
+            self.manifest.list_tables().count(),
+            self.manifest.chunks.get_recent_layers().len()
+        );
+    }
+
+    /// Compares the liveness records and the usage totals with a recount.
+    pub fn check_liveness(&self) {
+        let Manifest { version, usage, .. } = self.manifest;
+        let mut recount: BTreeMap<ObjectId, u32> = BTreeMap::new();
+        for chunk in self.flushed_chunks.values() {
+            *recount.entry(chunk.location.object_id).or_default() += chunk.location.length;
+        }
+        let live_records = self.records.iter().filter(|(_, record)| record.live_bytes > 0);
+        let recorded: BTreeMap<_, _> = live_records.map(|(id, r)| (*id, r.live_bytes)).collect();
+        assert_eq!(recorded, recount, "liveness: the records of version {version} are on the left");
+        assert_eq!(
+            (usage.chunk_count, usage.live_bytes),
+            (self.flushed_chunks.len() as u64, recount.values().map(|&b| u64::from(b)).sum()),
+            "liveness: the usage of version {version} is on the left"
+        );
+        for chunk in self.chunks.values() {
+            let record = self.records.get(&chunk.location.object_id);
+            assert!(
+                record.is_some_and(|record| record.retired.is_none() && record.added <= version),
+                "liveness: version {version} refers to {chunk:?}, whose object has record {record:?}"
+            );
+        }
+    }
+
+    /// Checks that every chunk lies inside a file of `namespace`.
+    pub fn check_chunk_owners(&self, namespace: &Namespace) {
+        for key in self.chunks.keys() {
+            let is_in_file = namespace.files.values().any(|file| {
+                file.id == key.file_id && key.index < file.grid.count_chunks(file.size)
+            });
+            assert!(
+                is_in_file || namespace.unlinked_files.contains(&key.file_id),
+                "leaked chunk: {key:?} of version {} is in no file",
+                self.manifest.version
+            );
+        }
+    }
+
+    /// Checks that this manifest may follow `previous`.
+    pub fn check_succession(&self, previous: &Self) {
+        let (old, new) = (&previous.manifest, &self.manifest);
+        // Consecutive versions also imply that no body is repeated.
+        assert_eq!(new.version.0, old.version.0 + 1, "fencing: manifest versions are consecutive");
+        let expected_epoch = old.epoch.0 + u64::from(new.writer_id != old.writer_id);
+        assert_eq!(new.epoch.0, expected_epoch, "fencing: wrong epoch in version {}", new.version);
+        if new.sync_version != new.version {
+            let to_hash = |(key, chunk): (&ChunkKey, &ChunkRef)| (*key, chunk.hash);
+            assert!(
+                (new.sync_version, &new.metadata) == (old.sync_version, &old.metadata)
+                    && self.chunks.iter().map(to_hash).eq(previous.chunks.iter().map(to_hash)),
+                "wrong data: version {} changes files and is not a sync",
+                new.version
+            );
+        }
+    }
+
+    /// Returns the names of the code paths that led from `previous` to this manifest.
+    pub fn list_events(&self, previous: &Self) -> impl Iterator<Item = &'static str> + use<> {
+        let (old, new) = (&previous.manifest, &self.manifest);
+        let relocations = self.chunks.iter().filter_map(|(key, chunk)| {
+            previous.chunks.get(key).filter(|old| old.hash == chunk.hash && *old != chunk)
+        });
+        let sources: Vec<ObjectId> = relocations.map(|chunk| chunk.location.object_id).collect();
+        let is_flush = new.chunks.get_flushed_layers().iter().any(|l| l.version == new.version);
+        let is_inherited =
+            |id: &ObjectId| id.epoch < old.epoch && old.inline_objects.contains_key(id);
+        let events = [
+            ("manifest", true),
+            ("takeover", new.epoch > old.epoch && old.epoch.0 > 0),
+            ("chunk table", new.chunks.list_tables().next().is_some()),
+            ("object table", new.objects.list_tables().next().is_some()),
+            ("flush", is_flush),
+            ("flush shared with a sync", is_flush && new.sync_version == new.version),
+            ("flush below a newer layer", is_flush && !new.chunks.get_recent_layers().is_empty()),
+            ("full merge", is_flush && new.chunks.flushed_count == 1),
+            ("partial merge", is_flush && new.chunks.flushed_count > 1),
+            ("inline object", !new.inline_objects.is_empty()),
+            ("inherited inline object", new.inline_objects.keys().any(|id| id.epoch < new.epoch)),
+            ("compaction", is_flush && !sources.is_empty()),
+            ("compaction of an inherited object", is_flush && sources.iter().any(is_inherited)),
+        ];
+        events.into_iter().filter(|(_, has_occurred)| *has_occurred).map(|(name, _)| name)
+    }
+}

@@ -1,0 +1,24 @@
+//! Deterministic simulation of the real store, engine and file layers.
+//!
+//! All processes of a run share one thread, a paused clock and an in-memory bucket. A seed
+//! determines the options, the workload, the faults and the order of tasks.
+
+mod actors;
+mod bucket;
+mod checker;
+mod model;
+mod network;
+mod random;
+mod recovery;
+mod scenario;
+mod scheduler;
+mod script;
+mod seeds;
+mod session;
+mod world;
+
+pub use scenario::run_simulation;
+pub use script::{Step, run_script};
+pub use seeds::{Summary, run_seeds};
+pub use session::Operation;
+pub use world::{Coverage, Report};

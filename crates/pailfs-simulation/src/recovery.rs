@@ -1,0 +1,154 @@
+//! What must hold once the faults have ended: takeover in bounded time, no lost sync, and a
+//! bucket that converges to the space bound.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use pailfs_engine::format::{ObjectId, ObjectRecord};
+use pailfs_store::PROBE_PREFIX;
+use pailfs_vfs::{Result, SnapshotSet};
+use tokio::time::{sleep, timeout};
+
+use crate::actors::writer::{check_writer_error, commit_continuously, list_written_ranges};
+use crate::script::check_snapshot;
+use crate::session::Session;
+use crate::world::World;
+
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_SPACE_RATIO: f64 = 1.3;
+/// The rounds of maintenance that may follow the last release, besides those of the orphan sweep.
+const MAX_ROUND_COUNT: u32 = 5;
+/// A writer is idle if it has published nothing for this many rounds.
+const IDLE_ROUND_COUNT: u32 = 3;
+/// The intervals of the simulation are so short that the requests of a round can exceed them.
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(3);
+const MAX_IDLE_LAYER_COUNT: usize = 6;
+/// Longer than the age at which an abandoned probe object is deleted.
+const STORE_CLOCK_JUMP: Duration = Duration::from_secs(2 * 60 * 60);
+
+/// `sessions` are the writers that were open at the end of the faults.
+pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -> Result<()> {
+    let mut survivor = None;
+    for mut session in sessions {
+        match session.sync_all_files().await {
+            Ok(()) => assert!(survivor.replace(session).is_none(), "fencing: two writers synced"),
+            Err(error) => check_writer_error(&session, &error),
+        }
+    }
+    let mut session = match survivor {
+        Some(session) => session,
+        None => Session::open(&world.start_node(0.0)).await?,
+    };
+    if world.get_random().generate_bool(0.25) {
+        session = take_over_busy_writer(world, session).await?;
+    }
+    session.close_files().await?;
+    session.sync_all_files().await?;
+
+    let volume = world.start_node(0.0).volume;
+    for named in volume.list_named_snapshots().await? {
+        if !named.is_confirmed || world.get_random().generate_bool(0.5) {
+            volume.delete_named_snapshot(&named.name).await?;
+        }
+    }
+    let lease_lifetime = world.settings.options.lease_duration * 4 / 3 + Duration::from_secs(3);
+    wait_for_convergence(world, lease_lifetime, false).await;
+    if world.bucket.lock().objects.keys().any(|key| key.starts_with(PROBE_PREFIX)) {
+        world.bucket.lock().clock_offset += STORE_CLOCK_JUMP;
+        wait_for_convergence(world, Duration::ZERO, true).await;
+    }
+
+    let snapshots = SnapshotSet::open(&volume).await?;
+    let directory = snapshots.wait_for_latest().await?;
+    let expected = world.checker.lock().get_completed_version(world.get_time());
+    assert!(directory.version >= expected, "freshness: a new reader misses version {expected}");
+    check_snapshot(world, &directory, list_written_ranges).await?;
+    session.check_files(list_written_ranges).await
+}
+
+async fn take_over_busy_writer(world: &Arc<World>, mut incumbent: Session) -> Result<Session> {
+    let node = world.start_node(0.0);
+    let open = async {
+        let opened = timeout(TAKEOVER_TIMEOUT, Session::open(&node)).await;
+        opened.expect("progress: a takeover from a busy writer ends within TAKEOVER_TIMEOUT")
+    };
+    let (outcome, session) = join(commit_continuously(&mut incumbent, usize::MAX), open).await;
+    check_writer_error(&incumbent, &outcome.expect_err("only an error ends the commits"));
+    world.count_event("takeover from a busy writer");
+    session
+}
+
+/// Waits until the writer is idle and the bucket holds no garbage. Leases expire within
+/// `release_delay`.
+async fn wait_for_convergence(world: &World, release_delay: Duration, includes_probes: bool) {
+    let interval = world.settings.options.maintenance_interval;
+    // A round lists at least two pages, which are half full on average. The sweep can be just
+    // past an orphan, and the pages can be shorter than average.
+    let sweep_round_count = 3 * world.bucket.lock().objects.len() / world.settings.max_page_size;
+    let round_count = MAX_ROUND_COUNT + IDLE_ROUND_COUNT + sweep_round_count as u32;
+    let deadline = world.get_time() + release_delay + (interval + MAX_ROUND_DURATION) * round_count;
+    let (mut version, mut idle_round_count) = (None, 0);
+    loop {
+        sleep(interval).await;
+        let current = Some(world.checker.lock().head.manifest.version);
+        idle_round_count = if current == version { idle_round_count + 1 } else { 0 };
+        version = current;
+        let defect = match idle_round_count {
+            ..IDLE_ROUND_COUNT => Some("the idle writer keeps publishing".into()),
+            _ => find_garbage(world, includes_probes).or_else(|| find_excess_space(world)),
+        };
+        let Some(defect) = defect else { return };
+        assert!(world.get_time() < deadline, "convergence: {defect}");
+    }
+}
+
+/// Describes an object or a liveness record that nothing needs.
+fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
+    let (bucket, checker) = (world.bucket.lock(), world.checker.lock());
+    let (manifest, records) = (&checker.head.manifest, &checker.head.records);
+    let is_needed = |record: &ObjectRecord| match record.retired {
+        None => record.live_bytes > 0,
+        Some(retired) => {
+            checker.named_versions.values().any(|v| (record.added..retired).contains(v))
+        }
+    };
+    let is_listed = |id: ObjectId| manifest.list_tables().any(|(table_id, _)| table_id == id);
+    let lease_count = bucket.objects.keys().filter(|key| key.starts_with("leases/")).count();
+    let garbage_key = bucket.objects.keys().find(|key| match checker.parse_key(key) {
+        Some(id) => !is_listed(id) && !records.get(&id).is_some_and(is_needed),
+        None if key.starts_with("leases/") => lease_count > 1,
+        // The current round's own probe has a recent timestamp.
+        None if key.starts_with(PROBE_PREFIX) => {
+            let age =
+                bucket.get_time(world.get_time()).duration_since(bucket.objects[*key].modified_at);
+            includes_probes && age.is_ok_and(|age| age > STORE_CLOCK_JUMP / 2)
+        }
+        None => false,
+    });
+    let garbage_record = records.iter().find(|(_, record)| !is_needed(record));
+    let described_key = garbage_key.map(|key| format!("the object {key} remains"));
+    described_key.or(garbage_record.map(|record| format!("the record {record:?} remains")))
+}
+
+/// The chunks of the simulation are tiny, so the space bound is applied to chunk data, and the
+/// indexes are bounded by their number of entries.
+fn find_excess_space(world: &World) -> Option<String> {
+    let checker = world.checker.lock();
+    let (head, manifest) = (&checker.head, &checker.head.manifest);
+    let live_bytes: u64 = head.chunks.values().map(|chunk| u64::from(chunk.location.length)).sum();
+    let in_use = head.records.values().filter(|record| record.retired.is_none());
+    let stored_bytes: u64 = in_use.map(|record| u64::from(record.data_bytes)).sum();
+    let entry_count: u64 = manifest.chunks.layers.iter().map(|layer| layer.count_entries()).sum();
+    let layer_count = manifest.chunks.layers.len().max(manifest.objects.layers.len());
+    if stored_bytes as f64 > live_bytes as f64 * MAX_SPACE_RATIO {
+        Some(format!("{stored_bytes} bytes are stored for {live_bytes} live bytes"))
+    } else if entry_count > 3 * head.chunks.len() as u64 {
+        Some(format!("the index has {entry_count} entries for {} chunks", head.chunks.len()))
+    } else if layer_count > MAX_IDLE_LAYER_COUNT {
+        Some(format!("an index has {layer_count} layers"))
+    } else {
+        let inherited = manifest.inline_objects.keys().find(|id| id.epoch < manifest.epoch);
+        inherited.map(|id| format!("the inherited object {id:?} remains inline"))
+    }
+}

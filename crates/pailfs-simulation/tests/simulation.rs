@@ -1,0 +1,63 @@
+//! The quick set of seeds, and the seeds that have failed in the past.
+
+use pailfs_simulation::{run_seeds, run_simulation};
+
+const QUICK_SEED_COUNT: u64 = 400;
+
+/// A change to the product or to the scenario changes the run of a seed, so each bug also has a
+/// mutation in `scripts/test-mutations`.
+const REGRESSION_SEEDS: &[u64] = &[0, 1, 2, 4, 7, 99, 204, 248, 469, 2321];
+
+/// The quick set must reach each of these, or its checks would prove nothing about them.
+const REQUIRED_EVENTS: &[&str] = &[
+    "chunk table",
+    "object table",
+    "full merge",
+    "partial merge",
+    "flush below a newer layer",
+    "flush shared with a sync",
+    "inline object",
+    "inherited inline object",
+    "compaction",
+    "compaction of an inherited object",
+    "delete of a retired object",
+    "delete of an older orphan",
+    "delete of an orphan of the current epoch",
+    "standalone delete",
+    "named snapshot",
+    "named snapshot read",
+    "takeover",
+    "takeover from a busy writer",
+    "fenced sync",
+    "sync overlapping a takeover",
+    "sync with an unknown outcome",
+    "failed read of an expired snapshot",
+    "stale snapshot during an outage",
+];
+
+#[test]
+fn quick_seeds_pass_and_reach_every_code_path() {
+    let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
+    let summary = run_seeds(0..QUICK_SEED_COUNT, thread_count, 1);
+    assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
+    for event in REQUIRED_EVENTS {
+        assert!(summary.coverage.contains_key(*event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn regression_seeds_pass() {
+    for &seed in REGRESSION_SEEDS {
+        println!("seed {seed}");
+        run_simulation(seed, false);
+    }
+}
+
+#[test]
+fn a_seed_determines_its_run() {
+    let reports: Vec<_> = (0..20).map(|seed| run_simulation(seed, false)).collect();
+    for (seed, report) in (0..).zip(&reports) {
+        assert_eq!(run_simulation(seed, false), *report, "seed {seed}");
+    }
+    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}
