@@ -73,8 +73,8 @@ async fn take_over_busy_writer(world: &Arc<World>, mut incumbent: Session) -> Re
         let opened = timeout(TAKEOVER_TIMEOUT, Session::open(&node)).await;
         opened.expect("progress: a takeover from a busy writer ends within TAKEOVER_TIMEOUT")
     };
-    let (outcome, session) = join(commit_continuously(&mut incumbent, usize::MAX), open).await;
-    check_writer_error(&incumbent, &outcome.expect_err("only an error ends the commits"));
+    let (Err(error), session) = join(commit_continuously(&mut incumbent), open).await;
+    check_writer_error(&incumbent, &error);
     world.count_event("takeover from a busy writer");
     session
 }

@@ -32,6 +32,8 @@ pub(crate) struct Settings {
     pub options: Options,
     /// The limit on the latency in one direction, without faults.
     pub max_latency: Duration,
+    /// How far a latency can be below `max_latency`.
+    pub max_jitter: Duration,
     pub max_page_size: usize,
     /// The number of blocks of a file that writers use.
     pub block_count: u64,
@@ -52,8 +54,15 @@ impl Settings {
             table_entry_count: random.choose_value(&[4, 16, 100]),
         };
         let max_latency = Duration::from_millis(random.choose_value(&[20, 75]));
+        let max_jitter = max_latency * random.choose_value(&[1, 7, 7]) / 10;
         let max_page_size = random.choose_value(&[12, 60, 1000]);
-        Self { options, max_latency, max_page_size, block_count: random.choose_value(&[4, 10, 24]) }
+        Self {
+            options,
+            max_latency,
+            max_jitter,
+            max_page_size,
+            block_count: random.choose_value(&[4, 10, 24]),
+        }
     }
 }
 
@@ -128,8 +137,7 @@ impl World {
     }
 
     pub(crate) fn generate_latency(&self) -> Duration {
-        let limit = self.settings.max_latency;
-        limit / 3 + self.get_random().generate_duration(limit * 2 / 3)
+        self.settings.max_latency - self.get_random().generate_duration(self.settings.max_jitter)
     }
 
     /// Returns a duration on the scale of a round trip, a round of maintenance or a lease.

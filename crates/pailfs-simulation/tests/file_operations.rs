@@ -61,6 +61,20 @@ fn generate_step() -> impl Strategy<Value = Step> {
     ]
 }
 
+/// The checker limits the size of every manifest that lands.
+#[test]
+fn manifest_size_is_bounded_over_many_commits() {
+    let mut steps = vec![Step::Apply(Operation::Open { name: "x.duckdb.wal" })];
+    for seed in 0..2000 {
+        let offset = Some(HEADER_BYTES + seed % 20 * (32 << 10));
+        steps.push(Step::Apply(Operation::Write { handle: 0, offset, length: 100, seed }));
+        steps.push(Step::Sync(0, Vec::new()));
+    }
+    for seed in 0..4 {
+        assert_eq!(run_script(seed, &steps).coverage["sync"], 2000);
+    }
+}
+
 proptest! {
     // PROPTEST_CASES sets the number of cases.
     #![proptest_config(ProptestConfig {

@@ -2,6 +2,7 @@
 //!
 //! Writes are short and start near a chunk boundary, so a file has many chunks and few bytes.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use pailfs_engine::Error::{Corrupt, Fenced};
@@ -123,20 +124,13 @@ async fn run_workload(context: &Context, session: &mut Session) -> Result<()> {
     Ok(())
 }
 
-/// Appends to a write-ahead log and syncs it, with no interval, until a sync fails.
-pub(crate) async fn commit_continuously(
-    session: &mut Session,
-    max_sync_count: usize,
-) -> Result<()> {
+/// Rewrites a write-ahead log and syncs it, with no interval, until an operation fails.
+pub(crate) async fn commit_continuously(session: &mut Session) -> Result<Infallible> {
     let world = session.node.get_world().clone();
     session.close_files().await?;
     session.apply_operation(&Operation::Open { name: "x.duckdb.wal" }).await?;
-    for index in 0..max_sync_count {
-        if index.is_multiple_of(8) {
-            session.apply_operation(&Operation::SetSize { handle: 0, size: 0 }).await?;
-        }
-        session.apply_operation(&generate_write(world.get_random(), 0, None)).await?;
+    loop {
+        session.apply_operation(&generate_write(world.get_random(), 0, Some(0))).await?;
         session.sync_file(0, &[]).await?;
     }
-    Ok(())
 }

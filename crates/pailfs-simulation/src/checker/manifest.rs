@@ -2,15 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pailfs_engine::format::{ChunkRef, Manifest, ObjectId, ObjectRecord};
+use pailfs_engine::format::{ChunkRef, Index, Key, Manifest, ObjectId, ObjectRecord, encode_value};
 use pailfs_engine::{ChunkKey, Options};
 use pailfs_vfs::Namespace;
 
 use super::index::apply_layers;
 use crate::bucket::Bucket;
 
-/// The limit on a manifest without its inline objects, for the simulation's options and files.
-const MAX_INDEX_BYTES: u64 = 32 << 10;
+/// The limit on a manifest without its inline objects and table references.
+const MAX_OTHER_BYTES: u64 = 24 << 10;
+const MAX_FLUSHED_LAYER_COUNT: usize = 10;
+
+/// Returns the size of the table references of `index`, and checks that it has no excess tables.
+fn measure_tables<K: Key, V>(index: &Index<K, V>, options: &Options) -> u64 {
+    let layer_count = index.flushed_count;
+    assert!(layer_count <= MAX_FLUSHED_LAYER_COUNT, "manifest size: {layer_count} flushed layers");
+    for layer in &index.layers {
+        let max_table_count = layer.count_entries().div_ceil(options.table_entry_count as u64);
+        assert!(layer.tables.len() as u64 <= max_table_count, "manifest size: tables are not full");
+    }
+    index.list_tables().map(|table| encode_value(table).len() as u64).sum()
+}
 
 /// A manifest, with its indexes decoded.
 #[derive(Default)]
@@ -38,16 +50,16 @@ impl DecodedManifest {
         logs.chain(self.manifest.list_tables().map(|(id, _)| id)).collect()
     }
 
+    /// Only the list of tables may grow, by one reference for each `table_entry_count` entries.
     pub fn check_size(&self, byte_count: u64, options: &Options) {
-        let inline_bytes: u64 = self.manifest.inline_objects.values().map(|b| b.len() as u64).sum();
+        let Manifest { version, chunks, objects, inline_objects, .. } = &self.manifest;
+        let inline_bytes: u64 = inline_objects.values().map(|body| body.len() as u64).sum();
+        let table_bytes = measure_tables(chunks, options) + measure_tables(objects, options);
         assert!(
             inline_bytes <= options.max_inline_bytes
-                && byte_count - inline_bytes <= MAX_INDEX_BYTES,
-            "manifest size: version {} has {byte_count} bytes, {inline_bytes} of them inline objects; \
-             it lists {} tables and {} recent layers",
-            self.manifest.version,
-            self.manifest.list_tables().count(),
-            self.manifest.chunks.get_recent_layers().len()
+                && byte_count - inline_bytes - table_bytes <= MAX_OTHER_BYTES,
+            "manifest size: version {version} has {byte_count} bytes, of which {inline_bytes} are \
+             inline objects and {table_bytes} are table references"
         );
     }
 
