@@ -25,8 +25,9 @@ use crate::{Error, Result, Snapshot, Volume};
 const INTERVALS_UNTIL_IDLE: u32 = 30;
 /// An idle reader polls once in this many intervals.
 const INTERVALS_PER_IDLE_POLL: u32 = 10;
-/// Polls overlap, so that one that hangs does not delay the next.
-const MAX_CONCURRENT_POLLS: usize = 3;
+/// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
+/// themselves, so only this many of them run.
+const MAX_THROTTLED_POLLS: usize = 3;
 /// While the store is unreachable, waiting callers start a new poll this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a caller waits for such a poll, at least, before it accepts the old head.
@@ -219,7 +220,7 @@ impl Poller {
         let mut state = self.state.lock();
         let now = self.volume.get_time();
         let is_saturated =
-            state.running_count >= MAX_CONCURRENT_POLLS && self.volume.store.is_reachable();
+            state.running_count >= MAX_THROTTLED_POLLS && self.volume.store.is_throttling();
         let is_running = state.running_count > 0 && now - state.last_started_at <= max_age;
         if is_saturated
             || is_running

@@ -36,7 +36,9 @@ pub(crate) struct Health(Mutex<State>);
 #[derive(Default)]
 struct State {
     metrics: StoreMetrics,
+    answer_count: u64,
     consecutive_failures: u32,
+    is_throttling: bool,
     last_error: Option<String>,
     latency: Option<Duration>,
 }
@@ -53,6 +55,7 @@ impl Health {
     pub fn record_outcome(&self, error: Option<&StoreError>) {
         let mut state = self.0.lock();
         let was_reachable = state.consecutive_failures < FAILURES_UNTIL_UNREACHABLE;
+        state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
         state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
@@ -62,12 +65,20 @@ impl Health {
             }
             return;
         }
-        state.metrics.throttled_requests +=
-            u64::from(matches!(error, Some(StoreError::Throttled(_))));
+        state.metrics.throttled_requests += u64::from(state.is_throttling);
+        state.answer_count += 1;
         state.consecutive_failures = 0;
         if !was_reachable {
             tracing::info!("the store is reachable again");
         }
+    }
+
+    pub fn count_answers(&self) -> u64 {
+        self.0.lock().answer_count
+    }
+
+    pub fn is_throttling(&self) -> bool {
+        self.0.lock().is_throttling
     }
 
     pub fn get_last_error(&self) -> Option<String> {

@@ -1,12 +1,12 @@
 //! Admission, timeouts, hedging and backoff: everything between a call and its attempts.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::Health;
 use crate::limiter::Limiter;
@@ -20,13 +20,15 @@ const MIN_BYTES_PER_SECOND: f64 = 2e6;
 /// An attempt that is slower than this many bytes a second is hedged.
 const HEDGE_BYTES_PER_SECOND: f64 = 10e6;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Requests up to this size measure the store's latency, not its bandwidth.
 const MAX_LATENCY_SAMPLE_BYTES: u64 = 512 << 10;
 
 /// Which requests yield to which.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
-    /// Polls, lease renewals and commits: never queued, with short timeouts and short backoff.
+    /// Polls, lease renewals and commits: never queued, hedged repeatedly, and with short backoff.
     Control,
     /// Data that a caller is waiting for.
     Foreground,
@@ -39,17 +41,24 @@ pub enum Priority {
 pub struct RetryPolicy {
     /// No new attempt starts once the call has been failing for this long.
     pub timeout: Duration,
+    /// How long an attempt waits for its reply, beside the time to transfer its body.
+    pub reply_timeout: Duration,
     /// Whether to retry refusals too. Credentials that worked before usually come back.
     pub retry_rejections: bool,
 }
 
 impl RetryPolicy {
     /// For start-up and one-shot commands, where a wrong setting must be reported quickly.
-    pub const FAIL_FAST: Self = Self { timeout: Duration::from_secs(4), retry_rejections: false };
+    pub const FAIL_FAST: Self = Self {
+        timeout: Duration::from_secs(4),
+        reply_timeout: Duration::from_secs(6),
+        retry_rejections: false,
+    };
 
     /// For a process that has already reached the store with its current settings.
     pub const fn persist_for(timeout: Duration) -> Self {
-        Self { timeout, retry_rejections: true }
+        // A store that is slower than this could not keep a reader within 15 s of the writer.
+        Self { timeout, reply_timeout: Duration::from_secs(12), retry_rejections: true }
     }
 }
 
@@ -97,25 +106,37 @@ impl Executor {
             Priority::Background => self.background.acquire().await.ok(),
             _ => None,
         };
-        // Tokio's clock stops during suspension, so a suspended machine does not use up its
-        // timeout. The first failure never ends a call, for the same reason after SIGSTOP.
-        let started_at = tokio::time::Instant::now();
+        let transfer_time =
+            Duration::from_secs_f64(call.expected_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let mut attempt_timeout = call.policy.reply_timeout + transfer_time;
+        let mut elapsed = Duration::ZERO;
         let mut attempt_index = 0;
         loop {
-            let error = match self.run_attempt(call, attempt_index, &send).await {
+            let (started_at, answer_count) = (Instant::now(), self.health.count_answers());
+            let error = match self.run_attempt(call, attempt_timeout, &send).await {
                 Err(error) if !error.is_definite() => error,
                 answer => return answer,
             };
+            // A pause of this process must not use up the call's timeout.
+            elapsed += started_at.elapsed().min(attempt_timeout);
             let call_timeout = match error {
                 StoreError::Rejected(_) if !call.policy.retry_rejections => return Err(error),
                 StoreError::Throttled(_) => call.policy.timeout.max(MIN_THROTTLING_TIMEOUT),
                 _ => call.policy.timeout,
             };
-            if attempt_index > 0 && started_at.elapsed() >= call_timeout {
+            if elapsed >= call_timeout {
                 return Err(error);
             }
+            // If other requests were answered meanwhile, the link is slow and not down.
+            if started_at.elapsed() >= attempt_timeout
+                && self.health.count_answers() != answer_count
+            {
+                attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
+            }
             tracing::debug!(%error, attempt_index, "retrying a request");
-            sleep(self.choose_backoff(call.priority, attempt_index)).await;
+            let backoff = self.choose_backoff(call.priority, attempt_index);
+            sleep(backoff).await;
+            elapsed += backoff;
             attempt_index += 1;
         }
     }
@@ -126,19 +147,20 @@ impl Executor {
         Duration::from_millis(1 + self.platform.generate_random() % limit_ms)
     }
 
-    async fn run_attempt<T, F>(&self, call: Call, index: u32, send: &impl Fn() -> F) -> Result<T>
+    async fn run_attempt<T, F>(
+        &self,
+        call: Call,
+        limit: Duration,
+        send: &impl Fn() -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let limiter = if call.is_write { &self.writes } else { &self.reads };
-        let (_permit, base_timeout) = match call.priority {
-            Priority::Control => (None, Duration::from_secs(2)),
-            _ => (Some(limiter.acquire().await), Duration::from_secs(5)),
+        let _permit = match call.priority {
+            Priority::Control => None,
+            _ => Some(limiter.acquire().await),
         };
-        // The timeout grows with each attempt, so that a slow link still makes progress.
-        let transfer_time =
-            Duration::from_secs_f64(call.expected_bytes as f64 / MIN_BYTES_PER_SECOND);
-        let limit = base_timeout * (1 + index.min(2)) + transfer_time * (1 << index.min(4));
         let started_at = self.platform.get_time();
         let result = timeout(limit, self.send_hedged(call, limiter, send)).await;
         let result = result.unwrap_or_else(|_| {
@@ -159,7 +181,8 @@ impl Executor {
         result
     }
 
-    /// Sends the request, and a duplicate if the first is slow. The first definite answer wins.
+    /// Sends the request, and duplicates while it is slow. The first definite answer wins. A slow
+    /// request is not cancelled, since on a slow store it is the one that completes first.
     async fn send_hedged<T, F>(
         &self,
         call: Call,
@@ -170,27 +193,28 @@ impl Executor {
         F: Future<Output = Result<T>>,
     {
         self.health.update_metrics(|metrics| metrics.requests += 1);
-        let delay = (self.health.get_latency() * 5 / 2).max(MIN_HEDGE_DELAY)
+        let mut delay = (self.health.get_latency() * 5 / 2).max(MIN_HEDGE_DELAY)
             + Duration::from_secs_f64(call.expected_bytes as f64 / HEDGE_BYTES_PER_SECOND);
-        let mut original = pin!(send());
-        if let Ok(result) = timeout(delay, &mut original).await {
-            return result;
-        }
-        if !call.may_hedge || (call.priority != Priority::Control && !limiter.has_spare_capacity())
-        {
-            return original.await;
-        }
-        self.health.update_metrics(|metrics| {
-            metrics.requests += 1;
-            metrics.hedged_requests += 1;
-        });
-        match select(original, pin!(send())).await {
-            Either::Left((Err(error), other)) | Either::Right((Err(error), other))
-                if !error.is_definite() =>
-            {
-                other.await
+        let is_control = call.priority == Priority::Control;
+        // A caller that wants one attempt overlaps its own calls.
+        let mut may_hedge = call.may_hedge && !call.policy.timeout.is_zero();
+        let mut requests = FuturesUnordered::from_iter([send()]);
+        loop {
+            match timeout(delay, requests.select_next_some()).await {
+                Ok(Err(error)) if !error.is_definite() && !requests.is_empty() => {}
+                Ok(result) => return result,
+                Err(_) if may_hedge && (is_control || limiter.has_spare_capacity()) => {
+                    self.health.update_metrics(|metrics| {
+                        metrics.requests += 1;
+                        metrics.hedged_requests += 1;
+                    });
+                    requests.push(send());
+                    // More copies of a data request would add to the congestion that slows it.
+                    may_hedge = is_control;
+                }
+                Err(_) => {}
             }
-            Either::Left((answer, _)) | Either::Right((answer, _)) => answer,
+            delay = delay.max(REPEATED_HEDGE_DELAY);
         }
     }
 }

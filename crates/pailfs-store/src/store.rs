@@ -62,6 +62,11 @@ impl Store {
         self.executor.health.is_reachable()
     }
 
+    /// Returns whether the most recent request was throttled.
+    pub fn is_throttling(&self) -> bool {
+        self.executor.health.is_throttling()
+    }
+
     /// Returns the error of the most recent request, if it failed or was throttled.
     pub fn get_last_error(&self) -> Option<String> {
         self.executor.health.get_last_error()
