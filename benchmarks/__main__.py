@@ -15,7 +15,7 @@ from typing import Any
 
 import duckdb
 
-from benchmarks import cold_start, commit, dashboard, engine_shape, load, scan, sync
+from benchmarks import cold_start, commit, dashboard, engine_shape, load, scan, sync, tail
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report
 from testkit.mount import REPOSITORY_ROOT
@@ -29,6 +29,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "scan": scan.measure_scan,
     "cold-start": cold_start.measure_cold_start,
     "uuid-ingest": dashboard.measure_uuid_ingest,
+    "latency-tail": tail.measure_latency_tail,
     "engine-shape": engine_shape.measure_engine_shape,
 }
 _QUICK_SCALE = 0.1
@@ -63,7 +64,12 @@ def _parse_arguments() -> argparse.Namespace:
     add("--time-scale", type=_parse_scale, help="multiplies durations and sample counts")
     add("--quick", action="store_true", help=f"both scales default to {_QUICK_SCALE}, not 1")
     add("--repeats", type=int, default=3, help="runs of each single-shot measurement (default: 3)")
-    add("--no-peers", action="store_true", help="skip SlateDB, httpfs and DuckLake; keep floors")
+    add(
+        "--no-peers",
+        action="store_true",
+        help="skip SlateDB, httpfs, DuckLake, the local UUID run",
+    )
+    add("--latency-ms", type=int, nargs=2, default=(50, 150), help="MIN MAX (default: 50 150)")
     add("--cold-cache", action="store_true", help="dashboard: do not preload the readers' cache")
     add("--work-dir", type=Path, default=work_directory, help="keeps generated inputs and peers")
     add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")
@@ -80,6 +86,7 @@ def _build_options(arguments: argparse.Namespace) -> Options:
         repeat_count=max(arguments.repeats, 1),
         with_peers=not arguments.no_peers,
         cold_cache=arguments.cold_cache,
+        latency_ms=tuple(arguments.latency_ms),
         work_directory=arguments.work_dir.resolve(),
         scratch_directory=arguments.scratch_dir.resolve(),
         store_directory=(arguments.store_dir or arguments.scratch_dir).resolve(),

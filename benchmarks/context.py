@@ -34,6 +34,7 @@ class Options:
     repeat_count: int
     with_peers: bool
     cold_cache: bool
+    latency_ms: tuple[int, int]
     work_directory: Path
     scratch_directory: Path
     store_directory: Path
@@ -103,7 +104,7 @@ def open_context(name: str, options: Options) -> Iterator[Context]:
         directory.mkdir(parents=True, exist_ok=True)
     with (
         tempfile.TemporaryDirectory(prefix="benchmark-", dir=options.scratch_directory) as scratch,
-        Store(data_directories=[options.store_directory]) as store,
+        Store(latency_ms=options.latency_ms, data_directories=[options.store_directory]) as store,
     ):
         yield Context(options, store, Path(scratch), output_directory)
 
@@ -117,6 +118,12 @@ def parse_peak_rss(process_status: str) -> float:
 def read_peak_rss(pid: int) -> float:
     """Return the peak resident set size of a running process, in MiB."""
     return parse_peak_rss(Path(f"/proc/{pid}/status").read_text())
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Return the user and system CPU time of a running process."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def compute_file_digests(path: Path) -> list[bytes]:

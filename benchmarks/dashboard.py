@@ -31,6 +31,7 @@ class _Scenario:
     key_type: KeyType
     reader_count: int
     requests_per_reader_second: float
+    with_local: bool
 
 
 @dataclass(frozen=True)
@@ -42,7 +43,7 @@ class _Subject:
 
 def measure_dashboard(context: Context, report: Report) -> None:
     """Dashboard latency, commit latency, staleness and store requests during ingest."""
-    _run_scenario(context, report, _Scenario("sequential", 7, 5.0))
+    _run_scenario(context, report, _Scenario("sequential", 7, 5.0, with_local=True))
     report.add_ratio_target("request p99", "local", 0.5)
     report.add_ratio_target("request p50", "local", 1.2)
     report.add_limit_target("staleness p99", 3_000)
@@ -50,7 +51,7 @@ def measure_dashboard(context: Context, report: Report) -> None:
 
 def measure_uuid_ingest(context: Context, report: Report) -> None:
     """Ingest with a random UUID primary key, under a light dashboard load."""
-    _run_scenario(context, report, _Scenario("uuid", 2, 1.0))
+    _run_scenario(context, report, _Scenario("uuid", 2, 1.0, with_local=context.options.with_peers))
     # The slack allows for one commit that is in progress at the end of the run.
     report.add_limit_target("mean commit interval", _COMMIT_INTERVAL_SECONDS * 1.02)
     report.add_limit_target("staleness max", 15_000)
@@ -73,8 +74,11 @@ def _run_scenario(context: Context, report: Report, scenario: _Scenario) -> None
         interval = max(round(_CHECKPOINT_INTERVAL_COMMITS * options.time_scale), 2)
         writer_arguments.append(f"--checkpoint-every={interval}")
         report.parameters["checkpoint_interval_commits"] = interval
-    targets = copy_zinfandel_database(context, row_count, scenario.key_type)
-    local_replica.publish_copy(Path(targets["local"]), 0, is_checkpointed=True)
+    targets = copy_zinfandel_database(
+        context, row_count, scenario.key_type, with_local=scenario.with_local
+    )
+    if scenario.with_local:
+        local_replica.publish_copy(Path(targets["local"]), 0, is_checkpointed=True)
 
     with WorkloadRunner(context) as runner:
         if not options.cold_cache:
@@ -104,13 +108,13 @@ def _preload_reader_cache(runner: WorkloadRunner, url: str) -> None:
 def _start_subjects(
     runner: WorkloadRunner, scenario: _Scenario, targets: dict[str, str], arguments: list[str]
 ) -> list[_Subject]:
-    """Start both subjects, and wait until their start-up is over."""
-    replica_path = local_replica.get_replica_path(Path(targets["local"]))
+    """Start a subject for each of `targets`, and wait until their start-up is over."""
     subjects = []
-    for name, reader_target, module in (
-        ("pailfs", targets["pailfs"], "zinfandel"),
-        ("local", replica_path, local_replica.__name__),
-    ):
+    for name, reader_target in targets.items():
+        module = "zinfandel"
+        if name == "local":
+            reader_target = str(local_replica.get_replica_path(Path(reader_target)))
+            module = local_replica.__name__
         writer = runner.start_client(
             f"{name}-writer", "writer", "write", targets[name], *arguments, module=module
         )

@@ -60,7 +60,9 @@ def prepare_zinfandel_database(options: Options, row_count: int, key_type: KeyTy
     return prepare_directory(options, name, load_database) / DATABASE_FILE_NAME
 
 
-def copy_zinfandel_database(context: Context, row_count: int, key_type: KeyType) -> dict[str, str]:
+def copy_zinfandel_database(
+    context: Context, row_count: int, key_type: KeyType, *, with_local: bool = True
+) -> dict[str, str]:
     """Put one database in a volume and in a local file. Return the target of each subject.
 
     The volume is filled by the store client `writer`, whose cache therefore starts warm.
@@ -68,6 +70,8 @@ def copy_zinfandel_database(context: Context, row_count: int, key_type: KeyType)
     source = prepare_zinfandel_database(context.options, row_count, key_type)
     url = context.store.get_url("zinfandel")
     context.upload_database(source, url, "writer")
+    if not with_local:
+        return {"pailfs": url}
     return {"pailfs": url, "local": str(shutil.copy(source, context.directory))}
 
 
@@ -88,6 +92,20 @@ def prepare_tpch_directory(options: Options) -> Path:
             connection.execute(";".join(build_tpch_load_statements(directory)))
 
     return prepare_directory(options, f"tpch-{scale_factor:g}", generate_tables)
+
+
+def prepare_tpch_database(options: Options, duckdb_version: str) -> Path:
+    """Return the TPC-H database as written by `duckdb_version`, which may not read newer files."""
+    source_directory = prepare_tpch_directory(options)
+
+    def load_tables(directory: Path) -> None:
+        python = prepare_virtual_environment(options, f"duckdb=={duckdb_version}") / "bin/python"
+        program = "import duckdb, sys; duckdb.connect(sys.argv[1]).execute(sys.argv[2]).close()"
+        statements = ";".join(build_tpch_load_statements(source_directory))
+        subprocess.run([python, "-c", program, directory / TPCH_FILE_NAME, statements], check=True)
+
+    name = f"{source_directory.name}-duckdb-{duckdb_version}"
+    return prepare_directory(options, name, load_tables) / TPCH_FILE_NAME
 
 
 def build_tpch_load_statements(directory: Path) -> list[str]:

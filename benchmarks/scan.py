@@ -1,19 +1,28 @@
 """TPC-H Q1, Q3 and Q6, each in a new process.
 
 A cold time starts with an empty cache, and includes the mount and the attach. A warm time is that
-of a second process on the same mount, with and without its open. The bytes needed are those that
-DuckDB reads from a local file without prefetch. Every subject's rows must equal the local file's.
+of a new process on the same mount, with plain `ATTACH` as on the local file, or with `open_reader`,
+which also confirms freshness with one round trip. The bytes needed are those that DuckDB reads from
+a local file without prefetch. Every subject's rows must equal the local file's.
 """
 
 import shutil
 from pathlib import Path
 
 from benchmarks import datasets, sql_process
-from benchmarks.context import MEGABYTE, Context, read_peak_rss
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_peak_rss
 from benchmarks.report import Report
 from benchmarks.sql_process import DUCKLAKE_VERSION, HTTPFS_VERSION, SqlResult, run_sql
 
-_HTTPFS_THREAD_COUNTS = (4, 16, 64)
+_OLD_VERSION = "1.5.5"
+# DuckDB versions and thread counts. In 1.5 a thread has one read in flight, so fewer are slower.
+_HTTPFS_VARIANTS = [
+    (HTTPFS_VERSION, 4),
+    (HTTPFS_VERSION, 16),
+    (HTTPFS_VERSION, 64),
+    (_OLD_VERSION, 64),
+]
+_WARM_SAMPLE_COUNT = 3
 _DUCKLAKE_THREAD_COUNT = 64
 
 _QUERIES = {
@@ -51,32 +60,40 @@ class _QueryRun:
         self._statements = [_QUERIES[query_name]]
         self._expected_rows: object = None
 
-    def measure_local(self, path: Path) -> None:
-        access = sql_process.build_local_access(path, read_only=True)
-        result = run_sql(self._context, access, self._statements)
-        self._expected_rows = result.rows
-        self._add_time("warm", "local", result)
-        self._report.add_sample(f"{self._name} read", "local", result.read_bytes / MEGABYTE, "MB")
-
-    def measure_pailfs(self, url: str) -> None:
-        context, client_name = self._context, f"{self._client_prefix}-pailfs"
+    def measure_pailfs(self, url: str, path: Path) -> None:
+        context, report, client_name = self._context, self._report, f"{self._client_prefix}-pailfs"
+        local_access = sql_process.build_local_access(path, read_only=True)
+        local = run_sql(context, local_access, self._statements)
+        self._expected_rows = local.rows
+        report.add_sample(f"{self._name} read", "local", local.read_bytes / MEGABYTE, "MB")
         access = sql_process.build_pailfs_access(client_name, "reader", url)
         with sql_process.open_sql_process(context, access, self._statements) as cold:
+            assert cold.mount_pid and cold.mountpoint
             self._add_cold_result("pailfs", client_name, cold)
-            self._add_time("warm", "pailfs", run_sql(context, access, self._statements))
-            assert cold.mount_pid
-            self._report.add_sample(
-                "mount peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB"
-            )
+            cpu_seconds = read_cpu_seconds(cold.mount_pid)
+            report.add_sample(f"{self._name} cold, mount CPU", "pailfs", cpu_seconds, "s")
+            mounted_path = Path(cold.mountpoint, "latest", path.name)
+            warm_accesses = {
+                "pailfs": sql_process.build_local_access(mounted_path, read_only=True),
+                "local": local_access,
+                "open_reader": access,
+            }
+            for subject, warm_access in [*warm_accesses.items()] * _WARM_SAMPLE_COUNT:
+                self._add_time("warm", subject, run_sql(context, warm_access, self._statements))
+            report.add_sample("mount peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB")
         shutil.rmtree(context.get_cache_directory(client_name))
 
-    def measure_peers(self, object_url: str) -> None:
+    def measure_peers(self) -> None:
         context, client_name = self._context, f"{self._client_prefix}-ducklake"
         accesses = {
-            f"httpfs, {count} threads": sql_process.build_httpfs_access(
-                context, f"{self._client_prefix}-httpfs-{count}", object_url, count
+            f"httpfs {version}, {count} threads": sql_process.build_httpfs_access(
+                context,
+                f"{self._client_prefix}-httpfs-{version}-{count}",
+                context.store.get_url(f"{version}.duckdb"),
+                version,
+                count,
             )
-            for count in _HTTPFS_THREAD_COUNTS
+            for version, count in _HTTPFS_VARIANTS
         }
         accesses[f"DuckLake, {_DUCKLAKE_THREAD_COUNT} threads"] = sql_process.build_ducklake_access(
             context, client_name, _DUCKLAKE_THREAD_COUNT
@@ -97,9 +114,9 @@ class _QueryRun:
                 f"{self._name} on {subject} returned {result.rows}, expected {self._expected_rows}"
             )
         self._report.add_sample(f"{self._name} {cache_state}", subject, result.total_seconds, "s")
-        if cache_state == "warm":
-            [query_seconds] = result.statement_seconds
-            self._report.add_sample(f"{self._name} warm, query only", subject, query_seconds, "s")
+        [query_seconds] = result.statement_seconds
+        metric = f"{self._name} {cache_state}, query only"
+        self._report.add_sample(metric, subject, query_seconds, "s")
 
 
 def measure_scan(context: Context, report: Report) -> None:
@@ -110,18 +127,19 @@ def measure_scan(context: Context, report: Report) -> None:
     path = directory / datasets.TPCH_FILE_NAME
     context.upload_database(path, store.get_url("tpch"), "loader")
     if options.with_peers:
-        report.parameters |= {"httpfs_duckdb": HTTPFS_VERSION, "ducklake_duckdb": DUCKLAKE_VERSION}
-        store.s3.upload_file(str(path), store.bucket, path.name)
+        report.parameters["ducklake_duckdb"] = DUCKLAKE_VERSION
+        old_path = datasets.prepare_tpch_database(options, _OLD_VERSION)
+        store.s3.upload_file(str(path), store.bucket, f"{HTTPFS_VERSION}.duckdb")
+        store.s3.upload_file(str(old_path), store.bucket, f"{_OLD_VERSION}.duckdb")
         access = sql_process.build_ducklake_access(context, "loader", _DUCKLAKE_THREAD_COUNT)
         run_sql(context, access, datasets.build_tpch_load_statements(directory))
 
     for repeat in range(options.repeat_count):
         for name in _QUERIES:
             run = _QueryRun(context, report, name, repeat)
-            run.measure_local(path)
-            run.measure_pailfs(store.get_url("tpch"))
+            run.measure_pailfs(store.get_url("tpch"), path)
             if options.with_peers:
-                run.measure_peers(store.get_url(path.name))
+                run.measure_peers()
 
     for name in _QUERIES:
         if options.with_peers:
@@ -130,4 +148,3 @@ def measure_scan(context: Context, report: Report) -> None:
             report.add_ratio_target(f"{name} cold", best, 0.5)
         report.add_ratio_target(f"{name} read", "local", 1.5)
         report.add_ratio_target(f"{name} warm", "local", 1.15)
-        report.add_ratio_target(f"{name} warm, query only", "local", 1.15)

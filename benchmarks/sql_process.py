@@ -42,7 +42,8 @@ class SqlResult:
     statement_seconds: list[float]
     rows: list[list[Any]]
     read_bytes: int
-    mount_pid: int | None
+    mount_pid: int | None = None
+    mountpoint: str | None = None
 
     @property
     def total_seconds(self) -> float:
@@ -92,10 +93,12 @@ def build_local_access(path: Path, *, read_only: bool) -> Access:
     return Access("local", attach_statement=_build_attach(str(path), f"READ_ONLY {read_only}"))
 
 
-def build_httpfs_access(context: Context, client_name: str, url: str, thread_count: int) -> Access:
+def build_httpfs_access(
+    context: Context, client_name: str, url: str, version: str, thread_count: int
+) -> Access:
     """Attach the database file that is the S3 object `url`."""
     attach = _build_attach(url, "READ_ONLY")
-    return _build_s3_access(context, client_name, attach, thread_count, HTTPFS_VERSION, ["httpfs"])
+    return _build_s3_access(context, client_name, attach, thread_count, version, ["httpfs"])
 
 
 def build_ducklake_access(context: Context, client_name: str, thread_count: int) -> Access:

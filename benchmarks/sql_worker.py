@@ -51,11 +51,10 @@ def main() -> None:
         result["statement_seconds"].append(time.perf_counter() - started_at)
         result["rows"].append(rows)
     result["read_bytes"] = _count_read_bytes() - read_bytes_before
-    result["mount_pid"] = None
     if request["api_function"]:
         from zinfandel.connections import describe_mount, find_database_path
 
-        result["mount_pid"] = describe_mount(find_database_path(database))["mount_pid"]
+        result |= describe_mount(find_database_path(database))
     print(json.dumps(result, default=str), flush=True)
     sys.stdin.read()
     database.close()

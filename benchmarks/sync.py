@@ -21,7 +21,7 @@ from benchmarks.context import (
 )
 from benchmarks.report import Report
 
-_SMALL_SYNC_BYTES = 200_000
+SMALL_SYNC_BYTES = 200_000
 _SMALL_SYNC_COUNT = 200
 _BLOCK_COUNT = 8_000
 _BLOCK_BYTES = 256 * 1024
@@ -34,26 +34,31 @@ def measure_small_sync(context: Context, report: Report) -> None:
     """Append and sync 200 KB, against one PUT of that size."""
     sync_count = context.options.scale_sample_count(_SMALL_SYNC_COUNT)
     report.parameters["sync_count"] = sync_count
-    content = os.urandom(sync_count * _SMALL_SYNC_BYTES)
-    durations = []
+    content = os.urandom(sync_count * SMALL_SYNC_BYTES)
     with context.start_mount(context.store.get_url(), "writer", writer=True) as mount:
         context.store.reset_counters()
-        with (mount.latest / "data.wal").open("ab", buffering=0) as file:
-            for offset in range(0, len(content), _SMALL_SYNC_BYTES):
-                started_at = time.perf_counter()
-                file.write(content[offset : offset + _SMALL_SYNC_BYTES])
-                os.fdatasync(file.fileno())
-                durations.append(time.perf_counter() - started_at)
-        report.add_percentiles("sync", "pailfs", durations)
+        report.add_percentiles("sync", "pailfs", time_syncs(mount.latest / "data.wal", content))
         _report_traffic(context, report, "pailfs", "writer", sync_count)
     _verify_content(context, context.store.get_url(), "data.wal", content)
 
     methods = {"raw PUT": "put"} | (_SLATEDB_METHODS if context.options.with_peers else {})
     for subject, method in methods.items():
-        durations, _ = _run_peer(context, method, method, _SMALL_SYNC_BYTES, 1, sync_count)
+        durations, _ = _run_peer(context, method, method, SMALL_SYNC_BYTES, 1, sync_count)
         report.add_percentiles("sync", subject, durations)
         _report_traffic(context, report, subject, method, sync_count)
     report.add_ratio_target("sync p50", "raw PUT", 1.15)
+
+
+def time_syncs(path: Path, content: bytes) -> list[float]:
+    """Append `content` to `path` in parts of `SMALL_SYNC_BYTES`. Return the time of each sync."""
+    durations = []
+    with path.open("ab", buffering=0) as file:
+        for offset in range(0, len(content), SMALL_SYNC_BYTES):
+            started_at = time.perf_counter()
+            file.write(content[offset : offset + SMALL_SYNC_BYTES])
+            os.fdatasync(file.fileno())
+            durations.append(time.perf_counter() - started_at)
+    return durations
 
 
 def measure_large_sync(context: Context, report: Report) -> None:
