@@ -1,6 +1,6 @@
 //! Builds and exercises a volume that has the index and the object count of a large one.
 //!
-//! Its file has the full size, but each chunk stores only 64 bytes: its own index, repeated. Log
+//! Its file has the full size, but each chunk stores only 64 bytes: its own index, then noise. Log
 //! objects are scaled down alike. `benchmarks/engine_shape.py` runs this program.
 
 use std::sync::Arc;
@@ -53,9 +53,10 @@ async fn connect_volume(url: &VolumeUrl) -> Result<Arc<Volume>> {
 }
 
 async fn write_chunk(file: &WritableFile, index: u64) -> Result<()> {
-    let content = index.to_le_bytes().repeat(CHUNK_CONTENT_BYTES as usize / 8);
+    let bytes = index.to_le_bytes().into_iter().chain(rand::random_iter());
+    let content: Bytes = bytes.take(CHUNK_CONTENT_BYTES as usize).collect();
     let offset = file.get_record().grid.get_chunk_range(index).start;
-    Ok(file.write_at(offset, content.into()).await?)
+    Ok(file.write_at(offset, content).await?)
 }
 
 async fn build_volume(directory: &Arc<WritableDirectory>, chunk_count: u64) -> Result<Value> {

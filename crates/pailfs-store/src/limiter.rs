@@ -1,4 +1,4 @@
-//! A concurrency limit that halves under throttling and grows back with successes.
+//! A concurrency limit that halves under throttling or congestion, and grows back with successes.
 //!
 //! Backoff alone does not protect polls and commits: every new data request starts with no
 //! backoff, so a fleet of cold readers would keep the store's whole request budget in use.
@@ -13,6 +13,9 @@ const MIN_LIMIT: usize = 2;
 const DECREASE_INTERVAL: Duration = Duration::from_millis(200);
 /// The limit grows by about this much in each round trip.
 const INCREASE_PER_ROUND_TRIP: usize = 2;
+/// On a full link every request is slow, and hedging them all would halve the throughput.
+const SUCCESSES_PER_HEDGE: usize = 20;
+const MAX_HEDGE_CREDIT: usize = 8 * SUCCESSES_PER_HEDGE;
 
 pub(crate) struct Limiter {
     semaphore: Semaphore,
@@ -25,7 +28,8 @@ struct State {
     /// Permits that are in use and must be discarded on release, because the limit has dropped.
     excess_permits: usize,
     increase_credit: usize,
-    next_decrease_at: Duration,
+    decreased_at: Option<Duration>,
+    hedge_credit: usize,
 }
 
 pub(crate) struct Permit<'a> {
@@ -39,7 +43,8 @@ impl Limiter {
             limit: max_limit,
             excess_permits: 0,
             increase_credit: 0,
-            next_decrease_at: Duration::ZERO,
+            decreased_at: None,
+            hedge_credit: MAX_HEDGE_CREDIT,
         };
         Self { semaphore: Semaphore::new(max_limit), max_limit, state: Mutex::new(state) }
     }
@@ -48,13 +53,19 @@ impl Limiter {
         Permit { limiter: self, permit: self.semaphore.acquire().await.ok() }
     }
 
-    /// Whether the store has capacity for optional requests.
-    pub fn has_spare_capacity(&self) -> bool {
-        self.state.lock().limit == self.max_limit && self.semaphore.available_permits() > 0
+    /// Takes a duplicate request from the budget, if there is one.
+    pub fn try_hedge(&self) -> bool {
+        let mut state = self.state.lock();
+        let is_allowed = state.limit == self.max_limit && state.hedge_credit >= SUCCESSES_PER_HEDGE;
+        if is_allowed {
+            state.hedge_credit -= SUCCESSES_PER_HEDGE;
+        }
+        is_allowed
     }
 
     pub fn record_success(&self) {
         let mut state = self.state.lock();
+        state.hedge_credit = (state.hedge_credit + 1).min(MAX_HEDGE_CREDIT);
         if state.limit == self.max_limit {
             return;
         }
@@ -69,13 +80,16 @@ impl Limiter {
         }
     }
 
-    pub fn record_throttling(&self, now: Duration) {
+    /// Halves the concurrency in use, unless the request was sent before the last decrease.
+    pub fn record_overload(&self, sent_at: Duration, now: Duration) {
         let mut state = self.state.lock();
-        if now < state.next_decrease_at {
+        if state.decreased_at.is_some_and(|time| sent_at < time || now < time + DECREASE_INTERVAL) {
             return;
         }
-        state.next_decrease_at = now + DECREASE_INTERVAL;
-        let decrease = state.limit - (state.limit / 2).max(MIN_LIMIT);
+        state.decreased_at = Some(now);
+        let in_use = state.limit - self.semaphore.available_permits().min(state.limit);
+        // A stray error in light traffic must not slow down the next burst.
+        let decrease = state.limit - (in_use / 2).max(state.limit / 8).max(MIN_LIMIT);
         state.limit -= decrease;
         state.excess_permits += decrease - self.semaphore.forget_permits(decrease);
     }
@@ -101,12 +115,20 @@ mod tests {
     async fn halves_once_for_a_burst_and_recovers() {
         let limiter = Limiter::new(8);
         let permits = futures::future::join_all((0..8).map(|_| limiter.acquire())).await;
-        limiter.record_throttling(Duration::ZERO);
-        limiter.record_throttling(Duration::from_millis(1));
+        limiter.record_overload(Duration::ZERO, Duration::from_millis(100));
+        limiter.record_overload(Duration::ZERO, Duration::from_secs(1));
         drop(permits);
         assert_eq!(limiter.semaphore.available_permits(), 4);
-        assert!(!limiter.has_spare_capacity());
+        assert!(!limiter.try_hedge());
         (0..100).for_each(|_| limiter.record_success());
         assert_eq!(limiter.semaphore.available_permits(), 8);
+    }
+
+    #[test]
+    fn limits_hedges_to_a_share_of_successes() {
+        let limiter = Limiter::new(8);
+        assert_eq!((0..100).filter(|_| limiter.try_hedge()).count(), 8);
+        (0..40).for_each(|_| limiter.record_success());
+        assert_eq!((0..100).filter(|_| limiter.try_hedge()).count(), 2);
     }
 }

@@ -21,6 +21,9 @@ const MIN_BYTES_PER_SECOND: f64 = 2e6;
 const HEDGE_BYTES_PER_SECOND: f64 = 10e6;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A data request that takes this much longer than the usual latency has queued on a full link,
+/// where polls and commits queue too.
+const CONGESTION_DELAY: Duration = Duration::from_secs(2);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Requests up to this size measure the store's latency, not its bandwidth.
 const MAX_LATENCY_SAMPLE_BYTES: u64 = 512 << 10;
@@ -112,7 +115,7 @@ impl Executor {
         let mut elapsed = Duration::ZERO;
         let mut attempt_index = 0;
         loop {
-            let (started_at, answer_count) = (Instant::now(), self.health.count_answers());
+            let started_at = Instant::now();
             let error = match self.run_attempt(call, attempt_timeout, &send).await {
                 Err(error) if !error.is_definite() => error,
                 answer => return answer,
@@ -127,10 +130,7 @@ impl Executor {
             if elapsed >= call_timeout {
                 return Err(error);
             }
-            // If other requests were answered meanwhile, the link is slow and not down.
-            if started_at.elapsed() >= attempt_timeout
-                && self.health.count_answers() != answer_count
-            {
+            if started_at.elapsed() >= attempt_timeout && self.health.is_reachable() {
                 attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
             }
             tracing::debug!(%error, attempt_index, "retrying a request");
@@ -157,26 +157,34 @@ impl Executor {
         F: Future<Output = Result<T>>,
     {
         let limiter = if call.is_write { &self.writes } else { &self.reads };
-        let _permit = match call.priority {
-            Priority::Control => None,
-            _ => Some(limiter.acquire().await),
-        };
-        let started_at = self.platform.get_time();
-        let result = timeout(limit, self.send_hedged(call, limiter, send)).await;
-        let result = result.unwrap_or_else(|_| {
-            Err(StoreError::Unreachable(format!("no reply within {limit:.1?}")))
-        });
+        let is_data = call.priority != Priority::Control;
+        let _permit = if is_data { Some(limiter.acquire().await) } else { None };
+        let (started_at, answer_count) = (self.platform.get_time(), self.health.count_answers());
+        let congestion_delay = CONGESTION_DELAY + self.health.get_latency() * 4;
+        let reply = timeout(limit, self.send_hedged(call, limiter, send)).await;
         let now = self.platform.get_time();
+        // If other requests were answered meanwhile, the link is full and not down.
+        let is_congested =
+            now - started_at > congestion_delay && self.health.count_answers() != answer_count;
+        let result = reply.unwrap_or_else(|_| {
+            let cause = format!("no reply within {limit:.1?}");
+            Err(if is_congested && is_data {
+                StoreError::Throttled(cause)
+            } else {
+                StoreError::Unreachable(cause)
+            })
+        });
         self.health.record_outcome(result.as_ref().err());
         match &result {
-            Err(StoreError::Throttled(_)) => limiter.record_throttling(now),
+            Err(StoreError::Throttled(_)) => limiter.record_overload(started_at, now),
             Err(error) if !error.is_definite() => {}
-            _ => {
-                limiter.record_success();
-                if call.expected_bytes <= MAX_LATENCY_SAMPLE_BYTES {
-                    self.health.record_latency(now - started_at);
-                }
-            }
+            _ if is_congested && is_data => limiter.record_overload(started_at, now),
+            _ => limiter.record_success(),
+        }
+        if result.as_ref().err().is_none_or(StoreError::is_definite)
+            && call.expected_bytes <= MAX_LATENCY_SAMPLE_BYTES
+        {
+            self.health.record_latency(now - started_at);
         }
         result
     }
@@ -203,7 +211,7 @@ impl Executor {
             match timeout(delay, requests.select_next_some()).await {
                 Ok(Err(error)) if !error.is_definite() && !requests.is_empty() => {}
                 Ok(result) => return result,
-                Err(_) if may_hedge && (is_control || limiter.has_spare_capacity()) => {
+                Err(_) if may_hedge && (is_control || limiter.try_hedge()) => {
                     self.health.update_metrics(|metrics| {
                         metrics.requests += 1;
                         metrics.hedged_requests += 1;
