@@ -1,0 +1,55 @@
+# The fault suite and the history checker
+
+## Problem
+
+The simulation and the model check cover the engine, but not DuckDB, FUSE, the Python client or real
+timeouts. A test that is written from the implementation also shares its assumptions. This suite was
+written from the promises, the command line and the user documentation, without reading the code.
+
+## Decisions
+
+**One checker for every test.** Each test only injects faults, and then applies the same six checks to
+the whole history. Assertions in each test would check only the promise that its author had in mind.
+
+**Errors are violations by default.** A product that fails every request never gives a wrong answer.
+So a query may fail only inside a recorded fault, and the tests of throttling, lost replies, pauses
+within the lease, crashes of the writer and cache damage record none.
+
+**The checker does not use epochs.** They come from the system under test. Takeovers are ordered by
+real time. For overlapping ones it checks only that at most one of them goes on committing.
+
+**A commit that DuckDB finds on a surviving mount is not yet saved.** It may be written but unsynced.
+Counting it would report a loss that a local disk also has after a power failure.
+
+**Crash points are store requests, not times.** The writer stops itself before the operation, the test
+adds a rule for the n-th manifest write, and n rises until the operation completes. The number of
+steps is therefore discovered: 1 manifest write for a commit, 2 for a bulk load, 3 for a checkpoint.
+A held request of a killed mount is released after the next takeover.
+
+**16 KiB blocks by default.** An 8,000-block checkpoint is then 136 MB, not 2 GB, and the three
+checkpoint tests take 74 to 123 s on a machine with a load average of 65.
+
+**The connected and the cut-off reader have separate volumes.** On one volume, the lease of the
+connected reader would protect the other's snapshot.
+
+## Tests that were wrong
+
+| First version | Why it was wrong | Replacement |
+|---|---|---|
+| The held snapshot was a small database | Opening it cached all of it: the late scan made no request, as a guard assertion showed | A 48 MiB file that is overwritten during the hold. The late read must download at least half of it and match its digest |
+| A commit must fail if the mount is killed during a log upload | A 217 KB commit is stored in the manifest; the held upload was a background flush | Separate small and large commits. The history check requires an acknowledged commit to survive |
+| Compaction bytes are those of `tables/` | Those are only index tables, so the check could hardly fail | The same load on a second volume without maintenance is the baseline |
+| `gc` finds garbage on a volume without maintenance | Only the writer's maintenance retires objects | A lease protects retired objects until the writer has unmounted |
+| `gc --dry-run` sends no PUT or DELETE | It writes and removes one object under `probes/`, as the format documents | The listing of the whole bucket must be unchanged |
+| A running writer fails once its manifest is deleted, on any store | MinIO 2025-01-20 accepts `If-Match` on a missing key, so the writer recreated the manifest and went on | That case always runs on the emulator, which answers 404 as S3 does. The limit is documented |
+
+## Product faults found
+
+1. **A cold WAL was read one 32 KiB chunk at a time.** After a crash with a 136 MB WAL, a new writer or
+   reader made 10 requests a second and had not opened after 120 s. All three checkpoint crash tests
+   and the frozen-writer test failed. With sequential read-ahead (92429b9) the open takes 4 to 9 s.
+2. **Mounts refused a clock that was 5 hours off**, with `RequestTimeTooSkewed`. Requests are now
+   signed with the store's time.
+3. **A store that answered polls after 4 s never advanced a reader.** Each poll was abandoned after 2 or
+   4 s, and the store counted as unreachable. In 30 s, 45 of 143 answers were over 15 s stale, without
+   an error. `test_reader_with_degraded_polls_waits_instead_of_trailing[slow]` reproduces it.

@@ -1,0 +1,8 @@
+"""Checks the histories of Zinfandel writers and readers against the promises of pailfs.
+
+| Module | Job |
+|---|---|
+| `timeline` | Record types, and the index of a history that the checks share |
+| `checks` | One function for each promise |
+| `__main__` | `python -m promises HISTORY...` |
+"""

@@ -1,0 +1,178 @@
+"""One function for each promise. Each yields a description of every violation."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from promises.timeline import Commit, Takeover, Timeline
+from zinfandel.checker import find_wrong_answers
+from zinfandel.history import Record, select_successes
+
+FRESHNESS_SECONDS = 15.0
+LEASE_SECONDS = 1800.0
+
+
+class _HighestCommit:
+    """The highest commit number as a function of time, built from (time, commit number) pairs."""
+
+    def __init__(self, events: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(events)
+        self._times = [time for time, _ in ordered]
+        self._numbers = list(itertools.accumulate((n for _, n in ordered), max, initial=-1))
+
+    def get_number(self, before: float) -> int:
+        return self._numbers[bisect.bisect_left(self._times, before)]
+
+
+def _list_acknowledgements(timeline: Timeline) -> list[tuple[float, int]]:
+    return [(commit.acknowledged_at, commit.last_number) for commit in timeline.commits]
+
+
+def _list_read_events(reads: Iterable[Record]) -> list[tuple[float, int]]:
+    return [(read["ended_at"], read["commit_number"]) for read in reads]
+
+
+def _list_saved_commits(timeline: Timeline) -> list[Commit]:
+    """Return the commits that were acknowledged, read, or found by a writer on another mount.
+
+    DuckDB that restarts on a surviving mount can find a commit that was never synced, as it can on
+    a local disk. That commit counts only after the restarted writer has a commit acknowledged.
+    """
+    committers = {commit.writer_name for commit in timeline.commits if commit.is_acknowledged}
+    observations = timeline.reads + [
+        opened
+        for name, opened in timeline.writer_opens.items()
+        if name in committers
+        or timeline.takeovers[name] != timeline.takeovers.get(opened["writer_name"])
+    ]
+    observed = {(record["writer_name"], record["commit_number"]) for record in observations}
+    return [
+        commit
+        for commit in timeline.commits
+        if commit.is_acknowledged or (commit.writer_name, commit.last_number) in observed
+    ]
+
+
+def check_durability(timeline: Timeline) -> Iterator[str]:
+    """A saved commit is found by every later writer, and is never replaced."""
+    saved = _HighestCommit(_list_acknowledgements(timeline) + _list_read_events(timeline.reads))
+    for name, opened in timeline.writer_opens.items():
+        expected = saved.get_number(timeline.takeovers[name].started_at)
+        for commit in timeline.commits:
+            is_same_mount = timeline.takeovers[commit.writer_name] == timeline.takeovers[name]
+            if is_same_mount and commit.acknowledged_at < opened["started_at"]:
+                expected = max(expected, commit.last_number)
+        if opened["commit_number"] < expected:
+            yield f"{name} opened at commit {opened['commit_number']}, but {expected} was saved"
+    authors: dict[int, str] = {}
+    for commit in _list_saved_commits(timeline):
+        for number in range(commit.first_number, commit.last_number + 1):
+            if authors.setdefault(number, commit.writer_name) != commit.writer_name:
+                yield f"commit {number} was saved by {authors[number]} and by {commit.writer_name}"
+                break
+
+
+def check_atomicity(timeline: Timeline) -> Iterator[str]:
+    """Every answer is that of one whole transaction, and index lookups agree with scans."""
+    yield from find_wrong_answers(timeline.records)
+    sent_times: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
+    sent_times |= {(item.writer_name, item.last_number): item.sent_at for item in timeline.commits}
+    for record in [*timeline.reads, *timeline.writer_opens.values()]:
+        author, number = record["writer_name"], record["commit_number"]
+        sent_at = sent_times[author, number]
+        if number >= 0 and sent_at > record["ended_at"]:
+            yield (
+                f"{record['process']} saw commit {number} of {author}, "
+                "which is not the end of a transaction whose COMMIT had been sent"
+            )
+
+
+def check_monotonicity(timeline: Timeline) -> Iterator[str]:
+    """A request never gets an older snapshot than one that its process finished earlier."""
+    reads_by_process = defaultdict(list)
+    for read in timeline.reads:
+        reads_by_process[read["process"]].append(read)
+    for process, reads in reads_by_process.items():
+        seen = _HighestCommit(_list_read_events(reads))
+        for read in reads:
+            if read["commit_number"] < (expected := seen.get_number(read["started_at"])):
+                yield f"{process} went back from commit {expected} to {read['commit_number']}"
+
+
+def check_freshness(timeline: Timeline) -> Iterator[str]:
+    """A request sees every commit that was acknowledged 15 s before it started.
+
+    From the start of an outage until 15 s after its end, the bound is that of its start.
+    """
+    acknowledged = _HighestCommit(_list_acknowledgements(timeline))
+    for read in timeline.reads:
+        reference_time = read["started_at"]
+        faults = timeline.list_faults(read["process"])
+        for fault in sorted(faults, key=lambda fault: -fault.started_at):
+            if fault.kind == "unreachable" and reference_time < fault.ended_at + FRESHNESS_SECONDS:
+                reference_time = min(reference_time, fault.started_at)
+        expected = acknowledged.get_number(reference_time - FRESHNESS_SECONDS)
+        if read["commit_number"] < expected:
+            yield (
+                f"{read['process']} saw commit {read['commit_number']} at "
+                f"{read['started_at']:.3f}, but {expected} was over {FRESHNESS_SECONDS} s old"
+            )
+
+
+def check_fencing(timeline: Timeline) -> Iterator[str]:
+    """After a writer opens, no further commit of an older writer is acknowledged or visible."""
+    saved_commits = _list_saved_commits(timeline)
+    takeovers = set(timeline.takeovers.values()) | {
+        Takeover(record["started_at"], record["ended_at"])
+        for record in select_successes(timeline.records, "takeover")
+    }
+    last_sent_times: dict[Takeover, float] = defaultdict(lambda: -math.inf)
+    for commit in saved_commits:
+        own = timeline.takeovers[commit.writer_name]
+        last_sent_times[own] = max(last_sent_times[own], commit.sent_at)
+        description = f"commit {commit.last_number} of {commit.writer_name} was saved"
+        if any(
+            own.ended_at < new.started_at and new.ended_at < commit.sent_at for new in takeovers
+        ):
+            yield f"{description}, but it was sent after a newer writer had opened"
+        for name, opened in timeline.writer_opens.items():
+            is_newer = own.ended_at < timeline.takeovers[name].started_at
+            if is_newer and opened["commit_number"] < commit.last_number:
+                yield f"{description}, but the newer writer {name} opened without it"
+    # Overlapping takeovers have no order in the history, but only one can remain the writer.
+    for first, second in itertools.combinations(last_sent_times, 2):
+        both_opened_at = max(first.ended_at, second.ended_at)
+        if min(last_sent_times[first], last_sent_times[second]) > both_opened_at:
+            yield f"two writers saved commits that were sent after both opened: {first}, {second}"
+
+
+def check_lease(timeline: Timeline, lease_seconds: float = LEASE_SECONDS) -> Iterator[str]:
+    """A request that is shorter than `lease_seconds` fails only during a recorded fault."""
+    for record in timeline.records:
+        if record["type"] != "query" or not record["error"]:
+            continue
+        resumed_at = record.get("resumed_at") or record["started_at"]
+        is_affected = any(
+            fault.started_at < record["ended_at"] and resumed_at < fault.ended_at
+            for fault in timeline.list_faults(record["process"])
+        )
+        if not is_affected and resumed_at - record["started_at"] <= lease_seconds:
+            yield f"{record['process']} failed at {record['ended_at']:.3f}: {record['error']}"
+
+
+def find_violations(
+    records: Iterable[Record], lease_seconds: float = LEASE_SECONDS
+) -> dict[str, list[str]]:
+    """Return the violations in `records` by check name. Checks that pass are omitted."""
+    timeline = Timeline(records)
+    results = {
+        "durability": list(check_durability(timeline)),
+        "atomicity": list(check_atomicity(timeline)),
+        "monotonicity": list(check_monotonicity(timeline)),
+        "freshness": list(check_freshness(timeline)),
+        "fencing": list(check_fencing(timeline)),
+        "lease": list(check_lease(timeline, lease_seconds)),
+    }
+    return {name: violations for name, violations in results.items() if violations}

@@ -1,0 +1,202 @@
+"""Runs mounts and Zinfandel processes on one volume, and records every fault in the history."""
+
+import itertools
+import json
+import os
+import signal
+import time
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from promises.checks import LEASE_SECONDS, find_violations
+from testkit.mount import Mount, run_pailfs
+from testkit.store import Store
+from zinfandel.dashboards import DASHBOARDS
+from zinfandel.history import HistoryWriter, read_clock, read_histories, select_successes
+from zinfandel.process import WorkloadProcess
+from zinfandel.workload import DATABASE_FILE_NAME
+
+SMALL_WORKLOAD = ("--batch-size=200", "--customers=500", "--document-bytes=512")
+STEADY_INGEST = ("--commit-interval=1", "--checkpoint-every=4")
+# Compaction and collection run constantly, with a lease that outlasts every test.
+FAST_MAINTENANCE = ("--maintenance-interval=2s",)
+SPACE_FACTOR = 1.3
+SPACE_TIMEOUT_SECONDS = 300
+
+
+@dataclass
+class Ingest:
+    """A writer process and the mount that it uses."""
+
+    mount: Mount
+    process: WorkloadProcess
+
+    def resume_process(self):
+        self.process.process.send_signal(signal.SIGCONT)
+
+
+@dataclass
+class Cluster:
+    """Every mount is a store client with its own name and an empty cache, like a new machine."""
+
+    store: Store
+    directory: Path
+    cleanup: ExitStack
+    prefix: str = "volume"
+    lease_seconds: float = LEASE_SECONDS
+    mount_options: tuple = FAST_MAINTENANCE
+    processes: list = field(default_factory=list)
+
+    def __post_init__(self):
+        self.url = self.store.get_url(self.prefix)
+        self._sequence = itertools.count()
+        self.history = self.create_history("controller")
+
+    def create_history(self, name):
+        stream = self.cleanup.enter_context((self.directory / f"{name}.jsonl").open("x"))
+        return HistoryWriter(stream, name)
+
+    def start_mount(self, name, *options, writer=False, environment=None, cache_directory=None):
+        """Starts a mount whose requests belong to the store client `name`.
+
+        `options` have the form --NAME=VALUE, and replace the `mount_options` of the same name.
+        """
+        options_by_name = {item.split("=")[0]: item for item in (*self.mount_options, *options)}
+        mountpoint = self.directory / f"{name}.mount"
+        with ExitStack() as stack:
+            record = (
+                stack.enter_context(self.history.record_operation("takeover")) if writer else {}
+            )
+            mount = Mount(
+                self.url,
+                mountpoint,
+                writer=writer,
+                environment=self.store.get_environment(name) | (environment or {}),
+                cache_directory=cache_directory,
+                options=list(options_by_name.values()),
+            )
+            record.update(mountpoint=str(mountpoint), mount_pid=mount.process.pid)
+        return self.cleanup.enter_context(mount)
+
+    def start_process(self, name, command, mount, arguments, environment=None, module="zinfandel"):
+        """Starts a workload process: on `mount` with plain SQL, or else with the Python API."""
+        if mount:
+            target = [
+                mount.latest / DATABASE_FILE_NAME,
+                "--set=storage_block_prefetch=ALWAYS_PREFETCH",
+            ]
+        else:
+            target = [self.url, f"--cache-dir={self.directory / name}.cache"]
+        environment = self.store.get_environment(name) | (environment or {})
+        arguments = [command, *target, "--set=threads=2", *arguments]
+        process = WorkloadProcess(name, arguments, self.directory, environment, module)
+        self.processes.append(process)
+        return self.cleanup.enter_context(process)
+
+    def start_writer(self, name, *arguments, mount=None):
+        """Starts a writer that audits its indexes and constraints first; by default, a takeover."""
+        mount = mount or self.start_mount(name, writer=True)
+        arguments = ["--audit", *SMALL_WORKLOAD, *STEADY_INGEST, *arguments]
+        return Ingest(mount, self.start_process(name, "write", mount, arguments))
+
+    def start_stepped_writer(self, name, operation, mount, *arguments):
+        """Starts `stepped_writer`, and waits until it has stopped itself before `operation`."""
+        arguments = ["--audit", *SMALL_WORKLOAD, "--set=checkpoint_threshold=100GB", *arguments]
+        environment = {"OPERATION": operation, "PYTHONPATH": str(Path(__file__).parents[1])}
+        writer = self.start_process(
+            name, "write", mount, arguments, environment, "faults.stepped_writer"
+        )
+        event = os.waitid(os.P_PID, writer.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert event.si_code == os.CLD_STOPPED, writer.log_path.read_text()
+        return Ingest(mount, writer)
+
+    def start_reader(self, name, *arguments, mount=None, environment=None):
+        """Starts a reader of all dashboards, and waits until it has opened the database."""
+        arguments = ["--open-timeout=60", "--rate=2", "--mix", ",".join(DASHBOARDS), *arguments]
+        reader = self.start_process(name, "read", mount, arguments, environment)
+        reader.wait_for_record("open")
+        return reader
+
+    def start_readers(self):
+        """Starts the clients `sql`, which uses ATTACH, and `api`, which uses the Python API."""
+        return [self.start_reader("sql", mount=self.start_mount("sql")), self.start_reader("api")]
+
+    def start_fault(self, kind, *process_names):
+        fault_id = next(self._sequence)
+        fields = {"fault_id": fault_id, "kind": kind, "processes": process_names}
+        self.history.append_record("fault_start", **fields, started_at=read_clock())
+        return fault_id
+
+    @contextmanager
+    def record_fault(self, kind, *process_names):
+        fault_id = self.start_fault(kind, *process_names)
+        yield
+        self.history.append_record("fault_end", fault_id=fault_id, ended_at=read_clock())
+
+    def run_command(self, *arguments):
+        """Runs a `pailfs` command as the client `operator`, and returns its standard output."""
+        result = run_pailfs(*arguments, environment=self.store.get_environment("operator"))
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def run_gc(self, *options):
+        return json.loads(self.run_command("gc", self.url, "--json", *options))
+
+    def get_volume_status(self):
+        return json.loads(self.run_command("status", self.url, "--json"))
+
+    def list_data_objects(self):
+        return self.store.list_objects(f"{self.prefix}/logs/") | self.store.list_objects(
+            f"{self.prefix}/tables/"
+        )
+
+    def count_bytes(self, direction, **filters):
+        """Sums `request` or `response` bytes over the store's counters that match `filters`."""
+        return sum(getattr(row, f"{direction}_bytes") for row in self.store.get_counters(**filters))
+
+    def get_space_factor(self, protected_bytes):
+        """Returns the bucket's size less `protected_bytes`, divided by the live bytes."""
+        status = self.get_volume_status()
+        assert status["live_bytes"] <= 1.01 * sum(status["files"].values())
+        return (self.store.get_usage(f"{self.prefix}/").stored_bytes - protected_bytes) / status[
+            "live_bytes"
+        ]
+
+    def wait_for_space_bound(self, timeout=SPACE_TIMEOUT_SECONDS, protected_bytes=0):
+        deadline = time.monotonic() + timeout
+        while (factor := self.get_space_factor(protected_bytes)) > SPACE_FACTOR:
+            assert time.monotonic() < deadline, f"{factor=} after {timeout} s"
+            time.sleep(1)
+
+    def read_records(self):
+        return read_histories(sorted(self.directory.glob("*.jsonl")))
+
+    def get_last_commit(self):
+        """Returns the highest acknowledged commit number."""
+        commits = select_successes(self.read_records(), "commit")
+        return max(commit["commit_number"] for commit in commits)
+
+    def wait_for_progress(self, ingest, readers=(), commit_count=2):
+        """Waits until `ingest` has `commit_count` more commits, and every reader sees them."""
+        ingest.process.wait_for_record("commit")
+        number = self.get_last_commit() + commit_count
+        ingest.process.wait_for_record("commit", lambda record: record["commit_number"] >= number)
+        for reader in readers:
+            reader.wait_for_record("query", lambda record: record["commit_number"] >= number)
+
+    def stop_processes(self, *processes):
+        for process in processes:
+            process.request_stop()
+        for process in processes:
+            process.wait_for_success()
+
+    def check_promises(self):
+        """Stops the workload, audits the volume from a new machine, and checks the history."""
+        self.stop_processes(*(item for item in self.processes if item.process.poll() is None))
+        self.start_writer("final-writer", "--commits=1").process.wait_for_success()
+        mount = self.start_mount("final-reader")
+        reader = self.start_reader("final-reader", "--mix=full_scan", "--requests=1", mount=mount)
+        [scan] = select_successes(reader.wait_for_success(), "query")
+        assert scan["writer_name"] == "final-writer"
+        assert find_violations(self.read_records(), self.lease_seconds) == {}

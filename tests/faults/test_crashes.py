@@ -1,0 +1,93 @@
+"""SIGKILL of DuckDB, the mount or both, at each store request that makes an operation visible.
+
+Every round starts a writer that recovers from the previous crash and audits its indexes.
+"""
+
+import itertools
+import time
+
+import pytest
+
+from faults.scale import DATABASE_BLOCK_BYTES, IS_FULL_SCALE, LARGE_WORKLOAD
+from faults.stepped_writer import CHECKPOINT_BLOCK_COUNT
+
+# A small commit is stored inside the manifest, and a large one in a log object.
+WORKLOADS = {
+    "small_commit": ("--batch-size=10",),
+    "large_commit": ("--batch-size=2000",),
+    "bulk_load": ("--document-bytes=64",),
+    "checkpoint": LARGE_WORKLOAD,
+}
+
+
+def generate_steps(operation, victim):
+    """Yields (rule action, key, skip count). `pause` holds a request; the other holds its reply."""
+    if operation != "small_commit":
+        yield "pause", "logs/", 0
+    if operation in ("bulk_load", "checkpoint"):
+        yield "delay_response", "logs/", 1
+    for index in itertools.count():
+        yield "pause", "manifest", index
+        # A surviving mount completes its request, so both actions would have the same result.
+        if victim != "duckdb":
+            yield "delay_response", "manifest", index
+
+
+def is_triggered_before_exit(rule, process):
+    while process.poll() is None:
+        if rule.get_status().triggered_count:
+            return True
+        time.sleep(0.05)
+    return False
+
+
+def kill_victim(ingest, victim, rule):
+    """Returns DuckDB's exit status: 0 if the held request was only a background upload."""
+    if victim != "mount":
+        ingest.process.process.kill()
+    if victim == "duckdb":
+        # A process cannot exit until the mount answers its pending request.
+        rule.release_requests()
+    else:
+        ingest.mount.kill()
+    return ingest.process.process.wait(60)
+
+
+@pytest.mark.timeout(3600 if IS_FULL_SCALE else 600)
+@pytest.mark.parametrize("victim", ["duckdb", "mount", "both"])
+@pytest.mark.parametrize("operation", WORKLOADS)
+def test_sigkill_at_each_step(cluster, operation, victim):
+    ingest = cluster.start_writer("writer-0", *WORKLOADS[operation], "--commits=3")
+    ingest.process.wait_for_success()
+    reader = cluster.start_reader("api", "--rate=1")
+    mount, client = ingest.mount, "writer-0"
+    exit_statuses = []
+    for action, key, skip in generate_steps(operation, victim):
+        name = f"writer-{len(exit_statuses) + 1}"
+        if victim != "duckdb" or not exit_statuses:
+            # A machine that lost both processes restarts with its old disk.
+            cache_directory = mount.cache_directory if victim == "both" else None
+            mount = cluster.start_mount(
+                name, "--maintenance-interval=1h", writer=True, cache_directory=cache_directory
+            )
+            client = name
+        # A request of the killed mount reaches the store after the takeover.
+        cluster.store.release_all_rules()
+        ingest = cluster.start_stepped_writer(name, operation, mount)
+        previous_bytes = cluster.count_bytes("request", client=client)
+        filters = {"client": client, "method": "PUT", "key_contains": key}
+        rule = cluster.store.add_rule(action, **filters, skip=skip)
+        ingest.resume_process()
+        if not is_triggered_before_exit(rule, ingest.process.process):
+            ingest.process.wait_for_success()
+            assert key == "manifest" and skip > 0, "the operation ended before the planned crash"
+            break
+        exit_statuses.append(kill_victim(ingest, victim, rule))
+    uploaded_bytes = cluster.count_bytes("request", client=client) - previous_bytes
+    print(f"{exit_statuses=}, {uploaded_bytes=}")
+    assert any(exit_statuses)
+    if operation == "checkpoint":
+        assert uploaded_bytes >= CHECKPOINT_BLOCK_COUNT * DATABASE_BLOCK_BYTES
+    cluster.store.release_all_rules()
+    cluster.wait_for_progress(cluster.start_writer("successor"), [reader], commit_count=1)
+    cluster.check_promises()

@@ -1,0 +1,112 @@
+"""Damaged, missing and replaced objects give errors, never wrong answers or further loss."""
+
+import time
+
+import pytest
+
+from e2e.support import wait_until
+from faults.held_snapshot import HeldSnapshot
+from testkit.mount import run_pailfs
+from zinfandel.history import select_successes
+
+MANIFEST_KEY = "volume/manifest"
+
+
+def flip_bytes(body):
+    """Inverts one byte in every 1,000."""
+    damaged = bytearray(body)
+    for index in range(min(len(body) // 2, 500), len(body), 1000):
+        damaged[index] ^= 0xFF
+    return bytes(damaged)
+
+
+DAMAGES = {
+    "flipped": flip_bytes,
+    "truncated": lambda body: body[: len(body) // 2],
+    "zeroed": lambda body: bytes(len(body)),
+    "shifted": lambda body: body[len(body) // 2 :] + body[: len(body) // 2],
+    "missing": lambda body: None,
+}
+
+
+def replace_objects(store, bodies):
+    for key, body in bodies.items():
+        if body is None:
+            store.delete_object(key)
+        else:
+            store.put_object(key, body)
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damaged_data_fails_requests_until_it_is_restored(cluster, damage):
+    """Every object that is a quarter the size of the largest or more is damaged."""
+    ingest = cluster.start_writer("ingest", "--initial-rows=30000", "--commits=6")
+    ingest.process.wait_for_success()
+    ingest.mount.unmount()
+    sizes = cluster.list_data_objects()
+    keys = [key for key, size in sizes.items() if size * 4 >= max(sizes.values())]
+    originals = {key: cluster.store.get_object(key) for key in keys}
+    with cluster.record_fault("damaged", "reader"):
+        replace_objects(cluster.store, {key: DAMAGES[damage](originals[key]) for key in keys})
+        mount = cluster.start_mount("reader")
+        reader = cluster.start_process(
+            "reader", "read", mount, ["--open-timeout=120", "--mix=full_scan,track_shipment"]
+        )
+        wait_until(lambda: any(record["error"] for record in reader.read_records()))
+        assert mount.get_status()["last_read_error"]
+        # A writer that opens, compacts and collects now must not make the damage permanent.
+        writer = cluster.start_writer("during-damage", "--commits=4")
+        writer.process.process.wait(120)
+        replace_objects(cluster.store, originals)
+        restored_count = len(select_successes(reader.read_records(), "query"))
+        wait_until(
+            lambda: len(select_successes(reader.read_records(), "query")) > restored_count + 4
+        )
+    cluster.wait_for_progress(cluster.start_writer("after-repair"), [reader])
+    cluster.check_promises()
+
+
+# MinIO 2025-01-20 accepts If-Match on a missing key, so a running writer recreates the manifest.
+@pytest.mark.parametrize(
+    ("damage", "cluster"),
+    [("flipped", None), ("missing", "emulator"), ("rolled_back", None)],
+    indirect=["cluster"],
+    ids=["flipped", "missing", "rolled_back"],
+)
+def test_damaged_manifest_stops_the_writer_and_loses_nothing(cluster, damage):
+    mount = cluster.start_mount("ingest", "--maintenance-interval=1h", writer=True)
+    ingest = cluster.start_writer("ingest", mount=mount)
+    readers = cluster.start_readers()
+    old_manifest = cluster.store.get_object(MANIFEST_KEY)
+    cluster.wait_for_progress(ingest, readers, commit_count=5)
+    cluster.stop_processes(ingest.process)
+    manifest, keys = cluster.store.get_object(MANIFEST_KEY), cluster.list_data_objects().keys()
+
+    cluster.start_fault("unreachable", "sql", "api")
+    body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
+    replace_objects(cluster.store, {MANIFEST_KEY: body})
+    assert cluster.start_writer("restarted", mount=mount).process.process.wait(120) == 1
+    if damage != "rolled_back":
+        # A new process cannot distinguish an old manifest from the current one.
+        with pytest.raises(RuntimeError, match="exit code 1"):
+            cluster.start_mount("refused", writer=True)
+        environment = cluster.store.get_environment("gc")
+        assert run_pailfs("gc", cluster.url, environment=environment).returncode == 1
+    time.sleep(5)  # The readers poll the damaged manifest and answer further requests.
+    assert keys <= cluster.list_data_objects().keys()
+    cluster.store.put_object(MANIFEST_KEY, manifest)
+    cluster.check_promises()
+
+
+def test_damaged_lease_still_protects_its_snapshot(cluster):
+    ingest = cluster.start_writer("ingest", "--initial-rows=50000")
+    cluster.wait_for_progress(ingest)
+    other_leases = cluster.store.list_objects("volume/leases/").keys()
+    held = HeldSnapshot(cluster, "holder", cluster.start_mount("holder"))
+    [key] = cluster.store.list_objects("volume/leases/").keys() - other_leases
+    with cluster.store.add_rule("error", client="holder", method="PUT"):
+        cluster.store.put_object(key, flip_bytes(cluster.store.get_object(key)))
+        cluster.wait_for_progress(ingest, commit_count=25)
+        run_pailfs("gc", cluster.url, environment=cluster.store.get_environment("gc"))
+        assert held.read_all_data()
+    cluster.check_promises()

@@ -1,0 +1,103 @@
+"""A new writer opens while an older one is frozen, busy, or opening too."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from e2e.support import wait_until
+from faults.scale import DATABASE_BLOCK_BYTES, IS_FULL_SCALE, LARGE_WORKLOAD
+from zinfandel.history import read_clock
+
+FREEZE_SECONDS = 40
+TAKEOVER_SECONDS = 10
+
+
+def expect_fenced(ingest):
+    assert ingest.process.process.wait(120) == 1
+    assert ingest.mount.get_status()["state"] == "fenced"
+
+
+def freeze_and_take_over(cluster, old, key):
+    """Freezes `old` with its PUTs of `key` in flight. Returns the new writer and the readers."""
+    readers = cluster.start_readers()
+    with cluster.store.add_rule("pause", client="old", method="PUT", key_contains=key) as rule:
+        old.resume_process()
+        rule.wait_until_triggered(timeout=120)
+        time.sleep(3)  # The mount fills its upload queue.
+        old.mount.pause()
+        frozen_at = read_clock()
+        new = cluster.start_writer("new", "--checkpoint-every=8")
+        cluster.wait_for_progress(new, readers)
+        time.sleep(max(frozen_at + FREEZE_SECONDS - read_clock(), 0))
+        cluster.store.reset_counters()
+        old.mount.resume()
+    expect_fenced(old)
+    return new, readers
+
+
+@pytest.mark.timeout(1200 if IS_FULL_SCALE else 300)
+def test_writer_frozen_in_mid_flush_uploads_only_orphans(cluster):
+    mount = cluster.start_mount("old", writer=True)
+    old = cluster.start_stepped_writer("old", "checkpoint", mount, *LARGE_WORKLOAD)
+    epoch_marker = f"-{mount.get_status()['epoch']:08}-"
+    initial_keys = cluster.list_data_objects().keys()
+    assert any(epoch_marker in key for key in initial_keys)
+    new, readers = freeze_and_take_over(cluster, old, "logs/")
+
+    late_uploads = {"client": "old", "operation": "PutObject", "status": 200}
+    wait_until(lambda: cluster.count_bytes("request", **late_uploads) > 2000 * DATABASE_BLOCK_BYTES)
+    cluster.wait_for_progress(new, readers)
+    wait_until(
+        lambda: not any(epoch_marker in key for key in cluster.list_data_objects() - initial_keys)
+    )
+    cluster.check_promises()
+
+
+def test_writer_frozen_while_publishing_a_commit_fails(cluster):
+    mount = cluster.start_mount("old", "--maintenance-interval=1h", writer=True)
+    old = cluster.start_stepped_writer("old", "commit", mount)
+    new, readers = freeze_and_take_over(cluster, old, "manifest")
+    cluster.wait_for_progress(new, readers)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("is_new_volume", [True, False], ids=["new_volume", "running_writer"])
+def test_one_of_several_concurrent_writers_remains(cluster, is_new_volume):
+    def start_contender(name):
+        # A mount that is fenced while it opens may exit with an error.
+        with suppress(RuntimeError):
+            return cluster.start_writer(name, "--commit-interval=0.2")
+
+    ingests, readers = [], []
+    if not is_new_volume:
+        ingests.append(cluster.start_writer("first"))
+        readers = cluster.start_readers()
+    for round_index in range(3):
+        with ThreadPoolExecutor(5) as pool:
+            names = [f"writer-{round_index}-{index}" for index in range(5)]
+            ingests.extend(filter(None, pool.map(start_contender, names)))
+        wait_until(lambda: sum(item.process.process.poll() is None for item in ingests) <= 1)
+        [winner] = [item for item in ingests if item.process.process.poll() is None]
+        readers = readers or cluster.start_readers()
+        cluster.wait_for_progress(winner, readers)
+    cluster.check_promises()
+
+
+def test_takeover_from_a_writer_that_never_pauses(cluster):
+    """Each new writer opens with ten times the latency of the one that it replaces."""
+    arguments = ("--commit-interval=0", "--checkpoint-every=50", "--batch-size=10")
+    old_name, old = "writer-0", cluster.start_writer("writer-0", *arguments)
+    readers = cluster.start_readers()
+    for name in ("writer-1", "writer-2", "writer-3"):
+        cluster.store.set_network(client=old_name, latency_ms=(5, 15))
+        cluster.wait_for_progress(old, commit_count=10)
+        started_at = read_clock()
+        mount = cluster.start_mount(name, writer=True)
+        assert read_clock() - started_at < TAKEOVER_SECONDS
+        new = cluster.start_writer(name, *arguments, mount=mount)
+        expect_fenced(old)
+        old_name, old = name, new
+    cluster.wait_for_progress(old, readers)
+    cluster.check_promises()
