@@ -8,6 +8,6 @@
 | `store_role`, `writer_role`, `reader_role` | The process that runs on each kind of machine |
 | `local_run` | Starts every role on one machine, and injects a schedule of faults |
 | `recording` | Loads a run, and checks it with `promises` |
-| `figures`, `plot` | The figures against their targets, and the timeline |
+| `figures`, `plot`, `report` | The figures against their targets, the timeline, and their files |
 | `cli` | `python -m fleet` |
 """

@@ -40,6 +40,7 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--cache-size": (_parse_size, "2GiB", "disk cache of a reader's mount"),
     "--memory-limit": (_parse_size, "1GiB", "memory limit of a reader's mount"),
     "--writer-cache-size": (_parse_size, "2GiB", "disk cache of a writer's mount"),
+    "--writer-duckdb-memory": (_parse_size, "12GiB", "DuckDB memory_limit of a writer"),
     "--threads": (int, 4, "DuckDB threads of a reader"),
     "--async-threads": (int, 32, "DuckDB async_threads of a reader"),
     "--duckdb-memory": (_parse_size, "1GiB", "DuckDB memory_limit of a reader"),
@@ -58,11 +59,12 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--scan-seconds": (float, 1200.0, "duration of a long query"),
     "--idle-seconds": (float, 0.0, "seconds for which reader mounts outlast the requests"),
     "--baseline-seconds": (float, 300.0, "seconds of ingest before the readers start"),
-    "--load-seconds": (float, 1800.0, "seconds of ingest with readers"),
+    "--load-seconds": (float, 1800.0, "seconds of ingest with readers, between the faults"),
     "--fault-seconds": (float, 40.0, "duration of each fault"),
 }
 _MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
-_WRITER = ["--writer-cache-size", "--rewrite-blocks", "--maintenance-interval"]
+_WRITER = ["--writer-cache-size", "--writer-duckdb-memory"]
+_WRITER += ["--rewrite-blocks", "--maintenance-interval"]
 _SCHEDULE = ["--mounts", "--baseline-seconds", "--load-seconds", "--fault-seconds"]
 LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes"]
 WRITER_FLAGS = [*_WRITER, "--commit-interval", "--takeover-timeout"]
@@ -86,7 +88,11 @@ def _build_parser() -> argparse.ArgumentParser:
         return command
 
     counts, output = ["--readers", "--scanners"], ["--output-dir", "--read-rate"]
-    for command in (add_command("store", _run_store, ["--store", "--recorder-port", *output]),):
+    local_flags = [*output, "--cache-dir", *counts, *_SCHEDULE]
+    for command in (
+        add_command("local", _run_local, local_flags + LOAD_FLAGS + WRITER_FLAGS + READER_FLAGS),
+        add_command("store", _run_store, ["--store", "--recorder-port", *output]),
+    ):
         command.add_argument(
             "--data-dir", type=Path, action="append", required=True, help="of the store; repeatable"
         )
@@ -100,6 +106,7 @@ def _build_parser() -> argparse.ArgumentParser:
     add("label", help="unique name of the fault")
     add("machines", nargs="*", help="name patterns of the machines whose readers it affects")
     add("--unreachable", action="store_true", help="those machines cannot reach the store")
+    add_command("report", _run_report, ["--output-dir"])
     return parser
 
 
@@ -117,7 +124,9 @@ def _build_writer_machine(arguments: argparse.Namespace) -> Machine:
         f"--cache-size={arguments.writer_cache_size}",
         f"--maintenance-interval={arguments.maintenance_interval}s",
     )
-    return _build_machine(arguments, mount_options, {})
+    return _build_machine(
+        arguments, mount_options, {"memory_limit": f"{arguments.writer_duckdb_memory}B"}
+    )
 
 
 def _run_store(arguments: argparse.Namespace) -> None:
@@ -180,6 +189,25 @@ def _run_mark(arguments: argparse.Namespace) -> None:
         )
     else:
         store_role.mark_fault_end(arguments.recorder, arguments.label)
+
+
+def _run_report(arguments: argparse.Namespace) -> int:
+    """Check a history, and write its figures and plot. Exit 1 on a violation or reader error."""
+    # Imported here so that writers and readers do not load the oracle and matplotlib.
+    from fleet.report import write_report
+
+    return 0 if write_report(arguments.output_dir) else 1
+
+
+def _run_local(arguments: argparse.Namespace) -> int:
+    """Run every role and a schedule of faults on this machine, then the report."""
+    from fleet.local_run import run_locally
+
+    def format_flags(flags: list[str]) -> list[str]:
+        return [f"{flag}={vars(arguments)[flag[2:].replace('-', '_')]}" for flag in flags]
+
+    run_locally(arguments, *map(format_flags, (LOAD_FLAGS, WRITER_FLAGS, READER_FLAGS)))
+    return _run_report(arguments)
 
 
 def main() -> int:

@@ -12,7 +12,6 @@ import json
 import os
 import re
 import threading
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -36,15 +35,23 @@ _STATUS_FIELDS = (
 
 def start_sampler(
     history: HistoryWriter, record_type: str, generate_samples: Callable[[], Iterator[Record]]
-) -> None:
-    """Record one sample each interval on a daemon thread, until the generator ends."""
+) -> Callable[[], None]:
+    """Record one sample each interval on a daemon thread. Returns the function that stops it."""
+    stop_event = threading.Event()
 
     def record_samples() -> None:
         for sample in generate_samples():
             history.append_record(record_type, started_at=read_clock(), **sample)
-            time.sleep(SAMPLE_INTERVAL_SECONDS)
+            if stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+                return
 
-    threading.Thread(target=record_samples, name=record_type, daemon=True).start()
+    def stop_sampler() -> None:
+        stop_event.set()
+        thread.join()
+
+    thread = threading.Thread(target=record_samples, name=record_type, daemon=True)
+    thread.start()
+    return stop_sampler
 
 
 def start_client_samplers(machine: Machine, history: ObservedHistory) -> None:

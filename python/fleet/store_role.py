@@ -4,6 +4,7 @@ import contextlib
 import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from fleet import sampling
@@ -47,14 +48,14 @@ def run_store(
         stack.callback(stop_process, emulator)
         store = RunningStore(StoreControl(endpoint), (host, recorder.server_address[1]))
         history = open_history(store.recorder, STORE_MACHINE)
-        sampling.start_sampler(
-            history, "store_sample", lambda: sampling.generate_store_samples(store.control)
-        )
-        sampling.start_sampler(
-            history,
-            "machine_sample",
-            lambda: sampling.generate_machine_samples(STORE_MACHINE, store.recorder),
-        )
+        for record_type, generate_samples in (
+            ("store_sample", partial(sampling.generate_store_samples, store.control)),
+            (
+                "machine_sample",
+                partial(sampling.generate_machine_samples, STORE_MACHINE, store.recorder),
+            ),
+        ):
+            stack.callback(sampling.start_sampler(history, record_type, generate_samples))
         yield store
 
 

@@ -1,0 +1,43 @@
+"""Writes `report.md`, `report.json`, `problems.txt` and `timeline.png` beside a history."""
+
+import json
+import math
+from pathlib import Path
+
+from fleet.figures import Figure, compute_figures
+from fleet.plot import draw_timeline
+from fleet.recorder import HISTORY_FILE_NAME
+from fleet.recording import Recording
+
+
+def write_report(output_directory: Path) -> bool:
+    """Write and print the report. Returns whether there is no violation and no reader error."""
+    recording = Recording(output_directory / HISTORY_FILE_NAME)
+    violations, errors = recording.find_violations(), recording.list_reader_errors()
+    (output_directory / "problems.txt").write_text("\n".join([*violations, *errors]))
+    figures = [
+        Figure("Promise violations", len(violations), limit=0),
+        Figure("Reader errors", len(errors), limit=0),
+        *compute_figures(recording),
+    ]
+    lines = ["| Measure | Value | At most | |", "|---|---|---|---|", *map(_format_row, figures)]
+    print(*lines, sep="\n")
+    (output_directory / "report.md").write_text("\n".join(lines) + "\n")
+    values = {item.name: None if math.isnan(item.value) else item.value for item in figures}
+    (output_directory / "report.json").write_text(json.dumps(values, indent=2) + "\n")
+    draw_timeline(recording, output_directory / "timeline.png")
+    return not violations and not errors
+
+
+def _format_row(figure: Figure) -> str:
+    def format_value(value: float) -> str:
+        number = f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+        return f"{number} {figure.unit}".strip()
+
+    if math.isnan(figure.value):
+        return f"| {figure.name} | not measured | | |"
+    value = format_value(figure.value)
+    if figure.limit is None:
+        return f"| {figure.name} | {value} | | |"
+    verdict = "met" if figure.value <= figure.limit else "MISSED"
+    return f"| {figure.name} | {value} | {format_value(figure.limit)} | {verdict} |"
