@@ -33,7 +33,9 @@ pub(crate) enum Fault {
     /// A second copy of the request lands later.
     Duplicate,
     /// The sender is paused right after it sends the request.
-    Pause,
+    PauseAfterSend,
+    /// The sender is paused between its decision to send the request and the sending.
+    PauseBeforeSend,
     /// The sender is killed right after it sends the request.
     Crash,
 }
@@ -47,6 +49,8 @@ pub(crate) struct FaultHistory {
     pub unreachable_until: Option<Duration>,
     /// Whether the process has been paused, partitioned or throttled for an interval.
     pub was_disrupted: bool,
+    /// The number of requests until the one before which the process is paused, if any.
+    pub requests_until_pause: Option<u64>,
 }
 
 pub(crate) struct Connection {
@@ -65,7 +69,12 @@ impl Connection {
     }
 
     fn choose_fault(&self, is_conditional: bool) -> Option<Fault> {
-        let (world, history) = (&self.world, self.history.lock());
+        let (world, mut history) = (&self.world, self.history.lock());
+        let remaining_count = history.requests_until_pause;
+        history.requests_until_pause = remaining_count.and_then(|count| count.checked_sub(1));
+        if remaining_count == Some(0) {
+            return Some(Fault::PauseBeforeSend);
+        }
         let now = world.get_time();
         if now < history.partitioned_until {
             return Some(Fault::LostRequest);
@@ -94,7 +103,9 @@ impl Connection {
         let fault = self.choose_fault(is_conditional);
         let delay = fault.map_or(Duration::ZERO, |fault| self.start_fault(fault));
         let get_delay = |kind| if fault == Some(kind) { delay } else { Duration::ZERO };
-        let request_latency = world.generate_latency() + get_delay(Fault::LateRequest);
+        let request_latency = world.generate_latency()
+            + get_delay(Fault::LateRequest)
+            + get_delay(Fault::PauseBeforeSend);
         let reply_latency = world.generate_latency() + get_delay(Fault::LateReply);
         let (sender, receiver) = oneshot::channel();
         self.world.scheduler.spawn_task(async move {
@@ -127,15 +138,17 @@ impl Connection {
         let world = &self.world;
         world.count_event(&format!("fault: {fault:?}"));
         let duration = match fault {
-            Fault::LateRequest | Fault::LateReply | Fault::Duplicate | Fault::Pause => {
-                world.generate_fault_duration()
-            }
+            Fault::LateRequest
+            | Fault::LateReply
+            | Fault::Duplicate
+            | Fault::PauseAfterSend
+            | Fault::PauseBeforeSend => world.generate_fault_duration(),
             _ => Duration::ZERO,
         };
         world.extend_fault_period(duration);
         match fault {
             Fault::Throttling | Fault::Conflict | Fault::Duplicate => {}
-            Fault::Pause => self.pause_process(duration),
+            Fault::PauseAfterSend | Fault::PauseBeforeSend => self.pause_process(duration),
             Fault::Crash => self.process.kill_tasks(),
             _ => self.history.lock().unreachable_until = Some(world.get_time()),
         }

@@ -21,7 +21,7 @@ const MAX_READER_COUNT: usize = 3;
 const STOP_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// The probability of each fault for one request, before the run's intensity scales it.
-const FAULT_PROBABILITIES: [(Fault, f64); 10] = [
+const FAULT_PROBABILITIES: [(Fault, f64); 11] = [
     (Fault::Throttling, 0.03),
     (Fault::Conflict, 0.05),
     (Fault::LostRequest, 0.01),
@@ -30,7 +30,8 @@ const FAULT_PROBABILITIES: [(Fault, f64); 10] = [
     (Fault::LateRequest, 0.01),
     (Fault::LateReply, 0.01),
     (Fault::Duplicate, 0.02),
-    (Fault::Pause, 0.002),
+    (Fault::PauseAfterSend, 0.001),
+    (Fault::PauseBeforeSend, 0.001),
     (Fault::Crash, 0.001),
 ];
 
@@ -113,6 +114,9 @@ impl Scenario {
             sleep(random.generate_duration(MAX_ACTION_INTERVAL)).await;
         }
         world.fault_probabilities.lock().clear();
+        for (_, node) in &self.nodes {
+            node.connection.history.lock().requests_until_pause = None;
+        }
         self.should_stop.store(true, Relaxed);
         let faults_end_at = *world.faults_end_at.lock();
         sleep(faults_end_at.saturating_sub(world.get_time()) + world.settings.max_latency * 2)
@@ -156,6 +160,14 @@ impl Scenario {
             _ => &[1.0, 30.0],
         };
         let node = self.world.start_node(self.world.get_random().choose_value(fault_factors));
+        // The races of opening a reader, a collection and a named snapshot need one long pause
+        // at one particular step.
+        let random = self.world.get_random();
+        if role != Role::Writer && random.generate_bool(0.5) {
+            let request_count = if role == Role::Collector { 12 } else { 6 };
+            let request_index = random.generate_number(0..request_count);
+            node.connection.history.lock().requests_until_pause = Some(request_index);
+        }
         self.world.trace_request(node.get_id(), "START", &format!("{role:?}"), true);
         let (should_stop, open_sessions) = (self.should_stop.clone(), self.open_sessions.clone());
         let context = Context { node: node.clone(), should_stop, open_sessions };

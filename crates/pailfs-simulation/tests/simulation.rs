@@ -2,7 +2,7 @@
 
 use pailfs_simulation::{run_seeds, run_simulation};
 
-const QUICK_SEED_COUNT: u64 = 400;
+const QUICK_SEED_COUNT: u64 = 600;
 
 /// A change to the product or to the scenario changes the run of a seed, so each bug also has a
 /// mutation in `scripts/test-mutations`.
