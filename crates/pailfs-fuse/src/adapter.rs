@@ -14,14 +14,17 @@ use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
     ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
-    ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+    ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use futures::FutureExt;
 use pailfs_vfs::{MAX_FILE_COUNT, MAX_NAME_BYTES};
+use rustix::fs::OFlags;
+use tokio::task::AbortHandle;
 
 use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::inodes::Node;
+use crate::interrupts::WaitingReads;
 use crate::{Mount, Role};
 
 /// Attributes change only through the kernel, or never.
@@ -39,6 +42,7 @@ pub(crate) struct Adapter {
     /// Set before the first request is read.
     pub mount: Arc<OnceLock<Arc<Mount>>>,
     pub runtime: tokio::runtime::Handle,
+    pub waiting_reads: WaitingReads,
 }
 
 /// Sends `$result` as an error, or binds its value and evaluates `$send`.
@@ -70,16 +74,15 @@ impl Adapter {
     }
 
     /// Runs a request on this thread until it has to wait, and the rest on the runtime. A cache
-    /// hit thus costs no thread switch, and a miss blocks no thread.
+    /// hit thus costs no thread switch, and a miss blocks no thread. Returns the task, if any.
     fn run_request<F: Future<Output = ()> + Send + 'static>(
         &self,
         start: impl FnOnce(Arc<Mount>) -> F,
-    ) {
+    ) -> Option<AbortHandle> {
         let _runtime = self.runtime.enter();
         let mut request = Box::pin(start(self.get_mount().clone()));
-        if request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(request);
-        }
+        let is_waiting = request.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending();
+        is_waiting.then(|| self.runtime.spawn(request).abort_handle())
     }
 
     /// Registers the child `name` of `parent` that `get_child` finds or creates.
@@ -117,6 +120,10 @@ impl Filesystem for Adapter {
         config
             .add_capabilities(InitFlags::FUSE_MAX_PAGES | InitFlags::FUSE_PARALLEL_DIROPS)
             .map_err(|_| unsupported(0))
+    }
+
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.waiting_reads.interrupt(request_id)
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -161,11 +168,12 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
+    fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
         let node = self.get_node(number);
-        self.run_request(|mount| async move {
+        let task = self.run_request(|mount| async move {
             send_reply!(reply, async { mount.read_link(node?).await }.await, target => reply.data(target.as_bytes()));
         });
+        self.waiting_reads.insert(request, task);
     }
 
     fn mkdir(
@@ -264,7 +272,7 @@ impl Filesystem for Adapter {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -273,12 +281,13 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.run_request(|mount| async move {
+        let task = self.run_request(|mount| async move {
             let result = async { mount.read_file(mount.get_handle(handle)?, offset, size as usize).await };
             send_reply!(reply, result.await, segments => {
                 reply.data_vectored(&segments.iter().map(|segment| IoSlice::new(segment)).collect::<Vec<_>>());
             });
         });
+        self.waiting_reads.insert(request, task);
     }
 
     fn write(
@@ -289,13 +298,22 @@ impl Filesystem for Adapter {
         offset: u64,
         data: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let (data, length) = (Bytes::copy_from_slice(data), data.len() as u32);
         self.run_request(|mount| async move {
-            send_reply!(reply, async { mount.get_handle(handle)?.write_at(offset, data).await }.await, () => reply.written(length));
+            let result = async {
+                let file = mount.get_handle(handle)?;
+                file.write_at(offset, data).await?;
+                // With direct I/O, the kernel sends no sync after an O_SYNC or O_DSYNC write.
+                if OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::SYNC) {
+                    file.sync().await?;
+                }
+                Ok(())
+            };
+            send_reply!(reply, result.await, () => reply.written(length));
         });
     }
 

@@ -10,6 +10,7 @@ mod adapter;
 mod error;
 mod handles;
 mod inodes;
+mod interrupts;
 mod lifecycle;
 mod mount;
 mod mountpoint;

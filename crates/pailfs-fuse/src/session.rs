@@ -108,7 +108,11 @@ impl PendingMount {
             std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREAD_COUNT),
         );
         let mount = Arc::new(OnceLock::new());
-        let adapter = Adapter { mount: mount.clone(), runtime: tokio::runtime::Handle::current() };
+        let adapter = Adapter {
+            mount: mount.clone(),
+            runtime: tokio::runtime::Handle::current(),
+            waiting_reads: Default::default(),
+        };
         let path = fs::canonicalize(path).map_err(fail("resolve"))?;
         let session = Session::new(adapter, &path, &config).map_err(fail("attach FUSE to"))?;
         let device = find_mounted_device(&path).map_err(fail("inspect"))?;

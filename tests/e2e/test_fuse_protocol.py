@@ -1,0 +1,77 @@
+"""What the kernel leaves to the file system: signals during a request, and synchronous writes."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from e2e.support import write_file
+
+FILE_BYTES = 16 << 20
+
+
+def assert_still_waiting(process):
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(0.5)
+
+
+@pytest.fixture(params=["writer", "reader"])
+def blocked_read(request, store, start_mount, start_python):
+    """A process whose read waits for the store."""
+    first_writer = start_mount("first", writer=True)
+    write_file(first_writer.latest / "file", os.urandom(FILE_BYTES))
+    first_writer.unmount()
+    rule = store.add_rule("pause", client="cold", method="GET", key_contains="logs/")
+    mount = start_mount("cold", writer=request.param == "writer")
+    # libc is called directly, because Python repeats a call that fails with EINTR.
+    process = start_python(f"""
+        import ctypes, signal
+        signal.signal(signal.SIGUSR1, lambda *_: None)
+        descriptor = os.open("{mount.latest}/file", os.O_RDONLY)
+        print("opened")
+        buffer, offset = ctypes.create_string_buffer(4096), ctypes.c_long({FILE_BYTES // 2})
+        print(ctypes.CDLL(None).pread(descriptor, buffer, 4096, offset))""")
+    assert process.read_line() == "opened"
+    rule.wait_until_triggered()
+    assert_still_waiting(process)
+    yield process
+    store.release_all_rules()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_process_can_be_killed_while_its_read_waits(blocked_read, signal_number):
+    blocked_read.send_signal(signal_number)
+    assert blocked_read.wait(20) == -signal_number
+
+
+# On a reader, the process waits in the page cache, where only the kernel can wake it. The kernel
+# does so for SIGTERM only if no other signal is pending.
+@pytest.mark.parametrize(
+    ("blocked_read", "signal_number"),
+    [("writer", signal.SIGKILL), ("writer", signal.SIGTERM), ("reader", signal.SIGKILL)],
+    indirect=["blocked_read"],
+)
+def test_process_can_be_killed_after_a_handled_signal(blocked_read, signal_number):
+    blocked_read.send_signal(signal.SIGUSR1)
+    assert_still_waiting(blocked_read)
+    blocked_read.send_signal(signal_number)
+    assert blocked_read.wait(20) == -signal_number
+
+
+def test_handled_signal_does_not_fail_a_read(store, blocked_read):
+    blocked_read.send_signal(signal.SIGUSR1)
+    assert_still_waiting(blocked_read)
+    store.release_all_rules()
+    assert blocked_read.read_line() == "4096"
+
+
+@pytest.mark.parametrize("flag", [os.O_SYNC, os.O_DSYNC], ids=["O_SYNC", "O_DSYNC"])
+def test_synchronous_write_is_published(start_mount, flag):
+    writer = start_mount("writer", writer=True)
+    descriptor = os.open(writer.latest / "file", os.O_WRONLY | os.O_CREAT | flag)
+    try:
+        os.write(descriptor, b"content")
+        assert (start_mount("reader").latest / "file").read_bytes() == b"content"
+    finally:
+        os.close(descriptor)
