@@ -1,5 +1,8 @@
 """Replies and clocks that real stores and machines have, and the emulator alone does not."""
 
+import hashlib
+import os
+import re
 from pathlib import Path
 
 import pytest
@@ -7,6 +10,7 @@ import pytest
 from e2e.aws_mocks import MockServer, build_s3_error, forward_request
 from e2e.support import wait_until, write_file
 from testkit.mount import Mount, run_pailfs
+from testkit.store import Store
 
 
 @pytest.fixture
@@ -52,3 +56,96 @@ def test_prefix_with_reserved_characters_is_signed_correctly(store, start_writer
     assert (reader.latest / "file").read_bytes() == b"content"
     result = run_pailfs("gc", url)
     assert result.returncode == 0, result.stderr
+
+
+def test_key_that_is_not_a_valid_path_does_not_stop_collection(store, proxy, url, start_writer):
+    start_writer()
+
+    def add_foreign_key(request):
+        if "list-type" not in request.path:
+            return None
+        status, headers, body = forward_request(request, store.get_endpoint())
+        entry = (
+            "<Contents><Key>volume/leases//x</Key><Size>1</Size>"
+            "<LastModified>2026-01-02T03:04:05.000Z</LastModified></Contents></ListBucketResult>"
+        )
+        return status, headers, body.replace(b"</ListBucketResult>", entry.encode())
+
+    proxy.intercept = add_foreign_key
+    result = run_pailfs("gc", url)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize(
+    ("path_pattern", "reply"),
+    [
+        ("leases%2F", (200, {}, "<html><body>Maintenance</body></html>")),
+        ("leases%2F", (200, {}, "<R><IsTruncated>true</IsTruncated></R>")),
+        ("/leases/", (404, {}, "no route")),
+    ],
+    ids=["not_a_listing", "truncated_listing", "gateway_404"],
+)
+def test_collection_fails_if_the_leases_are_unknown(
+    store, proxy, url, start_writer, path_pattern, reply
+):
+    start_writer()
+    wait_until(lambda: store.list_objects("volume/leases/"))
+    proxy.intercept = lambda request: reply if path_pattern in request.path else None
+    result = run_pailfs("gc", url)
+    assert result.returncode != 0
+    assert "volume/leases/" in result.stderr
+
+
+@pytest.mark.parametrize(("code", "message"), [("AccessDenied", "permission"), ("NoSuchKey", "")])
+def test_error_for_one_key_of_a_bulk_delete(proxy, url, start_writer, code, message):
+    start_writer()
+
+    def fail_first_key(request):
+        if request.method != "POST":
+            return None
+        key = re.search("<Key>.*?</Key>", request.body.decode())[0]
+        error = f"<Error>{key}<Code>{code}</Code><Message>text</Message></Error>"
+        return 200, {}, f"<DeleteResult>{error}</DeleteResult>"
+
+    proxy.intercept = fail_first_key
+    result = run_pailfs("gc", url)
+    assert (result.returncode != 0) == bool(message), result.stderr
+    assert message in result.stderr
+
+
+def test_store_that_refuses_the_checksum_header(proxy, start_writer):
+    refusal = build_s3_error(400, "InvalidArgument")
+    proxy.intercept = lambda request: "x-amz-checksum-crc64nvme" in request.headers and refusal
+    with pytest.raises(RuntimeError, match="InvalidArgument"):
+        start_writer()
+    mount = start_writer(AWS_REQUEST_CHECKSUM_CALCULATION="when_required")
+    write_file(mount.latest / "file", b"content")
+    upload = [request for request in proxy.requests if request.method == "PUT"][-1]
+    assert upload.headers["x-amz-content-sha256"] == hashlib.sha256(upload.body).hexdigest()
+
+
+def test_reader_needs_write_access_to_leases_only(store, proxy, start_mount):
+    writer = start_mount("writer", writer=True)
+    write_file(writer.latest / "first", b"1")
+    for key_part in ("manifest", "takeover", "logs/", "tables/", "snapshots/", "probes/"):
+        store.add_rule("error", client="default", method="PUT", key_contains=key_part, status=403)
+    with Mount(store.get_url(), writer.mountpoint.with_name("reader")) as reader:
+        content = os.urandom(4 << 20)
+        write_file(writer.latest / "second", content)
+        wait_until((reader.latest / "second").exists)
+        assert (reader.latest / "second").read_bytes() == content
+        reader.unmount()
+    writes = [request for request in proxy.requests if request.method != "GET"]
+    assert {request.method for request in writes} == {"PUT", "POST"}
+    for request in writes:
+        deleted_keys = re.findall("<Key>(.*?)</Key>", request.body.decode(errors="replace"))
+        assert all("volume/leases/" in key for key in deleted_keys or [request.path])
+
+
+@pytest.mark.parametrize(("mode", "message"), [("ignore", "ignores"), ("non_atomic", "atomically")])
+def test_writer_refuses_a_store_without_atomic_conditions(start_writer, mode, message):
+    with Store(kind="emulator", latency_ms=(2, 10)) as unsafe_store:
+        unsafe_store.set_conditions(mode)
+        with pytest.raises(RuntimeError, match=f"unsafe for a writer.*{message}"):
+            start_writer(**unsafe_store.get_environment())
+        assert unsafe_store.list_objects() == {}

@@ -13,10 +13,9 @@ use crate::{StoreError, VolumeUrl};
 pub(super) fn classify_error(
     url: &VolumeUrl,
     key: &str,
-    error: &object_store::Error,
+    error: &(dyn Error + 'static),
 ) -> StoreError {
-    let root: &(dyn Error + 'static) = error;
-    let chain: Vec<_> = std::iter::successors(Some(root), |&error| error.source()).collect();
+    let chain: Vec<_> = std::iter::successors(Some(error), |&error| error.source()).collect();
     if let Some(error) = chain.iter().find_map(|error| error.downcast_ref::<StoreError>()) {
         return error.clone();
     }
@@ -25,10 +24,20 @@ pub(super) fn classify_error(
         return classify_status(url, key, status.as_u16(), parse_error_code(body.unwrap_or("")));
     }
     let cause = chain.last().map_or_else(String::new, ToString::to_string);
-    if cause.contains("redirect") {
+    if let Some(code) = parse_delete_error_code(&cause) {
+        return classify_status(url, key, 200, code);
+    }
+    if cause.starts_with("Received redirect") {
         return classify_status(url, key, 301, "PermanentRedirect");
     }
     StoreError::Unreachable(format!("request for {url}/{key} failed: {cause}"))
+}
+
+/// `object_store` exposes the error of one key of a bulk delete only as a message.
+fn parse_delete_error_code(message: &str) -> Option<&str> {
+    let (_, code) =
+        message.strip_prefix("DeleteObjects request failed for key")?.rsplit_once("(code: ")?;
+    code.strip_suffix(')')
 }
 
 pub(super) fn parse_error_code(body: &str) -> &str {
@@ -37,23 +46,23 @@ pub(super) fn parse_error_code(body: &str) -> &str {
         .map_or("", |(code, _)| code)
 }
 
-fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
+pub(super) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
     let reply = format!("HTTP {status} {code} for {url}/{key}");
     match (status, code) {
         (_, "NoSuchBucket") => {
             StoreError::Rejected(format!("bucket {} does not exist ({reply})", url.bucket))
         }
         (304, _) => StoreError::NotModified(key.into()),
-        (404, _) => StoreError::NotFound(key.into()),
+        // A proxy's 404 says nothing about the key, and must not pass for a released lease.
+        (_, "NoSuchKey") => StoreError::NotFound(key.into()),
         (412, _) => StoreError::PreconditionFailed(key.into()),
         (416, _) => StoreError::InvalidRange(key.into()),
         // 409 means that a concurrent request on the key interfered, not that a race was lost.
         (409 | 429, _) => StoreError::Throttled(reply),
-        (_, code) if code.starts_with("SlowDown") => StoreError::Throttled(reply),
-        (501, _) => StoreError::Unsupported(format!("it does not implement a request ({reply})")),
-        (200 | 408 | 500.., _) | (_, "RequestTimeout" | "IncompleteBody" | "BadDigest") => {
-            StoreError::Unreachable(reply)
+        (_, code) if code.starts_with("SlowDown") || code.ends_with("ThrottlingException") => {
+            StoreError::Throttled(reply)
         }
+        (501, _) => StoreError::Unsupported(format!("it does not implement a request ({reply})")),
         (301, _) | (_, "AuthorizationHeaderMalformed") => StoreError::Rejected(format!(
             "bucket {} is in another region; set AWS_REGION ({reply})",
             url.bucket
@@ -61,9 +70,15 @@ fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> Store
         (_, "RequestTimeTooSkewed") => StoreError::Rejected(format!(
             "the store rejects signatures made at the time in its own Date header ({reply})"
         )),
-        (401 | 403, _) | (_, "ExpiredToken" | "InvalidToken") => StoreError::Rejected(format!(
-            "access denied: the credentials are wrong or lack permission ({reply})"
-        )),
+        (401 | 403, _) | (_, "AccessDenied" | "ExpiredToken" | "InvalidToken") => {
+            StoreError::Rejected(format!(
+                "access denied: the credentials are wrong or lack permission ({reply})"
+            ))
+        }
+        (200 | 404 | 408 | 500.., _)
+        | (_, "RequestTimeout" | "IncompleteBody" | "BadDigest" | "XAmzContentSHA256Mismatch") => {
+            StoreError::Unreachable(reply)
+        }
         _ => StoreError::Rejected(format!("the store rejected a request ({reply})")),
     }
 }
@@ -82,6 +97,12 @@ mod tests {
         assert!(matches!(classify(404, "<Code>NoSuchBucket</Code>"), StoreError::Rejected(_)));
         assert!(matches!(classify(503, "<Code>SlowDown</Code>"), StoreError::Throttled(_)));
         assert!(matches!(classify(503, ""), StoreError::Unreachable(_)));
+    }
+
+    #[test]
+    fn key_management_throttling_is_throttling() {
+        let error = classify(400, "<Code>KMS.ThrottlingException</Code>");
+        assert!(matches!(error, StoreError::Throttled(_)));
     }
 
     #[test]

@@ -13,6 +13,14 @@ use crate::{Result, StoreError, VolumeUrl};
 /// S3 closes idle connections after about 20 s; reusing one at that moment fails a request.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
+pub(super) struct Client {
+    pub objects: AmazonS3,
+    /// Signs its requests. For those that bypass `object_store`.
+    pub http: HttpClient,
+    /// The path-style URL of the bucket, without a trailing slash.
+    pub bucket_url: String,
+}
+
 #[derive(Debug)]
 struct SharedConnector(HttpClient);
 
@@ -24,7 +32,7 @@ impl HttpConnector for SharedConnector {
 
 /// Builds a client that makes one attempt for each request. The retries of `object_store` would
 /// report a successful conditional PUT whose reply was lost as a lost race.
-pub(super) async fn build_client(url: &VolumeUrl) -> Result<AmazonS3> {
+pub(super) async fn build_client(url: &VolumeUrl) -> Result<Client> {
     let convert_error =
         |error: object_store::Error| StoreError::InvalidConfiguration(error.to_string());
     let settings = Settings::load().await?;
@@ -34,18 +42,17 @@ pub(super) async fn build_client(url: &VolumeUrl) -> Result<AmazonS3> {
         .with_connect_timeout_disabled()
         .with_pool_idle_timeout(POOL_IDLE_TIMEOUT);
     let transport = ReqwestConnector::default().connect(&options).map_err(convert_error)?;
-    let service = SigningService::new(transport, settings.region.clone()).await?;
+    let http = HttpClient::new(SigningService::new(transport, &settings).await?);
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(&url.bucket)
-        .with_region(settings.region.as_ref())
-        .with_client_options(options)
-        .with_http_connector(SharedConnector(HttpClient::new(service)))
+        .with_endpoint(&settings.endpoint)
+        .with_http_connector(SharedConnector(http.clone()))
         // This also disables `object_store`'s credential providers.
         .with_skip_signature(true)
-        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_checksum_algorithm(Checksum::CRC64NVME);
-    if let Some(endpoint) = settings.endpoint {
-        builder = builder.with_endpoint(endpoint);
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    if settings.sends_checksum {
+        builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
     }
-    builder.build().map_err(convert_error)
+    let bucket_url = format!("{}/{}", settings.endpoint, url.bucket);
+    Ok(Client { objects: builder.build().map_err(convert_error)?, http, bucket_url })
 }

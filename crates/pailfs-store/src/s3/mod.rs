@@ -4,6 +4,7 @@ mod classify;
 mod client;
 mod clock;
 mod credentials;
+mod listing;
 mod settings;
 mod signing;
 
@@ -11,20 +12,17 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
 
 use crate::{
-    Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Result, StoreError,
-    VolumeUrl,
+    Backend, Condition, ETag, ListCursor, ListPage, Object, Result, StoreError, VolumeUrl,
 };
 
 /// One volume's prefix in an S3 bucket.
 pub struct S3Backend {
-    client: AmazonS3,
+    client: client::Client,
     url: VolumeUrl,
 }
 
@@ -62,7 +60,8 @@ impl Backend for S3Backend {
             ..GetOptions::default()
         };
         let path = self.build_path(key)?;
-        let reply = self.client.get_opts(&path, options).await.map_err(self.classify(key))?;
+        let reply =
+            self.client.objects.get_opts(&path, options).await.map_err(self.classify(key))?;
         let etag = require_etag(reply.meta.e_tag.clone())?;
         let modified_at = reply.meta.last_modified.into();
         let body = reply.bytes().await.map_err(self.classify(key))?;
@@ -77,7 +76,8 @@ impl Backend for S3Backend {
                 PutMode::Update(UpdateVersion { e_tag: Some(etag.0.clone()), version: None })
             }
         };
-        let reply = self.client.put_opts(&self.build_path(key)?, body.into(), mode.into()).await;
+        let reply =
+            self.client.objects.put_opts(&self.build_path(key)?, body.into(), mode.into()).await;
         match reply.map_err(self.classify(key)) {
             Ok(reply) => require_etag(reply.e_tag),
             // S3 answers If-Match on a missing key with 404.
@@ -88,27 +88,18 @@ impl Backend for S3Backend {
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
         let paths = keys.iter().map(|key| self.build_path(key)).collect::<Result<Vec<_>>>()?;
-        let results = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        results.try_collect::<Vec<_>>().await.map(drop).map_err(self.classify("(bulk delete)"))
+        let results = self.client.objects.delete_stream(stream::iter(paths).map(Ok).boxed());
+        // The reply has a result for each key, in the order of the request.
+        for (key, result) in keys.iter().zip(results.collect::<Vec<_>>().await) {
+            match result.map_err(self.classify(key)) {
+                Ok(_) | Err(StoreError::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
-        let options = PaginatedListOptions {
-            page_token: cursor.map(|cursor| cursor.0.clone()),
-            ..PaginatedListOptions::default()
-        };
-        let full_prefix = format!("{}{prefix}", self.url.prefix);
-        let reply = self.client.list_paginated(Some(&full_prefix), options).await;
-        let reply = reply.map_err(self.classify(prefix))?;
-        // A directory marker of the prefix itself loses its trailing slash, and is skipped here.
-        let objects = reply.result.objects.into_iter().filter_map(|object| {
-            let key = object.location.as_ref().strip_prefix(&full_prefix)?;
-            Some(ObjectInfo {
-                key: format!("{prefix}{key}"),
-                size: object.size,
-                modified_at: object.last_modified.into(),
-            })
-        });
-        Ok(ListPage { objects: objects.collect(), next: reply.page_token.map(ListCursor) })
+        listing::list_page(&self.client, &self.url, prefix, cursor).await
     }
 }

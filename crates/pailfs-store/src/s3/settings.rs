@@ -1,9 +1,10 @@
-//! The region and the endpoint, from the AWS variables and profiles.
+//! The region, the endpoint and the checksum mode, from the AWS variables and profiles.
 
 use aws_config::environment::EnvironmentVariableRegionProvider;
 use aws_config::meta::region::RegionProviderChain;
 use aws_config::profile::ProfileFileRegionProvider;
 use aws_config::{BehaviorVersion, Region, SdkConfig};
+use aws_types::sdk_config::RequestChecksumCalculation;
 use aws_types::service_config::ServiceConfigKey;
 use url::Url;
 
@@ -14,8 +15,10 @@ const DEFAULT_REGION: Region = Region::from_static("us-east-1");
 
 pub(super) struct Settings {
     pub region: Region,
-    /// `None` selects Amazon S3.
-    pub endpoint: Option<Url>,
+    /// A normalized URL, without a trailing slash.
+    pub endpoint: String,
+    /// False for stores that refuse the CRC64NVME header. Bodies are then signed instead.
+    pub sends_checksum: bool,
 }
 
 impl Settings {
@@ -33,8 +36,13 @@ impl Settings {
         let region = parse_region(regions.region().await.as_ref().map_or("", Region::as_ref))?;
         let loader = aws_config::defaults(BehaviorVersion::latest());
         let config = loader.region(region.clone()).no_credentials().load().await;
-        let endpoint = read_endpoint(&config).map(|text| parse_endpoint(&text)).transpose()?;
-        Ok(Self { region, endpoint })
+        let endpoint = match read_endpoint(&config) {
+            Some(text) => parse_endpoint(&text)?.as_str().trim_end_matches('/').to_owned(),
+            None => format!("https://s3.{region}.amazonaws.com"),
+        };
+        let sends_checksum =
+            config.request_checksum_calculation() != Some(RequestChecksumCalculation::WhenRequired);
+        Ok(Self { region, endpoint, sends_checksum })
     }
 }
 

@@ -14,6 +14,7 @@ use aws_sigv4::http_request::{
 };
 use aws_sigv4::sign::v4::SigningParams;
 use http::{HeaderMap, StatusCode, header};
+use http_body_util::BodyExt;
 use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
@@ -21,6 +22,7 @@ use object_store::client::{
 use super::classify::parse_error_code;
 use super::clock::SigningClock;
 use super::credentials::CredentialCache;
+use super::settings::Settings;
 use crate::{Result, StoreError};
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
@@ -28,18 +30,26 @@ type BoxError = Box<dyn std::error::Error + Send + Sync>;
 pub(super) struct SigningService {
     transport: HttpClient,
     region: Region,
+    signs_body: bool,
     clock: Arc<SigningClock>,
     credentials: CredentialCache,
 }
 
 impl SigningService {
-    pub async fn new(transport: HttpClient, region: Region) -> Result<Self> {
+    pub async fn new(transport: HttpClient, settings: &Settings) -> Result<Self> {
+        let region = settings.region.clone();
         let clock = Arc::new(SigningClock::default());
         let credentials = CredentialCache::load(region.clone(), clock.clone()).await?;
-        Ok(Self { transport, region, clock, credentials })
+        Ok(Self { transport, region, signs_body: !settings.sends_checksum, clock, credentials })
     }
 
-    fn sign_request(&self, request: &mut HttpRequest) -> std::result::Result<(), BoxError> {
+    async fn sign_request(&self, request: &mut HttpRequest) -> std::result::Result<(), BoxError> {
+        // SHA-256 would be the largest CPU cost of an upload. Either it or the signed checksum
+        // header lets the store reject a body that was damaged in transit.
+        let signed_body = match self.signs_body {
+            true => Some(request.body().clone().collect().await?.to_bytes()),
+            false => None,
+        };
         let mut settings = SigningSettings::default();
         settings.percent_encoding_mode = PercentEncodingMode::Single;
         settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
@@ -64,9 +74,8 @@ impl SigningService {
         let headers = request.headers().iter();
         let headers =
             headers.filter_map(|(name, value)| Some((name.as_str(), value.to_str().ok()?)));
-        // SHA-256 would be the largest CPU cost of an upload. The signed checksum header still
-        // lets the store reject a body that was damaged in transit.
-        let body = SignableBody::UnsignedPayload;
+        let body =
+            signed_body.as_deref().map_or(SignableBody::UnsignedPayload, SignableBody::Bytes);
         let uri = request.uri().to_string();
         let signable = SignableRequest::new(request.method().as_str(), uri, headers, body)?;
         let (instructions, _) = sign(signable, &parameters.into())?.into_parts();
@@ -80,6 +89,7 @@ impl SigningService {
         mut request: HttpRequest,
     ) -> std::result::Result<(HttpResponse, Option<SystemTime>), HttpError> {
         self.sign_request(&mut request)
+            .await
             .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
         let reply = self.transport.execute(request).await?;
         if !matches!(reply.status().as_u16(), 301 | 400 | 401 | 403) {

@@ -1,0 +1,114 @@
+//! ListObjectsV2, with strict parsing.
+//!
+//! A lease that is missing from a listing protects nothing, so a reply counts only if it states
+//! whether it is complete. `object_store` takes any XML document for an empty, complete listing,
+//! and fails a whole page for one key that is not a valid path, such as `a//b`.
+
+use chrono::{DateTime, Utc};
+use object_store::client::{HttpRequest, HttpRequestBody};
+use serde::Deserialize;
+use url::form_urlencoded;
+
+use super::classify::{classify_error, classify_status, parse_error_code};
+use super::client::Client;
+use crate::{ListCursor, ListPage, ObjectInfo, Result, StoreError, VolumeUrl};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listing {
+    is_truncated: bool,
+    next_continuation_token: Option<String>,
+    #[serde(default)]
+    contents: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Entry {
+    key: String,
+    size: u64,
+    last_modified: DateTime<Utc>,
+}
+
+pub(super) async fn list_page(
+    client: &Client,
+    url: &VolumeUrl,
+    prefix: &str,
+    cursor: Option<&ListCursor>,
+) -> Result<ListPage> {
+    let query = form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(cursor.map(|cursor| ("continuation-token", &cursor.0)))
+        .append_pair("list-type", "2")
+        .append_pair("prefix", &format!("{}{prefix}", url.prefix))
+        .finish();
+    let mut request = HttpRequest::new(HttpRequestBody::empty());
+    *request.uri_mut() = format!("{}?{query}", client.bucket_url)
+        .parse()
+        .map_err(|error| classify_error(url, prefix, &error))?;
+    let reply = client.http.execute(request).await;
+    let (parts, body) = reply.map_err(|error| classify_error(url, prefix, &error))?.into_parts();
+    let body = body.bytes().await.map_err(|error| classify_error(url, prefix, &error))?;
+    let body = String::from_utf8_lossy(&body);
+    if !parts.status.is_success() {
+        return Err(classify_status(url, prefix, parts.status.as_u16(), parse_error_code(&body)));
+    }
+    parse_page(url, &body).map_err(|cause| {
+        StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}"))
+    })
+}
+
+fn parse_page(url: &VolumeUrl, body: &str) -> std::result::Result<ListPage, &'static str> {
+    let listing: Listing =
+        quick_xml::de::from_str(body).map_err(|_| "it is not a ListObjectsV2 result")?;
+    let next = match listing.next_continuation_token {
+        _ if !listing.is_truncated => None,
+        Some(token) if !token.is_empty() => Some(ListCursor(token)),
+        _ => return Err("it is truncated and has no continuation token"),
+    };
+    let mut objects = Vec::new();
+    for Entry { key, size, last_modified } in listing.contents {
+        let key = key.strip_prefix(&url.prefix).ok_or("a key is outside the requested prefix")?;
+        // Consoles create an empty object, whose key ends with a slash, for each directory.
+        if size > 0 || !(key.is_empty() || key.ends_with('/')) {
+            objects.push(ObjectInfo { key: key.into(), size, modified_at: last_modified.into() });
+        }
+    }
+    Ok(ListPage { objects, next })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(content: &str) -> std::result::Result<ListPage, &'static str> {
+        let body = format!("<ListBucketResult>{content}</ListBucketResult>");
+        parse_page(&"s3://b/ v".parse().unwrap(), &body)
+    }
+
+    fn format_entry(key: &str) -> String {
+        let time = "<LastModified>2026-01-02T03:04:05.000Z</LastModified>";
+        format!("<Contents><Key>{key}</Key><Size>0</Size>{time}</Contents>")
+    }
+
+    #[test]
+    fn keeps_keys_verbatim_and_skips_directory_markers() {
+        let entries = [" v/", " v/logs/", " v/a//b ", " v/../&amp;&#x1;"].map(format_entry);
+        let page = parse(&format!("<IsTruncated>false</IsTruncated>{}", entries.concat())).unwrap();
+        let keys: Vec<_> = page.objects.iter().map(|object| &object.key).collect();
+        assert_eq!(keys, ["a//b ", "../&\u{1}"]);
+    }
+
+    #[test]
+    fn empty_page_can_have_a_successor() {
+        let token = "<NextContinuationToken>t</NextContinuationToken>";
+        let page = parse(&format!("{token}<IsTruncated>true</IsTruncated>")).unwrap();
+        assert_eq!(page.next, Some(ListCursor("t".into())));
+    }
+
+    #[test]
+    fn rejects_a_listing_that_may_be_incomplete() {
+        assert!(parse("").is_err());
+        assert!(parse("<IsTruncated>true</IsTruncated>").is_err());
+        assert!(parse(&format!("<IsTruncated>false</IsTruncated>{}", format_entry("x"))).is_err());
+    }
+}
