@@ -1,6 +1,6 @@
 //! The file records, which the manifest stores as its metadata.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,6 +15,8 @@ pub const MAX_FILE_COUNT: usize = 1000;
 /// The limit of Linux.
 pub const MAX_NAME_BYTES: usize = 255;
 pub(crate) const MAX_FILE_BYTES: u64 = 1 << 50;
+/// A stored counter below this cannot wrap.
+const MAX_COUNTER: u64 = u64::MAX / 2;
 
 /// One state of a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,13 +72,16 @@ impl Namespace {
             return Ok(Self::default());
         }
         let namespace: Self = decode_value("manifest", &manifest.metadata)?;
+        let mut used_ids: BTreeSet<FileId> = namespace.unlinked_files.iter().copied().collect();
         let is_valid = |(name, file): (&String, &FileRecord)| {
             validate_name(name).is_ok()
                 && file.grid.is_valid()
                 && file.size <= MAX_FILE_BYTES
                 && file.id.0 < namespace.next_file_id
+                && file.revision < MAX_COUNTER
+                && used_ids.insert(file.id)
         };
-        if !namespace.files.iter().all(is_valid) {
+        if namespace.next_file_id >= MAX_COUNTER || !namespace.files.iter().all(is_valid) {
             return Err(pailfs_engine::Error::corrupt("manifest", "it has an invalid file record"));
         }
         Ok(namespace)

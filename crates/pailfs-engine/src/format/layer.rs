@@ -123,6 +123,7 @@ impl<K: Key, V> Index<K, V> {
         self.flushed_count <= self.layers.len()
             && self.layers.iter().all(|layer| {
                 layer.entries.is_sorted_by(|a, b| a.0 < b.0)
+                    && layer.tables.iter().all(|table| !table.keys.is_empty())
                     && layer.tables.is_sorted_by(|a, b| a.keys.end() < b.keys.start())
             })
     }

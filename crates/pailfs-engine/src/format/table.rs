@@ -54,7 +54,14 @@ impl Table {
     pub fn decode_entries<K: Key, V: Value>(&self, table_key: &str) -> Result<Vec<Entry<K, V>>> {
         let mut entries = Vec::new();
         for page in &self.pages {
-            entries.extend(decode_value::<Vec<Entry<K, V>>>(table_key, page)?);
+            let page_entries: Vec<Entry<K, V>> = decode_value(table_key, page)?;
+            if page_entries.is_empty() {
+                return Err(Error::corrupt(table_key, "it has an empty page"));
+            }
+            entries.extend(page_entries);
+        }
+        if !entries.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(Error::corrupt(table_key, "its keys are not in ascending order"));
         }
         Ok(entries)
     }

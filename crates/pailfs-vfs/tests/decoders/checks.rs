@@ -1,0 +1,155 @@
+//! What must hold for any input of each decoder. The property tests and `fuzz/` share this file.
+//!
+//! Each check takes a payload, frames it with a valid checksum, and returns whether it was
+//! accepted. An accepted value must have the properties that its users rely on.
+
+use std::collections::BTreeSet;
+use std::time::UNIX_EPOCH;
+
+use bytes::Bytes;
+use pailfs_engine::format::{
+    ChunkRef, ContentHash, Envelope, FORMAT_VERSION, Index, Key, LeaseRecord, LogIndex,
+    MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord,
+    Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
+};
+use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
+use pailfs_vfs::Namespace;
+use xxhash_rust::xxh3::xxh3_128;
+
+const KEY: &str = "key";
+
+fn decode_payload<T: Envelope>(payload: &[u8]) -> Option<T> {
+    // The input as a whole frame exercises the envelope. Almost any such input is rejected.
+    T::decode(KEY, payload).ok();
+    let mut frame = [T::MAGIC, &FORMAT_VERSION.to_le_bytes()[..], payload].concat();
+    let checksum = xxh3_128(&frame);
+    frame.extend(checksum.to_le_bytes());
+    let value = T::decode(KEY, &frame).ok()?;
+    let encoded = value.encode();
+    assert_eq!(T::decode(KEY, &encoded).expect("an accepted value is valid").encode(), encoded);
+
+    let bit_index = checksum as usize % (frame.len() * 8);
+    assert!(T::decode(KEY, &frame[..bit_index / 8]).is_err(), "accepted a truncated frame");
+    frame[bit_index / 8] ^= 1 << (bit_index % 8);
+    assert!(T::decode(KEY, &frame).is_err(), "accepted a frame with a flipped bit");
+    Some(value)
+}
+
+/// Compares the binary searches of each layer with linear ones.
+fn check_index<K: Key, V>(index: &Index<K, V>) {
+    for layer in index.get_flushed_layers().iter().chain(index.get_recent_layers()) {
+        assert!(layer.count_entries() >= layer.entries.len() as u64);
+        let table_keys = layer.tables.iter().flat_map(|t| [*t.keys.start(), *t.keys.end()]);
+        for key in layer.entries.iter().map(|entry| entry.0).chain(table_keys) {
+            let entry_count = layer.entries.iter().filter(|entry| entry.0 == key).count();
+            assert_eq!(layer.find_inline_entries(&(key..=key)).len(), entry_count);
+            let table_count = layer.tables.iter().filter(|t| t.keys.contains(&key)).count();
+            assert_eq!(layer.find_tables(&(key..=key)).len(), table_count);
+        }
+    }
+}
+
+fn check_decoded_chunk(volume_id: VolumeId, chunk: &ChunkRef, object: &Bytes) -> bool {
+    let stored = chunk.location.slice_from(object, 0);
+    let Ok(content) = decode_chunk(volume_id, chunk, stored.as_deref()) else { return false };
+    assert_eq!(ContentHash::compute(volume_id, &content), chunk.hash);
+    assert_eq!(content.len(), chunk.length as usize);
+    assert!(chunk.length <= MAX_CHUNK_BYTES);
+    true
+}
+
+fn check_decoded_manifest(manifest: &Manifest) {
+    check_index(&manifest.chunks);
+    check_index(&manifest.objects);
+    check_namespace(&manifest.metadata);
+    let entries = manifest.chunks.layers.iter().flat_map(|layer| &layer.entries);
+    for chunk in entries.filter_map(|entry| entry.1) {
+        if let Some(object) = manifest.inline_objects.get(&chunk.location.object_id) {
+            check_decoded_chunk(manifest.volume_id, &chunk, object);
+        }
+    }
+    let successor = manifest.create_takeover(WriterId(1), "host");
+    assert!(successor.version > manifest.version && successor.epoch > manifest.epoch);
+}
+
+pub fn check_manifest(payload: &[u8]) -> bool {
+    decode_payload(payload).inspect(check_decoded_manifest).is_some()
+}
+
+pub fn check_named_snapshot(payload: &[u8]) -> bool {
+    use NamedSnapshotState::{Confirmed, Pending};
+    let Some(record) = decode_payload::<NamedSnapshotRecord>(payload) else { return false };
+    if let Pending(manifest) | Confirmed(manifest) = &record.state {
+        check_decoded_manifest(manifest);
+    }
+    true
+}
+
+pub fn check_namespace(payload: &[u8]) -> bool {
+    let manifest = Manifest { metadata: Bytes::copy_from_slice(payload), ..Manifest::default() };
+    let Ok(namespace) = Namespace::decode(&manifest) else { return false };
+    assert!(namespace.next_file_id < u64::MAX, "the next file id would wrap");
+    let mut file_ids = BTreeSet::new();
+    for (name, file) in &namespace.files {
+        assert!(!name.contains('/') && name != "..", "the name {name:?} leaves its directory");
+        assert!(file.revision < u64::MAX, "the next revision would wrap");
+        assert!(file_ids.insert(file.id), "two files share their chunks");
+        assert!(!namespace.unlinked_files.contains(&file.id), "a live file would be deleted");
+        if let Some(last_offset) = file.size.checked_sub(1) {
+            let last_index = file.grid.count_chunks(file.size) - 1;
+            assert!(file.grid.get_chunk_range(last_index).contains(&last_offset));
+        }
+    }
+    true
+}
+
+/// Lookups must agree with a scan, since an entry that a lookup misses reads as zeros.
+fn check_table_entries<K: Key, V: Value + PartialEq>(table: &Table, other_key: K) -> bool {
+    let other_entry = table.find_entry::<K, V>(KEY, &other_key);
+    let Ok(entries) = table.decode_entries::<K, V>(KEY) else { return false };
+    assert_eq!(other_entry.ok(), Some(entries.iter().find(|entry| entry.0 == other_key).copied()));
+    for entry in entries {
+        assert_eq!(table.find_entry(KEY, &entry.0).ok(), Some(Some(entry)));
+    }
+    true
+}
+
+pub fn check_table(payload: &[u8]) -> bool {
+    let Some(table) = decode_payload::<Table>(payload) else { return false };
+    let chunk = super::samples::build_chunk(0);
+    check_table_entries::<ChunkKey, ChunkRef>(&table, super::samples::build_key(3))
+        | check_table_entries::<ObjectId, ObjectRecord>(&table, chunk.location.object_id)
+}
+
+pub fn check_log_index(payload: &[u8]) -> bool {
+    let Some(LogIndex(entries)) = decode_payload(payload) else { return false };
+    let object = Bytes::copy_from_slice(payload);
+    for (_, chunk) in &entries {
+        check_decoded_chunk(VolumeId(0), chunk, &object);
+    }
+    true
+}
+
+/// The payload is a `ChunkRef` followed by its object.
+pub fn check_chunk(payload: &[u8]) -> bool {
+    let Ok((chunk, object)) = postcard::take_from_bytes::<ChunkRef>(payload) else { return false };
+    let object = Bytes::copy_from_slice(object);
+    // The same reference with the valid checksum of uncompressed content.
+    let stored = chunk.location.slice_from(&object, 0).unwrap_or_default();
+    let hash = ContentHash::compute(VolumeId(0), &stored);
+    check_decoded_chunk(VolumeId(0), &ChunkRef { hash, ..chunk }, &object);
+    check_decoded_chunk(VolumeId(0), &chunk, &object)
+}
+
+pub fn check_lease(payload: &[u8]) -> bool {
+    let Some(record) = decode_payload::<LeaseRecord>(payload) else { return false };
+    let lease = LeaseInfo { key: KEY.into(), record: Ok(record), renewed_at: UNIX_EPOCH };
+    assert!(!lease.is_expired(UNIX_EPOCH, Epoch(0)));
+    let much_later = UNIX_EPOCH + 2 * pailfs_engine::Options::MAX_LEASE_DURATION;
+    assert!(lease.is_expired(much_later, Epoch(0)), "a lease would block collection for ever");
+    true
+}
+
+pub fn check_takeover_notice(payload: &[u8]) -> bool {
+    decode_payload::<TakeoverNotice>(payload).is_some()
+}

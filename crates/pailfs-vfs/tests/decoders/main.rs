@@ -1,0 +1,56 @@
+//! Damaged payloads with valid checksums, for every decoder of bytes from the bucket.
+
+mod checks;
+mod samples;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use samples::list_samples;
+
+/// The Postcard encoding of `u64::MAX`. As a length, it asks for an impossible allocation.
+const MAX_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
+
+#[test]
+fn samples_are_accepted_and_their_prefixes_are_not() {
+    for (name, check, payload) in list_samples() {
+        assert!(check(&payload), "{name}");
+        for length in 1..payload.len() {
+            assert!(!check(&payload[..length]), "{name} truncated to {length} bytes");
+        }
+    }
+}
+
+#[test]
+fn any_byte_can_be_replaced_by_a_boundary_value() {
+    let replacements: [&[u8]; 7] = [&[0], &[1], &[2], &[3], &[0x7f], &[0xff], &MAX_VARINT];
+    for (_, check, payload) in list_samples() {
+        for offset in 0..payload.len() {
+            for replacement in replacements {
+                check(&[&payload[..offset], replacement, &payload[offset + 1..]].concat());
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn random_edits_of_valid_payloads(
+        edits in vec((any::<Index>(), 0..3_usize, vec(any::<u8>(), 0..4)), 1..4),
+    ) {
+        for (_, check, mut payload) in list_samples() {
+            for (offset, removed_count, inserted) in &edits {
+                let start = offset.index(payload.len() + 1);
+                payload.splice(start..payload.len().min(start + removed_count), inserted.clone());
+            }
+            check(&payload);
+        }
+    }
+
+    #[test]
+    fn random_payloads(payload in vec(any::<u8>(), 0..200)) {
+        for (_, check, _) in list_samples() {
+            check(&payload);
+        }
+    }
+}

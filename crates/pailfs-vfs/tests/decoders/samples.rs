@@ -1,0 +1,96 @@
+//! A valid payload for each decoder, from which the property tests and `fuzz/` derive inputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pailfs_engine::format::{
+    ChunkRef, ContentHash, Entry, Layer, LeaseRecord, Location, LogIndex, Manifest,
+    NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind, ObjectRecord, Table, TableRef,
+    TakeoverNotice, VolumeId, WriterId, compress_chunk, encode_value,
+};
+use pailfs_engine::{ChunkKey, Epoch, FileId, Version};
+use pailfs_vfs::{FileRecord, Grid, Namespace};
+
+use super::checks;
+
+/// A decoder's name, its check and a payload that it accepts.
+pub type Sample = (&'static str, fn(&[u8]) -> bool, Vec<u8>);
+
+fn build_content() -> Bytes {
+    "shipment ".repeat(40).into()
+}
+
+pub fn build_key(index: u64) -> ChunkKey {
+    ChunkKey { file_id: FileId(1), index }
+}
+
+pub fn build_chunk(counter: u64) -> ChunkRef {
+    let content = build_content();
+    let object_id =
+        ObjectId { epoch: Epoch(1), writer_id: WriterId(2), counter, kind: ObjectKind::Log };
+    ChunkRef {
+        hash: ContentHash::compute(VolumeId(0), &content),
+        length: content.len() as u32,
+        location: Location { object_id, offset: 0, length: compress_chunk(&content).len() as u32 },
+    }
+}
+
+fn build_entries(count: u64) -> Vec<Entry<ChunkKey, ChunkRef>> {
+    (0..count)
+        .map(|index| (build_key(index * 2), (index % 8 == 0).then(|| build_chunk(0))))
+        .collect()
+}
+
+fn build_namespace() -> Namespace {
+    let build_file = |(name, id): (&str, u64)| {
+        let (id, grid) = (FileId(id), Grid::default());
+        (name.to_owned(), FileRecord { id, revision: 3, size: 1 << 20, grid, modified_at: 7 })
+    };
+    let mut namespace = Namespace { next_file_id: 4, ..Namespace::default() };
+    namespace.files.extend([("a", 1), ("a.wal", 2)].map(build_file));
+    namespace.unlinked_files.push(FileId(3));
+    namespace
+}
+
+fn build_manifest() -> Manifest {
+    let ChunkRef { hash, location: Location { object_id, .. }, .. } = build_chunk(0);
+    let tables = [0, 10, 20, 30].map(|index| {
+        let keys = build_key(index)..=build_key(index + 9);
+        TableRef { object_id, size: 99, hash, entry_count: 10, keys }
+    });
+    let mut manifest = Manifest { version: Version(9), epoch: Epoch(1), ..Manifest::default() };
+    manifest.metadata = encode_value(&build_namespace()).into();
+    manifest.inline_objects.insert(object_id, compress_chunk(&build_content()));
+    for (entries, tables) in [(vec![], tables.to_vec()), (build_entries(3), vec![])] {
+        let deleted_ranges = vec![build_key(50)..=build_key(60)];
+        let layer = Layer { version: Version(8), deleted_ranges, entries, tables };
+        manifest.chunks.layers.push(Arc::new(layer));
+    }
+    manifest.chunks.flushed_count = 1;
+    manifest
+}
+
+pub fn list_samples() -> Vec<Sample> {
+    let record =
+        ObjectRecord { size: 9, data_bytes: 5, live_bytes: 5, added: Version(1), retired: None };
+    let records = [0, 1].map(|counter| (build_chunk(counter).location.object_id, Some(record)));
+    let state = NamedSnapshotState::Confirmed(build_manifest());
+    let (version, epoch, duration) = (Version(9), Epoch(1), Duration::from_secs(60));
+    let lease = LeaseRecord { version, duration, writer_epoch: Some(epoch), host: "host".into() };
+    let notice = TakeoverNotice { epoch, nonce: 5, pause: duration };
+    let chunk = [&encode_value(&build_chunk(0)), &compress_chunk(&build_content())[..]].concat();
+    let log_index = LogIndex(vec![(build_key(0), build_chunk(0)), (build_key(1), build_chunk(0))]);
+    let snapshot = NamedSnapshotRecord { nonce: [1; 8], state };
+    vec![
+        ("manifest", checks::check_manifest, encode_value(&build_manifest())),
+        ("named_snapshot", checks::check_named_snapshot, encode_value(&snapshot)),
+        ("namespace", checks::check_namespace, encode_value(&build_namespace())),
+        ("table", checks::check_table, encode_value(&Table::build(&build_entries(70)))),
+        ("table", checks::check_table, encode_value(&Table::build(&records))),
+        ("log_index", checks::check_log_index, encode_value(&log_index)),
+        ("chunk", checks::check_chunk, chunk),
+        ("lease", checks::check_lease, encode_value(&lease)),
+        ("takeover_notice", checks::check_takeover_notice, encode_value(&notice)),
+    ]
+}
