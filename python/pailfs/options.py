@@ -16,6 +16,7 @@ from .errors import DatabaseNotFoundError, MountError
 SettingValue: TypeAlias = str | bool | int | float | list[str]
 
 DEFAULT_DATABASE = "pailfs.duckdb"
+_MIN_DUCKDB_VERSION = (2, 0, 1)
 _FIXED_DEPTH_MIN_MEMORY_BYTES = 2 * 1024**3
 _DUCKDB_MAGIC = b"DUCK"
 _DUCKDB_MAGIC_OFFSET = 8
@@ -35,6 +36,7 @@ class Options:
         config: Mapping[str, SettingValue] | None,
         mount_options: Sequence[str],
     ) -> None:
+        _check_duckdb_version()
         if re.match(r"[^/]*//[^/]*[:@]", url):
             raise MountError(
                 "url must have the form s3://bucket/prefix, with no credentials or port"
@@ -107,6 +109,17 @@ class Options:
                 f"{self.url} has several databases ({', '.join(names)}): pass one as `database`"
             )
         return names[0] if names else None
+
+
+def _check_duckdb_version() -> None:
+    """Enforces the dependency's lower bound, which a later `pip install duckdb==...` overrides."""
+    if tuple(map(int, re.findall(r"\d+", duckdb.__version__))) < _MIN_DUCKDB_VERSION:
+        required = ".".join(map(str, _MIN_DUCKDB_VERSION))
+        raise duckdb.NotSupportedError(
+            f"pailfs requires DuckDB {required} or later, but {duckdb.__version__} is installed: "
+            "DuckDB 1.x can lose index entries after a writer takeover. "
+            f"Run: pip install 'duckdb>={required}'"
+        )
 
 
 def _is_database(path: Path) -> bool:
