@@ -1,0 +1,70 @@
+# Which DuckDB versions to support
+
+## Problem
+
+DuckDB 1.5 is widely installed, and two public reports describe faults in its WAL replay. A local
+database rarely has a pending WAL when it is opened. With pailfs that is the normal case: every
+takeover inherits one, and almost every reader snapshot has one.
+
+## What was reproduced
+
+All on 1.5.6, first on a local directory and then on mounts, with the same result. None on 2.0.1, in
+either its default format or the legacy one.
+
+**Lost index entries.** A table with a primary key and one `CREATE INDEX` index, rows in the WAL, a
+crash, then a read-write open that runs one statement and closes:
+
+| Statement before the close | Lookup through the index |
+|---|---|
+| `SELECT 1`, or `SELECT count(*)` on the table | **misses the rows** |
+| `CHECKPOINT` | correct |
+| A filtered scan, `DELETE ... WHERE false` or an empty `INSERT` on the table | correct |
+| `PRAGMA disable_checkpoint_on_shutdown` | correct; the WAL stays |
+
+The result is the same for plain and unique indexes, and for both storage formats. Primary keys and
+read-only opens are unaffected. The damage is stored: 2.0.1 then also misses the row, and accepts a
+duplicate in the unique index. Dropping and creating the index repairs it.
+
+I expected every checkpoint to drop the entries, so that the remedy would have to touch each table
+first. Only the checkpoint at shutdown does. An explicit `CHECKPOINT` is therefore enough, and unlike
+the pragma it does not leave the same WAL to the next writer.
+
+**Read-only open.** It fails with `Bad file descriptor` while the WAL holds `CREATE INDEX` or
+`ADD PRIMARY KEY`, the second of which the report does not mention. 17 other kinds of DDL are fine.
+This is an error and not a wrong result, but it lasts until the next checkpoint, which has no bound.
+
+**Legacy format.** A checkpointed file with its old WAL gives duplicate rows on a local directory. On a
+mount I stopped the writer before each manifest PUT of small, bulk and checkpointing commits, and found
+no such pair with either version. pailfs does not trigger this fault.
+
+**Abort on a failed commit.** Not known before. The end-to-end tests lost three pytest workers to
+`terminate called after throwing an instance of 'duckdb::IOException'`. 1.5.6 undoes a failed commit
+with `ftruncate`, which a fenced or dead mount also fails. Local control, with
+`strace -e inject=fsync,fdatasync:error=EIO:when=2+ -e inject=ftruncate:error=EIO` on the WAL: 1.5.6
+aborts, and 2.0.1 raises an exception. Earlier fault injection had failed one call at a time, and
+missed it.
+
+## The end-to-end tests on 1.5.6
+
+Two runs on the emulator, before the refusal existed:
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 3d6c64f | 83 of 88 | 3 aborts on a failed commit; 1 segmentation fault in a forked child that exits normally; 1 child that exited early in the process pause test, which passed twice afterwards and is unexplained |
+| 1230f83 | 111 of 122 | The same 3 aborts and segmentation fault; 4 tests of `read_ahead_depth`; 3 caused by running from a copy of the tests |
+
+By 1230f83 the package set `async_threads` and `read_ahead_depth`, which 1.5 lacks, so the second run used
+a copy without them. Unmodified, it failed in most tests. No failure was a wrong query result: none of
+these tests follows a takeover with an idle open.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Support 1.5 in the Python package: checkpoint after each open, and after index DDL | The first is one line. The second needs to inspect every statement, and readers still fail between the commit and the checkpoint. Nothing in the client prevents the abort or the crash after a fork |
+| Refuse it in the Python package | **Chosen.** The dependency already says `>=2.0.1`, but a later `pip install duckdb==1.5.6` only prints a warning. The check runs before the mount starts, so a wrong environment cannot fence a running writer |
+| Refuse old storage formats in the mount | Rejected: it would also refuse imported databases under 2.0, where they are safe, and DuckLake catalogs under 1.5 |
+| Detect 1.5 in the mount, from `fsync` in place of `fdatasync` | Rejected: other programs call `fsync`, and the difference is an accident of two releases |
+
+A database that 2.0 created is safe from SQL clients too, since 1.5 refuses its format. What remains is
+a 1.5 SQL writer on an older file. That case is documented with a tested remedy, and is not prevented.
