@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
-use pailfs_engine::{DiskCache, Options, Volume};
-use pailfs_store::{S3Backend, Store, SystemPlatform, VolumeUrl};
+use anyhow::{Context, Result};
+use pailfs_engine::{DiskCache, Error, Options, Volume};
+use pailfs_store::{RetryPolicy, S3Backend, Store, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Parses a URL without echoing it in the error, since a malformed one can hold credentials.
@@ -23,15 +23,23 @@ pub async fn connect_volume(
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let store =
         Store::new(Arc::new(S3Backend::connect(url).await?), Arc::new(SystemPlatform::default()));
-    let host = format!(
-        "{} pid {}",
-        rustix::system::uname().nodename().to_string_lossy(),
-        std::process::id()
-    );
-    Ok(Volume::new(store, options, disk_cache, host))
+    Ok(Volume::new(store, options, disk_cache, describe_process()))
 }
 
-/// Connects for a command that runs once: default settings and no disk cache.
+/// Connects for a command that runs once: default settings and no disk cache. The first request
+/// fails fast, to report a wrong setting. Later ones wait through an outage.
 pub async fn connect_for_command(url: &str) -> Result<Arc<Volume>> {
-    connect_volume(&parse_url(url)?, Options::default(), None).await
+    let (url, options) = (parse_url(url)?, Options::default());
+    let fail_fast_volume = connect_volume(&url, options.clone(), None).await?;
+    if let Err(error @ Error::Store(_)) = fail_fast_volume.read_manifest().await {
+        return Err(error).with_context(|| format!("cannot read {url}"));
+    }
+    let policy = RetryPolicy { timeout: options.sync_timeout, retry_rejections: false };
+    let store = fail_fast_volume.get_store().with_retry_policy(policy);
+    Ok(Volume::new(store, options, None, describe_process()))
+}
+
+fn describe_process() -> String {
+    let system = rustix::system::uname();
+    format!("{} pid {}", system.nodename().to_string_lossy(), std::process::id())
 }

@@ -4,12 +4,15 @@ mod commands;
 mod connection;
 mod daemon;
 mod logging;
+mod metrics;
+mod output;
+mod session;
 mod status;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{gc, mount, snapshot, unmount};
+use commands::{export, gc, import, mount, restore, snapshot, unmount, verify};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -37,11 +40,19 @@ enum Command {
     Unmount(unmount::Arguments),
     /// Show the state of a volume or of a mount
     Status(commands::status::Arguments),
+    /// Copy a local DuckDB database, with its WAL, into a new or empty volume
+    Import(import::Arguments),
+    /// Copy the files of a volume into a local directory
+    Export(export::Arguments),
+    /// Read every live object of a volume, and name the damaged ones
+    Verify(verify::Arguments),
     /// Delete the objects that no one can read any more, without fencing the writer
     Gc(gc::Arguments),
     /// Create, list and delete named snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Publish the files of a named snapshot as the newest version
+    Restore(restore::Arguments),
 }
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
@@ -52,6 +63,10 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Mount(arguments) => mount::run_mount(arguments).await,
         Command::Unmount(arguments) => unmount::run_unmount(&arguments),
         Command::Status(arguments) => commands::status::run_status(arguments).await,
+        Command::Import(arguments) => import::run_import(arguments).await,
+        Command::Export(arguments) => export::run_export(arguments).await,
+        Command::Verify(arguments) => verify::run_verify(arguments).await,
+        Command::Restore(arguments) => restore::run_restore(arguments).await,
         Command::Gc(arguments) => gc::run_gc(arguments).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
     }

@@ -75,7 +75,11 @@ impl Volume {
     pub(crate) async fn read_protection(&self, basis: &RoundBasis) -> Result<Protection> {
         let mut oldest_version = basis.version;
         let mut expired_lease_keys = Vec::new();
-        for lease in self.read_leases().await? {
+        let leases = self.read_leases().await?;
+        let summaries = leases.iter().map(|lease| lease.summarize(basis.store_time, basis.epoch));
+        self.known_leases.lock().listed =
+            Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
+        for lease in leases {
             if lease.is_expired(basis.store_time, basis.epoch) {
                 expired_lease_keys.push(lease.key);
                 continue;

@@ -26,6 +26,9 @@ pub enum Error {
         /// The store's last error.
         cause: String,
     },
+    /// The caller did not ask to fence the writer that has the volume open.
+    #[error("the volume has a running writer: {0}")]
+    WriterRunning(String),
     /// The writer or reader has been closed.
     #[error("the volume has been closed")]
     Closed,

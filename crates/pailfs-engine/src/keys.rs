@@ -5,6 +5,7 @@ use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
 
 pub(crate) const MANIFEST_KEY: &str = "manifest";
 pub(crate) const TAKEOVER_KEY: &str = "takeover";
+pub(crate) const LOG_PREFIX: &str = "logs/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
 

@@ -88,6 +88,7 @@ impl Lease {
         // A renewal that is confirmed too late may have landed after the lease expired.
         if self.get_valid_id() == renewed_id {
             *self.current.lock() = Some((id, sent_at));
+            self.volume.known_leases.lock().own = Some((record, sent_at));
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! location. The manifest names the layers, and replacing it by conditional PUT is the only commit
 //! point. `docs/architecture.md` explains the protocol, and `docs/storage-format.md` the bytes.
 
+mod bulk;
 mod cache;
 mod catalog;
 mod collector;
@@ -14,25 +15,30 @@ mod ids;
 mod index;
 mod keys;
 mod lease;
+mod lease_summary;
 mod maintenance;
 mod named_snapshot;
 mod options;
 mod reader;
 mod snapshot;
 mod tasks;
+mod verify;
 mod volume;
 mod writer;
 
+pub use bulk::{ChunkEntry, DownloadedChunk};
 pub use cache::CacheMetrics;
 pub use collector::CollectionReport;
 pub use error::{Error, Result};
 pub use ids::{ChunkKey, Epoch, FileId, Version};
 pub use lease::LeaseInfo;
+pub use lease_summary::LeaseSummary;
 pub use named_snapshot::{NamedSnapshotInfo, SnapshotName};
 pub use options::Options;
 pub use pailfs_disk_cache::DiskCache;
 pub use reader::{Head, Reader};
 pub use snapshot::Snapshot;
 pub use tasks::TaskError;
+pub use verify::{Damage, Verification};
 pub use volume::Volume;
 pub use writer::{Batch, StagedChunk, Writer};

@@ -13,6 +13,7 @@ use crate::cache::{ChunkCache, TableCache, create_memory_cache};
 use crate::fetch::Downloads;
 use crate::format::{Envelope, Manifest, ObjectId, VolumeId};
 use crate::keys::MANIFEST_KEY;
+use crate::lease_summary::KnownLeases;
 use crate::tasks::TaskErrors;
 use crate::{CacheMetrics, DiskCache, Error, Options, Result};
 
@@ -29,6 +30,7 @@ pub struct Volume {
     /// Each read that waits for a download holds a clone.
     pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,
+    pub(crate) known_leases: Mutex<KnownLeases>,
     /// Set by the first manifest that is accepted.
     id: OnceLock<VolumeId>,
 }
@@ -47,6 +49,7 @@ impl Volume {
             downloads: Downloads::new(options.get_download_buffer_bytes()),
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
+            known_leases: Mutex::default(),
             id: OnceLock::new(),
             store,
             options,

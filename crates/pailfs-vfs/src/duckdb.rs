@@ -19,10 +19,12 @@ const CHECKSUM_BYTES: u64 = 8;
 const END_OF_CHAIN: u64 = u64::MAX;
 /// Bounds the work on a file that only looks like a database. It fits 2 million free blocks.
 const MAX_CHAIN_SLOTS: usize = 4096;
+/// What DuckDB appends to the name of a database to name its write-ahead logs.
+pub(crate) const WAL_SUFFIXES: [&str; 3] = [".wal", ".wal.checkpoint", ".wal.recovery"];
 
 /// Whether `name` is one of DuckDB's write-ahead logs.
 pub(crate) fn is_wal_name(name: &str) -> bool {
-    [".wal", ".wal.checkpoint", ".wal.recovery"].iter().any(|suffix| name.ends_with(suffix))
+    WAL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
 /// Whether a file that starts with `header` is a DuckDB database.

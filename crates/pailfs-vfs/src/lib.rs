@@ -9,6 +9,7 @@ mod grid;
 mod namespace;
 mod prefetch;
 mod reader;
+pub mod transfer;
 mod writer;
 
 pub use duckdb::is_database_header;

@@ -39,6 +39,12 @@ impl FileRecord {
         ChunkKey { file_id: self.id, index }
     }
 
+    /// Returns the part of the chunk at `index` that lies inside the file.
+    pub(crate) fn get_chunk_range(&self, index: u64) -> Range<u64> {
+        let range = self.grid.get_chunk_range(index);
+        range.start.min(self.size)..range.end.min(self.size)
+    }
+
     /// Returns the part of `length` bytes at `offset` that lies inside the file.
     pub(crate) fn clamp_range(&self, offset: u64, length: usize) -> Range<u64> {
         offset.min(self.size)..offset.saturating_add(length as u64).min(self.size)

@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use clap::Args;
 
 use crate::connection::connect_for_command;
+use crate::output::print_text;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -22,20 +23,16 @@ pub async fn run_gc(arguments: Arguments) -> Result<()> {
     let report =
         connect_for_command(&arguments.url).await?.collect_garbage(arguments.dry_run).await?;
     if arguments.json {
-        println!("{}", serde_json::to_string_pretty(&report)?);
-        return Ok(());
+        return print_text(serde_json::to_string_pretty(&report)? + "\n");
     }
-    println!(
-        "{} {} retired objects, {} orphaned objects and {} expired leases ({})",
+    print_text(format_args!(
+        "{} {} retired objects, {} orphaned objects and {} expired leases ({})\n\
+         leases and named snapshots protect {} of retired objects\n",
         if arguments.dry_run { "would delete" } else { "deleted" },
         report.retired_objects,
         report.orphaned_objects,
         report.expired_leases,
         ByteSize(report.deleted_bytes),
-    );
-    println!(
-        "leases and named snapshots protect {} of retired objects",
-        ByteSize(report.protected_bytes)
-    );
-    Ok(())
+        ByteSize(report.protected_bytes),
+    ))
 }

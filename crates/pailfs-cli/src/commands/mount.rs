@@ -16,7 +16,7 @@ use tracing::Level;
 pub use super::mount_arguments::Arguments;
 use crate::connection::{connect_volume, parse_url};
 use crate::status::MountStatus;
-use crate::{daemon, logging};
+use crate::{daemon, logging, metrics};
 
 pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let (url, options) = (parse_url(&arguments.url)?, arguments.build_options()?);
@@ -46,6 +46,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let disk_cache =
         disk_cache.with_context(|| format!("cannot open the cache in {cache_directory:?}"))?;
     let volume = connect_volume(&url, options, Some(disk_cache)).await?;
+    let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
     let pending_mount = PendingMount::attach(&arguments.mountpoint, arguments.allow_other)?;
     let role = tokio::select! {
         role = open_role(&volume, &arguments) => role.with_context(|| format!("cannot open {url}"))?,
@@ -61,6 +62,11 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         }),
         started_at: SystemTime::now(),
     });
+    if let Some(listener) = metrics_listener {
+        tracing::info!(address = %listener.local_addr()?, "serving metrics");
+        let (mount, url) = (mount.clone(), url.to_string());
+        metrics::start_server(listener, move || MountStatus::collect(&mount, &url));
+    }
     tracing::info!(%url, mountpoint = ?arguments.mountpoint, writer = arguments.writer, "mounted");
     if let Some(log_file) = log_file.filter(|_| !arguments.foreground) {
         daemon::report_ready(&log_file)?;

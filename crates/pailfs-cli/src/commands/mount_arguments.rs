@@ -1,5 +1,6 @@
 //! The options of `pailfs mount`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use clap::Args;
 use pailfs_engine::{Options, SnapshotName};
 
 use crate::logging::LogFormat;
+use crate::metrics::parse_address;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
 const MAX_SIZE: ByteSize = ByteSize::pib(1);
@@ -52,6 +54,9 @@ pub struct Arguments {
     /// Exit once MOUNTPOINT/keepalive has been opened and is closed again
     #[arg(long)]
     pub exit_when_unused: bool,
+    /// Serve /metrics and /health over HTTP; HOST defaults to 127.0.0.1
+    #[arg(long, value_name = "[HOST:]PORT", value_parser = parse_address)]
+    pub metrics_address: Option<SocketAddr>,
     /// Append the log to FILE [default: standard error with --foreground, else CACHE_DIR/pailfs.log]
     #[arg(long, value_name = "FILE")]
     pub log_file: Option<PathBuf>,

@@ -7,6 +7,7 @@ use pailfs_engine::{NamedSnapshotInfo, SnapshotName};
 use serde_json::json;
 
 use crate::connection::connect_for_command;
+use crate::output::print_text;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -38,35 +39,33 @@ pub async fn run_snapshot(command: Command) -> Result<()> {
     match command {
         Command::Create { url, name } => {
             let version = connect_for_command(&url).await?.create_named_snapshot(&name).await?;
-            println!("created snapshot {name} at version {version}");
+            print_text(format_args!("created snapshot {name} at version {version}\n"))
         }
         Command::Delete { url, name } => {
             connect_for_command(&url).await?.delete_named_snapshot(&name).await?;
-            println!("deleted snapshot {name}");
+            print_text(format_args!("deleted snapshot {name}\n"))
         }
         Command::List { url, json } => {
             let volume = connect_for_command(&url).await?;
             volume.read_manifest().await?;
-            print_snapshots(&volume.list_named_snapshots().await?, json);
+            print_snapshots(&volume.list_named_snapshots().await?, json)
         }
     }
-    Ok(())
 }
 
-fn print_snapshots(snapshots: &[NamedSnapshotInfo], as_json: bool) {
+fn print_snapshots(snapshots: &[NamedSnapshotInfo], as_json: bool) -> Result<()> {
     let mut rows = Vec::new();
     for NamedSnapshotInfo { name, created_at, sync_version, is_confirmed, .. } in snapshots {
         let created_at = format_rfc3339_seconds(*created_at).to_string();
         if as_json {
             rows.push(json!({"name": name.to_string(), "version": sync_version, "created_at": created_at, "complete": is_confirmed}));
         } else {
-            println!(
-                "{name}\tversion {sync_version}\t{created_at}{}",
-                if *is_confirmed { "" } else { "\tincomplete" }
-            );
+            let suffix = if *is_confirmed { "" } else { "\tincomplete" };
+            print_text(format_args!("{name}\tversion {sync_version}\t{created_at}{suffix}\n"))?;
         }
     }
     if as_json {
-        println!("{:#}", json!(rows));
+        print_text(format_args!("{:#}\n", json!(rows)))?;
     }
+    Ok(())
 }

@@ -3,8 +3,10 @@
 use std::fmt::{Display, Formatter, Result};
 
 use bytesize::ByteSize;
+use pailfs_engine::LeaseSummary;
+use serde::Serialize;
 
-use super::{BucketStatus, MountStatus, VolumeStatus};
+use super::{BucketStatus, MountState, MountStatus, VolumeStatus};
 
 fn write_row(output: &mut Formatter<'_>, label: &str, value: impl Display) -> Result {
     writeln!(output, "{label:<12} {value}")
@@ -36,25 +38,32 @@ impl Display for VolumeStatus {
     }
 }
 
+fn write_lease(output: &mut Formatter<'_>, lease: &LeaseSummary) -> Result {
+    let holder = match (&lease.host, lease.version) {
+        (Some(host), Some(version)) => {
+            let role = if lease.is_writer { "writer" } else { "reader" };
+            format!("{role} on {}, version {version}", host.escape_debug())
+        }
+        _ => "damaged".to_owned(),
+    };
+    let suffix = if lease.expired { " (expired)" } else { "" };
+    write_row(
+        output,
+        "lease",
+        format_args!("{holder}, renewed {} s ago{suffix}", lease.age_seconds),
+    )
+}
+
 impl Display for BucketStatus {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         self.volume.fmt(output)?;
-        for lease in &self.leases {
-            let holder = match (&lease.host, lease.version) {
-                (Some(host), Some(version)) => {
-                    let role = if lease.is_writer { "writer" } else { "reader" };
-                    format!("{role} on {}, version {version}", host.escape_debug())
-                }
-                _ => "damaged".to_owned(),
-            };
-            let suffix = if lease.expired { " (expired)" } else { "" };
-            write_row(
-                output,
-                "lease",
-                format_args!("{holder}, renewed {} s ago{suffix}", lease.age_seconds),
-            )?;
-        }
-        Ok(())
+        self.leases.iter().try_for_each(|lease| write_lease(output, lease))
+    }
+}
+
+impl Display for MountState {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        self.serialize(output)
     }
 }
 
@@ -65,7 +74,7 @@ impl Display for MountStatus {
             "mount",
             format_args!("{}, pid {}, {} open files", self.role, self.pid, self.open_files),
         )?;
-        let state = format!("{:?}", self.state).to_lowercase();
+        let state = self.state.to_string();
         write_row(
             output,
             "state",
@@ -75,9 +84,13 @@ impl Display for MountStatus {
             write_row(output, "staleness", format_args!("{seconds:.1} s"))?;
         }
         self.volume.fmt(output)?;
-        let hit_count = self.cache.memory_hits + self.cache.disk_hits;
-        let read_count = hit_count + self.cache.misses;
-        let hit_percent = 100.0 * hit_count as f64 / read_count.max(1) as f64;
+        self.leases.iter().try_for_each(|lease| write_lease(output, lease))?;
+        if let Some(seconds) = self.lease_listing_age_seconds {
+            write_row(output, "lease list", format_args!("read {seconds} s ago"))?;
+        }
+        let counts = &self.cache.counts;
+        let read_count = counts.memory_hits + counts.disk_hits + counts.misses;
+        let hit_percent = 100.0 * self.cache.hit_rate.unwrap_or(0.0);
         write_row(
             output,
             "cache",

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{CacheMetrics, Epoch, Error, TaskError, Version, Volume};
+use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Version, Volume};
 use pailfs_fuse::{Mount, Role};
 use pailfs_store::StoreMetrics;
 use pailfs_vfs::{FileRecord, Namespace};
@@ -54,23 +54,13 @@ impl VolumeStatus {
     }
 }
 
-#[derive(Serialize)]
-pub struct LeaseStatus {
-    /// `None` for a damaged lease, as is `version`.
-    pub host: Option<String>,
-    pub version: Option<Version>,
-    pub is_writer: bool,
-    /// The time since the last renewal. It uses this machine's clock, and is for display only.
-    pub age_seconds: u64,
-    pub expired: bool,
-}
-
 /// What the bucket says about a volume.
 #[derive(Serialize)]
 pub struct BucketStatus {
     #[serde(flatten)]
     pub volume: VolumeStatus,
-    pub leases: Vec<LeaseStatus>,
+    /// Their ages use this machine's clock, so that reading the status needs no write access.
+    pub leases: Vec<LeaseSummary>,
 }
 
 impl BucketStatus {
@@ -78,16 +68,7 @@ impl BucketStatus {
         let ((manifest, _), leases) =
             tokio::try_join!(volume.read_manifest(), volume.read_leases())?;
         let now = SystemTime::now();
-        let leases = leases.iter().map(|lease| {
-            let record = lease.record.as_ref().ok();
-            LeaseStatus {
-                host: record.map(|record| record.host.clone()),
-                version: record.map(|record| record.version),
-                is_writer: record.is_some_and(|record| record.writer_epoch.is_some()),
-                age_seconds: now.duration_since(lease.renewed_at).unwrap_or_default().as_secs(),
-                expired: lease.is_expired(now, manifest.epoch),
-            }
-        });
+        let leases = leases.iter().map(|lease| lease.summarize(now, manifest.epoch));
         Ok(Self {
             volume: VolumeStatus::new(url, &manifest, Namespace::decode(&manifest)?.files),
             leases: leases.collect(),
@@ -105,6 +86,26 @@ pub enum MountState {
     Failed,
 }
 
+impl MountState {
+    pub const ALL: [Self; 4] = [Self::Ok, Self::Stale, Self::Fenced, Self::Failed];
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CacheStatus {
+    #[serde(flatten)]
+    pub counts: CacheMetrics,
+    /// The fraction of chunk reads that memory or disk served. `None` before the first read.
+    pub hit_rate: Option<f64>,
+}
+
+impl CacheStatus {
+    fn new(counts: CacheMetrics) -> Self {
+        let hit_count = counts.memory_hits + counts.disk_hits;
+        let read_count = hit_count + counts.misses;
+        Self { counts, hit_rate: (read_count > 0).then(|| hit_count as f64 / read_count as f64) }
+    }
+}
+
 /// What a running mount knows. Collecting it sends no request.
 #[derive(Serialize, Deserialize)]
 pub struct MountStatus {
@@ -119,7 +120,11 @@ pub struct MountStatus {
     pub open_files: usize,
     #[serde(flatten)]
     pub volume: VolumeStatus,
-    pub cache: CacheMetrics,
+    /// The mount's own lease. A writer adds those that its last round of collection read.
+    pub leases: Vec<LeaseSummary>,
+    /// The time since that round. `None` if `leases` has only the mount's own lease.
+    pub lease_listing_age_seconds: Option<u64>,
+    pub cache: CacheStatus,
     pub store: StoreMetrics,
     pub task_errors: BTreeMap<String, TaskError>,
 }
@@ -147,6 +152,7 @@ impl MountStatus {
             None => (MountState::Ok, None),
         };
         let volume = mount.get_volume();
+        let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
         Self {
             role: role.to_owned(),
@@ -158,7 +164,9 @@ impl MountStatus {
             last_read_error: task_errors.remove("read").map(|error| error.message),
             open_files: mount.count_open_files(),
             volume: VolumeStatus::new(url, snapshot.get_manifest(), mount.get_role().list_files()),
-            cache: volume.get_cache_metrics(),
+            leases,
+            lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),
+            cache: CacheStatus::new(volume.get_cache_metrics()),
             store: volume.get_store().get_metrics(),
             task_errors,
         }

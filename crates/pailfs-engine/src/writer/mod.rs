@@ -11,6 +11,7 @@
 mod allocator;
 mod batch;
 mod committer;
+mod idle_check;
 mod log_object;
 mod monitor;
 mod takeover;

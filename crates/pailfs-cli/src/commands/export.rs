@@ -1,0 +1,33 @@
+//! `pailfs export`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pailfs_engine::SnapshotName;
+use pailfs_vfs::transfer::export_files;
+
+use crate::connection::connect_for_command;
+use crate::output::{TransferBar, print_text, summarize_files};
+use crate::session::run_with_snapshot;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    url: String,
+    /// Receives the files; it is created if it does not exist
+    directory: PathBuf,
+    /// Export this named snapshot instead of the newest version
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<SnapshotName>,
+}
+
+pub async fn run_export(Arguments { url, directory, snapshot }: Arguments) -> Result<()> {
+    let volume = connect_for_command(&url).await?;
+    let summary = run_with_snapshot(&volume, snapshot.as_ref(), async |snapshot| {
+        export_files(snapshot, &directory, &TransferBar::new("exporting")).await?;
+        summarize_files(snapshot)
+    });
+    let summary = summary.await.with_context(|| format!("cannot export {url}"))?;
+    print_text(format_args!("exported {summary} to {directory:?}\n"))
+}

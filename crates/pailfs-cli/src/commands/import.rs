@@ -1,0 +1,33 @@
+//! `pailfs import`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pailfs_vfs::transfer::ImportSource;
+
+use crate::connection::connect_for_command;
+use crate::output::{TransferBar, print_text, summarize_files};
+use crate::session::{WriterArguments, run_with_writer};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// A DuckDB database that no process has open for writing
+    file: PathBuf,
+    /// A new or empty volume: s3://bucket/prefix
+    url: String,
+    #[command(flatten)]
+    writer: WriterArguments,
+}
+
+pub async fn run_import(Arguments { file, url, writer }: Arguments) -> Result<()> {
+    let source = ImportSource::open(&file)?;
+    let volume = connect_for_command(&url).await?;
+    let summary =
+        run_with_writer(&volume, &writer, ImportSource::check_target, async |directory| {
+            source.import_files(directory, &TransferBar::new("importing")).await?;
+            summarize_files(&directory.get_writer().get_snapshot())
+        });
+    let summary = summary.await.with_context(|| format!("cannot import into {url}"))?;
+    print_text(format_args!("imported {summary} into {url}\n"))
+}

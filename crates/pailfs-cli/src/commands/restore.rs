@@ -1,0 +1,38 @@
+//! `pailfs restore`.
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::Args;
+use pailfs_engine::SnapshotName;
+use pailfs_vfs::Namespace;
+use pailfs_vfs::transfer::RestoreSource;
+
+use crate::connection::connect_for_command;
+use crate::output::{TransferBar, print_text, summarize_files};
+use crate::session::{WriterArguments, run_with_writer};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    url: String,
+    /// The named snapshot whose files replace the current ones
+    name: SnapshotName,
+    #[command(flatten)]
+    writer: WriterArguments,
+}
+
+pub async fn run_restore(Arguments { url, name, writer }: Arguments) -> Result<()> {
+    let volume = connect_for_command(&url).await?;
+    let restore = async {
+        let source = RestoreSource::open(volume.open_named_snapshot(&name).await?).await?;
+        let check_manifest = |manifest: &_| Namespace::decode(manifest).map(drop);
+        run_with_writer(&volume, &writer, check_manifest, async |directory| {
+            let copied_bytes =
+                source.restore_files(directory, &TransferBar::new("restoring")).await?;
+            Ok((summarize_files(&directory.get_writer().get_snapshot())?, ByteSize(copied_bytes)))
+        })
+        .await
+    };
+    let (summary, copied_size) = restore.await.with_context(|| format!("cannot restore {url}"))?;
+    print_text(format_args!("restored snapshot {name}: {summary}, {copied_size} copied\n"))
+}

@@ -1,0 +1,53 @@
+//! `pailfs verify`.
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use pailfs_engine::SnapshotName;
+use pailfs_vfs::transfer::{AffectedRange, VerifyReport, verify_files};
+
+use crate::connection::connect_for_command;
+use crate::output::{TransferBar, print_text};
+use crate::session::run_with_snapshot;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    url: String,
+    /// Check this named snapshot instead of the newest version
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<SnapshotName>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_verify(Arguments { url, snapshot, json }: Arguments) -> Result<()> {
+    let volume = connect_for_command(&url).await?;
+    let report = run_with_snapshot(&volume, snapshot.as_ref(), async |snapshot| {
+        Ok(verify_files(snapshot, &TransferBar::new("verifying")).await?)
+    });
+    let report = report.await.with_context(|| format!("cannot verify {url}"))?;
+    print_text(if json {
+        serde_json::to_string_pretty(&report)? + "\n"
+    } else {
+        format_report(&report)
+    })?;
+    let damaged_count = report.damaged_objects.len();
+    ensure!(damaged_count == 0, "{damaged_count} of {} objects are damaged", report.object_count);
+    Ok(())
+}
+
+fn format_report(report: &VerifyReport) -> String {
+    let VerifyReport { version, object_count, chunk_count, damaged_objects } = report;
+    let mut text = String::new();
+    for object in damaged_objects {
+        text += &format!("object {} is damaged: {}\n", object.key, object.cause);
+        for AffectedRange { file, start, end } in &object.affected_ranges {
+            text += &format!("  affects {file:?}, bytes {start}..{end}\n");
+        }
+    }
+    let verdict = if damaged_objects.is_empty() { "intact" } else { "damaged" };
+    text + &format!(
+        "version {version} is {verdict}: {chunk_count} chunks, {object_count} objects\n"
+    )
+}

@@ -1,0 +1,99 @@
+//! The status of a mount as Prometheus metric families.
+
+use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
+
+use crate::status::{MountState, MountStatus};
+
+/// Returns `status` in the Prometheus text format.
+pub fn encode_status(status: &MountStatus) -> Result<String> {
+    let families = Families { registry: Registry::new(), status };
+    families.add_mount_gauges()?;
+    families.add_volume_gauges()?;
+    families.add_counters()?;
+    TextEncoder::new().encode_to_string(&families.registry.gather())
+}
+
+struct Families<'a> {
+    registry: Registry,
+    status: &'a MountStatus,
+}
+
+impl Families<'_> {
+    fn create_options(&self, name: &str, help: &str) -> Opts {
+        Opts::new(name, help)
+            .namespace("pailfs")
+            .const_label("url", &self.status.volume.url)
+            .const_label("role", &self.status.role)
+    }
+
+    /// Adds a gauge with one sample for each value of `label`.
+    fn add_labeled_gauge(
+        &self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (impl AsRef<str>, f64)>,
+    ) -> Result<()> {
+        let gauge = GaugeVec::new(self.create_options(name, help), &[label])?;
+        for (label_value, value) in samples {
+            gauge.get_metric_with_label_values(&[label_value.as_ref()])?.set(value);
+        }
+        self.registry.register(Box::new(gauge))
+    }
+
+    fn add_gauge(&self, name: &str, help: &str, value: f64) -> Result<()> {
+        let gauge = Gauge::with_opts(self.create_options(name, help))?;
+        gauge.set(value);
+        self.registry.register(Box::new(gauge))
+    }
+
+    fn add_mount_gauges(&self) -> Result<()> {
+        let status = self.status;
+        let states =
+            MountState::ALL.map(|state| (state.to_string(), (state == status.state).into()));
+        self.add_labeled_gauge("state", "1 for the current state of the mount", "state", states)?;
+        let tasks =
+            status.task_errors.iter().map(|(task, error)| (task, (!error.recovered).into()));
+        self.add_labeled_gauge("task_failing", "1 if the task's last run failed", "task", tasks)?;
+        if let Some(seconds) = status.staleness_seconds {
+            self.add_gauge("staleness_seconds", "Time since the snapshot was confirmed", seconds)?;
+        }
+        self.add_gauge("open_files", "Open data files", status.open_files as f64)
+    }
+
+    fn add_volume_gauges(&self) -> Result<()> {
+        let volume = &self.status.volume;
+        for (name, help, value) in [
+            ("version", "Version of the last sync", volume.version.0),
+            ("epoch", "Epoch of the writer", volume.epoch.0),
+            ("live_bytes", "Stored size of the live chunks", volume.live_bytes),
+            ("stored_bytes", "Size of all log objects and tables", volume.stored_bytes),
+            ("retired_bytes", "Size of the objects that await deletion", volume.retired_bytes),
+        ] {
+            self.add_gauge(name, help, value as f64)?;
+        }
+        let sizes = volume.files.iter().map(|(name, size)| (name, *size as f64));
+        self.add_labeled_gauge("file_size_bytes", "Size of each file", "file", sizes)
+    }
+
+    fn add_counters(&self) -> Result<()> {
+        let (cache, store) = (&self.status.cache.counts, &self.status.store);
+        for (name, help, value) in [
+            ("cache_memory_hits", "Chunk reads served from memory", cache.memory_hits),
+            ("cache_disk_hits", "Chunk reads served from the disk cache", cache.disk_hits),
+            ("cache_misses", "Chunk reads that missed both caches", cache.misses),
+            ("store_requests", "Requests to the store", store.requests),
+            ("store_hedged_requests", "Duplicates of slow requests", store.hedged_requests),
+            ("store_throttled_requests", "Throttled requests", store.throttled_requests),
+            ("store_failed_requests", "Requests that failed or timed out", store.failed_requests),
+            ("store_downloaded_bytes", "Body bytes of successful GETs", store.downloaded_bytes),
+            ("store_uploaded_bytes", "Body bytes of successful PUTs", store.uploaded_bytes),
+        ] {
+            let counter =
+                IntCounter::with_opts(self.create_options(&format!("{name}_total"), help))?;
+            counter.inc_by(value);
+            self.registry.register(Box::new(counter))?;
+        }
+        Ok(())
+    }
+}

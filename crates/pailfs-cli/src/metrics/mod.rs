@@ -1,0 +1,70 @@
+//! The HTTP endpoint of a mount: `/metrics` for Prometheus, and `/health` for probes.
+//!
+//! Both are computed from [`MountStatus`], so neither sends a request to the store.
+
+mod families;
+
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+
+use anyhow::{Context, Result};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::json;
+use tokio::net::TcpListener;
+
+use crate::status::{MountState, MountStatus};
+
+/// Parses `[HOST:]PORT`. The default host is loopback.
+pub fn parse_address(text: &str) -> Result<SocketAddr> {
+    if let Ok(port) = text.parse::<u16>() {
+        return Ok((Ipv4Addr::LOCALHOST, port).into());
+    }
+    let address = text.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    address.context("expected PORT or HOST:PORT, such as 9464 or 0.0.0.0:9464")
+}
+
+/// Listens on `address`, if there is one. Connections wait until [`start_server`] is called.
+pub async fn bind_listener(address: Option<SocketAddr>) -> Result<Option<TcpListener>> {
+    let Some(address) = address else { return Ok(None) };
+    let listener = TcpListener::bind(address).await;
+    listener.map(Some).with_context(|| format!("cannot listen on --metrics-address {address}"))
+}
+
+/// Serves requests in the background, until the process ends.
+pub fn start_server(
+    listener: TcpListener,
+    collect_status: impl Fn() -> MountStatus + Clone + Send + Sync + 'static,
+) {
+    let collect_health = collect_status.clone();
+    let router = Router::new()
+        .route("/metrics", get(move || async move { render_metrics(&collect_status()) }))
+        .route("/health", get(move || async move { render_health(&collect_health()) }));
+    tokio::spawn(axum::serve(listener, router).into_future());
+}
+
+fn render_metrics(status: &MountStatus) -> Response {
+    match families::encode_status(status) {
+        Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+/// A failing disk cache is reported without failing the check: reads stay correct, and a restart
+/// would not repair the disk.
+fn render_health(status: &MountStatus) -> Response {
+    let status_code = if status.state == MountState::Ok {
+        StatusCode::OK
+    } else {
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    let disk_cache_error = status.task_errors.get("disk_cache").filter(|error| !error.recovered);
+    let body = json!({
+        "state": status.state,
+        "error": status.error,
+        "staleness_seconds": status.staleness_seconds,
+        "disk_cache_error": disk_cache_error.map(|error| &error.message),
+    });
+    (status_code, Json(body)).into_response()
+}

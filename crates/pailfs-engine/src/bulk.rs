@@ -1,0 +1,104 @@
+//! Reading many chunks once: in parallel, in bounded memory, and without the caches.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use pailfs_store::Priority;
+
+use crate::fetch::group_into_requests;
+use crate::format::{ChunkRef, ObjectId};
+use crate::index::Scan;
+use crate::keys::LOG_PREFIX;
+use crate::{ChunkKey, FileId, Result, Snapshot};
+
+/// The content size of the chunks that one task downloads.
+const BATCH_BYTES: u64 = 4 << 20;
+
+/// A live entry of the chunk index.
+pub type ChunkEntry = (ChunkKey, ChunkRef);
+/// An entry with its verified content, or with the cause of its failure.
+pub type DownloadedChunk = (ChunkEntry, Result<Bytes>);
+
+/// Returns the entries of `scan` that do not delete their key.
+pub(crate) fn stream_live_entries(
+    scan: Scan<'_, ChunkKey, ChunkRef>,
+) -> impl Stream<Item = Result<ChunkEntry>> {
+    stream::try_unfold(scan, |mut scan| async move {
+        while let Some((key, chunk)) = scan.read_next().await? {
+            if let Some(chunk) = chunk {
+                return Ok(Some(((key, chunk), scan)));
+            }
+        }
+        Ok(None)
+    })
+}
+
+fn split_into_batches(
+    entries: impl Stream<Item = Result<ChunkEntry>>,
+) -> impl Stream<Item = Result<Vec<ChunkEntry>>> {
+    stream::try_unfold(Box::pin(entries.fuse()), |mut entries| async move {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < BATCH_BYTES
+            && let Some(entry) = entries.try_next().await?
+        {
+            batch_bytes += u64::from(entry.1.length);
+            batch.push(entry);
+        }
+        Ok((!batch.is_empty()).then_some((batch, entries)))
+    })
+}
+
+impl Snapshot {
+    /// Returns the chunks of `file_id`, in the order of their indexes.
+    pub fn scan_file(&self, file_id: FileId) -> impl Stream<Item = Result<ChunkEntry>> {
+        let range = ChunkKey { file_id, index: 0 }..=ChunkKey { file_id, index: u64::MAX };
+        let layers = &self.get_manifest().chunks.layers;
+        stream_live_entries(Scan::new(self.get_volume(), layers, Some(range)))
+    }
+
+    /// Downloads and verifies `entries`, with half of the memory limit in flight. Batches are
+    /// returned in the order in which they complete.
+    pub fn download_entries(
+        &self,
+        entries: impl Stream<Item = Result<ChunkEntry>>,
+    ) -> impl Stream<Item = Result<Vec<DownloadedChunk>>> {
+        let volume = self.get_volume();
+        let batch_count = (volume.options.memory_limit / 2 / BATCH_BYTES).max(1);
+        // A task for each batch, so that decompression and hashing use all cores.
+        let start_download = move |batch| {
+            let (task, handle) = self.clone().download_batch(batch).remote_handle();
+            volume.store.get_platform().spawn_task(Box::pin(task));
+            handle.map(Ok)
+        };
+        split_into_batches(entries)
+            .map_ok(start_download)
+            .try_buffer_unordered(batch_count as usize)
+    }
+
+    async fn download_batch(self, mut entries: Vec<ChunkEntry>) -> Vec<DownloadedChunk> {
+        entries.sort_by_key(|(_, chunk)| chunk.location);
+        let chunks: Vec<ChunkRef> = entries.iter().map(|(_, chunk)| *chunk).collect();
+        let requests = group_into_requests(&chunks, |chunk| chunk.location);
+        let replies =
+            join_all(requests.into_iter().map(|request| self.read_request(request))).await;
+        let mut downloaded: Vec<DownloadedChunk> =
+            entries.into_iter().zip(replies.into_iter().flatten()).collect();
+        downloaded.sort_by_key(|((key, _), _)| *key);
+        downloaded
+    }
+
+    async fn read_request(&self, chunks: &[ChunkRef]) -> Vec<Result<Bytes>> {
+        match chunks.iter().map(|chunk| self.read_inline_chunk(chunk)).collect() {
+            Some(inline_contents) => inline_contents,
+            None => self.get_volume().download_chunks(chunks, Priority::Foreground).await,
+        }
+    }
+
+    /// Returns the ids of the log objects that the bucket lists.
+    pub async fn list_stored_logs(&self) -> Result<Vec<ObjectId>> {
+        let volume = self.get_volume();
+        let objects = volume.store.list(LOG_PREFIX).await?;
+        let parse_key = |key: &str| ObjectId::parse_key(key, volume.get_id());
+        Ok(objects.iter().filter_map(|object| parse_key(&object.key)).collect())
+    }
+}

@@ -1,0 +1,65 @@
+//! Opening a writer without fencing one that is running.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_store::Priority;
+
+use super::Writer;
+use crate::format::Manifest;
+use crate::keys::MANIFEST_KEY;
+use crate::{Epoch, Error, Result, Volume};
+
+/// A writer stores its first lease one round trip after its first manifest. Until the manifest has
+/// this age, a missing lease therefore proves nothing.
+const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Writer {
+    /// Like [`Writer::open_if`], but fails with [`Error::WriterRunning`] if the current writer has
+    /// a live lease, or if another writer opens meanwhile.
+    pub async fn open_if_idle(
+        volume: &Arc<Volume>,
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Self> {
+        let idle_epoch = find_idle_epoch(volume, &check_manifest).await?;
+        let check_epoch = |manifest: &Manifest| {
+            check_manifest(manifest)?;
+            if manifest.epoch == idle_epoch {
+                return Ok(());
+            }
+            Err(Error::WriterRunning(format!("{:?} has just opened it", manifest.writer_host)))
+        };
+        Self::open_if(volume, check_epoch).await
+    }
+
+    /// Waits until this writer's lease is stored, so that an early [`Writer::close`] releases it.
+    pub async fn wait_for_lease(&self) -> Result<()> {
+        self.state.lease.acquire(&self.state.volume.get_persistent_store(Priority::Control)).await
+    }
+}
+
+/// Returns the current epoch if its writer has ended, and epoch 0 if the volume is absent.
+async fn find_idle_epoch(
+    volume: &Volume,
+    check_manifest: impl Fn(&Manifest) -> Result<()>,
+) -> Result<Epoch> {
+    let Some(object) = volume.store.get(MANIFEST_KEY).await? else { return Ok(Epoch(0)) };
+    let published_at = object.modified_at;
+    let (manifest, _) = volume.decode_manifest(Some(object))?;
+    check_manifest(&manifest)?;
+    let store_time = volume.store.read_store_time().await?;
+    let manifest_age = store_time.duration_since(published_at).unwrap_or_default();
+    tokio::time::sleep(FIRST_LEASE_TIMEOUT.saturating_sub(manifest_age)).await;
+    for lease in volume.read_leases().await? {
+        let summary = lease.summarize(store_time, manifest.epoch);
+        let age_seconds = summary.age_seconds;
+        let evidence = match summary.host {
+            _ if summary.expired => continue,
+            Some(_) if !summary.is_writer => continue,
+            Some(host) => format!("{host:?} renewed its lease {age_seconds} s ago"),
+            None => format!("the damaged lease {} may belong to one", lease.key),
+        };
+        return Err(Error::WriterRunning(evidence));
+    }
+    Ok(manifest.epoch)
+}

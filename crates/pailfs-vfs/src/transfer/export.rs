@@ -1,0 +1,120 @@
+//! Copying the files of a snapshot into a local directory.
+//!
+//! Files are written under temporary names, and renamed only when all of them are durable. A
+//! database is renamed after its write-ahead logs, because it would open without them and lack
+//! commits.
+
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use pailfs_engine::Snapshot;
+use tempfile::TempPath;
+
+use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
+use crate::duckdb::{WAL_SUFFIXES, is_wal_name};
+use crate::{FileRecord, Namespace};
+
+const TEMPORARY_PREFIX: &str = ".pailfs-export-";
+const CONCURRENT_WRITES: usize = 2;
+
+/// Writes every file of `snapshot` into `output_directory`, which is created if it is absent.
+/// Replaces no existing file.
+pub async fn export_files(
+    snapshot: &Snapshot,
+    output_directory: &Path,
+    progress: &impl Progress,
+) -> TransferResult<()> {
+    let mut files: Vec<_> = Namespace::decode(snapshot.get_manifest())?.files.into_iter().collect();
+    if files.is_empty() {
+        return Err(pailfs_engine::Error::InvalidArgument("the volume has no files".into()).into());
+    }
+    files.sort_by_key(|(name, _)| !is_wal_name(name));
+    fs::create_dir_all(output_directory).map_err(describe_io_error("create", output_directory))?;
+    files.iter().try_for_each(|(name, _)| check_name_unused(output_directory, name))?;
+
+    progress.set_total_bytes(files.iter().map(|(_, record)| record.size).sum());
+    let mut renames = Vec::new();
+    for (name, record) in files {
+        let path = output_directory.join(name);
+        let (file, temporary_path) = tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(output_directory)
+            .map_err(describe_io_error("create a file in", output_directory))?
+            .into_parts();
+        write_content(snapshot, record, Arc::new(file), &path, progress).await?;
+        renames.push((temporary_path, path));
+    }
+    rename_files(renames, output_directory)
+}
+
+fn check_name_unused(output_directory: &Path, name: &str) -> TransferResult<()> {
+    let exists = |path: &Path| match fs::symlink_metadata(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) => {
+            Ok(false)
+        }
+        result => result.map(|_| true).map_err(describe_io_error("inspect", path)),
+    };
+    let path = output_directory.join(name);
+    if exists(&path)? {
+        return refuse_path(&path, "already exists, and export never overwrites a file");
+    }
+    for wal_path in WAL_SUFFIXES.map(|suffix| output_directory.join(format!("{name}{suffix}"))) {
+        if exists(&wal_path)? {
+            return refuse_path(&wal_path, "already exists, and DuckDB would replay it");
+        }
+    }
+    Ok(())
+}
+
+/// Writes and syncs the content of `record`. Errors name the file as `path`.
+async fn write_content(
+    snapshot: &Snapshot,
+    record: FileRecord,
+    file: Arc<File>,
+    path: &Path,
+    progress: &impl Progress,
+) -> TransferResult<()> {
+    file.set_len(record.size).map_err(describe_io_error("write", path))?;
+    let write_batch = async |batch: Vec<pailfs_engine::DownloadedChunk>| -> TransferResult<u64> {
+        let mut writes = Vec::new();
+        for ((key, _), content) in batch {
+            let (range, mut content) = (record.get_chunk_range(key.index), content?);
+            content.truncate((range.end - range.start) as usize);
+            writes.push((range.start, content));
+        }
+        let (file, byte_count) = (file.clone(), writes.iter().map(|w| w.1.len() as u64).sum());
+        let write_all =
+            move || writes.iter().try_for_each(|(offset, data)| file.write_all_at(data, *offset));
+        run_blocking(write_all).await.map_err(describe_io_error("write", path))?;
+        Ok(byte_count)
+    };
+    let batches = snapshot.download_entries(snapshot.scan_file(record.id)).err_into();
+    let mut writes = pin!(batches.map_ok(write_batch).try_buffer_unordered(CONCURRENT_WRITES));
+    while let Some(byte_count) = writes.try_next().await? {
+        progress.add_completed_bytes(byte_count);
+    }
+    let file = file.clone();
+    run_blocking(move || file.sync_all()).await.map_err(describe_io_error("sync", path))
+}
+
+/// Gives all files their final names, or none of them. It does not yield, so it is not cancelled.
+fn rename_files(renames: Vec<(TempPath, PathBuf)>, output_directory: &Path) -> TransferResult<()> {
+    let mut renamed_paths = Vec::new();
+    let result = renames.into_iter().try_for_each(|(temporary_path, path)| {
+        let renamed = temporary_path.persist_noclobber(&path).map_err(|failure| failure.error);
+        renamed.map_err(describe_io_error("create", &path))?;
+        renamed_paths.push(path);
+        let synced = File::open(output_directory).and_then(|directory| directory.sync_all());
+        synced.map_err(describe_io_error("sync", output_directory))
+    });
+    if result.is_err() {
+        renamed_paths.iter().rev().for_each(|path| drop(fs::remove_file(path)));
+    }
+    result
+}

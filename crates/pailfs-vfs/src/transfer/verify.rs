@@ -1,0 +1,88 @@
+//! Checking a snapshot, with the damage expressed as byte ranges of files.
+
+use std::ops::RangeInclusive;
+
+use pailfs_engine::{ChunkKey, Snapshot, Version};
+use serde::Serialize;
+
+use super::Progress;
+use crate::{Namespace, Result};
+
+/// What a check of a snapshot found.
+#[derive(Debug, Serialize)]
+pub struct VerifyReport {
+    /// The version of the snapshot's last sync.
+    pub version: Version,
+    /// The number of log objects and tables that were checked.
+    pub object_count: usize,
+    /// The number of chunks that were checked.
+    pub chunk_count: u64,
+    /// Sorted by key. Empty if the snapshot is intact.
+    pub damaged_objects: Vec<DamagedObject>,
+}
+
+/// An object that is missing, or whose bytes are not those that were written.
+#[derive(Debug, Serialize)]
+pub struct DamagedObject {
+    /// The object's key inside the volume.
+    pub key: String,
+    /// The first check that failed.
+    pub cause: String,
+    /// Sorted and disjoint. Empty if only compaction or garbage collection is affected.
+    pub affected_ranges: Vec<AffectedRange>,
+}
+
+/// Bytes of a file that depend on a damaged object.
+#[derive(Debug, Serialize, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AffectedRange {
+    /// The name of the file.
+    pub file: String,
+    /// The offset of the first byte.
+    pub start: u64,
+    /// The offset after the last byte.
+    pub end: u64,
+}
+
+/// Checks every object that `snapshot` refers to.
+pub async fn verify_files(snapshot: &Snapshot, progress: &impl Progress) -> Result<VerifyReport> {
+    let namespace = Namespace::decode(snapshot.get_manifest())?;
+    progress.set_total_bytes(namespace.files.values().map(|record| record.size).sum());
+    let verification = snapshot.verify_objects(|size| progress.add_completed_bytes(size)).await?;
+    let damaged_objects = verification.damaged_objects.into_iter().map(|(key, damage)| {
+        let affected_ranges = find_affected_ranges(&namespace, &damage.chunks);
+        DamagedObject { key, cause: damage.cause, affected_ranges }
+    });
+    Ok(VerifyReport {
+        version: snapshot.get_manifest().sync_version,
+        object_count: verification.object_count,
+        chunk_count: verification.chunk_count,
+        damaged_objects: damaged_objects.collect(),
+    })
+}
+
+fn find_affected_ranges(
+    namespace: &Namespace,
+    key_ranges: &[RangeInclusive<ChunkKey>],
+) -> Vec<AffectedRange> {
+    let mut ranges = Vec::new();
+    for (name, record) in &namespace.files {
+        for keys in key_ranges {
+            let first_key = record.get_chunk_key(0).max(*keys.start());
+            let last_key = record.get_chunk_key(u64::MAX).min(*keys.end());
+            let start = record.get_chunk_range(first_key.index).start;
+            let end = record.get_chunk_range(last_key.index).end;
+            if first_key <= last_key && start < end {
+                ranges.push(AffectedRange { file: name.clone(), start, end });
+            }
+        }
+    }
+    ranges.sort();
+    ranges.dedup_by(|next, previous| {
+        let is_adjacent = next.file == previous.file && next.start <= previous.end;
+        if is_adjacent {
+            previous.end = previous.end.max(next.end);
+        }
+        is_adjacent
+    });
+    ranges
+}

@@ -1,0 +1,91 @@
+"""Runs one-shot `pailfs` commands, and prepares their inputs."""
+
+import json
+import random
+import subprocess
+import sys
+
+from testkit.mount import get_pailfs_binary, run_pailfs
+
+HEADER_BYTES = 12_288
+CHUNK_BYTES = 256 * 1024
+
+
+def run_successfully(*arguments):
+    """Returns the standard output of a command that must succeed."""
+    result = run_pailfs(*arguments)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def run_expecting_error(*arguments):
+    """Returns the standard error of a command that must fail with exit code 1."""
+    result = run_pailfs(*arguments)
+    assert result.returncode == 1, result
+    return result.stderr
+
+
+def start_command(cleanup, *arguments):
+    """Starts a command that is killed when the `ExitStack` `cleanup` closes."""
+    command = [get_pailfs_binary(), *arguments]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    cleanup.enter_context(process)
+    cleanup.callback(process.kill)
+    return process
+
+
+def get_status(target):
+    return json.loads(run_successfully("status", target, "--json"))
+
+
+def read_directory(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def export_files(url, output_directory, *options):
+    """Returns the content of each exported file, by name."""
+    run_successfully("export", url, output_directory, *options)
+    return read_directory(output_directory)
+
+
+def generate_database_bytes(chunk_count, seed=0):
+    """Returns incompressible bytes that have the magic number of a DuckDB file."""
+    content = bytearray(random.Random(seed).randbytes(HEADER_BYTES + chunk_count * CHUNK_BYTES))
+    content[8:12] = b"DUCK"
+    content[4136:4144] = CHUNK_BYTES.to_bytes(8, "little")
+    return bytes(content)
+
+
+def import_generated_file(url, directory, chunk_count):
+    """Imports `directory / "x.duckdb"` with generated content, and returns that content."""
+    content = generate_database_bytes(chunk_count)
+    (directory / "x.duckdb").write_bytes(content)
+    run_successfully("import", directory / "x.duckdb", url)
+    return content
+
+
+def create_database(path, statements, attach_options="READ_WRITE"):
+    """Runs `statements` in a process that exits without a checkpoint, which leaves the WAL."""
+    source = """
+import duckdb, os, sys
+connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+connection.execute(sys.argv[1])
+os._exit(0)
+"""
+    path.parent.mkdir(exist_ok=True)
+    quoted_path = str(path).replace("'", "''")
+    preamble = "SET force_mbedtls_unsafe = 'true';" if "ENCRYPTION" in attach_options else ""
+    script = f"{preamble} ATTACH '{quoted_path}' AS db ({attach_options}); USE db; {statements}"
+    subprocess.run([sys.executable, "-c", source, script], check=True)
+
+
+def list_log_keys(store):
+    """Returns the keys of the log objects, largest object first."""
+    sizes = store.list_objects("volume/logs/")
+    return sorted(sizes, key=sizes.get, reverse=True)
+
+
+def invert_byte(store, key, offset):
+    body = bytearray(store.get_object(key))
+    body[offset] ^= 0xFF
+    store.put_object(key, bytes(body))

@@ -1,0 +1,162 @@
+"""`pailfs status`, and the `/metrics` and `/health` endpoints of a mount."""
+
+import json
+import os
+import re
+import resource
+import socket
+import subprocess
+import urllib.error
+
+import pytest
+
+from e2e.commands import get_status, run_expecting_error, run_successfully
+from e2e.support import wait_until, write_file
+from testkit.mount import get_pailfs_binary
+from testkit.store_processes import HTTP_OPENER
+
+METRICS_OPTIONS = ["--metrics-address=0", "--log-format=json"]
+
+
+def find_metrics_address(mount):
+    pattern = r'"address":"([^"]+)"'
+    return wait_until(lambda: re.search(pattern, mount.read_log()))[1]
+
+
+def send_request(mount, path):
+    """Returns the status code and the body."""
+    try:
+        response = HTTP_OPENER.open(f"http://{find_metrics_address(mount)}{path}", timeout=30)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        return response.status, response.read().decode()
+
+
+def get_health(mount):
+    status_code, body = send_request(mount, "/health")
+    return status_code, json.loads(body)
+
+
+def get_metric(mount, name, label=""):
+    """Returns the value of the one sample of `name` whose labels contain the text `label`."""
+    lines = send_request(mount, "/metrics")[1].splitlines()
+    [line] = [line for line in lines if line.startswith(f"{name}{{") and label in line]
+    return float(line.rpartition(" ")[2])
+
+
+@pytest.fixture
+def writer_mount(start_mount):
+    mount = start_mount("writer", writer=True, options=METRICS_OPTIONS)
+    write_file(mount.latest / "data", os.urandom(2_000_000))
+    return mount
+
+
+def test_metrics_match_the_status_and_escape_label_values(writer_mount):
+    write_file(writer_mount.latest / 'a"b\\c\nü', b"12345")
+    assert find_metrics_address(writer_mount).startswith("127.0.0.1:")
+    assert get_metric(writer_mount, "pailfs_version") == writer_mount.get_status()["version"]
+    assert get_metric(writer_mount, "pailfs_state", 'state="ok"') == 1
+    assert get_metric(writer_mount, "pailfs_store_uploaded_bytes_total") >= 2_000_000
+    assert get_metric(writer_mount, "pailfs_file_size_bytes", r'file="a\"b\\c\nü"') == 5
+    assert send_request(writer_mount, "/other")[0] == 404
+
+
+def test_health_fails_when_fenced(writer_mount, start_mount):
+    assert get_health(writer_mount)[0] == 200
+    start_mount("successor", writer=True)
+    wait_until(lambda: get_health(writer_mount)[0] == 503)
+    assert "fenced by epoch 2" in get_health(writer_mount)[1]["error"]
+    assert get_metric(writer_mount, "pailfs_state", 'state="fenced"') == 1
+
+
+def test_health_fails_after_a_failed_sync(store, start_mount):
+    mount = start_mount("writer", writer=True, options=[*METRICS_OPTIONS, "--sync-timeout=1s"])
+    with store.add_rule("reset"), pytest.raises(OSError, match="Input/output"):
+        write_file(mount.latest / "data", b"content")
+    status_code, health = get_health(mount)
+    assert (status_code, health["state"]) == (503, "failed")
+
+
+@pytest.mark.usefixtures("writer_mount")
+def test_health_and_status_answer_during_an_outage(store, start_mount):
+    reader = start_mount("reader", options=METRICS_OPTIONS)
+    assert get_health(reader)[0] == 200
+    with store.add_rule("black_hole"):
+        wait_until(lambda: get_health(reader)[0] == 503)
+        assert get_metric(reader, "pailfs_staleness_seconds") > 15
+        status = get_status(reader.mountpoint)
+        assert status["state"] == "stale"
+        [lease] = status["leases"]
+        assert lease["host"].endswith(f"pid {reader.process.pid}")
+        assert lease["age_seconds"] >= 14
+        assert not status["task_errors"]["poll"]["recovered"]
+    wait_until(lambda: get_health(reader)[0] == 200)
+
+
+def test_health_reports_a_failing_disk_cache(writer_mount, start_mount):
+    # Python ignores SIGXFSZ, and the mount must inherit that to get an error from a write.
+    with pytest.MonkeyPatch.context() as patch:
+        popen = subprocess.Popen
+        patch.setattr(
+            subprocess,
+            "Popen",
+            lambda *arguments, **options: popen(*arguments, **options, restore_signals=False),
+        )
+        reader = start_mount("reader", options=METRICS_OPTIONS)
+    assert get_health(reader)[1]["disk_cache_error"] is None
+    resource.prlimit(reader.process.pid, resource.RLIMIT_FSIZE, (4096, 4096))
+    assert (reader.latest / "data").read_bytes() == (writer_mount.latest / "data").read_bytes()
+    assert "File too large" in wait_until(lambda: get_health(reader)[1]["disk_cache_error"])
+    assert get_health(reader)[0] == 200
+    assert get_metric(reader, "pailfs_task_failing", 'task="disk_cache"') == 1
+
+
+def test_occupied_port_fails_the_mount_before_it_fences(url, writer_mount, start_mount):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        option = f"--metrics-address=127.0.0.1:{server.getsockname()[1]}"
+        with pytest.raises(RuntimeError, match="cannot listen on --metrics-address"):
+            start_mount("second", writer=True, options=[option])
+    assert get_status(url)["epoch"] == writer_mount.get_status()["epoch"] == 1
+
+
+def test_invalid_address_is_refused(start_mount):
+    with pytest.raises(RuntimeError, match="expected PORT or HOST:PORT"):
+        start_mount("reader", options=["--metrics-address=99999"])
+
+
+def test_status_of_a_writer_and_of_the_url_list_all_leases(url, start_mount):
+    writer = start_mount("writer", writer=True, options=["--maintenance-interval=500ms"])
+    reader = start_mount("reader")
+    wait_until(lambda: len(get_status(writer.mountpoint)["leases"]) == 2)
+    for target in (url, writer.mountpoint):
+        leases = get_status(target)["leases"]
+        roles = {int(lease["host"].rpartition(" ")[2]): lease["is_writer"] for lease in leases}
+        assert roles == {writer.process.pid: True, reader.process.pid: False}
+        text = run_successfully("status", target)
+        assert re.search(rf"reader on .* pid {reader.process.pid}, .* renewed \d+ s ago", text)
+
+
+@pytest.mark.usefixtures("writer_mount")
+def test_status_has_the_cache_hit_rate(start_mount):
+    reader = start_mount("reader")
+    (reader.latest / "data").read_bytes()
+    cache = get_status(reader.mountpoint)["cache"]
+    hit_count = cache["memory_hits"] + cache["disk_hits"]
+    assert cache["hit_rate"] == pytest.approx(hit_count / (hit_count + cache["misses"]))
+
+
+def test_status_of_a_paused_mount_times_out(writer_mount):
+    writer_mount.pause()
+    assert "did not answer" in run_expecting_error("status", writer_mount.mountpoint)
+
+
+@pytest.mark.usefixtures("writer_mount")
+@pytest.mark.parametrize("command", ["status", "gc", "verify", "snapshot list"])
+def test_closed_standard_output_is_not_an_error(url, command):
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    arguments = [get_pailfs_binary(), *command.split(), url, "--json"]
+    result = subprocess.run(arguments, stdout=write_end, stderr=subprocess.PIPE, text=True)
+    os.close(write_end)
+    assert (result.returncode, result.stderr) == (0, "")
