@@ -9,7 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pailfs_store::{Priority, Store};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use super::log_object::EncodedChunk;
 use super::{LogObject, WriterState};
@@ -53,6 +54,8 @@ pub(crate) struct Uploader {
     buffer_bytes: u64,
     /// The object that each file is filling, with its size so far.
     open_objects: Mutex<BTreeMap<FileId, (Arc<LogObject>, u64)>>,
+    /// For each file, a channel that closes when its last staged chunk has been appended.
+    pending_appends: Mutex<BTreeMap<FileId, oneshot::Receiver<()>>>,
 }
 
 impl Uploader {
@@ -64,6 +67,7 @@ impl Uploader {
             buffer: Arc::new(Semaphore::new(buffer_bytes as usize)),
             buffer_bytes,
             open_objects: Mutex::default(),
+            pending_appends: Mutex::default(),
         })
     }
 
@@ -71,8 +75,20 @@ impl Uploader {
         self.buffer.clone().acquire_many_owned(byte_count as u32).await.map_err(|_| Error::Closed)
     }
 
+    /// Returns the channel of the file's previous append, and the sender for the next one.
+    fn enqueue_append(
+        &self,
+        file_id: FileId,
+    ) -> (Option<oneshot::Receiver<()>>, oneshot::Sender<()>) {
+        let (sender, receiver) = oneshot::channel();
+        let mut pending_appends = self.pending_appends.lock();
+        pending_appends.retain(|_, receiver| receiver.try_recv() == Err(TryRecvError::Empty));
+        (pending_appends.insert(file_id, receiver), sender)
+    }
+
     /// Hashes, caches and compresses `content` on another task, so that one caller can use
-    /// several cores.
+    /// several cores. A file's chunks are appended in the order of the calls, so that reads of
+    /// consecutive chunks coalesce.
     pub async fn stage_chunk(
         self: &Arc<Self>,
         key: ChunkKey,
@@ -81,6 +97,7 @@ impl Uploader {
         let buffer_permit = self.reserve_buffer(content.len()).await?;
         let staged = StagedChunk(Arc::default());
         let (uploader, location) = (self.clone(), staged.0.clone());
+        let (previous_append, append_guard) = self.enqueue_append(key.file_id);
         // Not cancelled when the writer fails, since reads of the chunk wait for it.
         self.store.get_platform().spawn_task(Box::pin(async move {
             let volume = &uploader.state.volume;
@@ -88,6 +105,9 @@ impl Uploader {
             let (length, stored) = (content.len() as u32, compress_chunk(&content));
             volume.cache.insert_in_memory(hash, content.clone());
             volume.cache.insert_on_disk(hash, content).await;
+            if let Some(previous_append) = previous_append {
+                previous_append.await.unwrap_or(());
+            }
             drop(location.set(uploader.append_chunk(EncodedChunk {
                 key,
                 hash,
@@ -95,6 +115,7 @@ impl Uploader {
                 stored,
                 buffer_permit,
             })));
+            drop(append_guard);
         }));
         Ok(staged)
     }
@@ -132,8 +153,10 @@ impl Uploader {
         let open_bytes: u64 = open_objects.values().map(|(_, size)| size).sum();
         if is_full || open_bytes > self.buffer_bytes / 2 {
             open_objects.remove(&file_id);
-            drop(open_objects);
-            object.seal(&self.state, &self.store);
+            // Sealing copies the whole object, and the file's next append must not wait for that.
+            let (object, state, store) = (object.clone(), self.state.clone(), self.store.clone());
+            let seal = async move { drop(object.seal(&state, &store)) };
+            self.store.get_platform().spawn_task(Box::pin(seal));
         }
         (chunk, object)
     }
