@@ -15,7 +15,7 @@ from typing import Any
 
 import duckdb
 
-from benchmarks import cold_start, commit, dashboard, engine_shape, load, scan, sync, tail
+from benchmarks import cold_start, commit, dashboard, engine_shape, load, scan, sync, tail, transfer
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report
 from testkit.mount import REPOSITORY_ROOT
@@ -28,6 +28,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "load": load.measure_load,
     "scan": scan.measure_scan,
     "cold-start": cold_start.measure_cold_start,
+    "transfer": transfer.measure_transfer,
     "uuid-ingest": dashboard.measure_uuid_ingest,
     "latency-tail": tail.measure_latency_tail,
     "engine-shape": engine_shape.measure_engine_shape,

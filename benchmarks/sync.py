@@ -43,7 +43,7 @@ def measure_small_sync(context: Context, report: Report) -> None:
 
     methods = {"raw PUT": "put"} | (_SLATEDB_METHODS if context.options.with_peers else {})
     for subject, method in methods.items():
-        durations, _ = _run_peer(context, method, method, SMALL_SYNC_BYTES, 1, sync_count)
+        durations, _ = run_peer(context, method, method, SMALL_SYNC_BYTES, 1, sync_count)
         report.add_percentiles("sync", subject, durations)
         _report_traffic(context, report, subject, method, sync_count)
     report.add_ratio_target("sync p50", "raw PUT", 1.15)
@@ -75,7 +75,7 @@ def measure_large_sync(context: Context, report: Report) -> None:
         _measure_block_writes(context, report, block_count, f"writer-{repeat}")
         for subject, (method, value_bytes, value_count) in peers.items():
             name = f"{method}-{repeat}"
-            [duration], peak_rss = _run_peer(context, name, method, value_bytes, value_count, 1)
+            [duration], peak_rss = run_peer(context, name, method, value_bytes, value_count, 1)
             report.add_sample("write and sync", subject, duration, "s")
             # A peer's figure includes the batch itself, which the caller has to hold in memory.
             report.add_sample("peak RSS", subject, peak_rss, "MiB")
@@ -126,7 +126,7 @@ def _report_traffic(
     report.add_sample("uploaded for each sync", subject, uploaded / sync_count, "MB")
 
 
-def _run_peer(
+def run_peer(
     context: Context, name: str, method: str, value_bytes: int, value_count: int, round_count: int
 ) -> tuple[list[float], float]:
     """Build and run the `peers` package. Return the time of each round, and the peak RSS in MiB."""

@@ -271,6 +271,13 @@ def test_export_refuses_a_missing_volume_or_snapshot(store, url, tmp_path):
     assert not (tmp_path / "out").exists()
 
 
+def test_transfer_completes_with_a_memory_limit_below_the_file_size(url, source, tmp_path):
+    assert "must be at least" in run_expecting_error("import", source, url, "--memory-limit=1MiB")
+    run_successfully("import", source, url, "--memory-limit=16MiB")
+    exported_files = export_files(url, tmp_path / "out", "--memory-limit=16MiB")
+    assert exported_files == {"x.duckdb": source.read_bytes()}
+
+
 def test_progress_is_drawn_on_a_terminal(url, source):
     controller, terminal = pty.openpty()
     command = [get_pailfs_binary(), "import", source, url]

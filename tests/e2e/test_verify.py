@@ -45,7 +45,7 @@ def test_intact_volume_passes_with_coalesced_reads_and_no_change(store, url, tmp
     assert (report["chunk_count"], report["damaged_objects"]) == (301, [])
     rows = store.get_counters(key_contains="logs")
     assert sum(row.response_bytes for row in rows) >= 300 * CHUNK_BYTES
-    assert sum(row.request_count for row in rows) < 200
+    assert sum(row.request_count for row in rows) < 100
     assert read_bucket(store) == expected_objects
 
 

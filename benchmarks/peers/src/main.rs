@@ -16,12 +16,14 @@ use slatedb::object_store::path::Path;
 use slatedb::object_store::{ClientOptions, ObjectStore, ObjectStoreExt};
 use slatedb::{Db, Settings, WriteBatch};
 
-const PUT_CONCURRENCY: usize = 128;
+const REQUEST_CONCURRENCY: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Method {
     /// One PUT for each value, in parallel.
     Put,
+    /// One GET for each value that `put` has stored under the same prefix, in parallel.
+    Get,
     /// One SlateDB batch and a WAL flush: the best setting for small commits.
     SlatedbWal,
     /// One SlateDB batch and a memtable flush: the best setting for large commits.
@@ -65,13 +67,30 @@ async fn time_puts(store: Arc<dyn ObjectStore>, options: &Options) -> Result<Vec
                 let path = Path::from(format!("{}/{key}", options.prefix));
                 tokio::spawn(async move { store.put(&path, value.into()).await })
             })
-            .buffer_unordered(PUT_CONCURRENCY)
+            .buffer_unordered(REQUEST_CONCURRENCY)
             .map(|result| anyhow::Ok(result??))
             .try_collect::<Vec<_>>()
             .await?;
         durations.push(started_at.elapsed().as_secs_f64());
     }
     Ok(durations)
+}
+
+async fn time_gets(store: Arc<dyn ObjectStore>, options: &Options) -> Result<Vec<f64>> {
+    let started_at = Instant::now();
+    stream::iter(0..options.value_count)
+        .map(|key| {
+            let store = Arc::clone(&store);
+            let path = Path::from(format!("{}/{key}", options.prefix));
+            tokio::spawn(async move {
+                store.get(&path).await?.into_stream().try_for_each(async |_| Ok(())).await
+            })
+        })
+        .buffer_unordered(REQUEST_CONCURRENCY)
+        .map(|result| anyhow::Ok(result??))
+        .try_collect::<()>()
+        .await?;
+    Ok(vec![started_at.elapsed().as_secs_f64()])
 }
 
 async fn time_slatedb(store: Arc<dyn ObjectStore>, options: &Options) -> Result<Vec<f64>> {
@@ -122,6 +141,7 @@ async fn main() -> Result<()> {
         .build()?;
     let durations = match options.method {
         Method::Put => time_puts(Arc::new(store), &options).await?,
+        Method::Get => time_gets(Arc::new(store), &options).await?,
         Method::SlatedbWal | Method::SlatedbNoWal => {
             time_slatedb(Arc::new(store), &options).await?
         }

@@ -26,15 +26,21 @@ pub async fn connect_volume(
     Ok(Volume::new(store, options, disk_cache, describe_process()))
 }
 
-/// Connects for a command that runs once: default settings and no disk cache. The first request
-/// fails fast, to report a wrong setting. Later ones wait through an outage.
+/// Like [`connect_with_options`], with the default settings.
 pub async fn connect_for_command(url: &str) -> Result<Arc<Volume>> {
-    let (url, options) = (parse_url(url)?, Options::default());
+    connect_with_options(url, Options::default()).await
+}
+
+/// Connects for a command that runs once, without a disk cache. The first request fails fast, to
+/// report a wrong setting. Later ones wait through an outage.
+pub async fn connect_with_options(url: &str, options: Options) -> Result<Arc<Volume>> {
+    let url = parse_url(url)?;
     let fail_fast_volume = connect_volume(&url, options.clone(), None).await?;
     if let Err(error @ Error::Store(_)) = fail_fast_volume.read_manifest().await {
         return Err(error).with_context(|| format!("cannot read {url}"));
     }
-    let policy = RetryPolicy { timeout: options.sync_timeout, retry_rejections: false };
+    let policy =
+        RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(options.sync_timeout) };
     let store = fail_fast_volume.get_store().with_retry_policy(policy);
     Ok(Volume::new(store, options, None, describe_process()))
 }

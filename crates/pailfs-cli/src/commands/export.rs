@@ -7,7 +7,7 @@ use clap::Args;
 use pailfs_engine::SnapshotName;
 use pailfs_vfs::transfer::export_files;
 
-use crate::connection::connect_for_command;
+use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::run_with_snapshot;
 
@@ -20,10 +20,12 @@ pub struct Arguments {
     /// Export this named snapshot instead of the newest version
     #[arg(long, value_name = "NAME")]
     snapshot: Option<SnapshotName>,
+    #[command(flatten)]
+    transfer: TransferArguments,
 }
 
-pub async fn run_export(Arguments { url, directory, snapshot }: Arguments) -> Result<()> {
-    let volume = connect_for_command(&url).await?;
+pub async fn run_export(Arguments { url, directory, snapshot, transfer }: Arguments) -> Result<()> {
+    let volume = transfer.connect_volume(&url).await?;
     let summary = run_with_snapshot(&volume, snapshot.as_ref(), async |snapshot| {
         export_files(snapshot, &directory, &TransferBar::new("exporting")).await?;
         summarize_files(snapshot)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use pailfs_vfs::transfer::ImportSource;
 
-use crate::connection::connect_for_command;
+use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::{WriterArguments, run_with_writer};
 
@@ -18,11 +18,13 @@ pub struct Arguments {
     url: String,
     #[command(flatten)]
     writer: WriterArguments,
+    #[command(flatten)]
+    transfer: TransferArguments,
 }
 
-pub async fn run_import(Arguments { file, url, writer }: Arguments) -> Result<()> {
+pub async fn run_import(Arguments { file, url, writer, transfer }: Arguments) -> Result<()> {
     let source = ImportSource::open(&file)?;
-    let volume = connect_for_command(&url).await?;
+    let volume = transfer.connect_volume(&url).await?;
     let summary =
         run_with_writer(&volume, &writer, ImportSource::check_target, async |directory| {
             source.import_files(directory, &TransferBar::new("importing")).await?;

@@ -8,5 +8,6 @@ mod mount_arguments;
 pub mod restore;
 pub mod snapshot;
 pub mod status;
+mod transfer_arguments;
 pub mod unmount;
 pub mod verify;

@@ -65,7 +65,16 @@ pub struct Arguments {
     pub log_format: LogFormat,
 }
 
-fn parse_size(text: &str) -> Result<ByteSize> {
+/// Returns `memory_limit` in bytes, if it is large enough.
+pub(super) fn check_memory_limit(memory_limit: ByteSize) -> Result<u64> {
+    ensure!(
+        memory_limit >= MIN_MEMORY_LIMIT,
+        "--memory-limit is {memory_limit}, and must be at least {MIN_MEMORY_LIMIT}"
+    );
+    Ok(memory_limit.as_u64())
+}
+
+pub(super) fn parse_size(text: &str) -> Result<ByteSize> {
     let size = text.trim().parse().ok().filter(|size| *size <= MAX_SIZE);
     size.ok_or_else(|| anyhow!("expected a size such as 512MiB or 20GiB, of at most {MAX_SIZE}"))
 }
@@ -79,17 +88,12 @@ fn parse_duration(text: &str) -> Result<Duration> {
 
 impl Arguments {
     pub fn build_options(&self) -> Result<Options> {
-        let memory_limit = self.memory_limit;
-        ensure!(
-            memory_limit >= MIN_MEMORY_LIMIT,
-            "--memory-limit is {memory_limit}, and must be at least {MIN_MEMORY_LIMIT}"
-        );
         ensure!(
             self.lease_duration >= Duration::from_secs(3),
             "--lease-duration must be at least 3s"
         );
         Ok(Options {
-            memory_limit: memory_limit.as_u64(),
+            memory_limit: check_memory_limit(self.memory_limit)?,
             sync_timeout: self.sync_timeout,
             lease_duration: self.lease_duration,
             maintenance_interval: self.maintenance_interval,

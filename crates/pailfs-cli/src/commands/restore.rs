@@ -7,7 +7,7 @@ use pailfs_engine::SnapshotName;
 use pailfs_vfs::Namespace;
 use pailfs_vfs::transfer::RestoreSource;
 
-use crate::connection::connect_for_command;
+use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::{WriterArguments, run_with_writer};
 
@@ -19,10 +19,12 @@ pub struct Arguments {
     name: SnapshotName,
     #[command(flatten)]
     writer: WriterArguments,
+    #[command(flatten)]
+    transfer: TransferArguments,
 }
 
-pub async fn run_restore(Arguments { url, name, writer }: Arguments) -> Result<()> {
-    let volume = connect_for_command(&url).await?;
+pub async fn run_restore(Arguments { url, name, writer, transfer }: Arguments) -> Result<()> {
+    let volume = transfer.connect_volume(&url).await?;
     let restore = async {
         let source = RestoreSource::open(volume.open_named_snapshot(&name).await?).await?;
         let check_manifest = |manifest: &_| Namespace::decode(manifest).map(drop);

@@ -5,7 +5,7 @@ use clap::Args;
 use pailfs_engine::SnapshotName;
 use pailfs_vfs::transfer::{AffectedRange, VerifyReport, verify_files};
 
-use crate::connection::connect_for_command;
+use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, print_text};
 use crate::session::run_with_snapshot;
 
@@ -19,10 +19,12 @@ pub struct Arguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    transfer: TransferArguments,
 }
 
-pub async fn run_verify(Arguments { url, snapshot, json }: Arguments) -> Result<()> {
-    let volume = connect_for_command(&url).await?;
+pub async fn run_verify(Arguments { url, snapshot, json, transfer }: Arguments) -> Result<()> {
+    let volume = transfer.connect_volume(&url).await?;
     let report = run_with_snapshot(&volume, snapshot.as_ref(), async |snapshot| {
         Ok(verify_files(snapshot, &TransferBar::new("verifying")).await?)
     });

@@ -1,0 +1,71 @@
+"""`pailfs import`, `export` and `verify`, against parallel PUTs and GETs of the same size.
+
+The file is random and new, behind a DuckDB header. The exported file must equal it.
+"""
+
+import filecmp
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import duckdb
+import numpy as np
+
+from benchmarks.context import MEBIBYTE, Context
+from benchmarks.report import Report
+from benchmarks.sync import run_peer
+from testkit.mount import get_pailfs_binary
+
+_PART_BYTES = 8 * MEBIBYTE
+_PART_COUNT = 512
+_HEADER_BYTES = 12_288
+
+
+def measure_transfer(context: Context, report: Report) -> None:
+    """Import, export and verify 4 GiB, against parallel PUTs and GETs of 8 MiB."""
+    part_count = context.options.scale_size(_PART_COUNT)
+    report.parameters["file_bytes"] = part_count * _PART_BYTES
+    source = context.directory / "source.duckdb"
+    exported = context.directory / "export" / source.name
+    url = context.store.get_url()
+    for _ in range(context.options.repeat_count):
+        _generate_file(source, part_count)
+        _measure_command(context, report, "import", source, url)
+        _measure_command(context, report, "export", url, exported.parent)
+        _measure_command(context, report, "verify", url)
+        if not filecmp.cmp(source, exported, shallow=False):
+            raise RuntimeError(f"{exported} differs from the imported file {source}")
+        exported.unlink()
+        source.unlink()
+        for metric, method in (("import", "put"), ("export", "get")):
+            [duration], _ = run_peer(context, "raw", method, _PART_BYTES, part_count, 1)
+            report.add_sample(metric, "raw store", duration, "s")
+        for key in context.store.list_objects():
+            context.store.delete_object(key)
+    report.add_ratio_target("import", "raw store", 2)
+    report.add_ratio_target("export", "raw store", 2)
+
+
+def _generate_file(path: Path, part_count: int) -> None:
+    duckdb.connect(path).close()
+    os.truncate(path, _HEADER_BYTES)
+    generator = np.random.SFC64()
+    with path.open("ab") as file:
+        for _ in range(part_count):
+            file.write(generator.random_raw(_PART_BYTES // 8).data)
+
+
+def _measure_command(context: Context, report: Report, name: str, *arguments: str | Path) -> None:
+    environment = os.environ | context.store.get_environment(name)
+    context.store.reset_counters()
+    started_at = time.perf_counter()
+    command: list[str | Path] = [get_pailfs_binary(), name, *arguments]
+    with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL) as process:
+        _, wait_status, usage = os.wait4(process.pid, 0)
+    report.add_sample(name, "pailfs", time.perf_counter() - started_at, "s")
+    if wait_status:
+        raise RuntimeError(f"pailfs {name} failed with wait status {wait_status}")
+    report.add_sample(f"{name} CPU time", "pailfs", usage.ru_utime + usage.ru_stime, "s")
+    report.add_sample(f"{name} peak RSS", "pailfs", usage.ru_maxrss / 1024, "MiB")
+    report.add_sample(f"{name} requests", "pailfs", context.count_traffic(name)[0], "")

@@ -1,0 +1,25 @@
+//! The options that `import`, `export`, `verify` and `restore` share.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use pailfs_engine::{Options, Volume};
+
+use super::mount_arguments::{check_memory_limit, parse_size};
+use crate::connection::connect_with_options;
+
+#[derive(Args)]
+pub struct TransferArguments {
+    /// The memory for data in flight; throughput is proportional to it until the network is full
+    #[arg(long, value_name = "SIZE", default_value = "2GiB", value_parser = parse_size)]
+    memory_limit: ByteSize,
+}
+
+impl TransferArguments {
+    pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
+        let memory_limit = check_memory_limit(self.memory_limit)?;
+        connect_with_options(url, Options { memory_limit, ..Options::default() }).await
+    }
+}
