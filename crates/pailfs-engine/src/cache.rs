@@ -21,7 +21,7 @@ use crate::{DiskCache, Options};
 const HOT_FRACTION: f64 = 0.7;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// A slow disk slows inserts down; a stalled one is skipped.
-const DISK_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+const DISK_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct SizeWeighter;
@@ -81,8 +81,9 @@ fn to_disk_key(hash: ContentHash) -> u128 {
 
 impl ChunkCache {
     pub fn new(options: &Options, disk: Option<DiskCache>) -> Self {
+        let has_disk = disk.as_ref().is_some_and(|disk| disk.get_capacity() > options.memory_limit);
         Self {
-            memory: create_memory_cache(options.get_chunk_cache_bytes()),
+            memory: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
             disk,
             memory_hits: AtomicU64::new(0),
             disk_hits: AtomicU64::new(0),

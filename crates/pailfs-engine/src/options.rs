@@ -46,8 +46,9 @@ impl Options {
     /// The largest `lease_duration`. It bounds how long an unreadable lease can block collection.
     pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
 
-    pub(crate) fn get_chunk_cache_bytes(&self) -> u64 {
-        self.memory_limit / 4
+    /// A disk cache is read through the kernel's page cache, which leaves little for this one.
+    pub(crate) fn get_chunk_cache_bytes(&self, has_disk_cache: bool) -> u64 {
+        self.memory_limit / if has_disk_cache { 8 } else { 4 }
     }
 
     pub(crate) fn get_table_cache_bytes(&self) -> u64 {

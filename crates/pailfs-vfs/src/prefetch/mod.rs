@@ -5,6 +5,7 @@
 
 mod hints;
 mod read_ahead;
+mod read_around;
 mod recorder;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
 use pailfs_engine::{ChunkKey, FileId, Snapshot, Version, Volume};
 use parking_lot::Mutex;
 use read_ahead::{Read, ReadAhead};
+use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -42,6 +44,7 @@ pub(crate) struct Prefetcher {
     /// Bounds the memory of the downloads in flight.
     batch_permits: Arc<Semaphore>,
     max_chunks_in_flight: u64,
+    is_writer: bool,
     shutdown: DropGuard,
 }
 
@@ -50,6 +53,7 @@ struct State {
     last_version: Version,
     files: BTreeMap<FileId, FileHints>,
     read_ahead: ReadAhead,
+    read_around: ReadAround,
 }
 
 /// The progress on the hints of one revision of a file.
@@ -75,8 +79,13 @@ impl Prefetcher {
                 (max_chunks_in_flight as usize).div_ceil(BATCH_CHUNK_COUNT).max(1),
             )),
             max_chunks_in_flight,
+            is_writer: false,
             shutdown: CancellationToken::new().drop_guard(),
         }
+    }
+
+    pub fn new_for_writer(volume: &Arc<Volume>) -> Self {
+        Self { is_writer: true, ..Self::new(volume) }
     }
 
     /// Starts on the first `manifest` of a process, while it is still taking its lease or epoch.
@@ -143,9 +152,14 @@ impl Prefetcher {
                 .map(|progress| progress.confirm_hints(file, first.index));
             let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
             let ahead = state.read_ahead.record_read(&access, self.max_chunks_in_flight);
+            // Regions would evict a reader's working set. A writer's misses stall everyone.
+            let may_read_around = self.is_writer || file.size <= self.volume.get_cache_capacity();
+            let around =
+                if may_read_around { state.read_around.record_read(&access) } else { 0..0 };
             drop(state);
-            let ahead = ahead.start..ahead.end.min(file.grid.count_chunks(file.size));
-            let indexes = confirmed.into_iter().flatten().chain(ahead);
+            let chunk_count = file.grid.count_chunks(file.size);
+            let indexes = confirmed.into_iter().flatten().chain(ahead).chain(around);
+            let indexes = indexes.filter(|&index| index < chunk_count);
             self.start_download(snapshot, indexes.map(|index| file.get_chunk_key(index)).collect());
         }
         match first_poll {

@@ -80,7 +80,7 @@ impl DirectoryState {
 impl WritableDirectory {
     /// Opens `volume` as its writer, and prefetches what DuckDB reads first.
     pub async fn open(volume: &Arc<Volume>) -> Result<Arc<Self>> {
-        let prefetcher = Prefetcher::new(volume);
+        let prefetcher = Prefetcher::new_for_writer(volume);
         let writer =
             Writer::open_if(volume, |manifest| prefetcher.prefetch_first_manifest(manifest))
                 .await?;
@@ -89,7 +89,7 @@ impl WritableDirectory {
 
     /// Shows the files that `writer` found when it opened.
     pub fn new(writer: Writer) -> Result<Arc<Self>> {
-        let prefetcher = Prefetcher::new(writer.get_snapshot().get_volume());
+        let prefetcher = Prefetcher::new_for_writer(writer.get_snapshot().get_volume());
         Self::with_prefetcher(writer, prefetcher)
     }
 
