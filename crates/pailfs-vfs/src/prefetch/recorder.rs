@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use super::hints::{ChunkList, MAX_HINT_COUNT, PrefetchHints};
+use super::hints::{ChunkList, PrefetchHints};
 use crate::duckdb::BlockLists;
 
+const MAX_READ_COUNT: usize = 64 << 10;
+const MAX_CARRIED_COUNT: usize = 4 << 10;
 /// Every reader machine downloads the `written` hint, so a bulk load must not have one.
 const MAX_WRITTEN_COUNT: usize = 1024;
 
@@ -31,7 +33,7 @@ impl AccessRecorder {
     }
 
     pub fn record_read(&mut self, index: u64) {
-        if self.read.len() < MAX_HINT_COUNT {
+        if self.read.len() < MAX_READ_COUNT {
             self.read.insert(index);
         }
     }
@@ -58,11 +60,11 @@ impl AccessRecorder {
             self.written_by_last_checkpoint.clear();
         }
         // DuckDB keeps unchanged index blocks in memory, and will not read them again although a
-        // replay needs them. They stay in the record, unless scans have nearly filled it.
+        // replay needs them. They stay in the record, unless they are so many that a scan read them.
         self.read.retain(|index| {
             lists.as_ref().is_some_and(|lists| !lists.free.contains(&index.wrapping_sub(1)))
         });
-        if self.read.len() > MAX_HINT_COUNT * 3 / 4 {
+        if self.read.len() > MAX_CARRIED_COUNT {
             self.read.clear();
         }
         self.metadata = lists
