@@ -12,8 +12,8 @@ use crate::connection::connect_with_options;
 
 #[derive(Args)]
 pub struct TransferArguments {
-    /// The memory for data in flight; throughput is proportional to it until the network is full
-    #[arg(long, value_name = "SIZE", default_value = "2GiB", value_parser = parse_size)]
+    /// The memory for data in flight, which bounds throughput on a fast network
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     memory_limit: ByteSize,
 }
 
