@@ -1,0 +1,104 @@
+# Prefetch and the read path
+
+## Problem
+
+At the [baseline](baseline.md), a cold reader needed 16.6 s for its first answer, a cold writer 38 s
+for its first commit, and staleness reached 12.7 s after each checkpoint. The request counts gave the
+cause: 184 and 402 requests for only 16 MB, one after the other. DuckDB follows pointers, through its
+metadata and through the index blocks that a WAL replay or an insert touches.
+
+All figures here are single runs on a loaded machine, at 50-150 ms for each request, unless a range
+is given. The gains are many times the noise. [docs/performance.md](../docs/performance.md) has the
+current figures from a quiet machine.
+
+## 1. Hints from the writer
+
+The writer's mount sees which blocks DuckDB reads, and a replay reads the same ones. It publishes
+them in the manifest, with the metadata blocks and the blocks of the last checkpoint.
+
+| 50 million rows, empty cache | Before | With hints |
+|---|---|---|
+| First aggregation | 16.6 s | 2.06 s |
+| First lookup | 17.8 s | 2.48 s |
+| First commit of a new writer | 38 s | 1.51 s |
+| Staleness p99 in the dashboard run | 9.0 s | 1.4 s |
+
+Choices:
+
+- **The mount parses DuckDB's free list** to find the metadata blocks, instead of a client calling
+  `pragma_metadata_info()`. That works for every client and for `import`. The result equalled the
+  pragma's on a 4.4 GB file. An encrypted file gets no metadata hint.
+- **The read set survives a checkpoint, minus the freed blocks.** Clearing it is simpler, but DuckDB
+  keeps unchanged index blocks in memory and never reads them again, while a cold replay needs them.
+- **The written set is not derived from the index layers on the reader.** That needs no format, but a
+  flush can merge a checkpoint's layer within one round trip, before any reader has polled.
+- **More than 1,024 new read hints wait for four confirming reads.** A scan in the writer looks like
+  index reads, and would otherwise make every reader machine download the scanned columns.
+- **A checkpoint of more than 1,024 blocks has no written hint**, or a bulk load would make a cold
+  scan download the whole load.
+- The first encoding was one varint for each chunk, capped at 12,288. The indexes of 50 million UUID
+  rows are most of a 37,000-block file, so the encoding now has bit masks, and a limit in bytes.
+
+## 2. Read-around
+
+Hints need a previous writer. After an import, or when the cache has lost the index, the first batch
+on a random key still read its blocks one by one. A region of 256 chunks is now fetched on its fourth
+serial miss.
+
+| 5 million UUID rows, cold writer, no hints | Before | With read-around |
+|---|---|---|
+| First commit | 98.4 s | 3.0 s |
+| Second commit | 4.5 s | 0.3 s |
+| Downloaded by the writer | 142 MiB | 219 MiB |
+
+On a reader it applies only if the file fits the cache. Point lookups on a large file would trigger
+it all the time, and evict the working set.
+
+## 3. The kernel's page cache
+
+Snapshots share an inode while the file is unchanged, so `FOPEN_KEEP_CACHE` lets the kernel serve a
+new DuckDB instance. Median of 7 alternating runs, in ms, a new instance on a warm mount, 4 threads:
+
+| | Local file | `direct_io` | Page cache |
+|---|---|---|---|
+| Q1 / Q3 / Q6 | 249 / 274 / 122 | 353 / 372 / 190 | 275 / 263 / 146 |
+| The same with `ALWAYS_PREFETCH` | 222 / 231 / 98 | 230 / 206 / 108 | 240 / 213 / 105 |
+
+With DuckDB's prefetch the copy is hidden on other threads, so the gain is for plain SQL clients and
+in CPU time. The feared cost was the kernel's read-ahead, which fetches one or two more blocks after
+two adjacent reads; `max_readahead` did not change that. It added under 1% to the bytes of a cold scan.
+
+## 4. Read-ahead
+
+The first version followed only exactly adjacent reads. It failed twice:
+
+- With the page cache, `dd` on a partly cached file fell from 382 MB/s to **16 MB/s**. The kernel
+  skips what it has, so the mount saw short runs, and never built up a window.
+- A cold Q6 without DuckDB's prefetch stayed at 24 s, since a column's runs are short.
+
+A stream now continues across gaps of 32 chunks: `dd` runs at 417 MB/s, and that Q6 takes 9.5 s for
+2.6 times the bytes. That trade is wrong for a client that prefetches by itself, so read-ahead is off
+while 12 or more reads are waiting, except for long runs without gaps.
+
+## 5. The depth of DuckDB's own read-ahead
+
+A cold Q6 took 2.4 s with `ALWAYS_PREFETCH`. The guess was `async_threads`, and it was wrong: 128, 256
+and 512 threads all gave 2.3-2.4 s. A request timeline showed waves of about 55 reads, the automatic
+`read_ahead_depth` at 4 threads.
+
+| `read_ahead_depth`, `async_threads` | Cold Q6 | Cold Q3 | `LIMIT 5` on a wide table |
+|---|---|---|---|
+| automatic, 256 | 2.37 s | 3.08 s | 56 MB |
+| 64, 256 | 0.75 s | 1.13 s | |
+| 128, 256 | 0.63 s | 0.96 s | 444 MB |
+| 128, 128 | 0.99 s | 1.51 s | |
+| 256, 256 | 0.59 s | 0.96 s | |
+
+The Python client uses 64: most of the gain, for half the waste of 128 on a `LIMIT`.
+
+## 6. Memory
+
+128 concurrent 4 MiB reads took the baseline's reader to 1,514 MiB, since nothing bounded downloads
+between the request and the disk cache. A byte limit brought the same run to 940 MiB. Turning off
+transparent huge pages in the allocator took an idle mount from about 70 to 17 MiB, and the peak of
+an 8,000-block sync from 956-1,016 to 751-874 MiB.
