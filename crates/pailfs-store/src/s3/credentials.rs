@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use aws_config::Region;
 use aws_config::default_provider::credentials::DefaultCredentialsChain;
+use aws_config::environment::EnvironmentVariableCredentialsProvider;
 use aws_credential_types::Credentials;
 use aws_credential_types::provider::ProvideCredentials;
 use aws_credential_types::provider::error::CredentialsError;
@@ -86,6 +87,10 @@ fn compute_reload_delay(expiry: Option<SystemTime>, now: SystemTime) -> Duration
 
 /// Builds a new chain each time, because a chain reads the profile files only once.
 async fn load_credentials(region: &Region) -> Result<Credentials> {
+    // The chain starts with this provider too, but building it loads the TLS certificates.
+    if let Ok(keys) = EnvironmentVariableCredentialsProvider::new().provide_credentials().await {
+        return Ok(keys);
+    }
     let chain = DefaultCredentialsChain::builder().region(region.clone()).build().await;
     let result = timeout(LOAD_TIMEOUT, chain.provide_credentials()).await;
     result.unwrap_or(Err(CredentialsError::provider_timed_out(LOAD_TIMEOUT))).map_err(|error| {

@@ -1,0 +1,51 @@
+# Fuzzing the decoders
+
+## Problem
+
+Every stored structure has a checksum, so a plain fuzzer tests only the checksum. The parsers
+behind it see bad input when a writer has a bug, or when another release wrote the object.
+
+## Method
+
+`crates/pailfs-vfs/tests/decoders/checks.rs` frames each input with a valid checksum. For an
+accepted value it asserts what users rely on: binary searches agree with linear ones, table lookups
+agree with a scan, files do not share chunks, and one flipped bit or a truncation is rejected.
+`cargo test` runs these checks on edited samples in under a second. `fuzz/run` drives the same
+checks with libFuzzer and AddressSanitizer, with a limit of 32 MiB for each allocation.
+
+## Findings
+
+There was no panic and no oversized allocation in the product. Three kinds of inconsistent payload
+were accepted, each found within 25,000 inputs. A check for panics alone would have missed them.
+
+| Accepted | Consequence | Now |
+|---|---|---|
+| A table reference whose first key is above its last | Lookups skip a table, and chunks read as older data or zeros | The manifest is rejected |
+| A table with unsorted keys | A lookup misses an entry that a scan returns | A scan rejects it, and one with an empty page |
+| A file that is also listed as unlinked | Its chunks could be deleted | The manifest is rejected, as for duplicate file ids and counters that could wrap |
+
+A point lookup decodes one page, so it still cannot notice that a table is unsorted. The table's
+hash in the manifest rules out damage after it was written.
+
+## Runs after the fixes
+
+180 s each, on one core of a loaded machine, with no failure.
+
+| Decoder | Inputs | Edges covered |
+|---|---|---|
+| Manifest | 3.0 million | 2,766 |
+| Named snapshot | 2.9 million | 2,858 |
+| Namespace | 2.4 million | 932 |
+| Table and lookups | 4.0 million | 1,066 |
+| Log index | 2.4 million | 999 |
+| Chunk | 9.7 million | 628 |
+| Lease | 8.0 million | 574 |
+| Takeover notice | 8.3 million | 506 |
+| Disk cache index | 39,000 | 2,214 |
+
+The disk cache target first stopped on a leak report of 124 bytes, allocated when a pool thread was
+spawned. Its input did not reproduce it in 300 runs. Pool threads exit in the background, so the
+likely cause is a race with the leak check, which is off for that target.
+
+Not fuzzed: the engine running on an accepted manifest, and the DuckDB metadata parser that produces
+prefetch hints.
