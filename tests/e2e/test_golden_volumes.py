@@ -1,0 +1,46 @@
+"""A volume of each format version opens, with every byte intact."""
+
+import json
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from e2e.commands import run_successfully
+from golden.generate import compute_digests
+
+GOLDEN_DIRECTORY = Path(__file__).parents[1] / "golden"
+
+
+@pytest.fixture(params=["format-1"])
+def expected_digests(request, store):
+    """Uploads a golden volume, and returns the digests of its files."""
+    objects = GOLDEN_DIRECTORY / request.param / "objects"
+    for path in filter(Path.is_file, objects.rglob("*")):
+        store.put_object(f"volume/{path.relative_to(objects)}", path.read_bytes())
+    return json.loads((objects.parent / "sha256.json").read_text())
+
+
+def test_reader_returns_every_byte(expected_digests, start_mount, url):
+    assert compute_digests(start_mount("latest").latest) == expected_digests["latest"]
+    named = start_mount("named", options=["--snapshot=first"])
+    assert compute_digests(named.latest) == expected_digests["first"]
+    snapshots = json.loads(run_successfully("snapshot", "list", url, "--json"))
+    assert [snapshot["name"] for snapshot in snapshots] == ["first"]
+    run_successfully("verify", url)
+
+
+def test_maintenance_keeps_every_byte(expected_digests, start_mount, url):
+    start_mount("writer", writer=True).unmount()
+    run_successfully("gc", url)
+    assert compute_digests(start_mount("latest").latest) == expected_digests["latest"]
+    named = start_mount("named", options=["--snapshot=first"])
+    assert compute_digests(named.latest) == expected_digests["first"]
+
+
+def test_writer_continues_the_database(expected_digests, open_writer):
+    writer = open_writer()
+    writer.execute("INSERT INTO items VALUES (1100, 'new')")
+    assert writer.execute("SELECT count(*), sum(id) FROM items").fetchall() == [(1101, 605550)]
+    with pytest.raises(duckdb.ConstraintException):
+        writer.execute("INSERT INTO items VALUES (1050, 'duplicate of a row in the WAL')")

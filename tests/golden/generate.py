@@ -1,0 +1,88 @@
+"""Writes a golden volume with the current binary: `python tests/golden/generate.py DIRECTORY`.
+
+Run it once for each new format version, and never again for an old one. The volume has every kind
+of stored structure that outlives a process: log objects, a table, inline entries and objects,
+deleted ranges, retired objects, hints, a lease, and confirmed and deleted named snapshots.
+"""
+
+import hashlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from testkit.mount import Mount, run_pailfs
+from testkit.store import Store
+
+FIRST_SESSION = """
+    CREATE TABLE items (id INTEGER PRIMARY KEY, name VARCHAR NOT NULL);
+    INSERT INTO items SELECT range, 'item ' || range FROM range(1000);
+    CHECKPOINT"""
+SECOND_SESSION = """
+    PRAGMA disable_checkpoint_on_shutdown;
+    INSERT INTO items SELECT range, 'item ' || range FROM range(1000, 1100)"""
+# More than fit inline in the manifest, so that the index has a table.
+SPARSE_CHUNK_COUNT = 300
+
+
+def compute_digests(directory):
+    digests = {}
+    for path in sorted(directory.iterdir()):
+        with path.open("rb") as file:
+            digests[path.name] = hashlib.file_digest(file, "sha256").hexdigest()
+    return digests
+
+
+def run_sql(path, sql):
+    source = (
+        "import duckdb, sys\n"
+        "with duckdb.connect(sys.argv[1], config={'default_block_size': 16384}) as connection:\n"
+        "    connection.execute(sys.argv[2])"
+    )
+    subprocess.run([sys.executable, "-c", source, path, sql], check=True)
+
+
+def write_volume(store, scratch):
+    url, environment = store.get_url(), store.get_environment()
+
+    def run_snapshot_command(action, name):
+        run_pailfs("snapshot", action, url, name, environment=environment).check_returncode()
+
+    with Mount(url, scratch / "first", writer=True, environment=environment) as mount:
+        run_sql(mount.latest / "golden.duckdb", FIRST_SESSION)
+        with (mount.latest / "später sparse").open("wb", buffering=0) as file:
+            for index in range(SPARSE_CHUNK_COUNT):
+                os.pwrite(file.fileno(), f"chunk {index}".encode(), 12288 + index * 262144)
+        (mount.latest / "removed").write_bytes(b"only in the named snapshot")
+        named_digests = compute_digests(mount.latest)
+        mount.unmount()
+    for action, name in (("create", "first"), ("create", "gone"), ("delete", "gone")):
+        run_snapshot_command(action, name)
+
+    with Mount(url, scratch / "second", writer=True, environment=environment) as mount:
+        (mount.latest / "removed").unlink()
+        os.truncate(mount.latest / "später sparse", 200 * 262144)
+        mount.unmount()
+    # This writer is killed, and its upload never lands: its commit exists only in the manifest.
+    store.add_rule("black_hole", method="PUT", key_contains="/logs/")
+    with Mount(url, scratch / "third", writer=True, environment=environment) as mount:
+        run_sql(mount.latest / "golden.duckdb", SECOND_SESSION)
+        return {"latest": compute_digests(mount.latest), "first": named_digests}
+
+
+def main():
+    output_directory = Path(sys.argv[1])
+    output_directory.mkdir()
+    with Store(latency_ms=(0, 0)) as store, tempfile.TemporaryDirectory() as scratch:
+        digests = write_volume(store, Path(scratch))
+        for key in store.list_objects():
+            path = output_directory / "objects" / key.partition("/")[2]
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(store.get_object(key))
+    (output_directory / "sha256.json").write_text(json.dumps(digests, indent=2) + "\n")
+
+
+if __name__ == "__main__":
+    main()
