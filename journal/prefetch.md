@@ -36,6 +36,10 @@ Choices:
   index reads, and would otherwise make every reader machine download the scanned columns.
 - **A checkpoint of more than 1,024 blocks has no written hint**, or a bulk load would make a cold
   scan download the whole load.
+- **Following the written hint always was wrong for a fleet.** On 60 machines, a checkpoint that merged
+  row groups of a column that no dashboard reads made all mounts download it at once: 5.6 GB in 10 s,
+  which filled the store's link and took staleness to 13.4 s. A mount now follows a list of more than
+  128 blocks only if its clients read half of the previous list.
 - The first encoding was one varint for each chunk, capped at 12,288. The indexes of 50 million UUID
   rows are most of a 37,000-block file, so the encoding now has bit masks, and a limit in bytes.
 

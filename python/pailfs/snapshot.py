@@ -93,6 +93,8 @@ def warm_up_snapshot(snapshot: Snapshot) -> None:
     connection, _ = snapshot.instance.connect()
     # A failure here concerns only the queries that read the same table, and they report it.
     with connection, suppress(duckdb.Error):
+        with suppress(duckdb.InvalidInputException):  # The configuration can be locked.
+            connection.execute("SET enable_progress_bar = false")
         tables = connection.execute(
             "SELECT schema_name, table_name FROM duckdb_tables() "
             "WHERE database_name = current_database() AND estimated_size >= ? "

@@ -7,8 +7,9 @@ mod hints;
 mod read_ahead;
 mod read_around;
 mod recorder;
+mod selection;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use read_ahead::{Read, ReadAhead};
 use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
+use selection::HintSelection;
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -31,10 +33,6 @@ use crate::{FileRecord, Namespace};
 
 /// DuckDB checkpoints when its write-ahead log reaches 16 MiB, unless told otherwise.
 const MAX_WAL_BYTES: u64 = 64 << 20;
-/// More new `read` hints than this can come from a scan in the writer, which no reader needs.
-const MAX_TRUSTED_HINT_COUNT: usize = 1024;
-/// Such hints are followed once clients have read this many of them.
-const CONFIRMING_READ_COUNT: usize = 4;
 const BATCH_CHUNK_COUNT: usize = 32;
 
 /// The prefetching of one process.
@@ -51,19 +49,9 @@ pub(crate) struct Prefetcher {
 #[derive(Default)]
 struct State {
     last_version: Version,
-    files: BTreeMap<FileId, FileHints>,
+    files: BTreeMap<FileId, HintSelection>,
     read_ahead: ReadAhead,
     read_around: ReadAround,
-}
-
-/// The progress on the hints of one revision of a file.
-#[derive(Default)]
-struct FileHints {
-    revision: u64,
-    handled: BTreeSet<u64>,
-    /// Hints that wait for confirming reads.
-    deferred: BTreeSet<u64>,
-    confirming_read_count: usize,
 }
 
 impl Prefetcher {
@@ -115,9 +103,9 @@ impl Prefetcher {
             required
                 .extend((0..file.grid.count_chunks(size)).map(|index| file.get_chunk_key(index)));
             if let Some(hints) = namespace.hints.get(&file.id) {
-                let progress = state.files.entry(file.id).or_default();
+                let selection = state.files.entry(file.id).or_default();
                 // The written chunks can wait while a process starts.
-                let indexes = progress.select_hints(file, hints, previous_version != Version(0));
+                let indexes = selection.select_hints(file, hints, previous_version != Version(0));
                 hinted.extend(indexes.into_iter().map(|index| file.get_chunk_key(index)));
             }
         }
@@ -149,7 +137,7 @@ impl Prefetcher {
             let confirmed = state
                 .files
                 .get_mut(&file.id)
-                .map(|progress| progress.confirm_hints(file, first.index));
+                .map(|selection| selection.record_read(file, first.index));
             let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
             let ahead = state.read_ahead.record_read(&access, self.max_chunks_in_flight);
             // Regions would evict a reader's working set. A writer's misses stall everyone.
@@ -183,42 +171,5 @@ impl Prefetcher {
             let outcome = try_join_all(keys.chunks(BATCH_CHUNK_COUNT).map(download)).await;
             snapshot.get_volume().record_outcome("prefetch", &outcome);
         });
-    }
-}
-
-impl FileHints {
-    /// Returns the hints to follow now, most urgent first, and defers those that need confirming.
-    fn select_hints(
-        &mut self,
-        file: &FileRecord,
-        hints: &PrefetchHints,
-        include_written: bool,
-    ) -> Vec<u64> {
-        if self.revision != file.revision {
-            *self = Self { revision: file.revision, ..Self::default() };
-        }
-        let mut select_new = |list: &ChunkList| -> Vec<u64> {
-            list.list_indexes().filter(|&index| self.handled.insert(index)).collect()
-        };
-        let (mut indexes, read) = (select_new(&hints.metadata), select_new(&hints.read));
-        let written = if include_written { select_new(&hints.written) } else { Vec::new() };
-        if read.len() > MAX_TRUSTED_HINT_COUNT {
-            self.deferred.extend(read);
-        } else {
-            indexes.extend(read);
-        }
-        indexes.extend(written);
-        indexes
-    }
-
-    /// Returns the deferred hints if a read of `index` confirms them.
-    fn confirm_hints(&mut self, file: &FileRecord, index: u64) -> BTreeSet<u64> {
-        self.confirming_read_count +=
-            usize::from(self.revision == file.revision && self.deferred.remove(&index));
-        if self.confirming_read_count < CONFIRMING_READ_COUNT {
-            return BTreeSet::new();
-        }
-        self.confirming_read_count = 0;
-        std::mem::take(&mut self.deferred)
     }
 }
