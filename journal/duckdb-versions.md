@@ -17,6 +17,7 @@ crash, then a read-write open that runs one statement and closes:
 | Statement before the close | Lookup through the index |
 |---|---|
 | `SELECT 1`, or `SELECT count(*)` on the table | **misses the rows** |
+| A commit to another table, with or without an automatic checkpoint | **misses the rows** |
 | `CHECKPOINT` | correct |
 | A filtered scan, `DELETE ... WHERE false` or an empty `INSERT` on the table | correct |
 | `PRAGMA disable_checkpoint_on_shutdown` | correct; the WAL stays |
@@ -26,11 +27,12 @@ read-only opens are unaffected. The damage is stored: 2.0.1 then also misses the
 duplicate in the unique index. Dropping and creating the index repairs it.
 
 I expected every checkpoint to drop the entries, so that the remedy would have to touch each table
-first. Only the checkpoint at shutdown does. An explicit `CHECKPOINT` is therefore enough, and unlike
-the pragma it does not leave the same WAL to the next writer.
+first. An explicit `CHECKPOINT` does not. I then concluded that only the checkpoint at shutdown does,
+which was also wrong: an automatic one drops them too. The pragma is therefore no remedy, and an explicit
+`CHECKPOINT` before any other statement is.
 
 **Read-only open.** It fails with `Bad file descriptor` while the WAL holds `CREATE INDEX` or
-`ADD PRIMARY KEY`, the second of which the report does not mention. 17 other kinds of DDL are fine.
+`ADD PRIMARY KEY`. 17 other kinds of DDL are fine.
 This is an error and not a wrong result, but it lasts until the next checkpoint, which has no bound.
 
 **Legacy format.** A checkpointed file with its old WAL gives duplicate rows on a local directory. On a
@@ -42,7 +44,8 @@ no such pair with either version. pailfs does not trigger this fault.
 with `ftruncate`, which a fenced or dead mount also fails. Local control, with
 `strace -e inject=fsync,fdatasync:error=EIO:when=2+ -e inject=ftruncate:error=EIO` on the WAL: 1.5.6
 aborts, and 2.0.1 raises an exception. Earlier fault injection had failed one call at a time, and
-missed it.
+missed it. A failed mount could report success for that truncation, but it keeps one rule: every change
+fails with `EIO`.
 
 ## The end-to-end tests on 1.5.6
 
