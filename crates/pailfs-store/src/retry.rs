@@ -28,6 +28,9 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Requests up to this size measure the store's latency, not its bandwidth.
 const MAX_LATENCY_SAMPLE_BYTES: u64 = 512 << 10;
 
+/// A timer that fires later than this shows that the process was paused.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
+
 /// Which requests yield to which.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -121,7 +124,12 @@ impl Executor {
                 answer => return answer,
             };
             // A pause of this process must not use up the call's timeout.
-            elapsed += started_at.elapsed().min(attempt_timeout);
+            // A control request is never queued, so only a pause makes it outlast its timeout.
+            let was_paused = call.priority == Priority::Control
+                && started_at.elapsed() > attempt_timeout + MAX_TIMER_DELAY;
+            if !was_paused {
+                elapsed += started_at.elapsed().min(attempt_timeout);
+            }
             let call_timeout = match error {
                 StoreError::Rejected(_) if !call.policy.retry_rejections => return Err(error),
                 StoreError::Throttled(_) => call.policy.timeout.max(MIN_THROTTLING_TIMEOUT),
