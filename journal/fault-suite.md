@@ -52,4 +52,21 @@ connected reader would protect the other's snapshot.
    signed with the store's time.
 3. **A store that answered polls after 4 s never advanced a reader.** Each poll was abandoned after 2 or
    4 s, and the store counted as unreachable. In 30 s, 45 of 143 answers were over 15 s stale, without
-   an error. `test_reader_with_degraded_polls_waits_instead_of_trailing[slow]` reproduces it.
+   an error. `test_reader_with_degraded_polls_waits_instead_of_trailing[slow]` reproduces it. Polls
+   now wait 12 s (3f5be81), and the test passes with replies after 4 and 10 s.
+4. **A SQL reader never recovered from a long outage.** Only the real 30-minute run found this, on both
+   stores, because the scaled outage is shorter than `--sync-timeout`. The outage began during an
+   `ATTACH OR REPLACE`. WAL replay got `EIO` after 5 minutes, and DuckDB invalidated its whole instance,
+   so 195 requests failed after the store was back. The mount cannot prevent that. The SQL client now
+   opens a new instance on `FatalException`, and the limit is documented. `test_read_errors.py`
+   reproduces it in 30 s: 79 `FatalException`s before the change, and none after it. The Python
+   `Reader` recovered without a change.
+
+## The real 30-minute run
+
+At commit 9736cde, with default settings, once on the emulator and once on MinIO:
+
+| Reader | Held snapshot, first read after 1,800 s | Rest of the test |
+|---|---|---|
+| Connected | Right answers and digest on both stores | Passed: 369 commits, 823 answers, no violation. The space bound held about 2 minutes after the release |
+| Cut off for 20 minutes | Right answers and digest on both stores | Failed on fault 4, before the space check |

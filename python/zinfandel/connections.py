@@ -58,7 +58,8 @@ class AttachReader:
     """Advances with `ATTACH OR REPLACE` before each request, as any DuckDB client can."""
 
     def __init__(self, target: Target) -> None:
-        self._instance = duckdb.connect(config=target.config)
+        self._config = target.config
+        self._instance = duckdb.connect(config=self._config)
         self._attach = f"ATTACH OR REPLACE {quote_string(target.location)} AS db (READ_ONLY)"
         self._attach_lock = threading.Lock()
 
@@ -66,13 +67,23 @@ class AttachReader:
     def cursor(self) -> Iterator[DuckDBPyConnection]:
         """Yield a connection in a transaction, which its first table access pins to a snapshot."""
         with self._attach_lock:
-            connection = self._instance.cursor()
+            try:
+                connection = self._attach_latest()
+            except duckdb.FatalException:
+                # An I/O error during an earlier WAL replay has invalidated the whole instance.
+                self._instance = duckdb.connect(config=self._config)
+                connection = self._attach_latest()
         with connection:
-            # The statement does nothing while the path resolves to the attached file.
-            with self._attach_lock:
-                connection.execute(self._attach)
             connection.execute("USE db; BEGIN")
             yield connection
+
+    def _attach_latest(self) -> DuckDBPyConnection:
+        with contextlib.ExitStack() as cleanup:
+            connection = cleanup.enter_context(self._instance.cursor())
+            # The statement does nothing while the path resolves to the attached file.
+            connection.execute(self._attach)
+            cleanup.pop_all()
+        return connection
 
     def close(self) -> None:
         """Close the DuckDB instance."""

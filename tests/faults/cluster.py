@@ -47,6 +47,7 @@ class Cluster:
     lease_seconds: float = LEASE_SECONDS
     mount_options: tuple = FAST_MAINTENANCE
     processes: list = field(default_factory=list)
+    mounts: list = field(default_factory=list)
 
     def __post_init__(self):
         self.url = self.store.get_url(self.prefix)
@@ -77,6 +78,7 @@ class Cluster:
                 options=list(options_by_name.values()),
             )
             record.update(mountpoint=str(mountpoint), mount_pid=mount.process.pid)
+        self.mounts.append(mount)
         return self.cleanup.enter_context(mount)
 
     def start_process(self, name, command, mount, arguments, environment=None, module="zinfandel"):

@@ -18,6 +18,9 @@ def cluster(request, tmp_path):
             cluster = Cluster(store, tmp_path, cleanup)
             yield cluster
             store.release_all_rules()
+            # A process that waits for a paused mount cannot exit, even on SIGKILL.
+            for mount in cluster.mounts:
+                mount.resume()
         # The mounts that the Python API started exit after their last reader.
         wait_until(lambda: not find_mount_processes(tmp_path))
     for path in tmp_path.glob("*.cache/chunks"):

@@ -76,8 +76,10 @@ def test_lost_and_late_replies_fail_no_request(cluster, actions):
     [
         ("error", {"status": 503}),
         ("error", {"status": 500, "probability": 0.5}),
+        ("delay_response", {"delay_ms": 4000}),
+        ("delay_response", {"delay_ms": 10_000}),
     ],
-    ids=["throttled", "half_fail"],
+    ids=["throttled", "half_fail", "slow", "very_slow"],
 )
 def test_reader_with_degraded_polls_waits_instead_of_trailing(cluster, action, settings):
     """The store answers the readers, so it is reachable and the freshness bound applies."""
