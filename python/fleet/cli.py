@@ -60,13 +60,13 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--idle-seconds": (float, 0.0, "seconds for which reader mounts outlast the requests"),
     "--baseline-seconds": (float, 300.0, "seconds of ingest before the readers start"),
     "--load-seconds": (float, 1800.0, "seconds of ingest with readers, between the faults"),
+    "--since": (float, 0.0, "Unix time; ignore the clients that started earlier"),
     "--fault-seconds": (float, 40.0, "duration of each fault"),
 }
 _MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
-_WRITER = ["--writer-cache-size", "--writer-duckdb-memory"]
-_WRITER += ["--rewrite-blocks", "--maintenance-interval"]
+_WRITER = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-interval"]
 _SCHEDULE = ["--mounts", "--baseline-seconds", "--load-seconds", "--fault-seconds"]
-LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes"]
+LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes", "--rewrite-blocks"]
 WRITER_FLAGS = [*_WRITER, "--commit-interval", "--takeover-timeout"]
 READER_FLAGS = ["--cache-size", "--memory-limit", "--threads", "--async-threads"]
 READER_FLAGS += ["--duckdb-memory", "--rate", "--scan-seconds", "--idle-seconds"]
@@ -78,7 +78,7 @@ def _build_parser() -> argparse.ArgumentParser:
 
     def add_command(name: str, run: Command, flags: list[str]) -> argparse.ArgumentParser:
         command = commands.add_parser(name, help=run.__doc__, description=run.__doc__)
-        command.set_defaults(run=run)
+        command.set_defaults(run=run, since=0.0)
         for flag in dict.fromkeys(flags):
             parse, default, text = _OPTIONS[flag]
             text += "" if default is None else " (default: %(default)s)"
@@ -106,7 +106,7 @@ def _build_parser() -> argparse.ArgumentParser:
     add("label", help="unique name of the fault")
     add("machines", nargs="*", help="name patterns of the machines whose readers it affects")
     add("--unreachable", action="store_true", help="those machines cannot reach the store")
-    add_command("report", _run_report, ["--output-dir"])
+    add_command("report", _run_report, ["--output-dir", "--since"])
     return parser
 
 
@@ -154,7 +154,6 @@ def _run_writer(arguments: argparse.Namespace) -> None:
     writer_role.run_writer_role(
         _build_writer_machine(arguments),
         arguments.commit_interval,
-        arguments.rewrite_blocks,
         arguments.standby_for,
         arguments.takeover_timeout,
     )
@@ -196,7 +195,7 @@ def _run_report(arguments: argparse.Namespace) -> int:
     # Imported here so that writers and readers do not load the oracle and matplotlib.
     from fleet.report import write_report
 
-    return 0 if write_report(arguments.output_dir) else 1
+    return 0 if write_report(arguments.output_dir, arguments.since) else 1
 
 
 def _run_local(arguments: argparse.Namespace) -> int:

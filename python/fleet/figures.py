@@ -74,12 +74,11 @@ def _describe_distribution(
 
 def _describe_scale(recording: Recording) -> Iterator[Figure]:
     load_seconds = recording.load_ended_at - recording.load_started_at
-    loaders = recording.loaders
-    bulk_commits = [commit for commit in recording.commits if commit["process"] in loaders]
-    samples = [item for item in list_writer_samples(recording) if item["process"] not in loaders]
-    file_bytes = max(samples[0]["files"].values())
+    file_bytes = max(list_writer_samples(recording)[0]["files"].values())
     yield Figure("Database file", file_bytes / GIGABYTE, "GB")
-    yield Figure("Initial load of the shipments", sum(map(get_duration, bulk_commits)), "s")
+    yield Figure(
+        "Initial load of the shipments", sum(map(get_duration, recording.bulk_commits)), "s"
+    )
     yield Figure("Time under load", load_seconds, "s")
     yield Figure("Reader processes, restarts included", len(recording.reader_opens))
     yield Figure("Answers checked", len(recording.queries))
@@ -95,8 +94,12 @@ def _describe_requests(recording: Recording) -> Iterator[Figure]:
     outages = [fault for fault in faults if fault.is_unreachable]
     reachable = [item for item in requests if not any(f.affects_request(item) for f in outages)]
     steady = [item for item in reachable if not any(f.affects_request(item) for f in faults)]
+    scans = [query for query in recording.queries if query["dashboard"] == "full_scan"]
+    scan_machines = {recording.machines[scan["process"]] for scan in scans}
+    no_scan = [item for item in steady if recording.machines[item["process"]] not in scan_machines]
     for name, selection, limits in (
         ("outside faults", steady, {99: 3.0}),
+        ("outside faults, on machines without a long query", no_scan, {}),
         ("with the store reachable", reachable, {100: FRESHNESS_SECONDS}),
     ):
         staleness = [request["staleness"] for request in selection]
@@ -112,10 +115,10 @@ def _describe_requests(recording: Recording) -> Iterator[Figure]:
 
 
 def _describe_commits(recording: Recording) -> Iterator[Figure]:
-    """Compare the commits with and without readers, apart from faults of the whole fleet."""
+    """Compare commits with and without readers, except first ones and those in a global fault."""
     processes = {record["process"] for record in recording.reader_opens}
     faults = [fault for fault in recording.faults if fault.processes >= processes]
-    commits = [item for item in recording.commits if item["process"] not in recording.loaders]
+    commits = recording.commits
     first_commits = {commit["process"]: commit for commit in reversed(commits)}
     groups: dict[bool, list[Record]] = {False: [], True: []}
     for commit in commits:
@@ -138,6 +141,8 @@ def _describe_commits(recording: Recording) -> Iterator[Figure]:
     yield Figure("Large checkpoint", _find_maximum(map(get_duration, rewrites)), "s")
     takeovers = [item for item in recording.select_interval("open") if item["role"] == "writer"]
     yield Figure("Open of the standby", _find_maximum(map(get_duration, takeovers)), "s")
+    first_durations = map(get_duration, first_commits.values())
+    yield Figure("First commit of a writer, max", max(first_durations), "s")
     times = sorted(commit["ended_at"] for commit in commits)
     yield Figure("Time between commits, max", max(map(float.__sub__, times[1:], times)), "s")
 

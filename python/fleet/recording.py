@@ -13,7 +13,6 @@ from zinfandel.history import Record, read_histories, select_successes
 from zinfandel.summary import list_staleness
 
 _CHECK_PROCESS_COUNT = 8
-_WRITER_RECORD_TYPES = ("open", "commit_start", "commit")
 
 
 @dataclass(frozen=True)
@@ -36,26 +35,42 @@ class Fault:
 
 
 class Recording:
-    """The records of one run. Each successful `query` gets the field `staleness`."""
+    """The records of one run. Each successful `query` gets the field `staleness`.
 
-    def __init__(self, history_path: Path) -> None:
+    The loader is no part of the run, nor is a client that started before the Unix time `since`.
+    Their commits are kept for the check.
+    """
+
+    def __init__(self, history_path: Path, since: float = 0.0) -> None:
+        records = Timeline(read_histories([history_path])).records
+        clocks = {record["process"]: record for record in records if record["type"] == "clock"}
+        self.machines: dict[str, str] = {name: item["machine"] for name, item in clocks.items()}
+        self._writes = [
+            record
+            for record in records
+            if record["type"] in ("commit_start", "commit")
+            or (record["type"] == "open" and record["role"] == "writer")
+        ]
+        loader = self.machines[self._writes[0]["process"]]
+        self.bulk_commits = [
+            commit
+            for commit in select_successes(self._writes, "commit")
+            if self.machines[commit["process"]] == loader
+        ]
+        store = next(record["process"] for record in records if record["type"] == "store_sample")
         self._records: dict[str, list[Record]] = defaultdict(list)
-        for record in Timeline(read_histories([history_path])).records:
-            self._records[record["type"]].append(record)
-        self.machines: dict[str, str] = {
-            record["process"]: record["machine"] for record in self._records["clock"]
-        }
+        for record in records:
+            clock = clocks[record["process"]]
+            if clock["machine"] != loader and (
+                clock["started_at"] >= since or record["process"] == store
+            ):
+                self._records[record["type"]].append(record)
         self.faults = self._build_faults()
         self.commits = self.list_successes("commit")
         self.queries = self.list_successes("query")
         self.requests = [query for query in self.queries if query["dashboard"] != "full_scan"]
         if not self.commits or not self.requests:
             raise ValueError(f"{history_path} must have commits and dashboard requests")
-        self.loaders = {
-            process
-            for process, machine in self.machines.items()
-            if machine == self.machines[self.commits[0]["process"]]
-        }
         staleness = list_staleness([*self.commits, *self.queries])
         for query, seconds in zip(self.queries, staleness, strict=True):
             query["staleness"] = seconds
@@ -90,8 +105,7 @@ class Recording:
         The queries are split by process. Each part also gets the writers' records, the faults,
         and the earliest answer from each commit, through which one reader constrains the others.
         """
-        shared = [record for name in _WRITER_RECORD_TYPES for record in self._records[name]]
-        shared += self._build_fault_records()
+        shared = [*self._writes, *self.reader_opens, *self._build_fault_records()]
         earliest = {
             (query["writer_name"], query["commit_number"]): query
             for query in sorted(self.queries, key=lambda query: -query["ended_at"])

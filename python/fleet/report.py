@@ -10,9 +10,9 @@ from fleet.recorder import HISTORY_FILE_NAME
 from fleet.recording import Recording
 
 
-def write_report(output_directory: Path) -> bool:
+def write_report(output_directory: Path, since: float) -> bool:
     """Write and print the report. Returns whether there is no violation and no reader error."""
-    recording = Recording(output_directory / HISTORY_FILE_NAME)
+    recording = Recording(output_directory / HISTORY_FILE_NAME, since)
     violations, errors = recording.find_violations(), recording.list_reader_errors()
     (output_directory / "problems.txt").write_text("\n".join([*violations, *errors]))
     figures = [

@@ -29,6 +29,8 @@ _STATUS_FIELDS = (
     "files",
     "live_bytes",
     "retired_bytes",
+    "cache",
+    "store",
     "task_errors",
 )
 

@@ -4,7 +4,6 @@ A `rewrite` record (`block_count`, `started_at`, `ended_at`, `error`) is one lar
 """
 
 import signal
-import time
 
 from fleet.client import Machine, ObservedHistory, create_signal_event, create_stop_event
 from fleet.recorder import RecorderClient
@@ -14,6 +13,8 @@ from zinfandel.workload import WORD_BYTES, Workload
 from zinfandel.writer import Writer, WriterOptions, run_writer
 
 BLOCK_BYTES = 256 * 1024
+_ROWS_PER_BLOCK = BLOCK_BYTES // WORD_BYTES
+_ROW_GROUP_SIZE = 122_880
 # The measured size of a shipment without its document, with its share of the indexes and events.
 _ROW_OVERHEAD_BYTES = 88
 _STANDBY_POLL_SECONDS = 0.25
@@ -22,21 +23,25 @@ _STANDBY_POLL_SECONDS = 0.25
 def load_database(
     machine: Machine, workload: Workload, database_bytes: int, rewrite_block_count: int
 ) -> None:
-    """Create a database of about `database_bytes` straight in the store."""
+    """Create a database of about `database_bytes` straight in the store.
+
+    Its table `rewritten` has `rewrite_block_count` incompressible blocks.
+    """
     history = ObservedHistory(machine.open_history())
     start_client_samplers(machine, history)
     writer = Writer(machine.prepare_target("loader"), WriterOptions(workload), history)
     shipment_bytes = database_bytes - rewrite_block_count * BLOCK_BYTES
     row_count = shipment_bytes // (workload.document_bytes + _ROW_OVERHEAD_BYTES)
     writer.load_rows(row_count, create_stop_event())
-    _rewrite_blocks(writer, history, rewrite_block_count)
+    writer.connection.execute(f"""
+        CREATE OR REPLACE TABLE rewritten AS
+        SELECT hash(range) AS payload FROM range({rewrite_block_count * _ROWS_PER_BLOCK})""")
     writer.close()
 
 
 def run_writer_role(
     machine: Machine,
     commit_interval_seconds: float,
-    rewrite_block_count: int,
     primary_name: str | None,
     takeover_timeout_seconds: float,
 ) -> None:
@@ -58,22 +63,23 @@ def run_writer_role(
     def rewrite_if_requested(writer: Writer) -> None:
         if rewrite_event.is_set():
             rewrite_event.clear()
-            _rewrite_blocks(writer, history, rewrite_block_count)
+            _rewrite_blocks(writer, history)
 
     options = WriterOptions(commit_interval_seconds=commit_interval_seconds)
     run_writer(machine.prepare_target("writer"), options, history, stop_event, rewrite_if_requested)
 
 
-def _rewrite_blocks(writer: Writer, history: HistoryWriter, block_count: int) -> None:
-    """Replace a table of `block_count` incompressible blocks in one checkpoint.
+def _rewrite_blocks(writer: Writer, history: HistoryWriter) -> None:
+    """Change one value in each row group of `rewritten`, so that a checkpoint rewrites them all.
 
-    Without optimistic writes, the rows stay in memory until the checkpoint writes them.
+    With both thresholds at 0, the commit is the checkpoint, and nothing goes to the WAL.
     """
-    with history.record_operation("rewrite", block_count=block_count):
+    with history.record_operation("rewrite") as record:
+        [(row_count,)] = writer.connection.execute("SELECT count(*) FROM rewritten").fetchall()
+        record["block_count"] = row_count // _ROWS_PER_BLOCK
         writer.connection.execute(f"""
-            SET enable_optimistic_write = false;
-            CREATE OR REPLACE TABLE rewritten AS
-                SELECT hash(range + {time.time_ns()}) AS payload
-                FROM range({block_count * BLOCK_BYTES // WORD_BYTES});
-            CHECKPOINT;
-            RESET enable_optimistic_write""")
+            SET checkpoint_threshold = '0B';
+            SET auto_checkpoint_skip_wal_threshold = 0;
+            UPDATE rewritten SET payload = hash(payload) WHERE rowid % {_ROW_GROUP_SIZE} = 0;
+            RESET checkpoint_threshold;
+            RESET auto_checkpoint_skip_wal_threshold""")
