@@ -44,3 +44,17 @@ cannot derive, and every field would be optional. A new field needs a new format
 **One open log object for each file.** With one shared object, a WAL commit during a bulk load would
 wait for up to 8 MiB of unrelated blocks, and the object would stay half dead once the WAL is
 unlinked.
+
+## Measurements
+
+`scripts/benchmark engine-shape` builds 8.4 million chunks of 64 bytes in 131,535 objects. Every target
+held on the first run; [docs/scale.md](../docs/scale.md) has the figures. A sync, a poll and a round
+cost the same as at 1 GB, and the manifest is 25 KiB.
+
+The benchmark itself was wrong at first. Its chunks repeated their index, so they compressed to a
+third, and the volume had only 47,188 objects.
+
+What remains is memory. An entry is 46 bytes, so the whole index is about 390 MB, and the table cache
+holds 256 MiB of it. Uniformly random cold reads therefore average 134 ms instead of one round trip.
+Two fixes were considered and not built, because real reads are far from uniform: storing the object
+id once for each page (about 28 bytes an entry), and keeping tables in the disk cache.

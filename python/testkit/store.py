@@ -6,7 +6,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -86,7 +86,9 @@ class Store(StoreControl):
             stack.callback(lambda: stop_process(self.process))
             self.s3 = self.create_s3_client(None)
             stack.callback(self.s3.close)
-            self.s3.create_bucket(Bucket=self.bucket)
+            # The client retries while MinIO starts, and an earlier attempt can have been applied.
+            with suppress(self.s3.exceptions.BucketAlreadyOwnedByYou):
+                self.s3.create_bucket(Bucket=self.bucket)
             self._exit_stack = stack.pop_all()
         return self
 

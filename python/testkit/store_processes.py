@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import secrets
 import socket
 import subprocess
 import time
@@ -71,8 +72,10 @@ def start_minio(directory: Path) -> tuple[subprocess.Popen[bytes], str]:
         ".tools/minio/bin/minio",
         "micromamba create -y -p .tools/minio -c conda-forge minio-server",
     )
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    # MinIO binds with SO_REUSEPORT, so two instances that were given one free port would share it.
+    host = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
+    with socket.create_server((host, 0)) as probe:
+        address = f"{host}:{probe.getsockname()[1]}"
     environment = {
         "HOME": str(directory),
         "MINIO_ROOT_USER": ACCESS_KEY,
