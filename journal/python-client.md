@@ -117,3 +117,14 @@ A child inherits descriptors of the keepalive file and of database files. They w
 mount alive after its process died, and pin a snapshot. The child redirects them to `/dev/null`, and
 leaks the inherited DuckDB objects, because the destructor of a writer's instance checkpoints and
 unlinks the WAL by path.
+
+## A WAL of gigabytes
+
+On 60 machines, one transaction synced a 2 GB WAL and checkpointed 40 s later. All 400 readers had
+begun to open the version in between, and answered nothing for 280 to 350 s. DuckDB cannot abandon a
+replay, and opening the newer version on a second thread would leave 60 downloads of 2 GB running.
+
+A reader now waits for the checkpoint when the WAL has grown by more than 128 MiB since its open
+snapshot, for about as long as the replay would take. It is growth and not size, so that a user with
+a large `checkpoint_threshold` never waits. Requests that are over the freshness bound still wait;
+they would have waited for the replay too. This was tested on one machine, not on the fleet.

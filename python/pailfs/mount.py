@@ -46,6 +46,10 @@ class Mount:
         """Returns `status.json`. Raises OSError if the mount process has exited."""
         return self._read_json("status.json")
 
+    def get_snapshot_directory(self, version: int) -> Path:
+        """Returns the directory of the snapshot `version` on a reader mount."""
+        return self.mountpoint / "snapshots" / str(version)
+
     def read_freshness(self) -> dict[str, Any]:
         """Returns `freshness.json` of a reader mount. Raises OSError if the process has exited."""
         return self._read_json("freshness.json")

@@ -13,6 +13,7 @@ import duckdb
 from .errors import DatabaseNotFoundError
 from .forking import FORK_LOCK
 from .instance import Instance
+from .large_wal import count_wal_bytes
 from .mount import Mount
 from .options import Options
 
@@ -36,6 +37,7 @@ class Snapshot:
 
     version: int
     instance: Instance
+    wal_bytes: int
     # The snapshot includes every sync that completed before this time.
     confirmed_at: float = -math.inf
     # When the mount last reported that the bucket is unreachable.
@@ -56,6 +58,7 @@ def open_snapshot(
     between a forked child and its parent, and would have no writable catalog for macros.
     """
     path = _locate_database(directory, options)
+    wal_bytes = count_wal_bytes(directory)
     spill_directory = options.create_spill_directory()
     config = options.build_config(spill_directory.path)
     deferred_settings = {name: config.pop(name) for name in _DEFERRED_SETTINGS if name in config}
@@ -80,7 +83,7 @@ def open_snapshot(
         cleanup.pop_all()
     session_statement = f"SET search_path = {_quote_string(f'{schema},memory.main')}"
     instance = Instance(root, mount, spill_directory, on_unused, session_statement)
-    return Snapshot(int(directory.name), instance)
+    return Snapshot(int(directory.name), instance, wal_bytes)
 
 
 def warm_up_snapshot(snapshot: Snapshot) -> None:

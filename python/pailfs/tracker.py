@@ -23,6 +23,7 @@ import duckdb
 from .errors import STORAGE_ERRORS, MountError
 from .forking import register_for_fork
 from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, is_outage_reported
+from .large_wal import wait_for_checkpoint
 from .mount import Mount, acquire_shared_mount, logger, start_mount
 from .options import Options
 from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
@@ -152,7 +153,7 @@ class SnapshotTracker:
         return speculation
 
     def _open_version(self, mount: Mount, version: int) -> Snapshot:
-        directory = mount.mountpoint / "snapshots" / str(version)
+        directory = mount.get_snapshot_directory(version)
         return open_snapshot(
             mount, directory, self._options, self._prepare_instance, self._notify_unused
         )
@@ -173,6 +174,10 @@ class SnapshotTracker:
             or not snapshot.is_valid
             or (snapshot.version < version and may_advance)
         ):
+            if snapshot is not None:
+                version = wait_for_checkpoint(
+                    mount, version, snapshot.wal_bytes, lambda: self._is_closed
+                )
             if speculation is not None and speculation.version == version:
                 snapshot = speculation.take_snapshot()
             else:

@@ -1,0 +1,51 @@
+"""A reader skips a snapshot with a large new WAL only if a smaller one follows."""
+
+import os
+
+import pytest
+
+from e2e.support import count_rows, wait_until
+from pailfs.large_wal import wait_for_checkpoint
+
+MEBIBYTE = 2**20
+
+
+class ScriptedMount:
+    """Shows one further version at each check. Version n has the n-th of `wal_sizes`."""
+
+    def __init__(self, root, wal_sizes):
+        self.root, self.version, self.last_version = root, 0, len(wal_sizes) - 1
+        for version, size in enumerate(wal_sizes):
+            path = self.get_snapshot_directory(version) / "x.duckdb.wal"
+            path.parent.mkdir()
+            path.touch()
+            os.truncate(path, size * MEBIBYTE)
+
+    def get_snapshot_directory(self, version):
+        return self.root / str(version)
+
+    def read_freshness(self):
+        self.version = min(self.version + 1, self.last_version)
+        return {"version": self.version}
+
+
+@pytest.mark.parametrize(
+    ("open_size", "wal_sizes", "expected_version"),
+    [(0, [100, 0], 0), (4000, [4100, 0], 0), (0, [4000, 4001, 1, 0], 2), (0, [129], 0)],
+)
+def test_selects_the_version_to_open(tmp_path, open_size, wal_sizes, expected_version):
+    mount = ScriptedMount(tmp_path, wal_sizes)
+    assert wait_for_checkpoint(mount, 0, open_size * MEBIBYTE, lambda: False) == expected_version
+
+
+def test_large_wal_is_replayed_if_no_checkpoint_follows(writer, open_reader):
+    writer.execute("SET checkpoint_threshold = '10GB'; CREATE TABLE documents (content VARCHAR)")
+    reader = open_reader()
+    # Fewer rows than a row group, so that all 160 MB go to the WAL.
+    writer.execute("""
+        BEGIN;
+        INSERT INTO documents SELECT repeat(md5(range::VARCHAR), 50) FROM range(100_000);
+        INSERT INTO items VALUES (1);
+        COMMIT""")
+    wait_until(lambda: count_rows(reader) == 2)
+    assert reader.execute("SELECT count(*) FROM documents").fetchall() == [(100_000,)]
