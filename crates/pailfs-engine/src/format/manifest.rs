@@ -66,7 +66,8 @@ pub struct ObjectRecord {
     pub size: u32,
     /// The stored size of all chunks in the object, which is the offset of its index.
     pub data_bytes: u32,
-    /// The stored size of the chunks that the flushed layers refer to.
+    /// The stored size of the chunks that the flushed layers refer to, plus 1 for each reference
+    /// to a base.
     pub live_bytes: u32,
     /// The first version that refers to the object.
     pub added: Version,
