@@ -88,15 +88,10 @@ impl Snapshot {
     }
 
     async fn read_request(&self, chunks: &[ChunkRef]) -> Vec<Result<Bytes>> {
-        if !self.get_manifest().inline_objects.contains_key(&chunks[0].location.object_id) {
-            return self.get_volume().download_chunks(chunks, Priority::Foreground).await;
+        match chunks.iter().map(|chunk| self.read_inline_chunk(chunk)).collect() {
+            Some(inline_contents) => inline_contents,
+            None => self.get_volume().download_chunks(chunks, Priority::Foreground).await,
         }
-        let mut contents = Vec::new();
-        for chunk in chunks {
-            let loaded = self.load_chunks(&[*chunk], Priority::Foreground).await;
-            contents.push(loaded.map(|mut loaded| loaded.remove(0)));
-        }
-        contents
     }
 
     /// Returns the ids of the log objects that the bucket lists.

@@ -20,7 +20,6 @@ mod maintenance;
 mod named_snapshot;
 mod options;
 mod reader;
-mod similarity;
 mod snapshot;
 mod tasks;
 mod verify;

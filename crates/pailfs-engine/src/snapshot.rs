@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use pailfs_store::Priority;
 use parking_lot::Mutex;
 
-use crate::format::{ChunkRef, Manifest};
-use crate::similarity::compute_samples;
+use crate::format::{ChunkRef, Manifest, decode_chunk};
 use crate::{ChunkKey, Result, Version, Volume};
 
 /// How many tables a preload reads at once.
@@ -85,10 +84,12 @@ impl Snapshot {
         let chunks = self.find_chunks(keys, Priority::Foreground).await?;
         let mut contents = vec![Bytes::new(); keys.len()];
         let (mut missing_positions, mut missing_chunks) = (Vec::new(), Vec::new());
-        for (position, chunk) in chunks.iter().copied().enumerate() {
+        for (position, chunk) in chunks.into_iter().enumerate() {
             let Some(chunk) = chunk else { continue };
             if let Some(content) = volume.cache.get(volume.get_id(), chunk.hash).await {
                 contents[position] = content;
+            } else if let Some(content) = self.read_inline_chunk(&chunk) {
+                contents[position] = content?;
             } else {
                 missing_positions.push(position);
                 missing_chunks.push(chunk);
@@ -96,14 +97,9 @@ impl Snapshot {
         }
         if !missing_chunks.is_empty() {
             let _waiting = volume.waiting_reads.clone();
-            let fetched = self.load_chunks(&missing_chunks, Priority::Foreground).await?;
+            let fetched = volume.fetch_chunks(&missing_chunks, Priority::Foreground).await?;
             for (position, content) in missing_positions.into_iter().zip(fetched) {
                 contents[position] = content;
-            }
-        }
-        if let Some(similarity) = volume.similarity.get() {
-            for ((key, chunk), content) in keys.iter().zip(chunks).zip(&contents) {
-                chunk.inspect(|c| similarity.record_chunk(*key, c.hash, &compute_samples(content)));
             }
         }
         Ok(contents)
@@ -114,11 +110,15 @@ impl Snapshot {
         let volume = self.get_volume();
         let mut missing_chunks = Vec::new();
         for chunk in self.find_chunks(keys, Priority::Background).await?.into_iter().flatten() {
-            if !volume.cache.contains(chunk.hash) {
-                missing_chunks.push(chunk);
+            if volume.cache.contains(chunk.hash) {
+                continue;
+            }
+            match self.read_inline_chunk(&chunk) {
+                Some(content) => volume.cache.insert_on_disk(chunk.hash, content?).await,
+                None => missing_chunks.push(chunk),
             }
         }
-        self.load_chunks(&missing_chunks, Priority::Background).await.map(drop)
+        volume.fetch_chunks(&missing_chunks, Priority::Background).await.map(drop)
     }
 
     /// Loads the tables of the chunk index, newest first, as far as the cache holds them.
@@ -139,33 +139,12 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Returns the content of `chunks`, from the manifest's inline objects or from the store.
-    pub(crate) async fn load_chunks(
-        &self,
-        chunks: &[ChunkRef],
-        priority: Priority,
-    ) -> Result<Vec<Bytes>> {
+    /// Returns the content of `chunk` if the manifest carries its object.
+    pub(crate) fn read_inline_chunk(&self, chunk: &ChunkRef) -> Option<Result<Bytes>> {
         let PinnedManifest { volume, manifest, .. } = &*self.0;
-        let get_object = |chunk: &ChunkRef| manifest.inline_objects.get(&chunk.location.object_id);
-        let (inline, remote): (Vec<ChunkRef>, Vec<ChunkRef>) =
-            chunks.iter().partition(|chunk| get_object(chunk).is_some());
-        let (bases, fetched) =
-            try_join(volume.load_bases(&inline, priority), volume.fetch_chunks(&remote, priority))
-                .await?;
-        let (mut contents, mut fetched) = (Vec::new(), fetched.into_iter());
-        for chunk in chunks {
-            let Some(object) = get_object(chunk) else {
-                contents.extend(fetched.next());
-                continue;
-            };
-            let stored = chunk.location.slice_from(object, 0);
-            let content = volume.decode_with_bases(chunk, stored.as_deref(), &bases)?;
-            volume.cache.insert_in_memory(chunk.hash, content.clone());
-            if matches!(priority, Priority::Background) {
-                volume.cache.insert_on_disk(chunk.hash, content.clone()).await;
-            }
-            contents.push(content);
-        }
-        Ok(contents)
+        let object = manifest.inline_objects.get(&chunk.location.object_id)?;
+        let stored = chunk.location.slice_from(object, 0);
+        let content = decode_chunk(manifest.volume_id, chunk, stored.as_deref());
+        Some(content.inspect(|content| volume.cache.insert_in_memory(chunk.hash, content.clone())))
     }
 }

@@ -14,7 +14,6 @@ use crate::fetch::Downloads;
 use crate::format::{Envelope, Manifest, ObjectId, VolumeId};
 use crate::keys::MANIFEST_KEY;
 use crate::lease_summary::KnownLeases;
-use crate::similarity::SimilarityIndex;
 use crate::tasks::TaskErrors;
 use crate::{CacheMetrics, DiskCache, Error, Options, Result};
 
@@ -32,8 +31,6 @@ pub struct Volume {
     pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,
     pub(crate) known_leases: Mutex<KnownLeases>,
-    /// Set when a writer opens.
-    pub(crate) similarity: OnceLock<SimilarityIndex>,
     /// Set by the first manifest that is accepted.
     id: OnceLock<VolumeId>,
 }
@@ -53,7 +50,6 @@ impl Volume {
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
             known_leases: Mutex::default(),
-            similarity: OnceLock::new(),
             id: OnceLock::new(),
             store,
             options,

@@ -136,9 +136,7 @@ fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
 fn find_excess_space(world: &World) -> Option<String> {
     let checker = world.checker.lock();
     let (head, manifest) = (&checker.head, &checker.head.manifest);
-    let locations: std::collections::BTreeSet<_> =
-        head.list_chunks_and_bases().map(|chunk| chunk.location).collect();
-    let live_bytes: u64 = locations.iter().map(|location| u64::from(location.length)).sum();
+    let live_bytes: u64 = head.chunks.values().map(|chunk| u64::from(chunk.location.length)).sum();
     let in_use = head.records.values().filter(|record| record.retired.is_none());
     let stored_bytes: u64 = in_use.map(|record| u64::from(record.data_bytes)).sum();
     let entry_count: u64 = manifest.chunks.layers.iter().map(|layer| layer.count_entries()).sum();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::{BaseRef, ObjectId, Value, VolumeId};
+use super::{ObjectId, Value, VolumeId};
 use crate::{Error, Result};
 
 /// The largest chunk, which is also DuckDB's largest block.
@@ -16,9 +16,9 @@ pub const MAX_CHUNK_BYTES: u32 = 256 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
 
 thread_local! {
-    pub(super) static COMPRESSOR: RefCell<Compressor<'static>> =
+    static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
-    pub(super) static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
 /// The checksum of some content, and its key in the caches.
@@ -67,16 +67,6 @@ pub struct ChunkRef {
     pub length: u32,
     /// Where the stored bytes are.
     pub location: Location,
-    /// If present, the stored bytes are a delta against this chunk.
-    pub base: Option<BaseRef>,
-}
-
-impl ChunkRef {
-    /// Returns the base of a delta, which is stored in full and has the same length.
-    pub fn get_base(&self) -> Option<Self> {
-        let BaseRef { hash, location } = self.base?;
-        Some(Self { hash, length: self.length, location, base: None })
-    }
 }
 
 impl Value for ChunkRef {}

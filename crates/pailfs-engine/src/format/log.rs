@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{BaseRef, ChunkRef, ContentHash, Envelope, Location, ObjectId};
+use super::{ChunkRef, ContentHash, Envelope, Location, ObjectId};
 use crate::ChunkKey;
 
 /// The chunks of one log object, in the order of their offsets.
@@ -42,7 +42,6 @@ impl LogBuilder {
         key: ChunkKey,
         hash: ContentHash,
         length: u32,
-        base: Option<BaseRef>,
         stored: Bytes,
     ) -> ChunkRef {
         let location = Location {
@@ -50,7 +49,7 @@ impl LogBuilder {
             offset: self.data_bytes,
             length: stored.len() as u32,
         };
-        let chunk = ChunkRef { hash, length, location, base };
+        let chunk = ChunkRef { hash, length, location };
         self.data_bytes += location.length;
         self.index.0.push((key, chunk));
         self.parts.push(stored);

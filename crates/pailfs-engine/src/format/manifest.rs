@@ -66,8 +66,7 @@ pub struct ObjectRecord {
     pub size: u32,
     /// The stored size of all chunks in the object, which is the offset of its index.
     pub data_bytes: u32,
-    /// The stored size of the chunks that the flushed layers refer to, plus 1 for each reference
-    /// to a base.
+    /// The stored size of the chunks that the flushed layers refer to.
     pub live_bytes: u32,
     /// The first version that refers to the object.
     pub added: Version,

@@ -3,7 +3,6 @@
 //! Decoders return an error for any damaged input, and allocate in proportion to its size.
 
 mod chunk;
-mod delta;
 mod envelope;
 mod layer;
 mod log;
@@ -13,7 +12,6 @@ mod notices;
 mod table;
 
 pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk, decode_chunk};
-pub use delta::{BaseRef, decode_delta, encode_delta, verify_delta};
 pub use envelope::{Envelope, FORMAT_VERSION, decode_value, encode_value};
 pub use layer::{Entry, Index, Key, Layer, TableRef, Value};
 pub use log::{LogBuilder, LogIndex};

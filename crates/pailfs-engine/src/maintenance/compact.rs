@@ -1,6 +1,6 @@
 //! Compaction: copies the live chunks out of sparse and small objects, so that they can be retired.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,8 +9,7 @@ use pailfs_store::Priority;
 
 use super::Maintenance;
 use super::flush::Relocation;
-use crate::format::{ChunkRef, ObjectId, ObjectRecord, decode_chunk, verify_delta};
-use crate::index::Scan;
+use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord, decode_chunk};
 use crate::{ChunkKey, Result, Snapshot};
 
 /// Compaction starts when log objects exceed this multiple of their live bytes. The promised bound
@@ -29,11 +28,9 @@ const MAX_SMALL_OBJECTS: usize = 1024;
 const BUFFERS_PER_FLUSH: u64 = 64;
 const MAX_CONCURRENT_READS: usize = 16;
 
-/// The live chunks of one object by offset, with the keys that refer to each.
-type References = BTreeMap<u32, (ChunkRef, Vec<ChunkKey>)>;
-type Candidate = (ObjectId, ObjectRecord, References);
+type Candidate = (ObjectId, ObjectRecord);
 /// A live chunk, with its stored form.
-type LiveChunk = (Vec<ChunkKey>, ChunkRef, Bytes);
+type LiveChunk = (ChunkKey, ChunkRef, Bytes);
 
 impl Maintenance {
     /// Compacts all objects that need it. A damaged one is reported, and does not stop the others.
@@ -70,16 +67,8 @@ impl Maintenance {
         let snapshot = self.state.get_snapshot();
         let manifest = snapshot.get_manifest();
         ledger.catalog.update(&self.state.volume, manifest).await?;
-        let mut references = self.list_references(&snapshot).await?;
-        let records = references.iter().filter_map(|(object_id, chunks)| {
-            let live_bytes = chunks.values().map(|(chunk, _)| chunk.location.length).sum();
-            Some((
-                *object_id,
-                ObjectRecord { live_bytes, ..*ledger.catalog.records.get(object_id)? },
-            ))
-        });
-        let records: Vec<(ObjectId, ObjectRecord)> = records.collect();
-        let in_use = records.iter().copied();
+        let in_use = ledger.catalog.records.iter().filter(|(_, record)| record.live_bytes > 0);
+        let in_use = in_use.map(|(&object_id, &record)| (object_id, record));
 
         // An older writer may not have uploaded its inline objects.
         let is_inherited =
@@ -93,12 +82,12 @@ impl Maintenance {
             chosen.extend(small.map(|(object_id, _)| object_id));
         }
 
-        let live_bytes = records.iter().map(|(_, r)| f64::from(r.live_bytes)).sum::<f64>();
+        let live_bytes = manifest.usage.live_bytes as f64;
         let mut stored_bytes = manifest.usage.log_bytes as f64;
         if stored_bytes > live_bytes * START_SPACE_RATIO {
             let get_live_fraction =
                 |record: &ObjectRecord| f64::from(record.live_bytes) / f64::from(record.data_bytes);
-            let mut sparse: Vec<_> = in_use
+            let mut sparse: Vec<Candidate> = in_use
                 .clone()
                 .filter(|(_, record)| get_live_fraction(record) <= MAX_LIVE_FRACTION)
                 .collect();
@@ -111,24 +100,10 @@ impl Maintenance {
                 chosen.insert(object_id);
             }
         }
-        self.state.allocator.set_compacting(chosen.clone());
-        let to_candidate =
-            |id| (id, ledger.catalog.records[&id], references.remove(&id).unwrap_or_default());
-        Ok(chosen.into_iter().map(to_candidate).collect())
-    }
-
-    /// Scans the whole flushed index: an object does not record the deltas that depend on it.
-    async fn list_references(&self, snapshot: &Snapshot) -> Result<BTreeMap<ObjectId, References>> {
-        let layers = snapshot.get_manifest().chunks.get_flushed_layers();
-        let mut scan = Scan::new(&self.state.volume, layers, None);
-        let mut objects: BTreeMap<ObjectId, References> = BTreeMap::new();
-        while let Some((key, chunk)) = scan.read_next().await? {
-            for chunk in chunk.into_iter().chain(chunk.and_then(|chunk| chunk.get_base())) {
-                let chunks = objects.entry(chunk.location.object_id).or_default();
-                chunks.entry(chunk.location.offset).or_insert((chunk, Vec::new())).1.push(key);
-            }
-        }
-        Ok(objects)
+        Ok(chosen
+            .into_iter()
+            .map(|object_id| (object_id, ledger.catalog.records[&object_id]))
+            .collect())
     }
 
     /// Copies the live chunks of `batch` in key order, and appends them to `relocations`.
@@ -144,16 +119,10 @@ impl Maintenance {
         for result in reads.buffered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await {
             outcome = outcome.and(result.map(|live_chunks| chunks.extend(live_chunks)));
         }
-        chunks.sort_by_key(|(keys, ..)| keys[0]);
-        for (keys, source, stored) in chunks {
-            let (target, object) = self.uploader.copy_chunk(keys[0], &source, stored).await?;
-            let (source, target) = (source.location, target.location);
-            relocations.extend(keys.into_iter().map(|key| Relocation {
-                key,
-                source,
-                target,
-                object: object.clone(),
-            }));
+        chunks.sort_by_key(|(key, ..)| *key);
+        for (key, source, stored) in chunks {
+            let (target, object) = self.uploader.copy_chunk(key, &source, stored).await?;
+            relocations.push(Relocation { key, source, target, object });
         }
         outcome
     }
@@ -161,7 +130,7 @@ impl Maintenance {
     async fn read_live_chunks(
         &self,
         snapshot: &Snapshot,
-        (object_id, record, references): Candidate,
+        (object_id, record): Candidate,
     ) -> Result<Vec<LiveChunk>> {
         let (volume, manifest) = (&self.state.volume, snapshot.get_manifest());
         let body = match manifest.inline_objects.get(&object_id) {
@@ -170,14 +139,18 @@ impl Maintenance {
                 volume.read_object(object_id, 0..record.size.into(), Priority::Background).await?
             }
         };
+        let frame = body.get(record.data_bytes as usize..).unwrap_or_default();
+        let LogIndex(entries) = LogIndex::decode(&object_id.format_key(manifest.volume_id), frame)?;
+        let keys: Vec<ChunkKey> = entries.iter().map(|(key, _)| *key).collect();
+        let current_chunks = snapshot.find_chunks(&keys, Priority::Background).await?;
         let mut live_chunks = Vec::new();
-        for (chunk, keys) in references.into_values() {
-            let stored = chunk.location.slice_from(&body, 0);
-            match chunk.base {
-                Some(_) => drop(verify_delta(manifest.volume_id, &chunk, stored.as_deref())?),
-                None => drop(decode_chunk(manifest.volume_id, &chunk, stored.as_deref())?),
+        for ((key, chunk), current) in entries.into_iter().zip(current_chunks) {
+            if current == Some(chunk) {
+                let stored = chunk.location.slice_from(&body, 0);
+                decode_chunk(manifest.volume_id, &chunk, stored.as_deref())?;
+                live_chunks
+                    .extend(stored.map(|stored| (key, chunk, Bytes::copy_from_slice(&stored))));
             }
-            live_chunks.extend(stored.map(|stored| (keys, chunk, Bytes::copy_from_slice(&stored))));
         }
         Ok(live_chunks)
     }

@@ -17,27 +17,17 @@ use pailfs_store::Priority;
 use super::liveness::ReferenceChanges;
 use super::merge::MergePlan;
 use super::{Ledger, Maintenance};
-use crate::format::{ChunkRef, Location, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
+use crate::format::{ChunkRef, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
 use crate::writer::{Edit, LogObject, PinSet};
 use crate::{ChunkKey, Error, Result};
 
-/// A chunk, or the base of a chunk, that compaction has copied.
+/// A chunk that compaction has copied.
 pub(super) struct Relocation {
     pub key: ChunkKey,
-    pub source: Location,
-    pub target: Location,
+    pub source: ChunkRef,
+    pub target: ChunkRef,
     /// The stored object that holds the copy.
     pub object: Arc<LogObject>,
-}
-
-impl Relocation {
-    /// Returns `chunk` with the new location, or `None` if it does not refer to the source.
-    fn apply_to_chunk(&self, mut chunk: ChunkRef) -> Option<ChunkRef> {
-        let base_location = chunk.base.as_mut().map(|base| &mut base.location);
-        let locations = [Some(&mut chunk.location), base_location];
-        *locations.into_iter().flatten().find(|location| **location == self.source)? = self.target;
-        Some(chunk)
-    }
 }
 
 /// New liveness records, with `None` for one that is removed.
@@ -52,9 +42,8 @@ impl Maintenance {
     ) -> Result<()> {
         let (state, volume) = (&*self.state, &*self.state.volume);
         let mut ledger = self.ledger.clone().lock_owned().await;
-        let mut pins = state.allocator.get_pins();
+        let pins = state.allocator.get_pins();
         let snapshot = state.get_snapshot();
-        state.allocator.add_base_pins(&mut pins);
         let manifest = snapshot.get_manifest();
         ledger.catalog.update(volume, manifest).await?;
 
@@ -64,19 +53,13 @@ impl Maintenance {
         deleted_objects.retain(|object_id| catalog.contains(object_id));
         let mut records: RecordChanges = deleted_objects.iter().map(|&id| (id, None)).collect();
         let mut moved_chunks = BTreeMap::new();
-        for relocation @ Relocation { key, object, .. } in &relocations {
-            let current = match moved_chunks.get(key) {
-                Some(moved) => *moved,
-                None => {
-                    volume.find_chunk(&manifest.chunks.layers, *key, Priority::Background).await?
-                }
-            };
-            if let Some((source, target)) =
-                current.and_then(|c| Some((c, relocation.apply_to_chunk(c)?)))
+        for Relocation { key, source, target, object } in &relocations {
+            if volume.find_chunk(&manifest.chunks.layers, *key, Priority::Background).await?
+                == Some(*source)
             {
-                references.remove_reference(&source);
-                references.add_reference(&target);
-                moved_chunks.insert(*key, Some(target));
+                references.remove_reference(source);
+                references.add_reference(target);
+                moved_chunks.insert(*key, Some(*target));
                 records
                     .entry(object.get_id())
                     .or_insert_with(|| Some(self.uploader.seal_object(object).0));
@@ -111,7 +94,7 @@ impl Maintenance {
                 records.get(object_id).copied().unwrap_or_else(|| known.get(object_id).copied());
             let updated = record.filter(|record| record.retired.is_none()).and_then(|record| {
                 let live_bytes = u32::try_from(i64::from(record.live_bytes) + change).ok()?;
-                Some(ObjectRecord { live_bytes, ..record })
+                (live_bytes <= record.data_bytes).then_some(ObjectRecord { live_bytes, ..record })
             });
             let key = || object_id.format_key(self.state.volume.get_id());
             let updated = updated.ok_or_else(|| {

@@ -31,10 +31,6 @@ impl ReferenceChanges {
     fn count_reference(&mut self, chunk: &ChunkRef, sign: i64) {
         *self.live_bytes.entry(chunk.location.object_id).or_default() +=
             sign * i64::from(chunk.location.length);
-        // A base can be shared, so its length would be counted more than once.
-        if let Some(base) = chunk.base {
-            *self.live_bytes.entry(base.location.object_id).or_default() += sign;
-        }
         self.chunk_count += sign;
     }
 

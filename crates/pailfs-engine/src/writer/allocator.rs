@@ -4,7 +4,7 @@
 //! failed. So whoever takes a [`PinSet`] *first* and the writer's manifest *second* sees every
 //! reference that an unpinned object will ever get.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -19,18 +19,12 @@ pub(crate) struct ObjectAllocator {
 }
 
 /// The pinned objects at one instant.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct PinSet {
     epoch: Epoch,
     counters: BTreeSet<u64>,
     next_counter: u64,
-    /// The number of pins on each object that holds the base of an unpublished delta.
-    bases: BTreeMap<ObjectId, usize>,
-    /// Objects that are being compacted, and accept no further base pins.
-    compacting: BTreeSet<ObjectId>,
 }
-
-pub(crate) struct BasePin(ObjectId, Arc<ObjectAllocator>);
 
 pub(crate) struct ObjectPin {
     pub object_id: ObjectId,
@@ -39,7 +33,7 @@ pub(crate) struct ObjectPin {
 
 impl ObjectAllocator {
     pub fn new(epoch: Epoch, writer_id: WriterId) -> Arc<Self> {
-        let pins = Mutex::new(PinSet { epoch, ..PinSet::default() });
+        let pins = Mutex::new(PinSet { epoch, counters: BTreeSet::new(), next_counter: 0 });
         Arc::new(Self { epoch, writer_id, pins })
     }
 
@@ -52,26 +46,6 @@ impl ObjectAllocator {
         ObjectPin { object_id, allocator: self.clone() }
     }
 
-    /// The pin protects `object_id` only if a manifest that is taken afterwards refers to it.
-    pub fn pin_base(self: &Arc<Self>, object_id: ObjectId) -> Option<BasePin> {
-        let mut pins = self.pins.lock();
-        if pins.compacting.contains(&object_id) {
-            return None;
-        }
-        *pins.bases.entry(object_id).or_default() += 1;
-        Some(BasePin(object_id, self.clone()))
-    }
-
-    pub fn set_compacting(&self, object_ids: BTreeSet<ObjectId>) {
-        self.pins.lock().compacting = object_ids;
-    }
-
-    /// Adds the current base pins to `earlier`. They can rely on a manifest that is older than the
-    /// one taken after `earlier`.
-    pub fn add_base_pins(&self, earlier: &mut PinSet) {
-        earlier.bases.extend(&self.pins.lock().bases);
-    }
-
     pub fn get_pins(&self) -> PinSet {
         self.pins.lock().clone()
     }
@@ -81,19 +55,8 @@ impl PinSet {
     /// Whether `id` was pinned at that instant, or was created later by this or a newer writer.
     pub fn contains(&self, id: &ObjectId) -> bool {
         id.epoch > self.epoch
-            || self.bases.contains_key(id)
             || (id.epoch == self.epoch
                 && (id.counter >= self.next_counter || self.counters.contains(&id.counter)))
-    }
-}
-
-impl Drop for BasePin {
-    fn drop(&mut self) {
-        let bases = &mut self.1.pins.lock().bases;
-        match bases.get_mut(&self.0) {
-            Some(count) if *count > 1 => *count -= 1,
-            _ => drop(bases.remove(&self.0)),
-        }
     }
 }
 

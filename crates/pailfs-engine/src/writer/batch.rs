@@ -32,15 +32,11 @@ pub(super) async fn prepare_edit(
 ) -> Result<Edit> {
     let mut entries = Vec::with_capacity(batch.chunks.len());
     let mut objects = BTreeMap::new();
-    for (&key, staged) in &batch.chunks {
+    for (key, staged) in batch.chunks {
         let (chunk, object) = staged.wait_for_location().await;
         entries.push((key, Some(*chunk)));
-        if let Some(similarity) = state.volume.similarity.get() {
-            similarity.record_chunk(key, chunk.hash, staged.get_samples());
-        }
         objects.entry(object.get_id()).or_insert_with(|| object.clone());
     }
-    state.log_blocks(&entries).await?;
     let (mut records, mut unstored) = (Vec::new(), Vec::new());
     for object in objects.values() {
         let (record, body) = uploader.seal_object(object);
@@ -79,8 +75,6 @@ pub(super) async fn prepare_edit(
         manifest.metadata = batch.metadata;
         manifest.sync_version = manifest.version;
     });
-    // The staged chunks pin their bases.
-    edit.guard = Some(Box::new(batch.chunks));
     edit.inline_objects = unstored;
     edit.log_objects = objects.into_values().collect();
     edit.table_pins = chunk_layer.pins.into_iter().chain(object_layer.pins).collect();

@@ -10,14 +10,13 @@ use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 
 use super::{ObjectPin, WriterState};
 use crate::ChunkKey;
-use crate::format::{BaseRef, ChunkRef, ContentHash, Location, LogBuilder, ObjectId, ObjectRecord};
+use crate::format::{ChunkRef, ContentHash, Location, LogBuilder, ObjectId, ObjectRecord};
 
 /// A chunk in its stored form, with the share of the upload buffer that it occupies.
 pub(crate) struct EncodedChunk {
     pub key: ChunkKey,
     pub hash: ContentHash,
     pub length: u32,
-    pub base: Option<BaseRef>,
     pub stored: Bytes,
     pub buffer_permit: OwnedSemaphorePermit,
 }
@@ -52,7 +51,7 @@ impl LogObject {
             unreachable!("an object leaves the uploader before it is sealed")
         };
         permits.push(chunk.buffer_permit);
-        builder.append_chunk(chunk.key, chunk.hash, chunk.length, chunk.base, chunk.stored)
+        builder.append_chunk(chunk.key, chunk.hash, chunk.length, chunk.stored)
     }
 
     /// Starts the upload, if it has not started. Returns the object's initial liveness record,

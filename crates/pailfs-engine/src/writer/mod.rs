@@ -11,7 +11,6 @@
 mod allocator;
 mod batch;
 mod committer;
-mod delta;
 mod idle_check;
 mod log_object;
 mod monitor;
@@ -21,7 +20,7 @@ mod uploader;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-pub(crate) use allocator::{BasePin, ObjectAllocator, ObjectPin, PinSet};
+pub(crate) use allocator::{ObjectAllocator, ObjectPin, PinSet};
 pub use batch::Batch;
 use bytes::Bytes;
 pub(crate) use committer::Edit;
@@ -129,7 +128,6 @@ impl Writer {
     ) -> Result<Self> {
         let (manifest, etag) = takeover::acquire_epoch(volume, check_manifest).await?;
         tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
-        volume.similarity.get_or_init(Default::default);
         let version_pins = Arc::default();
         let (edits, requests) = mpsc::unbounded_channel();
         let state = Arc::new(WriterState {

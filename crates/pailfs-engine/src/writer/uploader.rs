@@ -12,30 +12,21 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
-use super::delta::Delta;
 use super::log_object::EncodedChunk;
-use super::{BasePin, LogObject, WriterState};
+use super::{LogObject, WriterState};
 use crate::format::{
-    ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk,
+    ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk, decode_chunk,
 };
-use crate::similarity::compute_samples;
 use crate::{ChunkKey, Error, FileId, Result, Volume};
 
 /// A chunk that is on its way to the store, and that a batch can publish.
 #[derive(Clone)]
-pub struct StagedChunk(Arc<SetOnce<AppendedChunk>>, Arc<[u64]>);
-
-type AppendedChunk = (ChunkRef, Arc<LogObject>, Option<BasePin>);
+pub struct StagedChunk(Arc<SetOnce<(ChunkRef, Arc<LogObject>)>>);
 
 impl StagedChunk {
     /// Waits until the chunk is compressed and has its location.
-    pub(super) async fn wait_for_location(&self) -> (&ChunkRef, &Arc<LogObject>) {
-        let (chunk, object, _) = self.0.wait().await;
-        (chunk, object)
-    }
-
-    pub(super) fn get_samples(&self) -> &[u64] {
-        &self.1
+    pub(super) async fn wait_for_location(&self) -> &(ChunkRef, Arc<LogObject>) {
+        self.0.wait().await
     }
 
     /// Whether both values came from the same call of `stage_chunk`.
@@ -50,10 +41,7 @@ impl StagedChunk {
             return Ok(content);
         }
         match object.get_stored_chunk(&chunk.location) {
-            Some(stored) => {
-                let bases = volume.load_bases(&[*chunk], Priority::Foreground).await?;
-                volume.decode_with_bases(chunk, Some(&stored), &bases)
-            }
+            Some(stored) => decode_chunk(volume.get_id(), chunk, Some(&stored)),
             None => Ok(volume.fetch_chunks(&[*chunk], Priority::Foreground).await?.remove(0)),
         }
     }
@@ -107,33 +95,26 @@ impl Uploader {
         content: Bytes,
     ) -> Result<StagedChunk> {
         let buffer_permit = self.reserve_buffer(content.len()).await?;
-        let staged = StagedChunk(Arc::default(), compute_samples(&content).into());
-        let (uploader, StagedChunk(location, samples)) = (self.clone(), staged.clone());
+        let staged = StagedChunk(Arc::default());
+        let (uploader, location) = (self.clone(), staged.0.clone());
         let (previous_append, append_guard) = self.enqueue_append(key.file_id);
         // Not cancelled when the writer fails, since reads of the chunk wait for it.
         self.store.get_platform().spawn_task(Box::pin(async move {
             let volume = &uploader.state.volume;
             let hash = ContentHash::compute(volume.get_id(), &content);
-            let length = content.len() as u32;
-            let (base, base_pin, stored) =
-                match uploader.state.build_delta(&content, &samples).await {
-                    Some(Delta { base, pin, stored }) => (Some(base), Some(pin), stored),
-                    None => (None, None, compress_chunk(&content)),
-                };
+            let (length, stored) = (content.len() as u32, compress_chunk(&content));
             volume.cache.insert_in_memory(hash, content.clone());
             volume.cache.insert_on_disk(hash, content).await;
             if let Some(previous_append) = previous_append {
                 previous_append.await.unwrap_or(());
             }
-            let (chunk, object) = uploader.append_chunk(EncodedChunk {
+            drop(location.set(uploader.append_chunk(EncodedChunk {
                 key,
                 hash,
                 length,
-                base,
                 stored,
                 buffer_permit,
-            });
-            drop(location.set((chunk, object, base_pin)));
+            })));
             drop(append_guard);
         }));
         Ok(staged)
@@ -151,7 +132,6 @@ impl Uploader {
             key,
             hash: chunk.hash,
             length: chunk.length,
-            base: chunk.base,
             stored,
             buffer_permit,
         }))
@@ -159,8 +139,7 @@ impl Uploader {
 
     fn append_chunk(&self, mut chunk: EncodedChunk) -> (ChunkRef, Arc<LogObject>) {
         // Compression returns a part of the reserved buffer.
-        let unused_bytes = chunk.buffer_permit.num_permits().saturating_sub(chunk.stored.len());
-        drop(chunk.buffer_permit.split(unused_bytes));
+        drop(chunk.buffer_permit.split(chunk.buffer_permit.num_permits() - chunk.stored.len()));
         let file_id = chunk.key.file_id;
         let mut open_objects = self.open_objects.lock();
         // An object that no staged chunk refers to will never be needed.

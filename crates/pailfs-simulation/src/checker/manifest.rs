@@ -43,13 +43,9 @@ impl DecodedManifest {
         Self { manifest, chunks, records, flushed_chunks }
     }
 
-    pub fn list_chunks_and_bases(&self) -> impl Iterator<Item = ChunkRef> {
-        self.chunks.values().flat_map(|chunk| [Some(*chunk), chunk.get_base()]).flatten()
-    }
-
     /// Returns the objects that must exist under their own keys for this version to be readable.
     pub fn list_required_objects(&self) -> BTreeSet<ObjectId> {
-        let logs = self.list_chunks_and_bases().map(|chunk| chunk.location.object_id);
+        let logs = self.chunks.values().map(|chunk| chunk.location.object_id);
         let logs = logs.filter(|id| !self.manifest.inline_objects.contains_key(id));
         logs.chain(self.manifest.list_tables().map(|(id, _)| id)).collect()
     }
@@ -73,9 +69,6 @@ impl DecodedManifest {
         let mut recount: BTreeMap<ObjectId, u32> = BTreeMap::new();
         for chunk in self.flushed_chunks.values() {
             *recount.entry(chunk.location.object_id).or_default() += chunk.location.length;
-            if let Some(base) = chunk.base {
-                *recount.entry(base.location.object_id).or_default() += 1;
-            }
         }
         let live_records = self.records.iter().filter(|(_, record)| record.live_bytes > 0);
         let recorded: BTreeMap<_, _> = live_records.map(|(id, r)| (*id, r.live_bytes)).collect();
@@ -85,7 +78,7 @@ impl DecodedManifest {
             (self.flushed_chunks.len() as u64, recount.values().map(|&b| u64::from(b)).sum()),
             "liveness: the usage of version {version} is on the left"
         );
-        for chunk in self.list_chunks_and_bases() {
+        for chunk in self.chunks.values() {
             let record = self.records.get(&chunk.location.object_id);
             assert!(
                 record.is_some_and(|record| record.retired.is_none() && record.added <= version),
@@ -136,15 +129,7 @@ impl DecodedManifest {
         let is_flush = new.chunks.get_flushed_layers().iter().any(|l| l.version == new.version);
         let is_inherited =
             |id: &ObjectId| id.epoch < old.epoch && old.inline_objects.contains_key(id);
-        let is_base_moved = self.chunks.iter().any(|(key, chunk)| {
-            previous
-                .chunks
-                .get(key)
-                .is_some_and(|old| old.hash == chunk.hash && old.base != chunk.base)
-        });
         let events = [
-            ("delta", self.chunks.values().any(|chunk| chunk.base.is_some())),
-            ("compaction of a base", new.sync_version != new.version && is_base_moved),
             ("manifest", true),
             ("takeover", new.epoch > old.epoch && old.epoch.0 > 0),
             ("chunk table", new.chunks.list_tables().next().is_some()),

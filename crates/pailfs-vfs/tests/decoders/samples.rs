@@ -30,7 +30,6 @@ pub fn build_chunk(counter: u64) -> ChunkRef {
     let object_id =
         ObjectId { epoch: Epoch(1), writer_id: WriterId(2), counter, kind: ObjectKind::Log };
     ChunkRef {
-        base: None,
         hash: ContentHash::compute(VolumeId(0), &content),
         length: content.len() as u32,
         location: Location { object_id, offset: 0, length: compress_chunk(&content).len() as u32 },
