@@ -70,3 +70,19 @@ At commit 9736cde, with default settings, once on the emulator and once on MinIO
 |---|---|---|
 | Connected | Right answers and digest on both stores | Passed: 369 commits, 823 answers, no violation. The space bound held about 2 minutes after the release |
 | Cut off for 20 minutes | Right answers and digest on both stores | Failed on fault 4, before the space check |
+
+After the fix, the cut-off case passed on both stores at d89b540 with a 12-minute lease and an 8-minute
+outage, which is longer than `--sync-timeout`. No `ATTACH` was blocked in that run. The cut-off case has
+not been repeated at 30 minutes.
+
+## Runs with 256 KiB blocks
+
+One run each, on the emulator, at a load average near 90:
+
+- `test_sigkill_at_each_step[checkpoint-duckdb]` passed in 460 s: five crashes, and a checkpoint of
+  2.16 GB. A writer took 41 to 65 s to open with the 2 GB WAL. The other two victims were not run.
+- `test_writer_frozen_in_mid_flush_uploads_only_orphans` **fails at this size**, on its own precondition:
+  the woken mount did not upload 2,000 blocks (524 MB). The sweep deleted 6 objects, against 16 with
+  16 KiB blocks. The history had no violation in 91 commits and 690 answers. The cause is not
+  established: either the 3 s before the freeze were too short to fill the upload queue, or the mount
+  had reduced its concurrency. The test is unchanged.
