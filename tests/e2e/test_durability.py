@@ -92,7 +92,7 @@ def test_sync_without_changes_fails_after_a_takeover(start_mount):
 
 
 def test_writer_that_is_paused_during_a_commit_publishes_nothing(
-    store, start_mount, start_python, open_writer, open_reader
+    store, cleanup, start_mount, start_python, open_writer, open_reader
 ):
     old_mount = start_mount("old", writer=True)
     process = start_python(f"""
@@ -110,6 +110,8 @@ def test_writer_that_is_paused_during_a_commit_publishes_nothing(
     with store.add_rule("pause", client="old", method="PUT", key_contains="logs/") as rule:
         process.send_line()
         rule.wait_until_triggered()
+        # The cleanup waits for `process`, which cannot exit while its mount is paused.
+        cleanup.callback(old_mount.resume)
         old_mount.pause()
         new_writer = open_writer().execute("INSERT INTO items VALUES (1)")
         old_mount.resume()
