@@ -8,11 +8,11 @@ use fuser::Errno;
 /// Why a mount cannot start or end.
 #[derive(Debug, thiserror::Error)]
 pub enum MountError {
-    /// The kernel has no FUSE support, or a container does not expose it.
+    /// The kernel has no FUSE support, a container does not expose it, or the user may not use it.
     #[error(
-        "the FUSE device /dev/fuse is not available ({0}); load the fuse module, or give the container the device"
+        "cannot open the FUSE device /dev/fuse: {0}; load the fuse module or give the container the device, and give this user read and write access to it"
     )]
-    MissingDevice(io::Error),
+    Device(io::Error),
     /// The mountpoint cannot be used.
     #[error("mountpoint {path:?} is in use: {cause}")]
     InUse {

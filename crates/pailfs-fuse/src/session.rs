@@ -3,9 +3,8 @@
 //! The mountpoint is claimed before the volume is opened, so that a mount that cannot start fences
 //! no one. Requests are served only afterwards, so no file is visible before the epoch is raised.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -66,7 +65,7 @@ impl PendingMount {
     pub fn attach(path: &Path, allow_other: bool) -> Result<Self, MountError> {
         let fail = |action| move |cause| MountError::Io { action, path: path.to_owned(), cause };
         let in_use = |cause| MountError::InUse { path: path.to_owned(), cause };
-        fs::metadata("/dev/fuse").map_err(MountError::MissingDevice)?;
+        File::options().read(true).write(true).open("/dev/fuse").map_err(MountError::Device)?;
         loop {
             match inspect_mountpoint(path) {
                 Ok(MountpointState::Unmounted) => break,
@@ -77,11 +76,7 @@ impl PendingMount {
                     detach_mount(path).map_err(fail("detach the dead mount at"))?
                 }
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    DirBuilder::new()
-                        .recursive(true)
-                        .mode(0o700)
-                        .create(path)
-                        .map_err(fail("create"))?;
+                    fs::create_dir_all(path).map_err(fail("create"))?;
                 }
                 Err(error) => return Err(fail("inspect")(error)),
             }

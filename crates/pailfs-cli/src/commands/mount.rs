@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use pailfs_engine::{DiskCache, Volume};
 use pailfs_fuse::{MountConfig, PendingMount, Role};
 use pailfs_vfs::{SnapshotSet, WritableDirectory};
+use sd_notify::NotifyState;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
@@ -68,7 +69,9 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         metrics::start_server(listener, move || MountStatus::collect(&mount, &url));
     }
     tracing::info!(%url, mountpoint = ?arguments.mountpoint, writer = arguments.writer, "mounted");
-    if let Some(log_file) = log_file.filter(|_| !arguments.foreground) {
+    if arguments.foreground {
+        sd_notify::notify(&[NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")?;
+    } else if let Some(log_file) = log_file {
         daemon::report_ready(&log_file)?;
     }
 
