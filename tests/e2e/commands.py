@@ -1,9 +1,11 @@
-"""Runs one-shot `pailfs` commands, and prepares their inputs."""
+"""Runs one-shot `pailfs` commands and other programs, and prepares their inputs."""
 
 import json
+import os
 import random
 import subprocess
 import sys
+import sysconfig
 
 from testkit.mount import get_pailfs_binary, run_pailfs
 
@@ -25,9 +27,28 @@ def run_expecting_error(*arguments):
     return result.stderr
 
 
+def run_program(*command, env=os.environ, cwd=None):
+    """Returns the standard output of a program that must succeed, with .venv/bin on its PATH."""
+    path = os.pathsep.join([str(get_pailfs_binary().parent), sysconfig.get_path("scripts")])
+    result = subprocess.run(
+        command,
+        env={**env, "PATH": path + os.pathsep + env["PATH"]},
+        cwd=cwd,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
 def start_command(cleanup, *arguments):
-    """Starts a command that is killed when the `ExitStack` `cleanup` closes."""
-    command = [get_pailfs_binary(), *arguments]
+    """Starts a `pailfs` command, like `start_program`."""
+    return start_program(cleanup, get_pailfs_binary(), *arguments)
+
+
+def start_program(cleanup, *command):
+    """Starts a program that is killed when the `ExitStack` `cleanup` closes."""
     process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     cleanup.enter_context(process)
     cleanup.callback(process.kill)

@@ -1,0 +1,136 @@
+"""Mounts under a supervisor: the recipes in deploy/, SIGTERM, and `multiprocessing`."""
+
+import configparser
+import multiprocessing
+import os
+import shlex
+import shutil
+import socket
+import subprocess
+import sys
+
+import pytest
+import yaml
+
+from e2e.commands import export_files, get_status, run_program, start_command
+from e2e.support import is_mounted, wait_until, write_file
+from testkit.mount import REPOSITORY_ROOT, get_pailfs_binary, run_pailfs
+
+UNIT_PATH = REPOSITORY_ROOT / "deploy/pailfs@.service"
+INSTALLED_BINARY = "/usr/local/bin/pailfs"
+
+
+def terminate_cleanly(process, mountpoint):
+    process.terminate()
+    assert process.wait(60) == 0
+    assert not is_mounted(mountpoint)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_systemd_accepts_the_unit(tmp_path):
+    path = tmp_path / "pailfs@shipments.service"
+    path.write_text(UNIT_PATH.read_text().replace(INSTALLED_BINARY, str(get_pailfs_binary())))
+    result = subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True)
+    # An unknown directive or value is only a warning.
+    assert result.returncode == 0 and path.name not in result.stderr, result.stderr
+
+
+def test_unit_command_notifies_when_ready(url, cleanup, monkeypatch, tmp_path):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(UNIT_PATH)
+    command = unit["Service"]["ExecStart"].removeprefix(INSTALLED_BINARY)
+    values = {"/mnt": tmp_path, "%C": tmp_path / "cache", "%i": "x", "${PAILFS_URL}": url}
+    for name, value in (values | {"$PAILFS_OPTIONS": "--writer"}).items():
+        command = command.replace(name, shlex.quote(str(value)))
+    manager = cleanup.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+    manager.bind(str(tmp_path / "notify"))
+    manager.settimeout(60)
+    monkeypatch.setenv("NOTIFY_SOCKET", manager.getsockname())
+
+    process = start_command(cleanup, *shlex.split(command))
+    assert manager.recv(100) == b"READY=1\n"
+    write_file(tmp_path / "pailfs/x/latest/file", b"saved")
+    terminate_cleanly(process, tmp_path / "pailfs/x")
+
+
+def test_sidecar_command_passes_its_startup_probe(writer, url, cleanup, tmp_path):
+    manifest = yaml.safe_load((REPOSITORY_ROOT / "deploy/kubernetes.yaml").read_text())
+    [sidecar] = manifest["spec"]["template"]["spec"]["initContainers"]
+
+    def localize_arguments(arguments):
+        for old, new in [("/mnt", tmp_path), ("/var", tmp_path), ("s3://bucket/shipments", url)]:
+            arguments = [argument.replace(old, str(new)) for argument in arguments]
+        # Only root may use --allow-other without a change to /etc/fuse.conf.
+        return [item for item in arguments if item != "--allow-other" or os.geteuid() == 0]
+
+    probe = localize_arguments(sidecar["startupProbe"]["exec"]["command"][1:])
+    mountpoint = tmp_path / "pailfs/shipments"
+    mountpoint.mkdir(parents=True)
+    assert run_pailfs(*probe).returncode != 0
+    process = start_command(cleanup, *localize_arguments(sidecar["args"]))
+    wait_until(lambda: run_pailfs(*probe).returncode == 0)
+    assert (mountpoint / "latest/pailfs.duckdb").exists()
+    terminate_cleanly(process, mountpoint)
+
+
+@pytest.mark.parametrize("is_file_open", [False, True])
+def test_terminated_writer_publishes_only_if_no_file_is_open(
+    url, start_mount, cleanup, tmp_path, is_file_open
+):
+    mount = start_mount("writer", writer=True)
+    write_file(mount.latest / "file", b"saved")
+    descriptor = os.open(mount.latest / "file", os.O_WRONLY | os.O_APPEND)
+    os.write(descriptor, b" unsynced")
+    if not is_file_open:
+        os.close(descriptor)
+    terminate_cleanly(mount.process, mount.mountpoint)
+    if is_file_open:
+        with pytest.raises(OSError, match="not connected"):
+            os.close(descriptor)
+    assert get_status(url)["leases"] == []
+    expected = b"saved" if is_file_open else b"saved unsynced"
+    assert export_files(url, tmp_path / "export") == {"file": expected}
+
+
+def test_terminated_reader_releases_its_lease_while_a_file_is_open(url, start_mount):
+    write_file(start_mount("writer", writer=True).latest / "file", b"saved")
+    mount = start_mount("reader")
+    descriptor = os.open(mount.latest / "file", os.O_RDONLY)
+    assert len(get_status(url)["leases"]) == 2
+    terminate_cleanly(mount.process, mount.mountpoint)
+    assert [lease["is_writer"] for lease in get_status(url)["leases"]] == [True]
+    with pytest.raises(OSError, match="not connected"):
+        os.read(descriptor, 5)
+    os.closerange(descriptor, descriptor + 1)
+
+
+def test_reader_terminates_during_an_outage(store, writer, start_mount):
+    mount = start_mount("reader")
+    with store.add_rule("pause", client="reader") as rule:
+        rule.wait_until_triggered()
+        terminate_cleanly(mount.process, mount.mountpoint)
+
+
+@pytest.mark.parametrize("start_method", multiprocessing.get_all_start_methods())
+def test_pool_workers_share_one_mount(writer, url, tmp_path, start_method):
+    (tmp_path / "pool.py").write_text("""if True:
+        import multiprocessing, sys, pailfs
+        from e2e.support import count_rows, get_mount_pid
+
+        def open_reader(url):
+            global reader
+            reader = pailfs.open_reader(url)
+
+        def query(_):
+            return count_rows(reader), get_mount_pid(reader)
+
+        if __name__ == "__main__":
+            context = multiprocessing.get_context(sys.argv[2])
+            with context.Pool(3, open_reader, [sys.argv[1]]) as pool:
+                [(row_count, _)] = set(pool.map(query, range(300), chunksize=1))
+            print(row_count)
+    """)
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY_ROOT / "tests")}
+    command = [sys.executable, tmp_path / "pool.py", url, start_method]
+    assert run_program(*command, env=environment) == "1\n"
+    wait_until(lambda: len(get_status(url)["leases"]) == 1)

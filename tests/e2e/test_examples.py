@@ -1,0 +1,90 @@
+"""The programs in examples/ run as their usage lines say, and print the expected results."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import urllib.error
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from e2e.commands import get_status, run_program, start_program
+from e2e.support import find_mount_processes, wait_until
+from testkit.mount import REPOSITORY_ROOT
+from testkit.store_processes import HTTP_OPENER
+
+EXAMPLES = REPOSITORY_ROOT / "examples"
+INSERT = "INSERT INTO shipments VALUES ('Oslo', 4.0)"
+
+
+@pytest.fixture
+def shipments_writer(open_writer):
+    writer = open_writer(database="shipments.duckdb")
+    return writer.execute(f"CREATE TABLE shipments (destination TEXT, weight DOUBLE); {INSERT}")
+
+
+def test_command_line(url, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    output = run_program(EXAMPLES / "command_line.sh", url)
+    assert output.splitlines() == ["first snapshot,1", "same snapshot,1", "next snapshot,2"]
+    assert get_status(url)["leases"] == []
+
+
+def test_dataframes(url):
+    assert run_program(sys.executable, EXAMPLES / "dataframes.py", url).splitlines() == [
+        "destination,weight",
+        "Lyon,4.0",
+        "Oslo,4.0",
+        '[{"destination":"Lyon","weight":4.0},{"destination":"Oslo","weight":4.0}]',
+    ]
+
+
+@pytest.mark.packaging
+@pytest.mark.skipif(not shutil.which("npm"), reason="npm is not installed")
+def test_node_reader_follows_the_writer(shipments_writer, start_mount, cleanup, tmp_path):
+    directory = shutil.copytree(EXAMPLES / "node", tmp_path / "node")
+    run_program("npm", "install", "--no-audit", "--no-fund", cwd=directory)
+    database_path = start_mount("reader's").latest / "shipments.duckdb"
+    process = start_program(cleanup, "node", directory / "reader.mjs", database_path)
+    assert process.stdout.readline() == "1 shipments\n"
+    shipments_writer.execute(INSERT)
+    wait_until(lambda: process.stdout.readline() == "2 shipments\n")
+
+
+@pytest.mark.parametrize("options", [[], ["--preload"]])
+def test_dashboard_under_gunicorn(store, url, shipments_writer, cleanup, tmp_path, options):
+    listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    command = [sys.executable, "-m", "gunicorn", f"--bind=fd://{listener.fileno()}", *options]
+    # Workers are replaced during the test, so that some are forked after the first commit.
+    command += ["--workers=2", "--threads=4", "--max-requests=20", "--no-control-socket"]
+    server = subprocess.Popen(
+        [*command, "dashboard:app"],
+        cwd=EXAMPLES,
+        env=os.environ | {"PAILFS_URL": url, "XDG_CACHE_HOME": str(tmp_path / "server/cache")},
+        pass_fds=[listener.fileno()],
+    )
+    cleanup.enter_context(server)
+    cleanup.callback(server.terminate)
+
+    def get_totals(min_version):
+        address = f"http://127.0.0.1:{listener.getsockname()[1]}/totals?min_version={min_version}"
+        with HTTP_OPENER.open(address, timeout=60) as response:
+            return json.load(response)
+
+    for shipment_count in range(2, 6):
+        shipments_writer.execute(INSERT)
+        with ThreadPoolExecutor(4) as pool:
+            for totals in pool.map(get_totals, [shipments_writer.version] * 16):
+                assert totals["shipment_count"] == shipment_count
+                assert totals["weights"] == {"Oslo": 4.0 * shipment_count}
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        get_totals(shipments_writer.version + 1000)
+    assert len(find_mount_processes(tmp_path / "server")) == 1
+
+    server.terminate()
+    assert server.wait(60) == 0
+    wait_until(lambda: not find_mount_processes(tmp_path / "server"))
+    assert [lease["is_writer"] for lease in get_status(url)["leases"]] == [True]
