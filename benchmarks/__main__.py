@@ -15,7 +15,21 @@ from typing import Any
 
 import duckdb
 
-from benchmarks import cold_start, commit, dashboard, engine_shape, load, scan, sync, tail, transfer
+from benchmarks import (
+    cold_start,
+    commands,
+    commit,
+    dashboard,
+    database_shape,
+    disruption,
+    engine_shape,
+    load,
+    scan,
+    schemas,
+    sync,
+    tail,
+    transfer,
+)
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report
 from testkit.mount import REPOSITORY_ROOT
@@ -32,6 +46,10 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "uuid-ingest": dashboard.measure_uuid_ingest,
     "latency-tail": tail.measure_latency_tail,
     "engine-shape": engine_shape.measure_engine_shape,
+    "disruption": disruption.measure_disruption,
+    "commands": commands.measure_commands,
+    "schemas": schemas.measure_schemas,
+    "database-shape": database_shape.measure_database_shape,
 }
 _QUICK_SCALE = 0.1
 

@@ -9,19 +9,36 @@ import pytest
 from testkit.mount import REPOSITORY_ROOT
 
 
-@pytest.mark.parametrize(
-    ("name", "metric"),
-    [("dashboard", "request p99"), ("commit", "transaction p50"), ("cold-start", "first commit")],
-)
-def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric):
+def run_benchmark(tmp_path, name, metric):
     command = [sys.executable, "-m", "benchmarks", name, "--no-peers", "--repeats=1"]
     command += ["--scale=0.002", "--time-scale=0.03"]
     command += [f"--work-dir={tmp_path}", f"--scratch-dir={tmp_path / 'scratch'}"]
     result = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     assert metric in result.stdout
-
+    assert list((tmp_path / "scratch").iterdir()) == []
     [report] = json.loads((tmp_path / "results/results.json").read_text())["benchmarks"]
+    return report
+
+
+@pytest.mark.parametrize(
+    ("name", "metric"),
+    [("dashboard", "request p99"), ("commit", "transaction p50"), ("cold-start", "first commit")],
+)
+def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric):
+    report = run_benchmark(tmp_path, name, metric)
     assert report["measurements"][metric].keys() == {"pailfs", "local"}
     assert metric in " ".join(target["name"] for target in report["targets"])
-    assert list((tmp_path / "scratch").iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "metric", "subjects"),
+    [
+        ("commands", "writer.close", {"tiny", "large"}),
+        ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
+        ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
+        ("database-shape", "Python: first answer", {"2 row groups", "320 row groups"}),
+    ],
+)
+def test_benchmark_reports_each_subject(tmp_path, name, metric, subjects):
+    assert run_benchmark(tmp_path, name, metric)["measurements"][metric].keys() >= subjects

@@ -1,0 +1,95 @@
+"""Starts `synthetic_worker` processes through each interface, and checks and reports histories."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+
+from benchmarks import synthetic_worker
+from benchmarks.context import Context
+from benchmarks.report import Report
+from benchmarks.synthetic_schema import Schema
+from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
+from zinfandel import summary
+from zinfandel.history import Record, select_successes
+from zinfandel.process import WorkloadProcess
+from zinfandel.workload import DATABASE_FILE_NAME
+
+
+@contextlib.contextmanager
+def run_worker(
+    context: Context,
+    schema: Schema,
+    name: str,
+    role: str,
+    target: str,
+    *arguments: str,
+    through_mount: bool = False,
+) -> Iterator[WorkloadProcess]:
+    """Run a worker as the store client `name` during the block, and then check its history.
+
+    With `through_mount`, the worker uses plain SQL on a new mount of the volume `target`.
+    """
+    with contextlib.ExitStack() as stack:
+        if through_mount:
+            mount = stack.enter_context(context.start_mount(target, name, writer=role == "write"))
+            target = str(mount.latest / DATABASE_FILE_NAME)
+        arguments = (role, target, f"--schema={json.dumps(vars(schema))}", *arguments)
+        with WorkloadRunner(context) as runner:
+            process = runner.start_client(name, name, *arguments, module=synthetic_worker.__name__)
+            yield process
+            stop_worker(process)
+        if through_mount:
+            mount.unmount()
+    _check_answers(schema, process.read_records())
+
+
+def stop_worker(process: WorkloadProcess) -> None:
+    """Let `process` complete its operations and close the database."""
+    process.request_stop()
+    process.wait_for_success(PROCESS_TIMEOUT_SECONDS)
+
+
+def wait_for_first(process: WorkloadProcess, record_type: str) -> Record:
+    """Return the first successful record of `record_type`."""
+    return process.wait_for_record(record_type, timeout_seconds=PROCESS_TIMEOUT_SECONDS)
+
+
+def report_requests(
+    report: Report,
+    subject: str,
+    prefix: str,
+    processes: tuple[WorkloadProcess, WorkloadProcess],
+    window: tuple[float, float],
+) -> None:
+    """Record the latency and staleness of requests in `window`, given the writer and a reader."""
+    writer, reader = (process.read_records() for process in processes)
+    commits = [
+        commit | {"ended_at": commit["acknowledged_at"]}
+        for commit in select_successes(writer, "commit")
+    ]
+    queries = select_successes(reader, "query")
+    queries = [query for query in queries if window[0] <= query["arrived_at"] < window[1]]
+    report.add_sample(f"{prefix}answers checked", subject, len(queries), "")
+    report.add_percentiles(f"{prefix}request", subject, summary.list_request_latencies(queries))
+    report.add_percentiles(f"{prefix}staleness", subject, summary.list_staleness(commits + queries))
+
+
+def report_commits(report: Report, subject: str, prefix: str, writer: WorkloadProcess) -> None:
+    """Record the latency of the first commit, which loads indexes, and of the others."""
+    commits = select_successes(writer.read_records(), "commit")
+    first_seconds, *seconds = summary.list_commit_latencies(commits)
+    checkpoint_count = sum(commit["wal_bytes"] == 0 for commit in commits)
+    report.add_sample(f"{prefix}commits", subject, len(commits), "")
+    report.add_sample(f"{prefix}checkpoints", subject, checkpoint_count, "")
+    report.add_sample(f"{prefix}first commit", subject, first_seconds, "s")
+    report.add_percentiles(f"{prefix}commit", subject, seconds)
+
+
+def _check_answers(schema: Schema, records: list[Record]) -> None:
+    for record in records:
+        if record["error"]:
+            raise RuntimeError(f"an operation failed: {record}")
+        if record["type"] == "query":
+            expected = schema.compute_answer(record["key"], record["commit_number"])
+            if record["row"] != expected:
+                raise RuntimeError(f"wrong answer: {record}, expected {expected}")

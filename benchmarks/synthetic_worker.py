@@ -1,0 +1,117 @@
+"""A writer or reader process for a `Schema`, with a history in Zinfandel's format."""
+
+import argparse
+import contextlib
+import itertools
+import json
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from duckdb import DuckDBPyConnection
+
+from benchmarks.local_replica import publish_copy
+from benchmarks.synthetic_schema import Schema
+from zinfandel import connections
+from zinfandel.connections import SnapshotSource, Target, describe_mount, find_database_path
+from zinfandel.history import HistoryWriter, read_clock
+
+_WORKER_COUNT = 4
+_POLL_SECONDS = 0.1
+
+
+class _Worker:
+    def __init__(self, arguments: argparse.Namespace, history: HistoryWriter) -> None:
+        self._arguments = arguments
+        self._history = history
+        self._schema = Schema(**json.loads(arguments.schema))
+        config = dict(setting.split("=", 1) for setting in arguments.set)
+        self._target = Target(arguments.target, arguments.cache_dir, config)
+        self._is_stopping = False
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_is_stopping", True))
+
+    def run_writer(self) -> None:
+        """Commit at an interval. A checkpoint counts as part of the commit that it follows."""
+        arguments = self._arguments
+        with self._history.record_operation("open", target=arguments.target) as record:
+            writer = connections.open_writer_connection(self._target, self._schema.row_group_size)
+            path = find_database_path(writer)
+            record.update(describe_mount(path))
+        for commit_number in itertools.count(1):
+            next_commit_at = read_clock() + arguments.interval
+            with self._history.record_operation("commit", commit_number=commit_number) as record:
+                writer.execute(self._schema.build_commit(commit_number))
+                record["acknowledged_at"] = read_clock()
+                if arguments.checkpoint_every and commit_number % arguments.checkpoint_every == 0:
+                    writer.execute("CHECKPOINT")
+                wal_path = Path(f"{path}.wal")
+                record["wal_bytes"] = wal_path.stat().st_size if wal_path.exists() else 0
+            if arguments.publish_copies:
+                publish_copy(path, commit_number, is_checkpointed=record["wal_bytes"] == 0)
+            if not self._wait_until(next_commit_at):
+                break
+        writer.close()
+
+    def run_reader(self) -> None:
+        """Send one request, and then an open-loop Poisson stream of them, with Zipf keys."""
+        with self._history.record_operation("open", target=self._arguments.target) as record:
+            source = connections.open_snapshot_source(self._target)
+            with source.cursor() as cursor:
+                record.update(describe_mount(find_database_path(cursor)))
+        generator = random.Random(0)
+        with contextlib.closing(source), ThreadPoolExecutor(_WORKER_COUNT) as pool:
+            self._run_request(source, 0, read_clock())
+            arrived_at = read_clock() + self._arguments.interval
+            while self._wait_until(arrived_at):
+                key = int(self._schema.row_count ** generator.random()) - 1
+                pool.submit(self._run_request, source, key, arrived_at)
+                arrived_at += generator.expovariate(1 / self._arguments.interval)
+
+    def _run_request(self, source: SnapshotSource, key: int, arrived_at: float) -> None:
+        with (
+            self._history.record_operation("query", key=key, arrived_at=arrived_at) as record,
+            source.cursor() as cursor,
+        ):
+            [commit_number] = _fetch_row(cursor, "SELECT max(commit_number) FROM commits")
+            row = _fetch_row(cursor, self._schema.build_query(key, commit_number))
+            record.update(commit_number=commit_number, row=row)
+
+    def _wait_until(self, deadline: float) -> bool:
+        """Return True at `deadline`, or False once SIGTERM has arrived."""
+        while not self._is_stopping and (remaining_seconds := deadline - read_clock()) > 0:
+            time.sleep(min(remaining_seconds, _POLL_SECONDS))
+        return not self._is_stopping
+
+
+def _fetch_row(cursor: DuckDBPyConnection, query: str) -> list[int]:
+    [row] = cursor.execute(query).fetchall()
+    return [value or 0 for value in row]  # The sum of no rows is NULL.
+
+
+def main() -> None:
+    """Run until SIGTERM."""
+    parser = argparse.ArgumentParser()
+    add = parser.add_argument
+    add("role", choices=["write", "read"])
+    add("target", help="volume URL, or the path of a database file")
+    add("--schema", required=True, help="the fields of a Schema, as JSON")
+    add("--interval", type=float, required=True, help="seconds between commits or requests")
+    add("--checkpoint-every", type=int, default=0, help="commits between CHECKPOINTs")
+    add("--publish-copies", action="store_true", help="maintain a local replica")
+    add("--name", required=True)
+    add("--history", type=Path, required=True)
+    add("--cache-dir", type=Path)
+    add("--set", action="append", default=[], help="DuckDB NAME=VALUE")
+    arguments = parser.parse_args()
+    with arguments.history.open("a") as stream:
+        worker = _Worker(arguments, HistoryWriter(stream, arguments.name))
+        if arguments.role == "write":
+            worker.run_writer()
+        else:
+            worker.run_reader()
+
+
+if __name__ == "__main__":
+    main()
