@@ -24,6 +24,9 @@ _DEFERRED_SETTINGS = ("enable_external_access", "lock_configuration")
 # Smaller tables load in about the time that the warm-up queries take.
 _WARM_UP_MIN_ROW_COUNT = 100_000
 _WARM_UP_BUDGET_SECONDS = 2.0
+# Loading and freeing all column metadata takes about 15 ms of CPU for each block. Above this count,
+# the first request loads only the columns that it reads. See journal/other-workloads.md.
+_WARM_UP_MAX_METADATA_BLOCK_COUNT = 32
 
 
 def read_clock() -> float:
@@ -104,12 +107,14 @@ def warm_up_snapshot(snapshot: Snapshot) -> None:
             "ORDER BY estimated_size DESC",
             [_WARM_UP_MIN_ROW_COUNT],
         ).fetchall()
+        metadata_blocks = connection.execute("SELECT 1 FROM pragma_metadata_info()").fetchall()
         for names in tables:
             if read_clock() > deadline:
                 break
             table = ".".join(map(_quote_identifier, names))
             connection.execute(f"SELECT 1 FROM {table} WHERE rowid = 0 LIMIT 1").fetchall()
-            connection.execute(f"FROM {table} USING SAMPLE 0% (system)").fetchall()
+            if len(metadata_blocks) <= _WARM_UP_MAX_METADATA_BLOCK_COUNT:
+                connection.execute(f"FROM {table} USING SAMPLE 0% (system)").fetchall()
 
 
 def _locate_database(directory: Path, options: Options) -> Path:

@@ -211,6 +211,21 @@ def test_large_tables_are_warmed_up_in_the_background(writer, open_reader):
     ]
 
 
+def test_warm_up_skips_column_metadata_above_the_block_limit(writer, open_reader):
+    reader = open_reader(prepare_instance=lambda root: root.execute("CALL enable_logging()"))
+    # A comment is stored as metadata, and this one fills 40 blocks.
+    writer.execute(f"""
+        CREATE TABLE large AS FROM range(200_000);
+        CREATE TABLE padding (value INTEGER);
+        COMMENT ON TABLE padding IS '{"x" * 40 * 2**18}';
+        CHECKPOINT;
+        INSERT INTO items VALUES (1)""")
+    wait_until(lambda: count_rows(reader) == 2)
+    logs = reader.execute("""SELECT message FROM duckdb_logs WHERE message LIKE '%"large"%'""")
+    queries = [message for (message,) in logs.fetchall() if "duckdb_logs" not in message]
+    assert queries == ['SELECT 1 FROM "main"."large" WHERE rowid = 0 LIMIT 1']
+
+
 def test_new_reader_discards_a_snapshot_that_its_poll_supersedes(store, writer, open_reader):
     first_reader = open_reader(idle_timeout=0.1)
     mountpoint = get_mountpoint(first_reader)
