@@ -8,6 +8,7 @@ mod metrics;
 mod output;
 mod session;
 mod status;
+mod termination;
 
 use std::process::ExitCode;
 
@@ -85,6 +86,7 @@ fn run_in_runtime(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    termination::install_panic_handler();
     match run_in_runtime(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -10,8 +10,9 @@ use clap::Args;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Error, Reader, Snapshot, SnapshotName, Volume, Writer};
 use pailfs_vfs::WritableDirectory;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
+
+use crate::termination::TerminationSignals;
 
 /// How long a failed or interrupted command waits for the store. A lease also expires by itself.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,10 +32,9 @@ async fn run_session<S, T>(
     work: impl AsyncFnOnce(&S) -> Result<T>,
     close: impl AsyncFnOnce(&S, bool),
 ) -> Result<T> {
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signals = TerminationSignals::new()?;
     let mut wait_for_signal = async || {
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        signals.wait_for_signal().await;
         anyhow!("interrupted by a signal")
     };
     let mut open = pin!(open);

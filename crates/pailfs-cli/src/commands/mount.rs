@@ -11,12 +11,12 @@ use pailfs_engine::{DiskCache, Volume};
 use pailfs_fuse::{MountConfig, PendingMount, Role};
 use pailfs_vfs::{SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
 pub use super::mount_arguments::Arguments;
 use crate::connection::{connect_volume, parse_url};
 use crate::status::MountStatus;
+use crate::termination::TerminationSignals;
 use crate::{daemon, logging, metrics};
 
 pub async fn run_mount(arguments: Arguments) -> Result<()> {
@@ -37,10 +37,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         arguments.log_format,
         log_file.as_ref().map(|file| file.try_clone()).transpose()?,
     );
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut wait_for_signal =
-        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    let mut signals = TerminationSignals::new()?;
 
     let disk_cache =
         DiskCache::open(&cache_directory.join("chunks"), arguments.cache_size.as_u64()).await;
@@ -51,7 +48,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let pending_mount = PendingMount::attach(&arguments.mountpoint, arguments.allow_other)?;
     let role = tokio::select! {
         role = open_role(&volume, &arguments) => role.with_context(|| format!("cannot open {url}"))?,
-        () = wait_for_signal() => return Err(anyhow!("interrupted by a signal while opening {url}")),
+        () = signals.wait_for_signal() => return Err(anyhow!("interrupted by a signal while opening {url}")),
     };
     let status_url = url.to_string();
     let (mount, attachment, session_end) = pending_mount.serve(MountConfig {
@@ -79,7 +76,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let publish_files = tokio::select! {
         () = mount.wait_for_unmount_request() => true,
         () = mount.wait_until_unused(), if arguments.exit_when_unused => false,
-        () = wait_for_signal() => mount.stop_if_files_closed().await,
+        () = signals.wait_for_signal() => mount.stop_if_files_closed().await,
         _ = session_end => mount.stop_if_files_closed().await,
     };
     let result = mount.shut_down(publish_files).await;

@@ -1,0 +1,63 @@
+//! What ends the process early: termination signals and panics.
+
+use std::{io, panic, process};
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// The exit code of a Rust program whose main thread panics.
+const PANIC_EXIT_CODE: i32 = 101;
+
+/// Receives SIGTERM and SIGINT. Once it has been created, they no longer end the process.
+pub struct TerminationSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl TerminationSignals {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    pub async fn wait_for_signal(&mut self) {
+        tokio::select! { _ = self.terminate.recv() => {}, _ = self.interrupt.recv() => {} }
+    }
+}
+
+/// Makes a panic on any thread end the process, before it unwinds.
+///
+/// The protocol tolerates a crash at any step, but not the loss of one task: the readers of its
+/// download would wait forever, and a sync could publish the completed part of its write.
+pub fn install_panic_handler() {
+    let print_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        print_panic(info);
+        process::exit(PANIC_EXIT_CODE);
+    }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "PAILFS_PANIC_TEST_CHILD";
+
+    /// Runs itself in a child process, which exits with code 0 if the runtime catches the panic.
+    #[tokio::test]
+    async fn panic_in_a_background_task_ends_the_process() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            install_panic_handler();
+            tokio::spawn(async { panic!("injected failure") }).await.unwrap_err();
+            return;
+        }
+        let output = process::Command::new(std::env::current_exe().unwrap())
+            .args(["panic_in_a_background_task_ends_the_process", "--nocapture"])
+            .env(CHILD_VARIABLE, "1")
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(PANIC_EXIT_CODE));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("injected failure"));
+    }
+}
