@@ -43,6 +43,8 @@ impl WriterState {
 }
 
 async fn watch_notices(state: Arc<WriterState>) {
+    // A notice stays in the bucket if its delete fails, and must not cause a second pause.
+    let mut last_notice = None;
     loop {
         if !state.observe_commits(NOTICE_INTERVAL).await {
             continue;
@@ -50,15 +52,14 @@ async fn watch_notices(state: Arc<WriterState>) {
         let Ok(Some(object)) = state.volume.store.get(TAKEOVER_KEY).await else { continue };
         let Ok(notice) = TakeoverNotice::decode(TAKEOVER_KEY, &object.body) else { continue };
         if notice.epoch <= state.allocator.epoch {
-            let pause = if notice.epoch == state.allocator.epoch {
-                notice.pause.min(MAX_PAUSE)
-            } else {
-                Duration::ZERO
-            };
-            tracing::info!(?pause, "found a takeover notice");
-            *state.paused_until.lock() = Some(Instant::now() + pause);
-            sleep(pause).await;
-            // A newcomer that is still waiting writes the notice again, so each pauses once.
+            if notice.epoch == state.allocator.epoch && last_notice.as_ref() != Some(&notice) {
+                let pause = notice.pause.min(MAX_PAUSE);
+                tracing::info!(?pause, "found a takeover notice");
+                *state.paused_until.lock() = Some(Instant::now() + pause);
+                sleep(pause).await;
+                last_notice = Some(notice);
+            }
+            // A newcomer that is still waiting writes a new notice.
             state.volume.record_outcome(
                 "takeover",
                 &state.volume.store.delete(&[TAKEOVER_KEY.into()]).await,

@@ -33,7 +33,7 @@ pub(super) async fn acquire_epoch(
     let notices = CancellationToken::new();
     let _stop_notices = notices.drop_guard_ref();
     let started_at = tokio::time::Instant::now();
-    let mut has_sent_notice = false;
+    let mut notice_count = 0;
     loop {
         let sent_at = volume.get_time();
         let manifest = current.create_takeover(writer_id, &volume.host);
@@ -41,7 +41,7 @@ pub(super) async fn acquire_epoch(
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
                 PutOutcome::Superseded(rival) => rival,
                 PutOutcome::Applied(etag) => {
-                    if has_sent_notice {
+                    if notice_count > 0 {
                         // A notice that stays behind names an old epoch, and is ignored.
                         let store = volume.store.clone();
                         let cleanup =
@@ -65,12 +65,13 @@ pub(super) async fn acquire_epoch(
             });
         }
         let pause = ((volume.get_time() - sent_at) * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);
-        let notice = TakeoverNotice { epoch: rival.epoch, nonce: writer_id.0, pause };
+        let nonce = writer_id.0.wrapping_add(notice_count);
+        let notice = TakeoverNotice { epoch: rival.epoch, nonce, pause };
         let notice_store = volume.store.clone();
         volume.spawn_task(&notices, async move {
             drop(notice_store.put(TAKEOVER_KEY, notice.encode()).await)
         });
-        has_sent_notice = true;
+        notice_count += 1;
         (current, condition) = (rival, Condition::IfMatch(etag));
     }
 }
