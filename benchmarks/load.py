@@ -1,7 +1,7 @@
 """Copies TPC-H `orders` and `lineitem` from a local database, and checkpoints: about 1 GB."""
 
 from benchmarks import datasets, sql_process
-from benchmarks.context import MEGABYTE, Context, read_peak_rss
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_peak_rss
 from benchmarks.report import Report
 from benchmarks.sql_process import open_sql_process, run_sql
 from zinfandel.ingest import quote_string
@@ -35,6 +35,7 @@ def measure_load(context: Context, report: Report) -> None:
             request_count, uploaded, _ = context.count_traffic(name)
             report.add_sample("load", "pailfs", sum(result.statement_seconds), "s")
             report.add_sample("written", "pailfs", uploaded, "MB")
+            report.add_sample("mount CPU", "pailfs", read_cpu_seconds(result.mount_pid), "s")
             report.add_sample("store requests", "pailfs", request_count, "")
             report.add_sample("mount peak RSS", "pailfs", read_peak_rss(result.mount_pid), "MiB")
 

@@ -17,6 +17,7 @@ from benchmarks.context import (
     Context,
     compute_file_digests,
     parse_peak_rss,
+    read_cpu_seconds,
     read_peak_rss,
 )
 from benchmarks.report import Report
@@ -100,8 +101,11 @@ def _measure_block_writes(context: Context, report: Report, block_count: int, na
         started_at = time.perf_counter()
         for offset in range(_HEADER_BYTES, len(content), _BLOCK_BYTES):
             file.write(content[offset : offset + _BLOCK_BYTES])
+        write_seconds = time.perf_counter() - started_at
         os.fdatasync(file.fileno())
         report.add_sample("write and sync", "pailfs", time.perf_counter() - started_at, "s")
+        report.add_sample("write only", "pailfs", write_seconds, "s")
+        report.add_sample("mount CPU", "pailfs", read_cpu_seconds(mount.process.pid), "s")
         report.add_sample("peak RSS", "pailfs", read_peak_rss(mount.process.pid), "MiB")
         _report_traffic(context, report, "pailfs", name, 1)
     shutil.rmtree(context.get_cache_directory(name))
