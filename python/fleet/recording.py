@@ -26,11 +26,10 @@ class Fault:
     ended_at: float
 
     def affects_request(self, request: Record) -> bool:
-        """Return whether `request` overlaps the fault, or the freshness bound after it."""
+        """Return whether `request` arrived during the fault, or within 15 s after it."""
         return (
             request["process"] in self.processes
-            and request["ended_at"] > self.started_at
-            and request["arrived_at"] < self.ended_at + FRESHNESS_SECONDS
+            and self.started_at < request["arrived_at"] < self.ended_at + FRESHNESS_SECONDS
         )
 
 
