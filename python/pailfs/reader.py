@@ -5,7 +5,7 @@ import os
 import sys
 from collections.abc import Mapping, Sequence
 from types import FrameType
-from typing import Self
+from typing import NoReturn, Self
 
 import duckdb
 
@@ -88,6 +88,9 @@ class Reader:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("cannot pickle a Reader: call open_reader in each worker process")
 
     def _execute(
         self,

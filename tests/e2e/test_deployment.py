@@ -3,11 +3,13 @@
 import configparser
 import multiprocessing
 import os
+import pickle
 import shlex
 import shutil
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 import yaml
@@ -101,7 +103,8 @@ def test_terminated_reader_releases_its_lease_while_a_file_is_open(url, start_mo
     assert [lease["is_writer"] for lease in get_status(url)["leases"]] == [True]
     with pytest.raises(OSError, match="not connected"):
         os.read(descriptor, 5)
-    os.closerange(descriptor, descriptor + 1)
+    with suppress(OSError):
+        os.close(descriptor)
 
 
 def test_reader_terminates_during_an_outage(store, writer, start_mount):
@@ -134,3 +137,8 @@ def test_pool_workers_share_one_mount(writer, url, tmp_path, start_method):
     command = [sys.executable, tmp_path / "pool.py", url, start_method]
     assert run_program(*command, env=environment) == "1\n"
     wait_until(lambda: len(get_status(url)["leases"]) == 1)
+
+
+def test_pickling_a_reader_names_the_alternative(writer, open_reader):
+    with pytest.raises(TypeError, match="call open_reader in each worker"):
+        pickle.dumps(open_reader())

@@ -82,7 +82,10 @@ class Namespace:
     def stop_mount(self, signal_name):
         pid = self.get_mount_pid()
         self.run_script(f"kill -{signal_name} {pid}")
-        wait_until(lambda: not self.run_script(f"readlink /proc/{pid}/task/*/exe || true"))
+        # The FUSE descriptor is closed once the only remaining thread is a zombie. The first
+        # process of the namespace never reaps it.
+        script = f"grep -E '^(State|Threads):' /proc/{pid}/status"
+        wait_until(lambda: self.run_script(script) == "State:\tZ (zombie)\nThreads:\t1\n")
 
 
 @pytest.fixture
@@ -139,6 +142,7 @@ def test_mount_and_cache_are_private(namespace):
         "cat $XDG_CACHE_HOME/pailfs/pailfs.log",
     ]:
         assert "Permission denied" in namespace.run_script(script, uid=OTHER_UID, expected_code=1)
+    assert "Permission denied" in namespace.run_script("ls $MOUNTPOINT/", uid=0, expected_code=2)
     assert namespace.run_script("cat $MOUNTPOINT/latest/file") == "saved"
 
 
@@ -149,6 +153,8 @@ def test_allow_other_gives_other_users_access(namespace):
     mount_writer(namespace, "--allow-other")
     script = "printf ' twice' >>$MOUNTPOINT/latest/file; cat $MOUNTPOINT/latest/file"
     assert namespace.run_script(script, uid=OTHER_UID) == "saved twice"
+    namespace.run_script("pailfs unmount $MOUNTPOINT", uid=OTHER_UID)
+    assert namespace.count_mounts() == 0
 
 
 @pytest.mark.parametrize(
@@ -156,6 +162,7 @@ def test_allow_other_gives_other_users_access(namespace):
     [
         ("true", "--allow-other", "user_allow_other"),
         ("chmod 0600 /mnt/fuse", "", "/dev/fuse"),
+        ("chmod a-w /mnt/home", "--cache-dir /mnt/tmp/cache", "cannot create mountpoint"),
         ("install -d $MOUNTPOINT", "", "no write access"),
         ("mount --bind /dev/null $(command -v fusermount3)", "", "fusermount3"),
     ],
