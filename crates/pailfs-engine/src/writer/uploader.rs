@@ -29,11 +29,6 @@ impl StagedChunk {
         self.0.wait().await
     }
 
-    /// Whether both values came from the same call of `stage_chunk`.
-    pub fn is_same(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-
     /// Returns the content.
     pub async fn read_content(&self, volume: &Arc<Volume>) -> Result<Bytes> {
         let (chunk, object) = self.wait_for_location().await;

@@ -22,13 +22,7 @@ pub struct SnapshotDirectory {
 }
 
 impl SnapshotDirectory {
-    /// Shows the files of `snapshot`.
-    pub fn new(snapshot: Snapshot) -> Result<Self> {
-        let prefetcher = Arc::new(Prefetcher::new(snapshot.get_volume()));
-        Self::with_prefetcher(snapshot, prefetcher)
-    }
-
-    pub(super) fn with_prefetcher(snapshot: Snapshot, prefetcher: Arc<Prefetcher>) -> Result<Self> {
+    pub(super) fn new(snapshot: Snapshot, prefetcher: Arc<Prefetcher>) -> Result<Self> {
         let manifest = snapshot.get_manifest();
         let (version, namespace) = (manifest.sync_version, Namespace::decode(manifest)?);
         Ok(Self { version, namespace, snapshot: RwLock::new(Some(snapshot)), prefetcher })

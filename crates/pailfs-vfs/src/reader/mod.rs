@@ -136,10 +136,8 @@ impl SnapshotSet {
                 Ok(latest.directory.clone())
             }
             _ => {
-                let directory = Arc::new(SnapshotDirectory::with_prefetcher(
-                    snapshot,
-                    self.prefetcher.clone(),
-                )?);
+                let directory =
+                    Arc::new(SnapshotDirectory::new(snapshot, self.prefetcher.clone())?);
                 if let Some(superseded) = latest {
                     superseded.superseded_at = Some(self.volume.get_time());
                 }
