@@ -9,6 +9,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pailfs_engine::Snapshot;
 use pailfs_vfs::Namespace;
 use pailfs_vfs::transfer::Progress;
+use serde::Serialize;
 
 const PROGRESS_TEMPLATE: &str =
     "{msg} [{wide_bar}] {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
@@ -20,6 +21,11 @@ pub fn print_text(text: impl Display) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+/// Returns `value` as indented JSON, with a final newline.
+pub fn format_json(value: &impl Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("all map keys are strings or integers") + "\n"
 }
 
 /// Returns the number, total size and version of the files of `snapshot`, as text.

@@ -51,7 +51,7 @@ fn split_into_batches(
 impl Snapshot {
     /// Returns the chunks of `file_id`, in the order of their indexes.
     pub fn scan_file(&self, file_id: FileId) -> impl Stream<Item = Result<ChunkEntry>> {
-        let range = ChunkKey { file_id, index: 0 }..=ChunkKey { file_id, index: u64::MAX };
+        let range = ChunkKey { file_id, index: 0 }.get_range_to_file_end();
         let layers = &self.get_manifest().chunks.layers;
         stream_live_entries(Scan::new(self.get_volume(), layers, Some(range)))
     }

@@ -67,6 +67,13 @@ pub struct CacheMetrics {
     pub misses: u64,
 }
 
+impl CacheMetrics {
+    /// Returns the number of chunk reads: hits and misses.
+    pub fn count_reads(&self) -> u64 {
+        self.memory_hits + self.disk_hits + self.misses
+    }
+}
+
 pub(crate) struct ChunkCache {
     memory: MemoryCache<ContentHash, Bytes>,
     disk: Option<DiskCache>,

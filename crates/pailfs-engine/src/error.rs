@@ -75,4 +75,9 @@ impl Error {
     pub fn corrupt(key: &str, cause: impl ToString) -> Self {
         Self::Corrupt { key: key.to_owned(), cause: cause.to_string() }
     }
+
+    /// Creates a [`Error::Corrupt`] for `key`, which a manifest names and the bucket lacks.
+    pub fn report_missing_object(key: &str) -> Self {
+        Self::corrupt(key, "it is missing from the bucket")
+    }
 }

@@ -1,6 +1,7 @@
 //! Identifiers and counters.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,13 @@ pub struct ChunkKey {
     pub file_id: FileId,
     /// The position among the chunks of that file.
     pub index: u64,
+}
+
+impl ChunkKey {
+    /// Returns the range from this key to the last possible key of its file.
+    pub(crate) fn get_range_to_file_end(self) -> RangeInclusive<Self> {
+        self..=Self { index: u64::MAX, ..self }
+    }
 }
 
 /// What an immutable object holds.

@@ -6,29 +6,29 @@ use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
 pub(crate) const MANIFEST_KEY: &str = "manifest";
 pub(crate) const TAKEOVER_KEY: &str = "takeover";
 pub(crate) const LOG_PREFIX: &str = "logs/";
+const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
 
 impl ObjectId {
     /// Returns the object's key inside the volume.
     pub fn format_key(&self, volume_id: VolumeId) -> String {
-        let directory = match self.kind {
-            ObjectKind::Log => "logs",
-            ObjectKind::Table => "tables",
+        let prefix = match self.kind {
+            ObjectKind::Log => LOG_PREFIX,
+            ObjectKind::Table => TABLE_PREFIX,
         };
         let Self { epoch, writer_id, counter, .. } = self;
-        format!("{directory}/{volume_id}-{epoch:0>8}-{writer_id}-{counter:010}")
+        format!("{prefix}{volume_id}-{epoch:0>8}-{writer_id}-{counter:010}")
     }
 
     /// Returns the id whose key is exactly `key`, or `None` for any foreign object.
     pub fn parse_key(key: &str, volume_id: VolumeId) -> Option<Self> {
-        let (directory, name) = key.split_once('/')?;
-        let mut fields = name.split('-').skip(1);
+        let mut fields = key.split('-').skip(1);
         let id = Self {
             epoch: Epoch(fields.next()?.parse().ok()?),
             writer_id: WriterId(u64::from_str_radix(fields.next()?, 16).ok()?),
             counter: fields.next()?.parse().ok()?,
-            kind: if directory == "logs" { ObjectKind::Log } else { ObjectKind::Table },
+            kind: if key.starts_with(LOG_PREFIX) { ObjectKind::Log } else { ObjectKind::Table },
         };
         (id.format_key(volume_id) == key).then_some(id)
     }

@@ -160,9 +160,7 @@ impl Volume {
     ) -> Result<Bytes> {
         let key = id.format_key(self.get_id());
         match self.get_persistent_store(priority).get_range(&key, range).await {
-            Err(StoreError::NotFound(_)) => {
-                Err(Error::corrupt(&key, "it is missing from the bucket"))
-            }
+            Err(StoreError::NotFound(_)) => Err(Error::report_missing_object(&key)),
             Err(StoreError::InvalidRange(_)) => Err(Error::corrupt(&key, "it is truncated")),
             result => Ok(result?),
         }

@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use clap::Args;
 
 use crate::connection::connect_for_command;
-use crate::output::print_text;
+use crate::output::{format_json, print_text};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -23,7 +23,7 @@ pub async fn run_gc(arguments: Arguments) -> Result<()> {
     let report =
         connect_for_command(&arguments.url).await?.collect_garbage(arguments.dry_run).await?;
     if arguments.json {
-        return print_text(serde_json::to_string_pretty(&report)? + "\n");
+        return print_text(format_json(&report));
     }
     print_text(format_args!(
         "{} {} retired objects, {} orphaned objects and {} expired leases ({})\n\

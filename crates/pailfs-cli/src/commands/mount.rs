@@ -15,6 +15,7 @@ use tracing::Level;
 
 pub use super::mount_arguments::Arguments;
 use crate::connection::{connect_volume, parse_url};
+use crate::output::format_json;
 use crate::status::MountStatus;
 use crate::termination::TerminationSignals;
 use crate::{daemon, logging, metrics};
@@ -56,7 +57,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         role,
         spill_directory: cache_directory,
         render_status: Box::new(move |mount| {
-            MountStatus::collect(mount, &status_url).to_json().into()
+            format_json(&MountStatus::collect(mount, &status_url)).into()
         }),
         started_at: SystemTime::now(),
     });

@@ -7,7 +7,7 @@ use pailfs_engine::{NamedSnapshotInfo, SnapshotName};
 use serde_json::json;
 
 use crate::connection::connect_for_command;
-use crate::output::print_text;
+use crate::output::{format_json, print_text};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -65,7 +65,7 @@ fn print_snapshots(snapshots: &[NamedSnapshotInfo], as_json: bool) -> Result<()>
         }
     }
     if as_json {
-        print_text(format_args!("{:#}\n", json!(rows)))?;
+        print_text(format_json(&rows))?;
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use pailfs_engine::Options;
 use pailfs_fuse::{MountpointState, STATUS_FILE_NAME, inspect_mountpoint};
 
 use crate::connection::{connect_volume, parse_url};
-use crate::output::print_text;
+use crate::output::{format_json, print_text};
 use crate::status::{BucketStatus, MountStatus};
 
 /// A mount answers from memory, so one that takes longer is paused.
@@ -31,10 +31,10 @@ pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
         let volume = connect_volume(&url, Options::default(), None).await?;
         let status = BucketStatus::collect(&volume, &url.to_string()).await;
         let status = status.with_context(|| format!("cannot read {url}"))?;
-        if json { serde_json::to_string_pretty(&status)? + "\n" } else { status.to_string() }
+        if json { format_json(&status) } else { status.to_string() }
     } else {
         let status = read_mount_status(Path::new(&target)).await?;
-        if json { status.to_json() } else { status.to_string() }
+        if json { format_json(&status) } else { status.to_string() }
     };
     print_text(text)
 }

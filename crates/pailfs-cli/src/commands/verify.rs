@@ -6,7 +6,7 @@ use pailfs_engine::SnapshotName;
 use pailfs_vfs::transfer::{AffectedRange, VerifyReport, verify_files};
 
 use super::transfer_arguments::TransferArguments;
-use crate::output::{TransferBar, print_text};
+use crate::output::{TransferBar, format_json, print_text};
 use crate::session::run_with_snapshot;
 
 #[derive(Args)]
@@ -29,11 +29,7 @@ pub async fn run_verify(Arguments { url, snapshot, json, transfer }: Arguments) 
         Ok(verify_files(snapshot, &TransferBar::new("verifying")).await?)
     });
     let report = report.await.with_context(|| format!("cannot verify {url}"))?;
-    print_text(if json {
-        serde_json::to_string_pretty(&report)? + "\n"
-    } else {
-        format_report(&report)
-    })?;
+    print_text(if json { format_json(&report) } else { format_report(&report) })?;
     let damaged_count = report.damaged_objects.len();
     ensure!(damaged_count == 0, "{damaged_count} of {} objects are damaged", report.object_count);
     Ok(())

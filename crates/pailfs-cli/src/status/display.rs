@@ -88,8 +88,7 @@ impl Display for MountStatus {
         if let Some(seconds) = self.lease_listing_age_seconds {
             write_row(output, "lease list", format_args!("read {seconds} s ago"))?;
         }
-        let counts = &self.cache.counts;
-        let read_count = counts.memory_hits + counts.disk_hits + counts.misses;
+        let read_count = self.cache.counts.count_reads();
         let hit_percent = 100.0 * self.cache.hit_rate.unwrap_or(0.0);
         write_row(
             output,

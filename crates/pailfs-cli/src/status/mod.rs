@@ -100,8 +100,8 @@ pub struct CacheStatus {
 
 impl CacheStatus {
     fn new(counts: CacheMetrics) -> Self {
-        let hit_count = counts.memory_hits + counts.disk_hits;
-        let read_count = hit_count + counts.misses;
+        let read_count = counts.count_reads();
+        let hit_count = read_count - counts.misses;
         Self { counts, hit_rate: (read_count > 0).then(|| hit_count as f64 / read_count as f64) }
     }
 }
@@ -170,9 +170,5 @@ impl MountStatus {
             store: volume.get_store().get_metrics(),
             task_errors,
         }
-    }
-
-    pub fn to_json(&self) -> String {
-        serde_json::to_string_pretty(self).expect("all map keys are strings") + "\n"
     }
 }

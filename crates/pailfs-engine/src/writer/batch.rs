@@ -48,8 +48,7 @@ pub(super) async fn prepare_edit(
     }
 
     let (volume, store) = (&*state.volume, state.get_store(Priority::Foreground));
-    let to_range =
-        |(file_id, index)| ChunkKey { file_id, index }..=ChunkKey { file_id, index: u64::MAX };
+    let to_range = |(file_id, index)| ChunkKey { file_id, index }.get_range_to_file_end();
     let deleted_ranges = batch.truncations.into_iter().map(to_range).collect();
     let (chunk_layer, object_layer) = try_join(
         LayerBuilder::new(volume, &store, &state.allocator, deleted_ranges).finish(entries),

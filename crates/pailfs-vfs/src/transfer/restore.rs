@@ -46,7 +46,7 @@ impl RestoreSource {
                 if !source.is_stored(&source.snapshot, &chunk) {
                     let volume_id = source.snapshot.get_manifest().volume_id;
                     let key = chunk.location.object_id.format_key(volume_id);
-                    Err(pailfs_engine::Error::corrupt(&key, "it is missing from the bucket"))?;
+                    Err(pailfs_engine::Error::report_missing_object(&key))?;
                 }
             }
         }
