@@ -18,7 +18,7 @@ The last one was chosen: 0.2 ms is small beside dashboards of 5 to 15 ms. With t
 cursor costs 260 to 280 µs. I guessed that most of the 200 µs was parsing, and passed a parsed
 `Statement`: 197 µs against 202 µs, so that was removed.
 
-Creating an instance takes about 30 ms (160 threads on this machine), and closing one 9 ms. Both run on
+Creating an instance takes about 30 ms (160 threads on 32 cores), and closing one 9 ms. Both run on
 the background thread. A second thread that slept in 0.5 ms steps during twelve advances was delayed
 by at most 1.5 ms in eleven and 4.9 ms in one, so DuckDB releases the GIL for both.
 

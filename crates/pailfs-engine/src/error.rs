@@ -35,7 +35,7 @@ pub enum Error {
     /// There is no manifest under the URL.
     #[error("the volume does not exist: there is no manifest under its URL")]
     VolumeNotFound,
-    /// The manifest vanished, or is not a successor of the one read before. Permanent.
+    /// The manifest is missing, or is not a successor of the one read before. Permanent.
     #[error("the volume was deleted or replaced while in use: {0}")]
     VolumeReplaced(String),
     /// A new volume would share its prefix with other objects.

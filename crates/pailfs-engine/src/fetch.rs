@@ -117,7 +117,7 @@ impl Volume {
         drop(in_progress);
         started.sort_by_key(|download| download.chunk.location);
         for request in group_into_requests(&started, |download| download.chunk.location) {
-            // A task of its own, so that cancelling the first caller does not strand the others.
+            // A task of its own, so that cancelling the first caller does not affect the others.
             let task = self.clone().run_request(request.to_vec(), priority);
             self.store.get_platform().spawn_task(Box::pin(task));
         }

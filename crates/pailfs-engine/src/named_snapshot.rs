@@ -3,8 +3,8 @@
 //! Names are reused, so every write is conditional, and a request that lands late changes nothing:
 //!
 //! - A snapshot is stored as pending under a lease, and confirmed only if that lease was still
-//!   valid afterwards. A creator that stalls and dies cannot leave a usable snapshot whose objects
-//!   are gone.
+//!   valid afterwards. A creator that stalls and crashes cannot leave a usable snapshot whose
+//!   objects are deleted.
 //! - A delete writes a tombstone. A late DELETE could remove a newer snapshot of the same name.
 
 use std::fmt;

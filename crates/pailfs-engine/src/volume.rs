@@ -133,7 +133,7 @@ impl Volume {
         Ok((self.accept_manifest(Manifest::decode(MANIFEST_KEY, &object.body)?)?, object.etag))
     }
 
-    /// Reads the newest manifest. Without a lease, the objects that it refers to can vanish.
+    /// Reads the newest manifest. Without a lease, the objects that it refers to can be deleted.
     pub async fn read_manifest(&self) -> Result<(Manifest, ETag)> {
         self.decode_manifest(self.store.get(MANIFEST_KEY).await?)
     }

@@ -88,7 +88,7 @@ impl Limiter {
         }
         state.decreased_at = Some(now);
         let in_use = state.limit - self.semaphore.available_permits().min(state.limit);
-        // A stray error in light traffic must not slow down the next burst.
+        // An isolated error in light traffic must not slow down the next burst.
         let decrease = state.limit - (in_use / 2).max(state.limit / 8).max(MIN_LIMIT);
         state.limit -= decrease;
         state.excess_permits += decrease - self.semaphore.forget_permits(decrease);

@@ -32,7 +32,7 @@ pub fn is_database_header(header: &[u8]) -> bool {
     header.get(MAGIC_RANGE) == Some(b"DUCK")
 }
 
-/// Returns a field of the newer database header. It is noise in an encrypted file.
+/// Returns a field of the newer database header. It is ciphertext in an encrypted file.
 fn read_header_field(header: &[u8], field_offset: usize) -> Option<u64> {
     let read = |offset: usize| header.get(offset..)?.try_get_u64_le().ok();
     let newer =

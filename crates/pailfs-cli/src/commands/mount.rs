@@ -73,7 +73,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         daemon::report_ready(&log_file)?;
     }
 
-    // A file that is still open, or whose process has died, can be in the middle of a commit.
+    // A file that is still open, or whose process was killed, can be in the middle of a commit.
     let publish_files = tokio::select! {
         () = mount.wait_for_unmount_request() => true,
         () = mount.wait_until_unused(), if arguments.exit_when_unused => false,

@@ -44,8 +44,6 @@ fn format_report(report: &VerifyReport) -> String {
             text += &format!("  affects {file:?}, bytes {start}..{end}\n");
         }
     }
-    let verdict = if damaged_objects.is_empty() { "intact" } else { "damaged" };
-    text + &format!(
-        "version {version} is {verdict}: {chunk_count} chunks, {object_count} objects\n"
-    )
+    let state = if damaged_objects.is_empty() { "intact" } else { "damaged" };
+    text + &format!("version {version} is {state}: {chunk_count} chunks, {object_count} objects\n")
 }

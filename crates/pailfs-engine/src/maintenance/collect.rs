@@ -15,11 +15,11 @@ impl Maintenance {
         let (state, volume) = (&self.state, &self.state.volume);
         let store_time = volume.store.read_store_time().await?;
         let (mut retired, version) = {
-            let mut ledger = self.ledger.lock().await;
-            ledger.catalog.update(volume, state.get_snapshot().get_manifest()).await?;
+            let mut liveness = self.liveness.lock().await;
+            liveness.catalog.update(volume, state.get_snapshot().get_manifest()).await?;
             (
-                ledger.catalog.list_retired(),
-                ledger.catalog.version.min(state.version_pins.get_oldest_version()),
+                liveness.catalog.list_retired(),
+                liveness.catalog.version.min(state.version_pins.get_oldest_version()),
             )
         };
         let basis =
@@ -33,7 +33,7 @@ impl Maintenance {
         if !retired.is_empty() {
             tracing::info!(object_count = retired.len(), "deleted retired objects");
         }
-        self.ledger
+        self.liveness
             .lock()
             .await
             .deleted_objects
@@ -47,15 +47,15 @@ impl Maintenance {
         let mut clean_page_count = 0;
         while clean_page_count < MAX_CLEAN_PAGES {
             let mut page = volume.store.list_page("", round.sweep_cursor.take().as_ref()).await?;
-            let mut ledger = self.ledger.lock().await;
+            let mut liveness = self.liveness.lock().await;
             let pins = state.allocator.get_pins();
-            ledger.catalog.update(volume, state.get_snapshot().get_manifest()).await?;
+            liveness.catalog.update(volume, state.get_snapshot().get_manifest()).await?;
             // A failed writer drops the pins of a commit that may still land.
             state.check_failure()?;
             page.objects.retain(|object| {
-                volume.is_orphan(object, store_time, &ledger.catalog, |id| !pins.contains(id))
+                volume.is_orphan(object, store_time, &liveness.catalog, |id| !pins.contains(id))
             });
-            drop(ledger);
+            drop(liveness);
 
             let keys: Vec<String> = page.objects.into_iter().map(|object| object.key).collect();
             volume.store.delete(&keys).await?;

@@ -13,7 +13,7 @@ use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord, decode
 use crate::{ChunkKey, Result, Snapshot};
 
 /// Compaction starts when log objects exceed this multiple of their live bytes. The promised bound
-/// is 1.3; the rest is for the index, and for what dies between two rounds.
+/// is 1.3; the rest is for the index, and for chunks replaced between two rounds.
 const START_SPACE_RATIO: f64 = 1.24;
 /// It takes the sparsest objects until this multiple is reached. A lower one would copy more.
 const TARGET_SPACE_RATIO: f64 = 1.2;
@@ -21,8 +21,8 @@ const TARGET_SPACE_RATIO: f64 = 1.2;
 const MAX_LIVE_FRACTION: f64 = 0.8;
 /// An object is small below this fraction of the full size.
 const SMALL_OBJECT_DIVISOR: u64 = 16;
-/// Most small objects hold a write-ahead log and die at the next checkpoint, so they are merged
-/// only when there are many.
+/// Most small objects hold a write-ahead log and are retired at the next checkpoint, so they are
+/// merged only when there are many.
 const MAX_SMALL_OBJECTS: usize = 1024;
 /// Relocations are published in batches of this many buffers, which bounds their memory.
 const BUFFERS_PER_FLUSH: u64 = 64;
@@ -63,11 +63,11 @@ impl Maintenance {
 
     /// Returns the objects to compact, in the order in which they were written.
     async fn choose_objects(&self) -> Result<Vec<Candidate>> {
-        let mut ledger = self.ledger.lock().await;
+        let mut liveness = self.liveness.lock().await;
         let snapshot = self.state.get_snapshot();
         let manifest = snapshot.get_manifest();
-        ledger.catalog.update(&self.state.volume, manifest).await?;
-        let in_use = ledger.catalog.records.iter().filter(|(_, record)| record.live_bytes > 0);
+        liveness.catalog.update(&self.state.volume, manifest).await?;
+        let in_use = liveness.catalog.records.iter().filter(|(_, record)| record.live_bytes > 0);
         let in_use = in_use.map(|(&object_id, &record)| (object_id, record));
 
         // An older writer may not have uploaded its inline objects.
@@ -102,7 +102,7 @@ impl Maintenance {
         }
         Ok(chosen
             .into_iter()
-            .map(|object_id| (object_id, ledger.catalog.records[&object_id]))
+            .map(|object_id| (object_id, liveness.catalog.records[&object_id]))
             .collect())
     }
 

@@ -16,7 +16,7 @@ use pailfs_store::Priority;
 
 use super::liveness::ReferenceChanges;
 use super::merge::MergePlan;
-use super::{Ledger, Maintenance};
+use super::{LivenessState, Maintenance};
 use crate::format::{ChunkRef, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
 use crate::writer::{Edit, LogObject, PinSet};
 use crate::{ChunkKey, Error, Result};
@@ -41,15 +41,15 @@ impl Maintenance {
         max_delay: Duration,
     ) -> Result<()> {
         let (state, volume) = (&*self.state, &*self.state.volume);
-        let mut ledger = self.ledger.clone().lock_owned().await;
+        let mut liveness = self.liveness.clone().lock_owned().await;
         let pins = state.allocator.get_pins();
         let snapshot = state.get_snapshot();
         let manifest = snapshot.get_manifest();
-        ledger.catalog.update(volume, manifest).await?;
+        liveness.catalog.update(volume, manifest).await?;
 
         let mut references =
             ReferenceChanges::count_recent_layers(volume, &manifest.chunks).await?;
-        let Ledger { catalog, deleted_objects } = &mut *ledger;
+        let LivenessState { catalog, deleted_objects } = &mut *liveness;
         deleted_objects.retain(|object_id| catalog.contains(object_id));
         let mut records: RecordChanges = deleted_objects.iter().map(|&id| (id, None)).collect();
         let mut moved_chunks = BTreeMap::new();
@@ -65,17 +65,17 @@ impl Maintenance {
                     .or_insert_with(|| Some(self.uploader.seal_object(object).0));
             }
         }
-        self.update_records(&ledger, &references, &pins, &mut records)?;
+        self.update_records(&liveness, &references, &pins, &mut records)?;
         if records.is_empty() && manifest.chunks.get_recent_layers().is_empty() {
             return Ok(());
         }
 
         let chunk_count = manifest.usage.chunk_count.saturating_add_signed(references.chunk_count);
         let mut edit =
-            self.prepare_flush(&ledger, manifest, moved_chunks, records, chunk_count).await?;
+            self.prepare_flush(&liveness, manifest, moved_chunks, records, chunk_count).await?;
         edit.log_objects = relocations.into_iter().map(|relocation| relocation.object).collect();
         edit.max_delay = max_delay;
-        edit.guard = Some(Box::new(ledger));
+        edit.guard = Some(Box::new(liveness));
         drop(snapshot);
         state.publish(edit).await.map(drop)
     }
@@ -83,12 +83,12 @@ impl Maintenance {
     /// Adds the records that `references` change, and those of objects that can now be retired.
     fn update_records(
         &self,
-        ledger: &Ledger,
+        liveness: &LivenessState,
         references: &ReferenceChanges,
         pins: &PinSet,
         records: &mut RecordChanges,
     ) -> Result<()> {
-        let known = &ledger.catalog.records;
+        let known = &liveness.catalog.records;
         for (object_id, &change) in &references.live_bytes {
             let record =
                 records.get(object_id).copied().unwrap_or_else(|| known.get(object_id).copied());
@@ -119,13 +119,13 @@ impl Maintenance {
     /// Writes the merged layers of both indexes, and returns the edit that publishes them.
     async fn prepare_flush(
         &self,
-        ledger: &Ledger,
+        liveness: &LivenessState,
         manifest: &Manifest,
         moved_chunks: BTreeMap<ChunkKey, Option<ChunkRef>>,
         mut records: RecordChanges,
         chunk_count: u64,
     ) -> Result<Edit> {
-        let known = &ledger.catalog.records;
+        let known = &liveness.catalog.records;
         let mut chunk_plan = MergePlan::new(&manifest.chunks, moved_chunks.len(), chunk_count);
         let mut object_plan = MergePlan::new(&manifest.objects, records.len(), known.len() as u64);
         // A flush that only removes the records of deleted tables must retire no table. Deleting

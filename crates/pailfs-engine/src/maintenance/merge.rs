@@ -30,7 +30,7 @@ impl MergePlan {
             return Self(0..end);
         }
         let mut start = index.flushed_count;
-        // A layer that only deletes ranges counts as one entry, so that such layers do not pile up.
+        // A layer that only deletes ranges counts as one entry, so that such layers are merged too.
         let mut merged_count = count_entries(index.get_recent_layers()) + change_count as u64 + 1;
         while start > 0 && merged_count * SIZE_RATIO >= index.layers[start - 1].count_entries() {
             start -= 1;

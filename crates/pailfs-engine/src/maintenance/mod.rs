@@ -28,13 +28,14 @@ pub(crate) struct Maintenance {
     state: Arc<WriterState>,
     uploader: Arc<Uploader>,
     /// Locked for a whole flush, so that only one at a time replaces layers.
-    ledger: Arc<Mutex<Ledger>>,
+    liveness: Arc<Mutex<LivenessState>>,
     /// Locked for a whole round.
     round: Mutex<RoundState>,
 }
 
+/// The liveness records, and the deletes that they do not reflect yet.
 #[derive(Default)]
-struct Ledger {
+struct LivenessState {
     catalog: Catalog,
     /// Objects whose delete is confirmed, and whose record the next flush removes.
     deleted_objects: BTreeSet<ObjectId>,
@@ -52,7 +53,7 @@ impl Maintenance {
         let maintenance = Arc::new(Self {
             state: state.clone(),
             uploader: Uploader::new(state, Priority::Background, buffer_bytes),
-            ledger: Arc::default(),
+            liveness: Arc::default(),
             round: Mutex::default(),
         });
         state.volume.spawn_task(&state.shutdown, maintenance.clone().run_periodically());

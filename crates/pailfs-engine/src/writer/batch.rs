@@ -23,7 +23,7 @@ pub struct Batch {
     pub metadata: Bytes,
 }
 
-/// Log objects that fit the inline limit travel in the manifest while their own upload runs, so a
+/// Log objects that fit the inline limit are copied into the manifest while their upload runs, so a
 /// small sync takes one round trip. For others, this waits for the upload.
 pub(super) async fn prepare_edit(
     state: &Arc<WriterState>,

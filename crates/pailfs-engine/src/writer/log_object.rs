@@ -1,4 +1,4 @@
-//! A log object on its way to the store: open, sealed, stored.
+//! The states of a log object in the writer: open, sealed, stored.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};

@@ -71,7 +71,7 @@ impl WriterState {
         self.head.lock().0.clone()
     }
 
-    /// Fails the writer for good, and returns its first failure.
+    /// Fails the writer permanently, and returns its first failure.
     pub fn fail(&self, error: Error) -> Error {
         let failure = self.failure.get_or_init(|| {
             if !matches!(error, Error::Closed) {
@@ -162,7 +162,7 @@ impl Writer {
         self.state.check_failure()
     }
 
-    /// Fails the writer for good, because the caller can no longer vouch for its unsynced data.
+    /// Fails the writer permanently, because the caller's unsynced data may be inconsistent.
     pub fn fail(&self, error: Error) -> Error {
         self.state.fail(error)
     }

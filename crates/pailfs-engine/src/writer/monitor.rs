@@ -13,7 +13,7 @@ use crate::{Error, Result};
 
 /// How often a writer that has committed since the last check looks for a takeover notice.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
-/// Bounds what a notice can cost the incumbent, for example if its sender has died.
+/// Bounds what a notice can cost the incumbent, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 /// How often a writer that publishes nothing checks whether it has been fenced.
 const OWNERSHIP_INTERVAL: Duration = Duration::from_secs(5);
@@ -68,7 +68,7 @@ async fn watch_notices(state: Arc<WriterState>) {
     }
 }
 
-/// Only the committer can tell whether a write in flight has landed, so this leaves the verdict
+/// Only the committer can tell whether a write in flight has landed, so this leaves the result
 /// to it: the empty edit queues behind that write, and then fails.
 async fn watch_ownership(state: Arc<WriterState>) {
     loop {

@@ -19,7 +19,7 @@ use crate::format::{
 };
 use crate::{ChunkKey, Error, FileId, Result, Volume};
 
-/// A chunk that is on its way to the store, and that a batch can publish.
+/// A chunk that is queued for upload or stored, and that a batch can publish.
 #[derive(Clone)]
 pub struct StagedChunk(Arc<SetOnce<(ChunkRef, Arc<LogObject>)>>);
 

@@ -19,7 +19,7 @@ const MAX_GAP: u64 = 32;
 const MIN_STREAM_LENGTH: u64 = 8;
 /// A run this long without a gap is no column, and gets read-ahead beside parallel clients too.
 const MIN_SEQUENTIAL_LENGTH: u64 = 64;
-/// A client with this many reads in flight does its own read-ahead, and knows better.
+/// A client with this many reads in flight does its own read-ahead, which is more accurate.
 const MIN_PARALLEL_READ_COUNT: usize = 12;
 
 /// One read by a client.

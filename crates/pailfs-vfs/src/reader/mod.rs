@@ -153,8 +153,8 @@ impl SnapshotSet {
         }
     }
 
-    /// One forgotten reader must not grow the bucket without bound, so even a snapshot that is in
-    /// use is released in the end.
+    /// A file that is never closed must not grow the bucket without bound, so a superseded snapshot
+    /// is released after the lease validity even if it is in use.
     fn release_unused_snapshots(&self) {
         let (now, max_age) =
             (self.volume.get_time(), self.volume.get_options().get_lease_validity());

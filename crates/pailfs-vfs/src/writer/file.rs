@@ -129,7 +129,8 @@ impl WritableFile {
         Ok(())
     }
 
-    /// Writes `data` at `offset`. Waits only while the upload buffer is full.
+    /// Writes `data` at `offset`. Waits while the upload buffer is full, and for the current
+    /// content of a chunk that `data` covers only in part.
     pub async fn write_at(&self, offset: u64, mut data: Bytes) -> Result<()> {
         let end = offset.saturating_add(data.len() as u64);
         let write = async {
