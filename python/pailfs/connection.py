@@ -80,11 +80,11 @@ class Connection(_ConnectionBase):
             mount = self._instance.mount
             mount.explain_error(error)
             if isinstance(error, duckdb.FatalException) or mount.find_failure() is not None:
-                self._invalidate()
+                self._invalidate_instance()
             raise
         return self if result is self._connection else result
 
-    def _invalidate(self) -> None:
+    def _invalidate_instance(self) -> None:
         """Called when an error shows that the instance is permanently unusable."""
 
 

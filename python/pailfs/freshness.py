@@ -35,7 +35,7 @@ class Request:
     min_version: int
     max_staleness: float
 
-    def accepts(self, snapshot: Snapshot) -> bool:
+    def accepts_snapshot(self, snapshot: Snapshot) -> bool:
         """Returns True to use `snapshot`, or False to poll the bucket and advance.
 
         Raises StaleSnapshotError if `snapshot` is unacceptable and a poll cannot improve on it.

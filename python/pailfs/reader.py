@@ -38,7 +38,7 @@ class Cursor(Connection):
         """Returns a new connection on the same snapshot."""
         return Cursor(self._snapshot)
 
-    def _invalidate(self) -> None:
+    def _invalidate_instance(self) -> None:
         self._snapshot.is_valid = False
 
 

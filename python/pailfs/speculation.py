@@ -16,7 +16,7 @@ class SpeculativeOpen:
         self._is_taken = False
         # Not a daemon: interpreter shutdown must wait until the thread has left DuckDB.
         threading.Thread(
-            target=self._run, args=(open_version,), name="pailfs-open", daemon=False
+            target=self._run_open, args=(open_version,), name="pailfs-open", daemon=False
         ).start()
 
     def take_snapshot(self) -> Snapshot:
@@ -30,7 +30,7 @@ class SpeculativeOpen:
         if not self._is_taken:
             self._future.add_done_callback(_close_snapshot)
 
-    def _run(self, open_version: Callable[[int], Snapshot]) -> None:
+    def _run_open(self, open_version: Callable[[int], Snapshot]) -> None:
         try:
             self._future.set_result(open_version(self.version))
         except BaseException as error:

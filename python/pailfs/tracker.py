@@ -75,15 +75,15 @@ class SnapshotTracker:
         """Calls `create_cursor` with a snapshot that `request` accepts, and may wait for one."""
         self._last_request_at = request.arrived_at
         snapshot = self._current
-        if snapshot is not None and request.accepts(snapshot):
+        if snapshot is not None and request.accepts_snapshot(snapshot):
             with suppress(duckdb.ConnectionException):  # It was superseded and closed meanwhile.
                 return create_cursor(snapshot)
         with self._advance_lock:
             poll_count = 0
-            while (snapshot := self._current) is None or not request.accepts(snapshot):
+            while (snapshot := self._current) is None or not request.accepts_snapshot(snapshot):
                 if poll_count > 0:
                     time.sleep(POLL_RETRY_INTERVAL_SECONDS)
-                self._advance(request)
+                self._advance_snapshot(request)
                 poll_count += 1
             self._last_request_at = read_clock()
             return create_cursor(snapshot)
@@ -105,7 +105,7 @@ class SnapshotTracker:
             if self._mount is not None:
                 self._mount.release()
 
-    def _advance(self, request: Request | None, may_retry: bool = True) -> None:
+    def _advance_snapshot(self, request: Request | None, may_retry: bool = True) -> None:
         """Updates `_current` from the mount, after replacing the mount if it has failed."""
         if self._is_closed:
             raise duckdb.ConnectionException("the Reader is closed")
@@ -122,7 +122,7 @@ class SnapshotTracker:
         except (OSError, *STORAGE_ERRORS) as error:
             failure = self._mount.find_failure()
             if failure is not None and may_retry:
-                self._advance(request, may_retry=False)
+                self._advance_snapshot(request, may_retry=False)
             elif isinstance(error, OSError):
                 message = f"cannot open a snapshot of {self._options.url}: {failure or error}"
                 raise MountError(message) from error
@@ -209,7 +209,9 @@ class SnapshotTracker:
         if snapshot is not None:
             self._highest_version = snapshot.version
             if self._thread is None:
-                self._thread = threading.Thread(target=self._run, name="pailfs-reader", daemon=True)
+                self._thread = threading.Thread(
+                    target=self._run_checks, name="pailfs-reader", daemon=True
+                )
                 self._thread.start()
         self._wakeups.put(None)
 
@@ -218,7 +220,7 @@ class SnapshotTracker:
         if self._superseded:
             self._wakeups.put(None)
 
-    def _run(self) -> None:
+    def _run_checks(self) -> None:
         next_check_at = read_clock() + CHECK_INTERVAL_SECONDS
         while not self._is_closed:
             self._close_superseded()
@@ -239,7 +241,7 @@ class SnapshotTracker:
             self._replace_current(None)
             return CHECK_INTERVAL_SECONDS
         try:
-            self._advance(None)
+            self._advance_snapshot(None)
         except Exception as error:
             # A request repeats the attempt, and gets the error, once `_current` is too stale.
             if not self._is_closed:

@@ -10,7 +10,6 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING
-from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
@@ -83,7 +82,7 @@ class Store(StoreControl):
             else:
                 self._arguments += [f"--data-dir={directory}" for directory in directories]
             self.process, self.endpoint = start_emulator(self._arguments)
-            stack.callback(lambda: stop_process(self.process))
+            stack.callback(stop_process, self.process)
             self.s3 = self.create_s3_client(None)
             stack.callback(self.s3.close)
             # The client retries while MinIO starts, and an earlier attempt can have been applied.
@@ -95,17 +94,9 @@ class Store(StoreControl):
     def __exit__(self, *exception_info: object) -> None:
         self._exit_stack.close()
 
-    def restart_emulator(self) -> None:
-        """Kills the emulator and starts it on the same ports. Faults and counters are reset."""
-        stop_process(self.process)
-        listen_argument = f"--listen={urlsplit(self.endpoint).netloc}"
-        self.process, _ = start_emulator([*self._arguments, listen_argument])
-        for client_name, endpoint in self._client_endpoints.items():
-            self._add_listener(client_name, urlsplit(endpoint).port or 0)
-
-    def _add_listener(self, client_name: str | None, port: int) -> str:
+    def _add_listener(self, client_name: str | None) -> str:
         result = self.send_command(
-            "add_listener", client=client_name, port=port, bypass=client_name is None
+            "add_listener", client=client_name, port=0, bypass=client_name is None
         )
         return str(result["endpoint"])
 
@@ -117,7 +108,7 @@ class Store(StoreControl):
         """Returns the endpoint of `client_name`. That of None bypasses faults and counters."""
         with self._endpoint_lock:
             if client_name not in self._client_endpoints:
-                self._client_endpoints[client_name] = self._add_listener(client_name, 0)
+                self._client_endpoints[client_name] = self._add_listener(client_name)
             return self._client_endpoints[client_name]
 
     def get_environment(self, client_name: str = "default") -> dict[str, str]:

@@ -11,11 +11,12 @@ import urllib.request
 from collections.abc import Sequence
 from pathlib import Path
 
+from testkit.mount import REPOSITORY_ROOT
+
 ACCESS_KEY = "emulator"
 SECRET_KEY = "emulator-secret"
 REGION = "us-east-1"
 
-_REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 _MINIO_START_TIMEOUT = 60.0
 
 # Loopback requests must not go through a proxy that the environment configures.
@@ -23,7 +24,7 @@ HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def _find_binary(variable: str, default: str, install_command: str) -> Path:
-    path = Path(os.environ.get(variable, _REPOSITORY_ROOT / default))
+    path = Path(os.environ.get(variable, REPOSITORY_ROOT / default))
     if not path.is_file():
         raise FileNotFoundError(f"{path} does not exist: run `{install_command}` or set {variable}")
     return path

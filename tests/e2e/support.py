@@ -10,6 +10,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+FRESHNESS_BOUND_SECONDS = 15
+
 
 def wait_until(condition, timeout=60.0):
     """Returns the first true result of `condition`, or fails after `timeout` seconds."""

@@ -9,6 +9,7 @@ import duckdb
 import pytest
 
 import pailfs
+from e2e.commands import list_log_keys
 from e2e.support import (
     count_rows,
     find_mount_processes,
@@ -126,8 +127,7 @@ def flip_bytes(content, offsets):
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
 def test_damaged_object(store, volume, open_reader, tmp_path, damage):
-    sizes = store.list_objects("volume/logs/")
-    key = max(sizes, key=sizes.get)
+    key = list_log_keys(store)[0]
     content = store.get_object(key)
     if damage == "flip":
         store.put_object(key, flip_bytes(content, [len(content) // 2]))

@@ -9,9 +9,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import pailfs
-from e2e.support import count_rows, get_mount_pid, get_mountpoint, list_open_snapshots, wait_until
-
-FRESHNESS_BOUND_SECONDS = 15
+from e2e.support import (
+    FRESHNESS_BOUND_SECONDS,
+    count_rows,
+    get_mount_pid,
+    get_mountpoint,
+    list_open_snapshots,
+    wait_until,
+)
 
 
 def test_results_stay_valid_while_the_reader_advances(writer, open_reader):

@@ -4,14 +4,12 @@ import math
 import os
 
 from e2e.support import wait_until
-from testkit.mount import run_pailfs
 
-FRESHNESS_BOUND_SECONDS = 15
 NO_CACHE_OPTIONS = ("--cache-size=0", "--memory-limit=16MiB")
 FREQUENT_MAINTENANCE_OPTIONS = ("--maintenance-interval=500ms",)
 
-# Generation g rewrites each table whose period divides g. The blocks of one checkpoint therefore
-# die at different times, which leaves sparse objects for compaction.
+# Generation g rewrites each table whose period divides g. The blocks of one checkpoint are
+# replaced at different times, which leaves sparse objects for compaction.
 TABLE_PERIODS = range(1, 7)
 FULL_REWRITE_PERIOD = math.lcm(*TABLE_PERIODS)
 ROW_COUNT = 60_000
@@ -59,11 +57,6 @@ def list_keys(store, prefix):
 def count_log_reads(store, client_name):
     """A writer whose cache holds the whole database reads log objects only to compact them."""
     return store.count_requests(client=client_name, operation="GetObject", key_contains="logs/")
-
-
-def collect_garbage(url):
-    result = run_pailfs("gc", url)
-    assert result.returncode == 0, result.stderr
 
 
 def wait_for_fault_or_reply(rule, client):

@@ -8,15 +8,14 @@ from contextlib import contextmanager
 
 import pytest
 
-from e2e.support import wait_until
+from e2e.commands import run_successfully
+from e2e.support import FRESHNESS_BOUND_SECONDS, wait_until
 from reports.sql_client import DATABASE_NAME, QueryError
 from reports.support import (
     FREQUENT_MAINTENANCE_OPTIONS,
-    FRESHNESS_BOUND_SECONDS,
     FULL_REWRITE_PERIOD,
     NO_CACHE_OPTIONS,
     build_generation_commit,
-    collect_garbage,
     count_log_reads,
     list_keys,
     read_generation,
@@ -102,7 +101,7 @@ def test_slow_uploads_are_not_collected(store, url, start_writer, start_mount, i
             rule.wait_until_triggered(timeout=60)
             time.sleep(UPLOAD_DELAY_SECONDS)
 
-    with repeat_in_background(lambda: collect_garbage(url), read_head):
+    with repeat_in_background(lambda: run_successfully("gc", url), read_head):
         # The new writer has no client yet, so these uploads belong to compaction.
         log_rule = hold_puts("delay_response", "logs/")
         options = FREQUENT_MAINTENANCE_OPTIONS + SHORTEST_LEASE_OPTIONS
@@ -123,7 +122,7 @@ def test_slow_uploads_are_not_collected(store, url, start_writer, start_mount, i
         creator.send_query(f"{build_generation_commit(6, row_count)}; CHECKPOINT")
         release_after_delay(log_rule)
         creator.receive_rows()
-    collect_garbage(url)
+    run_successfully("gc", url)
     read_head()
     assert observed_generations == sorted(observed_generations)
     assert set(observed_generations) == {5, 6}

@@ -5,11 +5,11 @@ import time
 
 import pytest
 
+from e2e.commands import run_successfully
 from e2e.support import read_bucket, wait_until, write_file
 from reports.sql_client import QueryError
 from reports.support import (
     FREQUENT_MAINTENANCE_OPTIONS,
-    collect_garbage,
     list_keys,
     wait_for_fault_or_reply,
 )
@@ -62,7 +62,7 @@ def test_collection_does_not_unfence_a_paused_writer(
             inherited_counts = count_rows_by_label(new_client)
             new_client.run_query(f"{build_insert('new', 1)}; CHECKPOINT")
             wait_until(lambda keys=old_keys: keys - list_keys(store, "logs/"))
-            collect_garbage(url)
+            run_successfully("gc", url)
             old_mount.resume()
 
         # The paused PUT can be a background upload that follows the statement's last sync.

@@ -8,10 +8,10 @@ from pathlib import Path
 import duckdb
 import pytest
 
+from e2e.support import FRESHNESS_BOUND_SECONDS
 from reports.sql_client import DATABASE_NAME, QueryError, get_package_directory
 from reports.support import (
     FREQUENT_MAINTENANCE_OPTIONS,
-    FRESHNESS_BOUND_SECONDS,
     NO_CACHE_OPTIONS,
     read_generation,
     read_without_page_cache,
