@@ -20,8 +20,8 @@ use crate::{DiskCache, Options};
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
 const HOT_FRACTION: f64 = 0.7;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
-/// A slow disk slows inserts down; a stalled one is skipped.
-const DISK_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read or an insert that waits longer than this continues without the disk cache.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct SizeWeighter;
@@ -123,7 +123,7 @@ impl ChunkCache {
 
     async fn get_from_disk(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
         let disk = self.disk.as_ref()?;
-        let content = disk.get(to_disk_key(hash)).await?;
+        let content = timeout(DISK_TIMEOUT, disk.get(to_disk_key(hash))).await.ok()??;
         if ContentHash::compute(volume_id, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
             disk.remove(to_disk_key(hash));
@@ -140,9 +140,7 @@ impl ChunkCache {
     /// Queues a write to the disk cache. Waits only while the queue is full.
     pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes) {
         if let Some(disk) = &self.disk {
-            timeout(DISK_QUEUE_TIMEOUT, disk.insert(to_disk_key(hash), content))
-                .await
-                .unwrap_or(());
+            timeout(DISK_TIMEOUT, disk.insert(to_disk_key(hash), content)).await.unwrap_or(());
         }
     }
 
