@@ -68,8 +68,14 @@ impl Lease {
 
     /// Raises the lease to the oldest version in use, and records the outcome.
     pub async fn renew(&self) {
-        let policy = RetryPolicy::persist_for(self.volume.options.get_lease_renewal_interval());
+        let interval = self.volume.options.get_lease_renewal_interval();
         let _guard = self.write_lock.lock().await;
+        // A redundant PUT right after `acquire` could land after the DELETE of an early `release`.
+        let last_sent_at = self.current.lock().map(|(_, sent_at)| sent_at);
+        if last_sent_at.is_some_and(|sent_at| self.volume.get_time() - sent_at < interval / 2) {
+            return;
+        }
+        let policy = RetryPolicy::persist_for(interval);
         let outcome = self.write_record(&self.volume.store.with_retry_policy(policy)).await;
         self.volume.record_outcome("lease", &outcome);
     }

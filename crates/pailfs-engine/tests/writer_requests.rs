@@ -1,4 +1,4 @@
-//! A takeover notice pauses the incumbent writer once, even if the writer cannot delete it.
+//! A writer's background requests: takeover notices and lease renewals.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -49,12 +49,26 @@ impl Backend for NoDeleteBackend {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn each_undeletable_notice_pauses_one_commit() {
+async fn open_writer() -> (Store, Writer) {
     let backend = Arc::new(NoDeleteBackend::default());
     let store = Store::new(backend, Arc::new(SystemPlatform::default()));
     let volume = Volume::new(store.clone(), Options::default(), None, "incumbent".into());
-    let writer = Writer::open(&volume).await.unwrap();
+    (store, Writer::open(&volume).await.expect("the backend applies conditions"))
+}
+
+/// A second PUT could land after the DELETE of a writer that closes early, and restore the lease.
+#[tokio::test(start_paused = true)]
+async fn first_lease_is_written_once() {
+    let (store, writer) = open_writer().await;
+    writer.wait_for_lease().await.unwrap();
+    let uploaded_bytes = store.get_metrics().uploaded_bytes;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(store.get_metrics().uploaded_bytes, uploaded_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_undeletable_notice_pauses_one_commit() {
+    let (store, writer) = open_writer().await;
     for nonce in 0..2 {
         let notice = TakeoverNotice { epoch: Epoch(1), nonce, pause: PAUSE };
         store.put("takeover", notice.encode()).await.unwrap();
