@@ -1,0 +1,50 @@
+# Design review
+
+One review, by a reader who had not written the code. The six product crates and most of
+`python/pailfs` were read line by line against the invariants and the five promises. The tests,
+benchmarks and tools were checked by search only: repeats, unused names and dependencies, function
+length and vocabulary.
+
+## Bugs
+
+None of them gave a wrong answer in a run. Reading found no counterexample in the commit, fencing,
+flush, collection or snapshot protocols.
+
+| Bug | Interleaving | Fix | Evidence |
+|---|---|---|---|
+| A panic ended only its task | A download task panics, its entry stays in progress, and each read of that chunk waits forever. Or a write panics between two chunks, unwinding releases its lock, and the next sync publishes half of it | A panic hook ends the process | No reachable panic was found. A test panics in a background task of a child process |
+| One takeover notice paused a writer indefinitely | A newcomer writes the notice and crashes. The incumbent pauses, fails to delete the notice, and reads it again after its next commit | The incumbent remembers the notice; each notice has its own nonce | 19 pauses in 100 commits before, 1 after |
+| A stalled cache disk blocked reads | A read finds its chunk in the disk index, and waits for `pread` with no timeout | After 2 s, the read goes to the bucket | With the cache on a paused file system, a read had no answer after 60 s; the test now passes |
+| An interrupted `restore` left its lease | The command stores its lease, the renewal task sends a second PUT at once, and that lands after the DELETE. The next `restore` reports a running writer for 40 minutes | No renewal within half an interval of the last write | An existing test failed once under load. A new test confirms the second PUT; that it caused this failure is inferred |
+
+For the panic, `panic = "abort"` was the alternative. The hook was chosen because it leaves the test
+tools' profile alone, and writes no core file with cached data and credentials. Guards on each shared
+value were rejected: each new task would need one, and a crash is the failure that is already tested.
+
+Two suspicions were wrong. Each `Duration` subtraction on the monotonic clock reads the clock after
+the value that it subtracts, so none can underflow. A log on a full disk cannot panic, because the
+subscriber's layer ignores write errors by default.
+
+## Design
+
+- **Written once:** signal handling, JSON output, the key range to a file's end, the key prefixes, the
+  error for a missing object and the number of cache reads; in the tests, the freshness bound, the
+  repository root, the `gc` call and the choice of the largest log object.
+- **Removed:** `StagedChunk::is_same`, the public constructor of `SnapshotDirectory`,
+  `Store.restart_emulator`, and the `tracing` dependency of `pailfs-vfs`.
+- **Renamed:** `Ledger` to `LivenessState`, and five one-word Python methods. About 20 comments lost a
+  metaphor. One was false: a write also waits for a chunk that it covers in part.
+- No function exceeds 70 lines, and no file 420.
+
+## Left as it is
+
+| Finding | Why |
+|---|---|
+| A periodic renewal that is in flight at a close can still land after the DELETE | The window is one round trip a minute, and the lease only protects more. `--fence-writer` overrides it |
+| A reader whose second manifest read fails leaves its lease to expire | The store is failing at that moment, so a DELETE would mostly delay the error |
+| While every flush fails, as with a damaged table, each sync adds a layer to the manifest | The status reports it. Failing syncs instead would stop ingest that is still durable |
+| A foreground read can join a prefetch that is queued at background priority | It costs time only, and a change needs a measurement |
+| With a stalled cache disk, each read of a cached chunk takes 2 s longer and leaves a queued job, and an unmount waits for queued writes | Disabling the cache needs a rule for enabling it again |
+| A kill that arrives before a waiting read is registered does not end that read | The read still ends with its reply or the sync timeout |
+| The remaining 24 textual repeats | They are trait signatures, constants, argument lists and test set-up |
+| `adapter.rs` has 419 lines | It is one trait implementation, and mostly signatures |
