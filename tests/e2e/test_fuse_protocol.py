@@ -45,11 +45,14 @@ def test_process_can_be_killed_while_its_read_waits(blocked_read, signal_number)
     assert blocked_read.wait(20) == -signal_number
 
 
-# On a reader, the process waits in the page cache, where only the kernel can wake it. The kernel
-# does so for SIGTERM only if no other signal is pending.
 @pytest.mark.parametrize(
     ("blocked_read", "signal_number"),
-    [("writer", signal.SIGKILL), ("writer", signal.SIGTERM), ("reader", signal.SIGKILL)],
+    [
+        ("writer", signal.SIGKILL),
+        ("writer", signal.SIGTERM),
+        ("reader", signal.SIGKILL),
+        ("reader", signal.SIGTERM),
+    ],
     indirect=["blocked_read"],
 )
 def test_process_can_be_killed_after_a_handled_signal(blocked_read, signal_number):

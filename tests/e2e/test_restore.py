@@ -93,7 +93,6 @@ def test_only_changed_chunks_are_copied(store, url, snapshot_content, start_moun
     assert "256.0 KiB copied" in run_successfully("restore", url, "old")
     uploads = store.get_counters(client="default", key_contains="logs")
     assert sum(row.request_bytes for row in uploads) < 4 * CHUNK_BYTES
-    # The reader has the changed file in its page cache.
     assert (reader.mountpoint / "refresh/x.duckdb").read_bytes() == snapshot_content
 
 

@@ -93,7 +93,7 @@ impl Adapter {
         get_child: impl FnOnce(&Mount, Node, &str) -> FuseResult<Node>,
     ) -> FuseResult<FileAttr> {
         let (mount, parent) = (self.get_mount(), self.get_node(parent)?);
-        mount.register_child(parent, get_child(mount, parent, decode_name(name)?)?)
+        mount.register_node(get_child(mount, parent, decode_name(name)?)?)
     }
 
     fn remove_child(&self, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
-use pailfs_vfs::{FileRecord, SnapshotDirectory, SnapshotSet, WritableFile};
+use pailfs_vfs::{FileRecord, SnapshotDirectory, WritableFile};
 
 use crate::error::FuseResult;
 use crate::inodes::{ControlFile, Node};
@@ -20,8 +20,8 @@ pub(crate) enum Handle {
     /// The content at the time of the open.
     Control(ControlFile, Bytes),
     Writable(WritableFile),
-    /// Keeps every snapshot retained that the open may have come through. The last is the newest.
-    Snapshot(FileRecord, Arc<[Arc<SnapshotDirectory>]>),
+    /// Keeps the snapshot retained.
+    Snapshot(FileRecord, Arc<SnapshotDirectory>),
     Spill(Arc<File>),
 }
 
@@ -29,8 +29,9 @@ impl Handle {
     pub fn get_open_flags(&self) -> FopenFlags {
         match self {
             Self::Directory(_) => FopenFlags::empty(),
-            // The content of this inode never changes, so the kernel serves repeated reads.
-            Self::Snapshot(..) => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+            // With the page cache, the kernel would read ahead into blocks that no one needs, and
+            // a read would wait for them. See journal/prefetch.md.
+            Self::Snapshot(..) => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH,
             // The page cache would split a block's write, and let a sync publish a part of it.
             _ => FopenFlags::FOPEN_DIRECT_IO,
         }
@@ -66,8 +67,8 @@ impl Mount {
                 Handle::Control(ControlFile::Shutdown, error.into())
             }
             _ if is_writing => return Err(Errno::EROFS.into()),
-            (Node::SnapshotFile(file), Role::Reader(snapshots)) => {
-                self.open_snapshot_file(number, file, snapshots)?
+            (Node::SnapshotFile(version, file), Role::Reader(snapshots)) => {
+                Handle::Snapshot(file, self.record_read_error(snapshots.get_snapshot(version))?)
             }
             (Node::Control(file @ ControlFile::Status), _) => {
                 Handle::Control(file, (self.config.render_status)(self).into())
@@ -90,21 +91,6 @@ impl Mount {
         })
     }
 
-    fn open_snapshot_file(
-        &self,
-        number: INodeNo,
-        file: FileRecord,
-        snapshots: &SnapshotSet,
-    ) -> FuseResult<Handle> {
-        let versions = self.inodes.lock().list_recent_snapshots(number);
-        let directories: Arc<[_]> =
-            versions.iter().filter_map(|&version| snapshots.get_snapshot(version).ok()).collect();
-        if directories.is_empty() {
-            return Err(Errno::EIO.into());
-        }
-        Ok(Handle::Snapshot(file, directories))
-    }
-
     pub(crate) async fn read_file(
         &self,
         handle: Handle,
@@ -112,9 +98,8 @@ impl Mount {
         length: usize,
     ) -> FuseResult<Vec<Bytes>> {
         match handle {
-            Handle::Snapshot(file, directories) => {
-                let newest = directories.last().ok_or(Errno::EIO)?;
-                Ok(self.record_read_error(newest.read_at(&file, offset, length).await)?)
+            Handle::Snapshot(file, directory) => {
+                Ok(self.record_read_error(directory.read_at(&file, offset, length).await)?)
             }
             Handle::Writable(file) => {
                 Ok(self.record_read_error(file.read_at(offset, length).await)?)

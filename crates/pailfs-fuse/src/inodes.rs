@@ -1,7 +1,6 @@
 //! What an inode number stands for, for as long as the kernel remembers it.
 
-use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
+use std::collections::HashMap;
 
 use fuser::{Errno, FileType, INodeNo};
 use pailfs_engine::{FileId, Version};
@@ -14,9 +13,6 @@ pub const STATUS_FILE_NAME: &str = "status.json";
 /// The unlisted file in a mount's root that ends the mount when it is opened for writing. It
 /// then reads as the error of the final sync, or as empty.
 pub const SHUTDOWN_FILE_NAME: &str = ".shutdown";
-
-/// An `open` follows its lookup within one system call. This is far longer than that takes.
-const LOOKUP_WINDOW: Duration = Duration::from_secs(2);
 
 /// A generated file in the root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -44,9 +40,7 @@ pub(crate) enum Node {
     Container,
     Directory(DataDirectory),
     WriterFile(FileId),
-    /// All snapshots in which a file has the same content share one inode for it, and with that
-    /// the kernel's page cache.
-    SnapshotFile(FileRecord),
+    SnapshotFile(Version, FileRecord),
     SpillDirectory(u64),
     SpillFile(u64),
 }
@@ -58,9 +52,10 @@ impl Node {
                 FileType::Directory
             }
             Self::LatestLink | Self::RefreshLink => FileType::Symlink,
-            Self::Control(_) | Self::WriterFile(_) | Self::SnapshotFile(_) | Self::SpillFile(_) => {
-                FileType::RegularFile
-            }
+            Self::Control(_)
+            | Self::WriterFile(_)
+            | Self::SnapshotFile(..)
+            | Self::SpillFile(_) => FileType::RegularFile,
         }
     }
 }
@@ -68,8 +63,6 @@ impl Node {
 struct Inode {
     node: Node,
     lookup_count: u64,
-    /// When the inode was last looked up in each snapshot.
-    snapshot_lookups: BTreeMap<Version, Duration>,
 }
 
 pub(crate) struct InodeTable {
@@ -82,7 +75,7 @@ impl Default for InodeTable {
     fn default() -> Self {
         let mut table =
             Self { inodes: HashMap::new(), numbers: HashMap::new(), next_number: INodeNo::ROOT.0 };
-        table.add_lookup(Node::Root, None);
+        table.add_lookup(Node::Root);
         table
     }
 }
@@ -96,32 +89,15 @@ impl InodeTable {
         self.numbers.get(node).copied()
     }
 
-    /// Counts a reference by the kernel. `origin` is the snapshot and the time of the lookup.
-    pub fn add_lookup(&mut self, node: Node, origin: Option<(Version, Duration)>) -> INodeNo {
+    /// Counts a reference by the kernel.
+    pub fn add_lookup(&mut self, node: Node) -> INodeNo {
         let number = *self.numbers.entry(node).or_insert_with(|| {
             self.next_number += 1;
             INodeNo(self.next_number - 1)
         });
-        let inode = self.inodes.entry(number).or_insert(Inode {
-            node,
-            lookup_count: 0,
-            snapshot_lookups: BTreeMap::new(),
-        });
+        let inode = self.inodes.entry(number).or_insert(Inode { node, lookup_count: 0 });
         inode.lookup_count += 1;
-        if let Some((version, now)) = origin {
-            inode.snapshot_lookups.retain(|_, time| now.saturating_sub(*time) < LOOKUP_WINDOW);
-            inode.snapshot_lookups.insert(version, now);
-        }
         number
-    }
-
-    /// Returns the snapshots through which an `open` of a shared inode may have come, oldest
-    /// first. The request does not say, but names in a snapshot are never cached, so each `open`
-    /// follows a lookup.
-    pub fn list_recent_snapshots(&self, number: INodeNo) -> Vec<Version> {
-        self.inodes
-            .get(&number)
-            .map_or(Vec::new(), |inode| inode.snapshot_lookups.keys().copied().collect())
     }
 
     /// Drops `count` references, and returns the node if they were the last.

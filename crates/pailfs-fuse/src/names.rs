@@ -66,7 +66,7 @@ impl Mount {
                     .namespace
                     .files
                     .iter()
-                    .map(|(name, file)| (name.clone(), Node::SnapshotFile(*file)))
+                    .map(|(name, file)| (name.clone(), Node::SnapshotFile(version, *file)))
                     .collect()
             }
             (Node::SpillDirectory(_), _) => Vec::new(),
@@ -98,16 +98,10 @@ impl Mount {
         }
     }
 
-    /// Gives the kernel a reference to `node`, a child of `parent`, and returns its attributes.
-    pub(crate) fn register_child(&self, parent: Node, node: Node) -> FuseResult<FileAttr> {
+    /// Gives the kernel a reference to `node`, and returns its attributes.
+    pub(crate) fn register_node(&self, node: Node) -> FuseResult<FileAttr> {
         let attributes = self.get_attributes(INodeNo(0), node)?;
-        let origin = match parent {
-            Node::Directory(DataDirectory::Snapshot(version)) => {
-                Some((version, self.get_volume().get_time()))
-            }
-            _ => None,
-        };
-        Ok(FileAttr { ino: self.inodes.lock().add_lookup(node, origin), ..attributes })
+        Ok(FileAttr { ino: self.inodes.lock().add_lookup(node), ..attributes })
     }
 
     pub(crate) fn get_attributes(&self, number: INodeNo, node: Node) -> FuseResult<FileAttr> {
@@ -115,7 +109,7 @@ impl Mount {
             (file.size, UNIX_EPOCH + Duration::from_secs(file.modified_at.into()))
         };
         let (size, time) = match (node, self.get_role()) {
-            (Node::SnapshotFile(file), _) => describe(file),
+            (Node::SnapshotFile(_, file), _) => describe(file),
             (Node::WriterFile(file_id), Role::Writer(directory)) => {
                 describe(directory.get_record(file_id)?)
             }

@@ -152,7 +152,11 @@ impl Prefetcher {
         }
         match first_poll {
             Poll::Ready(result) => result,
-            Poll::Pending => read.await,
+            Poll::Pending => {
+                let result = read.await;
+                self.state.lock().read_around.record_miss_end(self.volume.get_time());
+                result
+            }
         }
     }
 

@@ -12,8 +12,7 @@ use pailfs_engine::FileId;
 /// How many interleaved streams are followed.
 const MAX_STREAM_COUNT: usize = 64;
 const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
-/// A read this many chunks from the end of a stream continues it. Scans skip other columns, and
-/// the kernel skips what it has cached.
+/// A read this many chunks from the end of a stream continues it. Scans skip other columns.
 const MAX_GAP: u64 = 32;
 /// A few reads near each other are common in an index, so shorter streams get no read-ahead.
 const MIN_STREAM_LENGTH: u64 = 8;

@@ -10,7 +10,7 @@ use crate::FileRecord;
 const MAX_TRUSTED_READ_COUNT: usize = 1024;
 /// Such hints are followed once clients have read this many of them.
 const CONFIRMING_READ_COUNT: usize = 4;
-/// A longer `written` list is followed only if clients read half of the previous one.
+/// A longer `written` list is followed only if clients read half as many of the previous one.
 const MAX_TRUSTED_WRITTEN_COUNT: usize = 128;
 
 /// The progress on the hints of one file.
@@ -50,11 +50,11 @@ impl HintSelection {
             indexes.extend(read);
         }
         if hints.written != self.written {
-            let was_useful = self.unread_written.len() * 2 < self.written.list_indexes().count();
+            let read_count = self.written.list_indexes().count() - self.unread_written.len();
             self.written = hints.written.clone();
             self.unread_written = self.written.list_indexes().collect();
             if include_written
-                && (was_useful || self.unread_written.len() <= MAX_TRUSTED_WRITTEN_COUNT)
+                && self.unread_written.len() <= MAX_TRUSTED_WRITTEN_COUNT.max(read_count * 2)
             {
                 indexes.extend(&self.unread_written);
             }
@@ -113,7 +113,7 @@ mod tests {
             written.take(read_count).for_each(|index| drop(selection.record_read(&file, index)));
             selected.len()
         };
-        assert_eq!(run_checkpoint(1, 0..100, 10), 100);
+        assert_eq!(run_checkpoint(1, 0..100, 100), 100);
         assert_eq!(run_checkpoint(2, 100..400, 200), 0);
         assert_eq!(run_checkpoint(3, 400..700, 10), 300);
         assert_eq!(run_checkpoint(4, 700..1000, 0), 0);
