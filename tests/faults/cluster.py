@@ -120,9 +120,10 @@ class Cluster:
         reader.wait_for_record("open")
         return reader
 
-    def start_readers(self):
+    def start_readers(self, *arguments):
         """Starts the clients `sql`, which uses ATTACH, and `api`, which uses the Python API."""
-        return [self.start_reader("sql", mount=self.start_mount("sql")), self.start_reader("api")]
+        sql_reader = self.start_reader("sql", *arguments, mount=self.start_mount("sql"))
+        return [sql_reader, self.start_reader("api", *arguments)]
 
     def start_fault(self, kind, *process_names):
         fault_id = next(self._sequence)

@@ -4,11 +4,12 @@ Every round starts a writer that recovers from the previous crash and audits its
 """
 
 import itertools
+import shutil
 import time
 
 import pytest
 
-from faults.scale import DATABASE_BLOCK_BYTES, IS_FULL_SCALE, LARGE_WORKLOAD
+from faults.scale import DATABASE_BLOCK_BYTES, IS_FULL_SCALE, LARGE_WORKLOAD, LARGE_WORKLOAD_MIX
 from faults.stepped_writer import CHECKPOINT_BLOCK_COUNT
 
 # A small commit is stored inside the manifest, and a large one in a log object.
@@ -50,6 +51,8 @@ def kill_victim(ingest, victim, rule):
         rule.release_requests()
     else:
         ingest.mount.kill()
+    if victim == "mount":
+        shutil.rmtree(ingest.mount.cache_directory / "chunks")
     return ingest.process.process.wait(60)
 
 
@@ -59,7 +62,7 @@ def kill_victim(ingest, victim, rule):
 def test_sigkill_at_each_step(cluster, operation, victim):
     ingest = cluster.start_writer("writer-0", *WORKLOADS[operation], "--commits=3")
     ingest.process.wait_for_success()
-    reader = cluster.start_reader("api", "--rate=1")
+    reader = cluster.start_reader("api", "--rate=1", LARGE_WORKLOAD_MIX)
     mount, client = ingest.mount, "writer-0"
     exit_statuses = []
     for action, key, skip in generate_steps(operation, victim):
@@ -74,6 +77,8 @@ def test_sigkill_at_each_step(cluster, operation, victim):
         # A request of the killed mount reaches the store after the takeover.
         cluster.store.release_all_rules()
         ingest = cluster.start_stepped_writer(name, operation, mount)
+        if operation == "checkpoint":
+            cluster.run_gc()  # Each crash leaves up to a whole checkpoint of orphans.
         previous_bytes = cluster.count_bytes("request", client=client)
         filters = {"client": client, "method": "PUT", "key_contains": key}
         rule = cluster.store.add_rule(action, **filters, skip=skip)
@@ -90,4 +95,21 @@ def test_sigkill_at_each_step(cluster, operation, victim):
         assert uploaded_bytes >= CHECKPOINT_BLOCK_COUNT * DATABASE_BLOCK_BYTES
     cluster.store.release_all_rules()
     cluster.wait_for_progress(cluster.start_writer("successor"), [reader], commit_count=1)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("batch_size", [10, 8000], ids=["small_commit", "large_commit"])
+def test_commit_whose_log_upload_is_never_applied(cluster, batch_size):
+    """A small commit survives inside the manifest. A large one must not be acknowledged."""
+    mount = cluster.start_mount("old", "--maintenance-interval=1h", writer=True)
+    ingest = cluster.start_stepped_writer("old", "commit", mount, f"--batch-size={batch_size}")
+    with cluster.store.add_rule("black_hole", method="PUT", key_contains="logs/") as rule:
+        ingest.resume_process()
+        if batch_size == 10:
+            ingest.process.wait_for_success()
+        else:
+            rule.wait_until_triggered()
+            time.sleep(3)  # A premature acknowledgement would arrive in this interval.
+        mount.kill()
+    assert (ingest.process.process.wait(60) == 0) == (batch_size == 10)
     cluster.check_promises()

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from e2e.support import wait_until
+from faults.block_file import BlockFile
 from faults.held_snapshot import HeldSnapshot
 from testkit.mount import run_pailfs
 from zinfandel.history import select_successes
@@ -96,6 +97,22 @@ def test_damaged_manifest_stops_the_writer_and_loses_nothing(cluster, damage):
     assert keys <= cluster.list_data_objects().keys()
     cluster.store.put_object(MANIFEST_KEY, manifest)
     cluster.check_promises()
+
+
+def test_missing_manifest_without_a_running_writer_loses_nothing(cluster):
+    """The part of the `missing` case above that holds on MinIO too."""
+    mount = cluster.start_mount("writer", writer=True)
+    BlockFile(mount.latest / "archive.bin", block_count=8)
+    mount.kill()
+    cluster.store.delete_object(MANIFEST_KEY)
+    objects = cluster.list_data_objects()
+    assert objects
+    with pytest.raises(RuntimeError, match="exit code 1"):
+        cluster.start_mount("refused", writer=True)
+    environment = cluster.store.get_environment("gc")
+    assert run_pailfs("gc", cluster.url, environment=environment).returncode == 1
+    assert cluster.list_data_objects() == objects
+    assert not cluster.store.list_objects(MANIFEST_KEY)
 
 
 def test_damaged_lease_still_protects_its_snapshot(cluster):

@@ -1,8 +1,12 @@
 """Garbage collection, named snapshots, the space bound and the store probe, as a user sees them."""
 
+import errno
+import os
+import time
+
 import pytest
 
-from e2e.support import wait_until
+from e2e.support import read_bucket, wait_until
 from faults.block_file import BLOCK_BYTES, BlockFile
 from faults.cluster import SPACE_FACTOR, Cluster
 from faults.held_snapshot import HeldSnapshot
@@ -28,9 +32,14 @@ def test_gc_deletes_what_its_dry_run_reports_and_fences_no_one(cluster):
     holder_mount.unmount()
 
     objects = cluster.store.list_objects()
+    bodies = read_bucket(cluster.store)
+    cluster.store.reset_counters()
     plan = cluster.run_gc("--dry-run")
     assert plan["retired_objects"] > 0
-    assert cluster.store.list_objects() == objects
+    is_unchanged = read_bucket(cluster.store) == bodies
+    assert is_unchanged
+    for row in cluster.store.get_counters(operation="PutObject"):
+        assert row.key_class.startswith("volume/probes/")
 
     assert cluster.run_gc() == plan
     deleted_keys = objects.keys() - cluster.store.list_objects().keys()
@@ -102,6 +111,28 @@ def test_idle_writer_compacts_partly_overwritten_objects(cluster):
     )
     is_equal = (reader.latest / "archive.bin").read_bytes() == archive.content
     assert is_equal
+
+
+def test_killed_reader_and_unclosed_snapshot_stop_protecting_objects(cluster):
+    """Neither reader ever releases its snapshot, so only the lease duration bounds the bucket."""
+    lease_seconds = 12
+    cluster.mount_options += (f"--lease-duration={lease_seconds}s",)
+    writer = cluster.start_mount("writer", writer=True)
+    archive = BlockFile(writer.latest / "archive.bin", block_count=64)
+    initial_keys = cluster.store.list_objects("volume/logs/").keys()
+    killed = cluster.start_mount("killed")
+    killed.kill()
+    archive.overwrite_blocks(64)
+    time.sleep(lease_seconds / 2)
+    cluster.run_gc()
+    assert initial_keys <= cluster.list_data_objects().keys()
+
+    with (cluster.start_mount("holder").latest / "archive.bin").open("rb", buffering=0) as stream:
+        archive.overwrite_blocks(64)
+        cluster.wait_for_space_bound(timeout=120)
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            os.pread(stream.fileno(), BLOCK_BYTES, 32 * BLOCK_BYTES)
+    wait_until(lambda: len(cluster.store.list_objects("volume/leases/")) == 2)
 
 
 def test_steady_ingest_is_bounded_and_compaction_uploads_less_than_the_writer(cluster):

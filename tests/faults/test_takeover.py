@@ -7,11 +7,14 @@ from contextlib import suppress
 import pytest
 
 from e2e.support import wait_until
-from faults.scale import DATABASE_BLOCK_BYTES, IS_FULL_SCALE, LARGE_WORKLOAD
+from faults.scale import DATABASE_BLOCK_BYTES, IS_FULL_SCALE, LARGE_WORKLOAD, LARGE_WORKLOAD_MIX
 from zinfandel.history import read_clock
 
 FREEZE_SECONDS = 40
 TAKEOVER_SECONDS = 10
+LATE_UPLOAD_BYTES = 2000 * DATABASE_BLOCK_BYTES
+# PUTs of 8 MiB that cover LATE_UPLOAD_BYTES even if 8 of them are hedged duplicates.
+HELD_UPLOAD_COUNT = 80 if IS_FULL_SCALE else 15
 
 
 def expect_fenced(ingest):
@@ -19,19 +22,22 @@ def expect_fenced(ingest):
     assert ingest.mount.get_status()["state"] == "fenced"
 
 
-def freeze_and_take_over(cluster, old, key):
-    """Freezes `old` with its PUTs of `key` in flight. Returns the new writer and the readers."""
-    readers = cluster.start_readers()
+def freeze_and_take_over(cluster, old, key, request_count=1, before_resume=lambda: None):
+    """Freezes `old` with `request_count` PUTs of `key` in flight, and resumes it after a takeover.
+
+    Returns the new writer and the readers.
+    """
+    readers = cluster.start_readers(LARGE_WORKLOAD_MIX)
     with cluster.store.add_rule("pause", client="old", method="PUT", key_contains=key) as rule:
         old.resume_process()
-        rule.wait_until_triggered(timeout=120)
-        time.sleep(3)  # The mount fills its upload queue.
+        rule.wait_until_triggered(request_count, timeout=120)
+        time.sleep(3)  # Hedged requests and further uploads reach the store.
         old.mount.pause()
         frozen_at = read_clock()
         new = cluster.start_writer("new", "--checkpoint-every=8")
         cluster.wait_for_progress(new, readers)
         time.sleep(max(frozen_at + FREEZE_SECONDS - read_clock(), 0))
-        cluster.store.reset_counters()
+        before_resume()
         old.mount.resume()
     expect_fenced(old)
     return new, readers
@@ -39,19 +45,29 @@ def freeze_and_take_over(cluster, old, key):
 
 @pytest.mark.timeout(1200 if IS_FULL_SCALE else 300)
 def test_writer_frozen_in_mid_flush_uploads_only_orphans(cluster):
-    mount = cluster.start_mount("old", writer=True)
+    # The upload buffer is 3/8 of the limit, and must hold HELD_UPLOAD_COUNT objects.
+    mount = cluster.start_mount("old", "--memory-limit=2GiB", writer=True)
     old = cluster.start_stepped_writer("old", "checkpoint", mount, *LARGE_WORKLOAD)
     epoch_marker = f"-{mount.get_status()['epoch']:08}-"
     initial_keys = cluster.list_data_objects().keys()
     assert any(epoch_marker in key for key in initial_keys)
-    new, readers = freeze_and_take_over(cluster, old, "logs/")
 
-    late_uploads = {"client": "old", "operation": "PutObject", "status": 200}
-    wait_until(lambda: cluster.count_bytes("request", **late_uploads) > 2000 * DATABASE_BLOCK_BYTES)
+    def list_orphan_sizes():
+        objects = cluster.list_data_objects()
+        return [objects[key] for key in objects.keys() - initial_keys if epoch_marker in key]
+
+    def hold_deletes():
+        """Keeps the orphans until they are measured. Earlier uploads do not count as late."""
+        cluster.store.add_rule("pause", client="new", operation="DeleteObjects")
+        early_sizes.extend(list_orphan_sizes())
+
+    early_sizes = []
+    new, readers = freeze_and_take_over(cluster, old, "logs/", HELD_UPLOAD_COUNT, hold_deletes)
+    wait_until(lambda: sum(list_orphan_sizes()) - sum(early_sizes) > LATE_UPLOAD_BYTES)
+    print(f"{early_sizes=}, {len(list_orphan_sizes())=}, {sum(list_orphan_sizes())=}")
+    cluster.store.release_all_rules()
     cluster.wait_for_progress(new, readers)
-    wait_until(
-        lambda: not any(epoch_marker in key for key in cluster.list_data_objects() - initial_keys)
-    )
+    wait_until(lambda: not list_orphan_sizes())
     cluster.check_promises()
 
 

@@ -1,0 +1,144 @@
+"""What a sync publishes through the kernel, with concurrent calls, signals and timeouts."""
+
+import errno
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from e2e.commands import read_directory
+from e2e.support import wait_until, write_file
+from testkit.mount import run_pailfs
+
+# The largest write that is documented as atomic, at an offset inside a page and a chunk.
+RECORD_BYTES = 512 * 1024
+RECORD_STRIDE = RECORD_BYTES + 1001
+RECORD_COUNT = 3
+FENCE_NOTICE_SECONDS = 10
+EIO_MESSAGE = os.strerror(errno.EIO)
+
+
+def write_record(descriptor, index, generation):
+    content = generation.to_bytes(8) * (RECORD_BYTES // 8)
+    assert os.pwrite(descriptor, content, index * RECORD_STRIDE + 1) == RECORD_BYTES
+
+
+def read_generations(path):
+    """Returns the generation of each record, and fails if a record is from two writes."""
+    content, generations = path.read_bytes(), []
+    for index in range(RECORD_COUNT):
+        record = content[index * RECORD_STRIDE + 1 :][:RECORD_BYTES]
+        is_whole = record == record[:8] * (RECORD_BYTES // 8)
+        assert is_whole, f"record {index} starts with {record[:8]} and ends with {record[-8:]}"
+        generations.append(int.from_bytes(record[:8]))
+    return generations
+
+
+def test_concurrent_syncs_publish_whole_writes_and_survive_sigkill(cluster):
+    """Threads overwrite their records continuously, while two others sync the file."""
+    writer = cluster.start_mount("writer", writer=True)
+    written, synced = [0] * RECORD_COUNT, []
+
+    def write_until_error(index):
+        with suppress(OSError):
+            while True:
+                write_record(descriptor, index, written[index] + 1)
+                written[index] += 1
+                time.sleep(0.005)
+
+    def sync_until_error():
+        with suppress(OSError):
+            while True:
+                generations = list(written)
+                os.fsync(descriptor)
+                synced.append(generations)
+
+    def check_snapshot(mount):
+        expected = [max(column) for column in zip(*list(synced), strict=True)]
+        actual = read_generations(mount.mountpoint / "refresh" / "records")
+        assert all(a >= e for a, e in zip(actual, expected, strict=True)), (actual, expected)
+        return tuple(actual)
+
+    descriptor = os.open(writer.latest / "records", os.O_RDWR | os.O_CREAT)
+    for index in range(RECORD_COUNT):
+        write_record(descriptor, index, 0)
+    with ThreadPoolExecutor(RECORD_COUNT + 2) as pool:
+        try:
+            futures = [pool.submit(write_until_error, index) for index in range(RECORD_COUNT)]
+            futures += [pool.submit(sync_until_error) for _ in range(2)]
+            wait_until(lambda: synced)
+            reader, snapshots = cluster.start_mount("reader"), set()
+            cluster.store.add_rule("apply_then_drop", client="writer", probability=0.05)
+            wait_until(lambda: snapshots.add(check_snapshot(reader)) or len(snapshots) >= 20, 120)
+            assert not any(future.done() for future in futures)
+        finally:
+            writer.kill()
+    with suppress(OSError):
+        os.close(descriptor)
+    for future in futures:
+        future.result()
+    check_snapshot(cluster.start_mount("final-reader"))
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "is_file_open", "is_published"),
+    [(signal.SIGTERM, False, True), (signal.SIGTERM, True, False), (signal.SIGKILL, False, False)],
+    ids=["sigterm", "sigterm_with_open_file", "sigkill"],
+)
+def test_signal_publishes_all_unsynced_changes_or_none(
+    cluster, signal_number, is_file_open, is_published
+):
+    writer = cluster.start_mount("writer", writer=True)
+    write_file(writer.latest / "first", b"synced")
+    (writer.latest / "first").rename(writer.latest / "renamed")
+    (writer.latest / "second").write_bytes(b"closed")
+    descriptor = os.open(writer.latest / "renamed", os.O_WRONLY)
+    os.write(descriptor, b"edited")
+    if not is_file_open:
+        os.close(descriptor)
+        wait_until(lambda: writer.get_status()["open_files"] == 0)
+    cluster.store.add_rule("apply_then_drop", method="PUT", key_contains="manifest", count=1)
+    writer.process.send_signal(signal_number)
+    writer.process.wait(60)
+    if is_file_open:
+        with suppress(OSError):
+            os.close(descriptor)
+    expected = {"renamed": b"edited", "second": b"closed"} if is_published else {"first": b"synced"}
+    assert read_directory(cluster.start_mount("reader").latest) == expected
+
+
+def test_sync_that_timed_out_appears_whole_and_fails_later_calls(cluster):
+    writer = cluster.start_mount("writer", "--sync-timeout=3s", writer=True)
+    write_file(writer.latest / "first", b"old")
+    (writer.latest / "second").write_bytes(b"closed")
+    descriptor = os.open(writer.latest / "first", os.O_WRONLY)
+    os.write(descriptor, b"new")
+    with (
+        cluster.store.add_rule("pause", method="PUT", key_contains="manifest") as rule,
+        pytest.raises(OSError, match=EIO_MESSAGE),
+    ):
+        os.fsync(descriptor)
+    rule.wait_until_completed(rule.get_status().triggered_count)
+    for operation in (lambda: os.write(descriptor, b"later"), lambda: os.fsync(descriptor)):
+        with pytest.raises(OSError, match=EIO_MESSAGE):
+            operation()
+    with suppress(OSError):
+        os.close(descriptor)
+    assert run_pailfs("unmount", writer.mountpoint).returncode == 1
+    files = read_directory(cluster.start_mount("reader").latest)
+    assert files == {"first": b"new", "second": b"closed"}
+
+
+def test_fenced_mount_without_a_sync_rejects_writes_and_publishes_nothing(cluster):
+    old = cluster.start_mount("old", "--maintenance-interval=1h", writer=True)
+    write_file(old.latest / "file", b"synced")
+    (old.latest / "file").write_bytes(b"unsynced")
+    cluster.start_mount("new", writer=True)
+    time.sleep(FENCE_NOTICE_SECONDS)
+    with pytest.raises(OSError, match=EIO_MESSAGE):
+        (old.latest / "file").write_bytes(b"fenced")
+    assert run_pailfs("unmount", old.mountpoint).returncode == 1
+    assert read_directory(cluster.start_mount("reader").latest) == {"file": b"synced"}
