@@ -43,7 +43,8 @@ to a close at 100 ms for each request.
 unchanged file, so an `open` does not say which directory it came through. Pinning every snapshot
 that has the inode would keep a whole checkpoint cycle alive. Pinning by process id is unsound.
 Names in a snapshot are never cached, so each `open` follows a lookup, and the handle pins the
-snapshots of the last 2 s of lookups: a small superset.
+snapshots of the last 2 s of lookups: a small superset. This went away with the page cache; see
+[prefetch.md](prefetch.md). Each snapshot now has its own inodes.
 
 **During an outage, a stale request still waits about 0.6 s.** Answering at once from the old snapshot
 is allowed while the bucket is unreachable. But the mount only knows that it *was* unreachable, and

@@ -39,7 +39,8 @@ Choices:
 - **Following the written hint always was wrong for a fleet.** On 60 machines, a checkpoint that merged
   row groups of a column that no dashboard reads made all mounts download it at once: 5.6 GB in 10 s,
   which filled the store's link and took staleness to 13.4 s. A mount now follows a list of more than
-  128 blocks only if its clients read half of the previous list.
+  128 blocks only if its clients read half as many blocks of the previous list. (First it was half *of*
+  that list, so a small useful checkpoint vouched for a large useless one: 4.1 s.)
 - The first encoding was one varint for each chunk, capped at 12,288. The indexes of 50 million UUID
   rows are most of a 37,000-block file, so the encoding now has bit masks, and a limit in bytes.
 
@@ -56,12 +57,14 @@ serial miss.
 | Downloaded by the writer | 142 MiB | 219 MiB |
 
 On a reader it applies only if the file fits the cache. Point lookups on a large file would trigger
-it all the time, and evict the working set.
+it all the time, and evict the working set. That was not enough: five small range queries a second made
+a reader download 214 of 215 MB within a minute. Misses of separate requests are no chain, so it now
+also needs 16 misses in a row that each start within 50 ms of the previous one's end.
 
-## 3. The kernel's page cache
+## 3. The kernel's page cache: adopted, then removed
 
-Snapshots share an inode while the file is unchanged, so `FOPEN_KEEP_CACHE` lets the kernel serve a
-new DuckDB instance. Median of 7 alternating runs, in ms, a new instance on a warm mount, 4 threads:
+In commit `154d225`, snapshots shared an inode while the file was unchanged, so `FOPEN_KEEP_CACHE` let
+the kernel serve a new DuckDB instance. Median of 7 alternating runs, in ms, a new instance on a warm mount, 4 threads:
 
 | | Local file | `direct_io` | Page cache |
 |---|---|---|---|
@@ -71,6 +74,27 @@ new DuckDB instance. Median of 7 alternating runs, in ms, a new instance on a wa
 With DuckDB's prefetch the copy is hidden on other threads, so the gain is for plain SQL clients and
 in CPU time. The feared cost was the kernel's read-ahead, which fetches one or two more blocks after
 two adjacent reads; `max_readahead` did not change that. It added under 1% to the bytes of a cold scan.
+
+That measurement was right for one kernel, 7.3, and the conclusion was wrong. Three other runs found it:
+
+- Two of 60 fleet machines had twice the misses and twice the staleness. They ran Linux 6.18, which
+  reads a block as pieces of 128, 116 and 128 KiB. The last piece reaches into the next block, so the
+  wanted block waits for a chunk that no one needs and no hint covers.
+- The quiet benchmark machine also ran 6.18. Three alternating runs there:
+
+  | | Page cache | `direct_io` |
+  |---|---|---|
+  | Cold Q1 / Q3 / Q6 | 2.41 / 3.05 / 2.32 s | 1.28 / 1.52 / 1.19 s |
+  | Bytes of those | 377 / 441 / 357 MB | 244 / 275 / 233 MB |
+  | Warm, through Python | 0.32 / 0.32 / 0.23 s | 0.36 / 0.33 / 0.23 s |
+  | Warm, plain `ATTACH` without prefetch, ratio to a local file | 0.94-1.23 | 1.39-1.83 |
+
+- Even on 7.3, reading 1,438 hinted metadata blocks in 41 runs took 5.5 s instead of 0.6 s, one round
+  trip for the overshoot at the end of each run.
+
+A mount cannot tell read-ahead from a demand read, and cannot turn it off. The dashboard's p99 was the
+same either way (22.6 and 22.7 ms). So commit `8ff7493` went back to `direct_io`, and removed the shared
+inodes. The price is the last row above, which one `SET storage_block_prefetch` avoids.
 
 ## 4. Read-ahead
 
