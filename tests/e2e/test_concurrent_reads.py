@@ -35,7 +35,8 @@ def test_256_blocked_reads_do_not_delay_another(store, check_block):
     check_block(20)
     with ThreadPoolExecutor(257) as executor:
         with store.add_rule("pause", method="GET", **DATA_REQUESTS) as rule:
-            futures = [executor.submit(check_block, index) for index in range(50, 306)]
+            # Descending, because read-ahead would merge ascending reads into fewer requests.
+            futures = [executor.submit(check_block, index) for index in range(305, 49, -1)]
             rule.wait_until_triggered(256)
             executor.submit(check_block, 20).result(timeout=30)
             assert not any(future.done() for future in futures)
