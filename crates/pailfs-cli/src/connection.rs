@@ -1,11 +1,15 @@
 //! Connecting to a volume.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pailfs_engine::{DiskCache, Error, Options, Volume};
 use pailfs_store::{RetryPolicy, S3Backend, Store, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// For requests on manifests, leases and listings. Transfers of data wait for the sync timeout.
+const COMMAND_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Parses a URL without echoing it in the error, since a malformed one can hold credentials.
 pub fn parse_url(text: &str) -> Result<VolumeUrl> {
@@ -40,7 +44,7 @@ pub async fn connect_with_options(url: &str, options: Options) -> Result<Arc<Vol
         return Err(error).with_context(|| format!("cannot read {url}"));
     }
     let policy =
-        RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(options.sync_timeout) };
+        RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
     let store = fail_fast_volume.get_store().with_retry_policy(policy);
     Ok(Volume::new(store, options, None, describe_process()))
 }

@@ -4,13 +4,14 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{PathBuf, absolute};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use pailfs_engine::{DiskCache, Volume};
 use pailfs_fuse::{MountConfig, PendingMount, Role};
 use pailfs_vfs::{SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
+use tokio::time::timeout;
 use tracing::Level;
 
 pub use super::mount_arguments::Arguments;
@@ -19,6 +20,8 @@ use crate::output::format_json;
 use crate::status::MountStatus;
 use crate::termination::TerminationSignals;
 use crate::{daemon, logging, metrics};
+
+const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let (url, options) = (parse_url(&arguments.url)?, arguments.build_options()?);
@@ -98,7 +101,13 @@ fn create_cache_directory(arguments: &Arguments) -> Result<PathBuf> {
 async fn open_role(volume: &Arc<Volume>, arguments: &Arguments) -> Result<Role> {
     Ok(match &arguments.snapshot {
         Some(name) => Role::Reader(SnapshotSet::open_named(volume, name).await?),
-        None if arguments.writer => Role::Writer(WritableDirectory::open(volume).await?),
+        None if arguments.writer => {
+            let directory = WritableDirectory::open(volume).await?;
+            // `import` and `restore` recognize a running writer by its lease. The epoch is taken,
+            // so a failure must not end the mount; the renewals keep trying.
+            drop(timeout(FIRST_LEASE_TIMEOUT, directory.get_writer().wait_for_lease()).await);
+            Role::Writer(directory)
+        }
         None => Role::Reader(SnapshotSet::open(volume).await?),
     })
 }
