@@ -86,3 +86,61 @@ One run each, on the emulator, at a load average near 90:
   16 KiB blocks. The history had no violation in 91 commits and 690 answers. The cause is not
   established: either the 3 s before the freeze were too short to fill the upload queue, or the mount
   had reduced its concurrency. The test is unchanged.
+
+## Independent review of the replaced tests
+
+The first versions were never committed, so the review compared the table above with the current tests.
+
+| Replacement | Justified | As strict |
+|---|---|---|
+| The 48 MiB held file | Yes | Stricter: the digest and the downloaded bytes are checked |
+| Small and large commits | Yes | **No.** `any(exit_statuses)` needs only one failed round, and the held upload is applied before the next DuckDB opens, which would mask a premature acknowledgement. `test_commit_whose_log_upload_is_never_applied` restores the assertion for a large commit, and checks that a small one survives without its log object |
+| The baseline volume | Yes | Stricter. The margin is wide, though: 0.7 MB against 233 MB in one run, so this load needs almost no compaction |
+| `gc` after a lease | Yes | Yes: it requires retired objects, and compares the deleted bytes with the plan |
+| The listing after `--dry-run` | Yes | **No.** A listing has only sizes, and missed an overwrite of equal size. Every body is now compared, and each PUT must be under `probes/` |
+| The deleted manifest, on the emulator only | Yes, as a documented limit of that MinIO release; the test was right | **No.** MinIO also lost the checks that a new writer and `gc` refuse the volume. `test_missing_manifest_without_a_running_writer_loses_nothing` runs them on both stores |
+
+The product passed all three restored checks.
+
+## The second list of promises
+
+The user documentation had these promises that no test checked through the kernel under load or faults:
+
+| Promise | Test |
+|---|---|
+| A write of 512 KiB is never published in part, also with overlapping syncs | `test_file_syncs.py` |
+| A timed-out sync appears whole; a fenced mount rejects writes within 10 s; SIGTERM publishes all or nothing | `test_file_syncs.py` |
+| `Cursor.staleness`, `max_staleness` and `min_version` | `test_reported_staleness.py` |
+| A Python reader never goes backward when its mount is killed | `test_reader_crashes.py` |
+| A lease protects `export` and `verify` | `test_commands_under_load.py` |
+| A reader that is killed, or never closes its snapshot, cannot grow the bucket forever | `test_space.py` |
+
+One statement was too strong. A request with `min_version` was documented to poll the bucket. During an
+outage it fails without a poll, and it went on failing for 0.6 to 1.3 s after the outage in six trials.
+The first version of the test required success after 1 s. The manual now states the delay, and the test
+applies the 15 s of the freshness bound.
+
+The first version of the stalled export test waited for a delete during the stall. A lease also protects
+later versions, so none came. It now requires protected bytes during the stall, and a delete after it.
+
+Still unchecked under load: `restore` with an active writer and readers, and the 10 s bound of `latest`
+(the checker applies 15 s).
+
+## The frozen writer with 256 KiB blocks
+
+The precondition could never hold. With all uploads held, a mount accepted 1,535 blocks at the default
+`--memory-limit` and 3,071 at 2 GiB, which is 3/8 of the limit; the test needs 2,000. The 6 objects of
+the failed run were fewer than even that buffer's 47, so the freeze 3 s after the first upload was also
+too early on that machine. The test now mounts with 2 GiB and waits for 80 held PUTs (15 with 16 KiB
+blocks). It measures distinct objects in the bucket, where the request bytes had also counted the 8
+hedged duplicates.
+
+The next run reached 797 MB of late uploads, and had no violation in 110 commits and 639 answers, but
+failed when a reader did not exit within 120 s. A reader completes every request that has arrived, and
+got a full scan of 2 GB every 3 s that took 20 s. That run had 1 GiB caches and 6 shared cores. Two
+crash runs were stopped with the same backlog, and had no violation. Full scans are now 16 times rarer
+with 16 times larger blocks; the default scale is unchanged. **This change of workload has not had an
+independent review.**
+
+The checkpoint crash tests now run `pailfs gc` after each takeover and delete a lost machine's cache,
+to bound the disk usage.

@@ -131,3 +131,14 @@ win without a notice, which took 1,611 seeds to detect; a third of the seeds now
   injected faults never stopped flushes for long enough to exceed the limit.
 - A writer that is replaced more than 16 times during one unanswered commit reports `Fenced` even if
   the commit landed. No seed reached that.
+
+## Independent review of the replaced checks
+
+| Check | Justified | As strict |
+|---|---|---|
+| A hold is an object that the client owns | Yes: a reader with no client may release its lease | Yes. The hold covers the client's last read, and a `SnapshotReleased` or missing object before that still fails. The first version was never committed, so only the current one was read |
+| The manifest limit excludes table references | Yes: a lease retains any number of records, and no constant can hold then | Not fully. Nothing limited the entries of the object index, so its tables could grow with tombstones. The 32 KiB limit applies again after convergence, when no lease remains. The crate's tests, with 600 seeds, pass; the 100,000 seeds were not repeated |
+
+A limit of 3 index entries for each record, as for chunks, was a wrong guess: 6 of the first 11 seeds
+exceeded it, with up to 168 entries for 12 records. An idle writer does not merge tables only to drop
+tombstones, since that was bug 1.

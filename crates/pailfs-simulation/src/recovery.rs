@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use pailfs_engine::format::{ObjectId, ObjectRecord};
+use pailfs_engine::format::{ObjectId, ObjectRecord, encode_value};
 use pailfs_store::PROBE_PREFIX;
 use pailfs_vfs::{Result, SnapshotSet};
 use tokio::time::{sleep, timeout};
@@ -24,6 +24,8 @@ const IDLE_ROUND_COUNT: u32 = 3;
 /// The intervals of the simulation are so short that the requests of a round can exceed them.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(3);
 const MAX_IDLE_LAYER_COUNT: usize = 6;
+/// The limit on a manifest without its inline objects, once no lease retains records.
+const MAX_IDLE_MANIFEST_BYTES: usize = 32 << 10;
 /// Longer than the age at which an abandoned probe object is deleted.
 const STORE_CLOCK_JUMP: Duration = Duration::from_secs(2 * 60 * 60);
 
@@ -141,10 +143,14 @@ fn find_excess_space(world: &World) -> Option<String> {
     let stored_bytes: u64 = in_use.map(|record| u64::from(record.data_bytes)).sum();
     let entry_count: u64 = manifest.chunks.layers.iter().map(|layer| layer.count_entries()).sum();
     let layer_count = manifest.chunks.layers.len().max(manifest.objects.layers.len());
+    let inline_bytes: usize = manifest.inline_objects.values().map(|body| body.len()).sum();
+    let manifest_bytes = encode_value(manifest).len() - inline_bytes;
     if stored_bytes as f64 > live_bytes as f64 * MAX_SPACE_RATIO {
         Some(format!("{stored_bytes} bytes are stored for {live_bytes} live bytes"))
     } else if entry_count > 3 * head.chunks.len() as u64 {
         Some(format!("the index has {entry_count} entries for {} chunks", head.chunks.len()))
+    } else if manifest_bytes > MAX_IDLE_MANIFEST_BYTES {
+        Some(format!("the manifest has {manifest_bytes} bytes besides its inline objects"))
     } else if layer_count > MAX_IDLE_LAYER_COUNT {
         Some(format!("an index has {layer_count} layers"))
     } else {
