@@ -127,16 +127,18 @@ def _describe_commits(recording: Recording) -> Iterator[Figure]:
         if not is_faulty and commit is not first_commits[commit["process"]]:
             is_loaded = recording.load_started_at < started_at < recording.load_ended_at
             groups[is_loaded].append(commit)
-    p99 = []
+    p99, plain_p99 = [], []
     for name, group in zip(("without readers", "with readers"), groups.values(), strict=True):
         latencies = [get_duration(commit) * 1000 for commit in group]
         plain = [get_duration(commit) * 1000 for commit in group if commit["wal_bytes"]]
         p99.append(compute_percentile(latencies, 99))
+        plain_p99.append(compute_percentile(plain, 99))
         yield Figure(f"Commits {name}", len(group))
         yield Figure(f"Checkpoints {name}", len(group) - len(plain))
         yield from _describe_distribution(f"Commit {name}", latencies, "ms")
-        yield Figure(f"Commit {name}, no checkpoint, p99", compute_percentile(plain, 99), "ms")
+        yield Figure(f"Commit {name}, no checkpoint, p99", plain_p99[-1], "ms")
     yield Figure("Commit p99 with readers / without", p99[1] / p99[0], "", 1.2)
+    yield Figure("The same without checkpoints", plain_p99[1] / plain_p99[0], "", 1.2)
     rewrites = [item for item in recording.select_interval("rewrite") if not item["error"]]
     yield Figure("Large checkpoint", _find_maximum(map(get_duration, rewrites)), "s")
     takeovers = [item for item in recording.select_interval("open") if item["role"] == "writer"]

@@ -72,7 +72,7 @@ def draw_timeline(recording: Recording, path: Path) -> None:
     for label, started_at, ended_at in intervals:
         start, end = top.convert_time(started_at), top.convert_time(ended_at)
         position = (start, 1.02)
-        top.axes.annotate(label, position, xycoords=("data", "axes fraction"), rotation=25, size=8)
+        top.axes.annotate(label, position, xycoords=("data", "axes fraction"), rotation=50, size=8)
         for panel in panels:
             panel.axes.axvspan(start, end, color="0.88", zorder=0)
     for panel in panels:
@@ -101,6 +101,7 @@ def _draw_series(recording: Recording, panels: list[_Panel]) -> None:
     commit.axes.plot(minutes, list(map(get_duration, commits)), ".", label="commit", markersize=3)
     for panel in (latency, commit):
         panel.axes.set_yscale("log")
+        panel.axes.tick_params(axis="y", which="minor", labelleft=False)
     stores = select_recent(recording.list_records("store_sample"))
     size.draw_percentiles(stores, lambda item: item["stored_bytes"] / GIGABYTE, {"bucket": 100})
     writers = select_recent(list_writer_samples(recording))
