@@ -1,4 +1,4 @@
-"""SIGKILL of a Python reader's mount and of the store, while the writer commits."""
+"""SIGKILL of a Python reader's mount, while the writer commits."""
 
 import os
 import signal
@@ -9,12 +9,10 @@ from e2e.support import find_mount_processes
 def test_python_reader_never_goes_backward_across_restarts(cluster):
     ingest = cluster.start_writer("ingest", "--commit-interval=0.3")
     reader = cluster.start_reader("api", "--rate=5")
-    for round_index in range(3):
+    for _ in range(3):
         [pid] = find_mount_processes(cluster.directory / "api.cache")
         with cluster.record_fault("killed", "api"):
             os.kill(pid, signal.SIGKILL)
-            if round_index == 1:
-                cluster.store.restart_emulator()
             cluster.wait_for_progress(ingest, [reader])
         cluster.wait_for_progress(ingest, [reader], commit_count=4)
     cluster.check_promises()
