@@ -89,7 +89,8 @@ One run each, on the emulator, at a load average near 90:
 
 ## Independent review of the replaced tests
 
-The first versions were never committed, so the review compared the table above with the current tests.
+The first versions of the six tests above were never committed, so the review compared their
+descriptions with the current tests.
 
 | Replacement | Justified | As strict |
 |---|---|---|
@@ -99,6 +100,7 @@ The first versions were never committed, so the review compared the table above 
 | `gc` after a lease | Yes | Yes: it requires retired objects, and compares the deleted bytes with the plan |
 | The listing after `--dry-run` | Yes | **No.** A listing has only sizes, and missed an overwrite of equal size. Every body is now compared, and each PUT must be under `probes/` |
 | The deleted manifest, on the emulator only | Yes, as a documented limit of that MinIO release; the test was right | **No.** MinIO also lost the checks that a new writer and `gc` refuse the volume. `test_missing_manifest_without_a_running_writer_loses_nothing` runs them on both stores |
+| `test_256_blocked_reads_do_not_delay_another` reads in descending order (ffde86c) | Yes: read-ahead merged ascending reads into 165 requests, so the count did not measure blocked reads | Yes: the same 256 blocks, request count and timeouts. In both versions, a hedged request counts towards the 256 |
 
 The product passed all three restored checks.
 
@@ -140,7 +142,7 @@ failed when a reader did not exit within 120 s. A reader completes every request
 got a full scan of 2 GB every 3 s that took 20 s. That run had 1 GiB caches and 6 shared cores. Two
 crash runs were stopped with the same backlog, and had no violation. Full scans are now 16 times rarer
 with 16 times larger blocks; the default scale is unchanged. **This change of workload has not had an
-independent review.**
+independent review.** With it, the test passed in 325 s, with 96 late objects of 797 MB.
 
 The checkpoint crash tests now run `pailfs gc` after each takeover and delete a lost machine's cache,
 to bound the disk usage.
