@@ -96,6 +96,10 @@ A mount cannot tell read-ahead from a demand read, and cannot turn it off. The d
 same either way (22.6 and 22.7 ms). So commit `8ff7493` went back to `direct_io`, and removed the shared
 inodes. The price is the last row above, which one `SET storage_block_prefetch` avoids.
 
+Removing it for *all* files was wrong too. DuckDB reads a WAL twice in 4 KiB calls, so a 14 MB WAL became
+6,856 FUSE requests, and a warm `ATTACH` took 0.30-0.66 s instead of a local file's 0.04 s. With a commit
+every 2 s, an advance then outlasted the interval. A snapshot's WAL uses the page cache again.
+
 ## 4. Read-ahead
 
 The first version followed only exactly adjacent reads. It failed twice:

@@ -29,6 +29,10 @@ impl Handle {
     pub fn get_open_flags(&self) -> FopenFlags {
         match self {
             Self::Directory(_) => FopenFlags::empty(),
+            // DuckDB reads a WAL twice, 4 KiB at a time. All of it is needed, so read-ahead helps.
+            Self::Snapshot(file, directory) if directory.is_wal(file) => {
+                FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH
+            }
             // With the page cache, the kernel would read ahead into blocks that no one needs, and
             // a read would wait for them. See journal/prefetch.md.
             Self::Snapshot(..) => FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use pailfs_engine::{ChunkKey, Snapshot, Version};
 use parking_lot::RwLock;
 
+use crate::duckdb::is_wal_name;
 use crate::grid::slice_spans;
 use crate::prefetch::Prefetcher;
 use crate::{Error, FileRecord, Namespace, Result};
@@ -31,6 +32,11 @@ impl SnapshotDirectory {
     /// Returns the engine's snapshot.
     pub fn get_snapshot(&self) -> Result<Snapshot> {
         self.snapshot.read().clone().ok_or(Error::SnapshotReleased(self.version))
+    }
+
+    /// Whether `file` is one of DuckDB's write-ahead logs.
+    pub fn is_wal(&self, file: &FileRecord) -> bool {
+        self.namespace.files.iter().any(|(name, other)| other.id == file.id && is_wal_name(name))
     }
 
     /// Returns up to `length` bytes of `file` at `offset`, in consecutive segments.
