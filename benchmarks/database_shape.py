@@ -31,6 +31,8 @@ from zinfandel.process import WorkloadProcess
 
 _ROW_GROUP_COUNTS = (1_000, 10_000, 40_000, 160_000)
 _ROW_GROUP_SIZE = 2_048
+# Less than a row group, as at full size. DuckDB writes larger batches to the file, not the WAL.
+_BATCH_SIZE = 2_000
 _COMMIT_INTERVAL_SECONDS = 5
 _COMMIT_COUNT = 16
 _REQUEST_INTERVAL_SECONDS = 1.0
@@ -46,7 +48,11 @@ def measure_database_shape(context: Context, report: Report) -> None:
 def measure_size(context: Context, report: Report, row_group_count: int) -> None:
     """Measure one database, in a column of its own, and delete its caches afterwards."""
     schema = Schema(
-        row_group_count * _ROW_GROUP_SIZE, 16, is_compressible=True, row_group_size=_ROW_GROUP_SIZE
+        row_count=row_group_count * _ROW_GROUP_SIZE,
+        column_count=16,
+        batch_size=_BATCH_SIZE,
+        is_compressible=True,
+        row_group_size=_ROW_GROUP_SIZE,
     )
     context = dataclasses.replace(context, directory=context.directory / str(row_group_count))
     run = _Run(context, report, schema, f"{row_group_count} row groups")
