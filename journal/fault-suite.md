@@ -146,3 +146,16 @@ independent review.** With it, the test passed in 325 s, with 96 late objects of
 
 The checkpoint crash tests now run `pailfs gc` after each takeover and delete a lost machine's cache,
 to bound the disk usage.
+
+## The other checkpoint crashes with 256 KiB blocks
+
+One run each, at the same time on 6 shared cores, with the binary of 583563d, 1 GiB disk caches and the
+rarer full scans. Both passed, with eight crashes and a checkpoint of 2.19 GB.
+
+| Victim | Duration | Writer's open with the 2 GB WAL | Slowest reader request |
+|---|---|---|---|
+| The mount | 814 s | 76 to 85 s | 114 s |
+| Both | 832 s | 76 to 86 s | 251 s |
+
+Each takeover added a commit to the 2 GB WAL, so the reader kept replaying it, and its requests queued
+for up to 9 minutes. None failed or was stale.
