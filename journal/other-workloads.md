@@ -55,9 +55,9 @@ show the sum of both changes.
 | 4 of 252 columns | 683 MB | 112 / 345 MB | 47 / 47 MB |
 
 It has a price: with more of the file left in the bucket, the plain-SQL request p99 of those two runs
-rose from 229 to 402 ms, and from 365 to 1,083 ms; the second includes the WAL cost of section 4. In
+rose from 229 to 402 ms, and from 365 to 394 ms. In
 `disruption`, whose readers start cold, the undisturbed request p99 rose from 45 to 446 ms, against 346
-and 289 ms for the local copy.
+and 289 ms for the local copy: 62 of the 63 requests over 0.2 s were point lookups of old rows.
 
 ## 4. Direct I/O made each WAL replay slow
 
@@ -65,6 +65,9 @@ DuckDB reads a WAL twice, 4 KiB at a time. Without the page cache, a warm `ATTAC
 made 6,856 FUSE reads, and took 0.30-0.66 s against 0.03-0.04 s on a local file. With deletes and
 reinserts in 10 million rows, an advance then took longer than the 2 s commit interval. A plain-SQL
 reader that advances before each request never caught up: its p99 rose from 1.7 to 18 s.
+
+WAL files now use the page cache again. The same `ATTACH` takes 0.04-0.06 s, and that p99 is 2.5 s,
+against 1.6 s for the local copy in the same run.
 
 ## Mistakes in the benchmarks
 
