@@ -73,3 +73,9 @@ Three runs on an idle 32-core VM, at `74dd646`:
 
 The peers' memory includes the batch, which their caller must hold. pailfs uploads each object as it
 fills, so it makes the same requests as the floor in under a third of its memory.
+
+The target of twice the floor is missed. At `489f99c` the times were 2.98, 3.02 and 2.93 s, of which the
+`write` calls took 2.6 s and the sync 0.3 s, with 6.5-7.3 s of CPU in the mount. With no latency, one
+run took 2.56 s. So the limit is the serial write path, at 0.33 ms a block, and not the upload buffer.
+It has not been profiled. One run of `3551676`, on another machine with Linux 7.3 instead of 6.18,
+took 1.78 s; the baseline took 3.1 s there, so that figure varies with the machine's state.
