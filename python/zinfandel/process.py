@@ -135,10 +135,19 @@ class ProcessGroup:
                 wait_for_mount_exit(record["mount_pid"])
 
 
+def is_running(pid: int) -> bool:
+    """Return False for a zombie too, and for a thread of another process that has reused `pid`."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return f"\nTgid:\t{pid}\n" in status and Path(f"/proc/{pid}/exe").exists()
+
+
 def wait_for_mount_exit(pid: int) -> None:
     """Wait for a mount that the Python API started, which exits soon after its last user."""
     deadline = time.monotonic() + _MOUNT_EXIT_TIMEOUT_SECONDS
-    while Path(f"/proc/{pid}/exe").exists():
+    while is_running(pid):
         if time.monotonic() > deadline:
             raise TimeoutError(
                 f"mount {pid=} is still running {_MOUNT_EXIT_TIMEOUT_SECONDS} s later"

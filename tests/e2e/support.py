@@ -39,10 +39,6 @@ def get_mount_pid(connection):
     return json.loads((get_mountpoint(connection) / "status.json").read_bytes())["pid"]
 
 
-def is_running(pid):
-    return Path(f"/proc/{pid}/exe").exists()
-
-
 def is_mounted(mountpoint):
     return f" {mountpoint} " in Path("/proc/self/mounts").read_text()
 

@@ -8,8 +8,9 @@ import signal
 import duckdb
 import pytest
 
-from e2e.support import count_rows, get_mountpoint, is_running, wait_until, write_file
+from e2e.support import count_rows, get_mountpoint, wait_until, write_file
 from testkit.mount import run_pailfs
+from zinfandel.process import is_running
 
 INGEST_SOURCE = """
     writer = pailfs.open_writer(url, config={"checkpoint_threshold": "100KiB"})

@@ -12,10 +12,10 @@ from e2e.support import (
     get_mount_pid,
     get_mountpoint,
     is_mounted,
-    is_running,
     list_open_snapshots,
     wait_until,
 )
+from zinfandel.process import is_running
 
 
 def test_concurrent_readers_share_one_mount_until_the_last_exits(writer, start_python):

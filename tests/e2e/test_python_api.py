@@ -16,10 +16,10 @@ from e2e.support import (
     get_database_path,
     get_mount_pid,
     get_mountpoint,
-    is_running,
     wait_until,
 )
 from testkit.mount import REPOSITORY_ROOT, run_pailfs
+from zinfandel.process import is_running
 
 
 def test_every_connection_attribute_is_available(writer, open_reader):
