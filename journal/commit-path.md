@@ -79,3 +79,10 @@ The target of twice the floor is missed. At `489f99c` the times were 2.98, 3.02 
 run took 2.56 s. So the limit is the serial write path, at 0.33 ms a block, and not the upload buffer.
 It has not been profiled. One run of `3551676`, on another machine with Linux 7.3 instead of 6.18,
 took 1.78 s; the baseline took 3.1 s there, so that figure varies with the machine's state.
+
+## The allocator is not why a large sync is slow
+
+The suspicion was that turning off huge pages made each 256 KiB copy fault its pages in. On Linux 7.3,
+three runs each took 1.81-2.01 s as built, 1.91-2.24 s with freed memory never purged, 2.19-2.23 s with
+no disk cache, and 1.87-2.80 s for the baseline, which has huge pages. In all of them, about 85% of the
+time is the 8,000 serial `write` calls. The next thing to try is the hand-off to the FUSE threads.

@@ -159,3 +159,11 @@ rarer full scans. Both passed, with eight crashes and a checkpoint of 2.19 GB.
 
 Each takeover added a commit to the 2 GB WAL, so the reader kept replaying it, and its requests queued
 for up to 9 minutes. None failed or was stale.
+
+## The 30-minute run, repeated
+
+On commit `583563d`, both cases of `test_long_snapshot.py` passed at full scale, on the emulator and on
+MinIO, in 31 minutes each: the connected reader, and the reader that is cut off for 20 minutes.
+
+`LARGE_WORKLOAD_MIX` was reviewed by someone who did not write it. It keeps the bytes that full scans
+read each second the same at both scales, changes nothing at the default scale, and loosens no check.

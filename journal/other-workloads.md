@@ -59,6 +59,8 @@ rose from 229 to 402 ms, and from 365 to 394 ms. In
 `disruption`, whose readers start cold, the undisturbed request p99 rose from 45 to 446 ms, against 346
 and 289 ms for the local copy: 62 of the 63 requests over 0.2 s were point lookups of old rows.
 
+For that reason the chain requirement was removed again; [prefetch.md](prefetch.md) has the comparison.
+
 ## 4. Direct I/O made each WAL replay slow
 
 DuckDB reads a WAL twice, 4 KiB at a time. Without the page cache, a warm `ATTACH` with a 14 MB WAL

@@ -58,8 +58,18 @@ serial miss.
 
 On a reader it applies only if the file fits the cache. Point lookups on a large file would trigger
 it all the time, and evict the working set. That was not enough: five small range queries a second made
-a reader download 214 of 215 MB within a minute. Misses of separate requests are no chain, so it now
-also needs 16 misses in a row that each start within 50 ms of the previous one's end.
+a reader download 214 of 215 MB within a minute. Misses of separate requests are no chain, so it
+needed, from commit `8ff7493`, 16 misses in a row that each start within 50 ms of the previous one's end.
+
+That saved bytes and lost the main number. The downloads had been warming the cache for point lookups of
+old rows. Both rules side by side, `dashboard --cold-cache --time-scale 0.5`, 50 million rows, one run each:
+
+| | Chain of 16 misses | Any 4 serial misses | Local copy |
+|---|---|---|---|
+| Request p99 | 605 ms | 72 ms | 232-236 ms |
+| Downloaded by the reader mount, of a 4.4 GB file | 247 MB | 598 MB | |
+
+The chain rule is removed again. A file that fits the cache is downloaded at most once a machine.
 
 ## 3. The kernel's page cache: adopted, then removed
 

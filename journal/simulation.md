@@ -142,3 +142,7 @@ win without a notice, which took 1,611 seeds to detect; a third of the seeds now
 A limit of 3 index entries for each record, as for chunks, was a wrong guess: 6 of the first 11 seeds
 exceeded it, with up to 168 entries for 12 records. An idle writer does not merge tables only to drop
 tombstones, since that was bug 1.
+
+## Repeated after the design review
+
+On commit `d27cc07`, 100,000 seeds passed again, and all 19 mutations were detected.

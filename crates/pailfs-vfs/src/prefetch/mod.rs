@@ -152,11 +152,7 @@ impl Prefetcher {
         }
         match first_poll {
             Poll::Ready(result) => result,
-            Poll::Pending => {
-                let result = read.await;
-                self.state.lock().read_around.record_miss_end(self.volume.get_time());
-                result
-            }
+            Poll::Pending => read.await,
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The first batch on a random key reads thousands of blocks, which takes minutes at one round trip
 //! each. An index's blocks lie together, and a region of them costs about one round trip too.
+//! On a reader, this fills the cache with the parts of the file that lookups keep missing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,39 +17,28 @@ const REGION_CHUNK_COUNT: u64 = 256;
 const MISSES_PER_REGION: usize = 4;
 const MISS_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_MISS_COUNT: usize = 512;
-/// A miss that starts this soon after the previous one has ended continues a chain of them.
-const MAX_CHAIN_GAP: Duration = Duration::from_millis(50);
-/// A point lookup is a chain of up to 9 reads, and needs no more than those.
-const MIN_CHAIN_LENGTH: usize = 16;
+/// More reads than this at once come from a scan, which does its own read-ahead.
+const MAX_SERIAL_READ_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct ReadAround {
     /// The file, region and time of recent serial misses, oldest first.
     misses: VecDeque<(FileId, u64, Duration)>,
-    last_miss_ended_at: Duration,
-    chain_length: usize,
 }
 
 impl ReadAround {
-    pub fn record_miss_end(&mut self, time: Duration) {
-        self.last_miss_ended_at = time;
-    }
-
     /// Notes `read`, and returns the chunks to prefetch.
     pub fn record_read(&mut self, read: &Read) -> Range<u64> {
-        if !read.is_miss || read.waiting_count > 1 {
+        if !read.is_miss || read.waiting_count > MAX_SERIAL_READ_COUNT {
             return 0..0;
         }
-        let is_chained = read.time.saturating_sub(self.last_miss_ended_at) < MAX_CHAIN_GAP;
-        self.chain_length = if is_chained { self.chain_length + 1 } else { 1 };
         let region = read.indexes.start / REGION_CHUNK_COUNT;
         self.misses.retain(|miss| read.time.saturating_sub(miss.2) < MISS_LIFETIME);
         self.misses.drain(..self.misses.len().saturating_sub(MAX_MISS_COUNT));
         self.misses.push_back((read.file_id, region, read.time));
         let is_in_region =
             |miss: &(FileId, u64, Duration)| (miss.0, miss.1) == (read.file_id, region);
-        let region_miss_count = self.misses.iter().filter(|miss| is_in_region(miss)).count();
-        if self.chain_length < MIN_CHAIN_LENGTH || region_miss_count < MISSES_PER_REGION {
+        if self.misses.iter().filter(|miss| is_in_region(miss)).count() < MISSES_PER_REGION {
             return 0..0;
         }
         self.misses.retain(|miss| !is_in_region(miss));
@@ -60,32 +50,30 @@ impl ReadAround {
 mod tests {
     use super::*;
 
-    /// Makes 18 misses of 100 ms each, with `gap` between them.
-    fn list_regions(stride: u64, waiting_count: usize, gap: Duration) -> Vec<Range<u64>> {
+    fn list_regions(stride: u64, waiting_count: usize, interval: Duration) -> Vec<Range<u64>> {
         let mut read_around = ReadAround::default();
-        let latency = Duration::from_millis(100);
-        let run_read = |step: u32| {
-            let (index, time) = (256 + u64::from(step) * stride, (latency + gap) * step);
-            let read = Read {
+        let create_read = |step: u32| {
+            let index = 256 + u64::from(step) * stride;
+            Read {
                 file_id: FileId(1),
                 indexes: index..index + 1,
                 is_miss: true,
                 waiting_count,
-                time,
-            };
-            let region = read_around.record_read(&read);
-            read_around.record_miss_end(time + latency);
-            region
+                time: interval * step,
+            }
         };
-        (0..18).map(run_read).filter(|range| !range.is_empty()).collect()
+        (0..6)
+            .map(|step| read_around.record_read(&create_read(step)))
+            .filter(|range| !range.is_empty())
+            .collect()
     }
 
     #[test]
-    fn fetches_a_region_only_after_a_chain_of_dense_misses() {
-        let gap = Duration::from_millis(1);
-        assert_eq!(list_regions(10, 1, gap), [Range { start: 256, end: 512 }]);
-        assert!(list_regions(300, 1, gap).is_empty());
-        assert!(list_regions(10, 20, gap).is_empty());
-        assert!(list_regions(10, 1, Duration::from_millis(200)).is_empty());
+    fn fetches_a_region_only_after_dense_serial_misses() {
+        let interval = Duration::from_millis(100);
+        assert_eq!(list_regions(40, 1, interval), [Range { start: 256, end: 512 }]);
+        assert!(list_regions(300, 1, interval).is_empty());
+        assert!(list_regions(40, 20, interval).is_empty());
+        assert!(list_regions(40, 1, Duration::from_secs(20)).is_empty());
     }
 }
