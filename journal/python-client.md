@@ -51,6 +51,18 @@ string, list and struct columns. Both are used, only in the background, for tabl
 more, and no further table is started after 2 s, so that a large catalog does not use up the freshness
 bound. Replaying recent queries was rejected without a measurement: one of them may run for 20 minutes.
 
+The sample first covered every column, and that was most of the CPU of the first 60-machine run. A list
+of 1 KiB for each row has 500 segments in a row group, and DuckDB loads the metadata of each. The sample
+now omits variable-size types. On 20 million such rows (22 GB), in three alternating runs, CPU in ms:
+
+| Sampled columns | Sample | Close of the instance | First `regional_summary` | Private memory |
+|---|---|---|---|---|
+| All | 302-331 | 99-112 | 15.3-15.6 | 159-162 MiB |
+| Fixed-size | 13-14 | 33-44 | 13.8-16.0 | 110-115 MiB |
+
+What remains of an advance is DuckDB's: 20 ms to create the instance, 6 ms to attach, and 10 ms for each
+MB of WAL. Replaying any WAL also allocates 36 MiB of index buffers.
+
 ## Freshness without a system call
 
 The background thread reads the mount's `freshness.json` five times a second, and stores in the snapshot

@@ -27,6 +27,10 @@ _WARM_UP_BUDGET_SECONDS = 2.0
 # Loading and freeing all column metadata takes about 15 ms of CPU for each block. Above this count,
 # the first request loads only the columns that it reads. See journal/other-workloads.md.
 _WARM_UP_MAX_METADATA_BLOCK_COUNT = 32
+# A column of these types can have hundreds of segments in a row group, and rarely prunes any.
+_VARIABLE_SIZE_TYPE_IDS = frozenset(
+    "array bignum bit blob geometry list map struct union varchar variant".split()  # noqa: SIM905
+)
 
 
 def read_clock() -> float:
@@ -93,7 +97,7 @@ def warm_up_snapshot(snapshot: Snapshot) -> None:
     """Does the work that DuckDB would defer to the first query on each large table.
 
     The filtered scan applies the WAL to the table's indexes. The empty sample loads the metadata
-    of every column segment, and skips the data. See journal/python-client.md.
+    of every fixed-size column, and skips the data. See journal/python-client.md.
     """
     deadline = read_clock() + _WARM_UP_BUDGET_SECONDS
     connection, _ = snapshot.instance.connect()
@@ -114,7 +118,18 @@ def warm_up_snapshot(snapshot: Snapshot) -> None:
             table = ".".join(map(_quote_identifier, names))
             connection.execute(f"SELECT 1 FROM {table} WHERE rowid = 0 LIMIT 1").fetchall()
             if len(metadata_blocks) <= _WARM_UP_MAX_METADATA_BLOCK_COUNT:
-                connection.execute(f"FROM {table} USING SAMPLE 0% (system)").fetchall()
+                _load_column_metadata(connection, table)
+
+
+def _load_column_metadata(connection: duckdb.DuckDBPyConnection, table: str) -> None:
+    relation = connection.sql(f"FROM {table}")
+    columns = ", ".join(
+        _quote_identifier(name)
+        for name, column_type in zip(relation.columns, relation.types, strict=True)
+        if column_type.id not in _VARIABLE_SIZE_TYPE_IDS
+    )
+    if columns:
+        connection.execute(f"SELECT {columns} FROM {table} USING SAMPLE 0% (system)").fetchall()
 
 
 def _locate_database(directory: Path, options: Options) -> Path:

@@ -205,14 +205,15 @@ def test_large_tables_are_warmed_up_in_the_background(writer, open_reader):
         BEGIN;
         CREATE SCHEMA "it's";
         CREATE TABLE "it's"."first ""one" AS FROM range(300_000);
-        CREATE TABLE second AS FROM range(200_000);
+        CREATE TABLE only_text AS SELECT range::VARCHAR FROM range(250_000);
+        CREATE TABLE second AS SELECT range AS "a""b", [range], 'text' FROM range(200_000);
         INSERT INTO items VALUES (1);
         COMMIT""")
     wait_until(lambda: count_rows(reader) == 2)
-    samples = reader.execute("SELECT message FROM duckdb_logs WHERE message LIKE 'FROM %SAMPLE%'")
+    samples = reader.execute("SELECT message FROM duckdb_logs WHERE message LIKE '%(system)'")
     assert [message.split(" USING")[0] for (message,) in samples.fetchall()] == [
-        '''FROM "it's"."first ""one"''',
-        'FROM "main"."second"',
+        '''SELECT "range" FROM "it's"."first ""one"''',
+        'SELECT "a""b" FROM "main"."second"',
     ]
 
 
