@@ -49,6 +49,7 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--batch-size": (int, 1000, "shipments in each commit"),
     "--document-bytes": (int, 1024, "incompressible bytes in each shipment"),
     "--rewrite-blocks": (int, 8000, "blocks of the large checkpoint"),
+    "--rewrite-interval": (int, 0, "commits between large checkpoints; 0 for none"),
     "--commit-interval": (float, 5.0, "seconds between commits"),
     "--maintenance-interval": (int, 60, "seconds between compaction and collection rounds"),
     "--takeover-timeout": (float, 15.0, "seconds of the writer's silence before a takeover"),
@@ -67,7 +68,7 @@ _MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
 _WRITER = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-interval"]
 _SCHEDULE = ["--mounts", "--baseline-seconds", "--load-seconds", "--fault-seconds"]
 LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes", "--rewrite-blocks"]
-WRITER_FLAGS = [*_WRITER, "--commit-interval", "--takeover-timeout"]
+WRITER_FLAGS = [*_WRITER, "--commit-interval", "--rewrite-interval", "--takeover-timeout"]
 READER_FLAGS = ["--cache-size", "--memory-limit", "--threads", "--async-threads"]
 READER_FLAGS += ["--duckdb-memory", "--rate", "--scan-seconds", "--idle-seconds"]
 
@@ -154,6 +155,7 @@ def _run_writer(arguments: argparse.Namespace) -> None:
     writer_role.run_writer_role(
         _build_writer_machine(arguments),
         arguments.commit_interval,
+        arguments.rewrite_interval,
         arguments.standby_for,
         arguments.takeover_timeout,
     )

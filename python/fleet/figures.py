@@ -46,6 +46,7 @@ def compute_figures(recording: Recording) -> Iterator[Figure]:
     yield from _describe_store_requests(recording)
     yield from _describe_bucket(recording)
     yield from _describe_mounts(recording)
+    yield from _describe_reader_usage(recording)
     yield from _describe_machines(recording)
 
 
@@ -190,6 +191,7 @@ def _sum_counters(sample: Record) -> Counter[str]:
         count = row["request_count"]
         totals[row["operation"]] += count
         totals["megabytes"] += row["response_bytes"] / 10**6
+        totals["uploaded_bytes"] += row["request_bytes"]
         totals["throttled"] += count * (row["status"] == 503)
         if re.search("/(manifest|leases/)", row["key_class"]):
             totals["coordination"] += count
@@ -231,11 +233,14 @@ def _describe_store_requests(recording: Recording) -> Iterator[Figure]:
 def _describe_bucket(recording: Recording) -> Iterator[Figure]:
     volume = list_writer_samples(recording)[-1]
     sizes = [sample["stored_bytes"] for sample in recording.select_interval("store_sample")]
-    final_bytes = recording.list_records("store_sample")[-1]["stored_bytes"]
+    last_sample = recording.list_records("store_sample")[-1]
+    final_bytes = last_sample["stored_bytes"]
     retired = [sample["retired_bytes"] for sample in list_writer_samples(recording)]
     yield Figure("Bucket when the readers start", sizes[0] / GIGABYTE, "GB")
     yield Figure("Bucket, peak", max(sizes) / GIGABYTE, "GB")
     yield Figure("Bucket at the end", final_bytes / GIGABYTE, "GB")
+    yield Figure("Bucket growth", _compute_growth(sizes), "", _MAX_GROWTH)
+    yield Figure("Uploaded in all", _sum_counters(last_sample)["uploaded_bytes"] / GIGABYTE, "GB")
     yield Figure("Retired bytes, peak", max(retired) / GIGABYTE, "GB")
     yield Figure("Retired bytes at the end", retired[-1] / GIGABYTE, "GB")
     yield Figure("Bucket / live bytes at the end", final_bytes / volume["live_bytes"], "", 1.3)
@@ -266,6 +271,25 @@ def _compute_growth(values: list[int]) -> float:
     return compute_percentile(last, 50) / compute_percentile(second, 50)
 
 
+def _describe_reader_usage(recording: Recording) -> Iterator[Figure]:
+    """Describe the first reader of each machine and its mount, requests included."""
+    processes = {request["process"] for request in recording.requests}
+    commit_count = len(recording.select_interval("commit"))
+    for name, record_type in (
+        ("Reader process", "client_sample"),
+        ("Reader mount", "mount_sample"),
+    ):
+        series: dict[str, list[Record]] = defaultdict(list)
+        for sample in recording.select_interval(record_type):
+            if sample["process"] in processes:
+                series[sample["process"]].append(sample)
+        seconds = [items[-1]["cpu_seconds"] - items[0]["cpu_seconds"] for items in series.values()]
+        milliseconds = compute_percentile(seconds, 50) * 1000 / commit_count
+        yield Figure(f"{name} CPU for each commit, p50", milliseconds, "ms")
+        sizes = [item["private_bytes"] / MEBIBYTE for items in series.values() for item in items]
+        yield from _describe_distribution(f"{name} private memory", sizes, "MiB")
+
+
 def _describe_machines(recording: Recording) -> Iterator[Figure]:
     samples = recording.select_interval("machine_sample")
     reader_machines = {recording.machines[record["process"]] for record in recording.reader_opens}
@@ -275,5 +299,7 @@ def _describe_machines(recording: Recording) -> Iterator[Figure]:
         shares = [sample["cpu_share"] * 100 for sample in selection]
         yield Figure(f"{name} machine CPU, mean", statistics.mean(shares), "%")
         yield Figure(f"{name} machine CPU, p99", compute_percentile(shares, 99), "%")
+    available_bytes = min(sample["available_bytes"] for sample in readers)
+    yield Figure("Reader machine available memory, min", available_bytes / GIGABYTE, "GB")
     round_trips = [sample["round_trip_seconds"] * 1000 for sample in readers]
     yield from _describe_distribution("Round trip to the store's machine", round_trips, "ms")

@@ -85,6 +85,8 @@ class _LocalFleet:
 
     def rewrite_blocks(self, writer: Process) -> None:
         """Run the large checkpoint."""
+        self._read_records()
+        self._records = [record for record in self._records if record["type"] != "rewrite"]
         writer.send_signal(signal.SIGUSR1)
         self.wait_for_record("writer", "rewrite", writer)
 
@@ -145,7 +147,10 @@ def run_locally(
         writer = fleet.start_role("writer", "writer", *writer_flags)
         standby = fleet.start_role("writer", "standby", *writer_flags, "--standby-for=writer")
         fleet.wait_for_record("writer", "open", writer)
-        time.sleep(arguments.baseline_seconds)
+        # The commits with and without readers are comparable only if both follow this checkpoint.
+        time.sleep(arguments.baseline_seconds / 2)
+        fleet.rewrite_blocks(writer)
+        time.sleep(arguments.baseline_seconds / 2)
         print("Starting the readers", file=sys.stderr)
         readers = [
             fleet.start_role(

@@ -3,11 +3,15 @@
 | `type` | Fields |
 |---|---|
 | `store_sample` | `object_count`, `stored_bytes`, `counters` (the emulator's rows) |
-| `mount_sample` | `machine`, `rss_bytes`, `descriptor_count`, `thread_count`, `cpu_seconds`, |
-| | and the `_STATUS_FIELDS` of `status.json` |
+| `mount_sample` | `machine`, the `_STATUS_FIELDS` of `status.json`, and the mount's usage |
+| `client_sample` | The usage of the process that runs DuckDB |
 | `machine_sample` | `machine`, `core_count`, `cpu_share`, `available_bytes`, `round_trip_seconds` |
+
+The usage of a process is `rss_bytes`, `private_bytes`, `descriptor_count`, `thread_count` and
+`cpu_seconds`.
 """
 
+import itertools
 import json
 import os
 import re
@@ -57,7 +61,8 @@ def start_sampler(
 
 
 def start_client_samplers(machine: Machine, history: ObservedHistory) -> None:
-    """Sample `machine`, and its mount from the time when `history` has an `open` record."""
+    """Sample `machine` and this process, and the mount once `history` has an `open` record."""
+    start_sampler(history, "client_sample", lambda: map(_read_usage, itertools.repeat(os.getpid())))
     start_sampler(
         history, "machine_sample", lambda: generate_machine_samples(machine.name, machine.recorder)
     )
@@ -98,16 +103,21 @@ def _generate_mount_samples(machine: str, mountpoint: Path) -> Iterator[Record]:
     while True:
         try:
             status = json.loads((mountpoint / "status.json").read_bytes())
-            process = Path("/proc", str(status["pid"]))
-            # The list starts at field 3 of proc_pid_stat(5).
-            fields = (process / "stat").read_text().rpartition(")")[2].split()
-            descriptor_count = len(list((process / "fd").iterdir()))
+            usage = _read_usage(status["pid"])
         except OSError:
             return
-        yield {name: status[name] for name in _STATUS_FIELDS} | {
-            "machine": machine,
-            "rss_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
-            "descriptor_count": descriptor_count,
-            "thread_count": int(fields[17]),
-            "cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
-        }
+        yield {name: status[name] for name in _STATUS_FIELDS} | {"machine": machine} | usage
+
+
+def _read_usage(pid: int) -> Record:
+    process = Path("/proc", str(pid))
+    # The list starts at field 3 of proc_pid_stat(5).
+    fields = (process / "stat").read_text().rpartition(")")[2].split()
+    resident_pages, shared_pages = map(int, (process / "statm").read_text().split()[1:3])
+    return {
+        "rss_bytes": resident_pages * os.sysconf("SC_PAGE_SIZE"),
+        "private_bytes": (resident_pages - shared_pages) * os.sysconf("SC_PAGE_SIZE"),
+        "descriptor_count": len(list((process / "fd").iterdir())),
+        "thread_count": int(fields[17]),
+        "cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+    }

@@ -42,10 +42,13 @@ def load_database(
 def run_writer_role(
     machine: Machine,
     commit_interval_seconds: float,
+    rewrite_interval_commits: int,
     primary_name: str | None,
     takeover_timeout_seconds: float,
 ) -> None:
     """Ingest until SIGTERM. SIGUSR1 requests a large checkpoint after the next commit.
+
+    So does every `rewrite_interval_commits`-th commit, unless that is 0.
 
     With `primary_name`, this is a standby: it opens when that machine's mount has sent samples
     and then none for `takeover_timeout_seconds`.
@@ -61,7 +64,8 @@ def run_writer_role(
     start_client_samplers(machine, history)
 
     def rewrite_if_requested(writer: Writer) -> None:
-        if rewrite_event.is_set():
+        is_due = rewrite_interval_commits and writer.commit_number % rewrite_interval_commits == 0
+        if is_due or rewrite_event.is_set():
             rewrite_event.clear()
             _rewrite_blocks(writer, history)
 
