@@ -11,6 +11,7 @@ from testkit.mount import REPOSITORY_ROOT
 
 DATABASE_NAME = "x.duckdb"
 DUCKDB_1_5 = "duckdb-1.5"
+DUCKDB_2_0_0 = "duckdb-2.0.0"
 
 
 class QueryError(Exception):

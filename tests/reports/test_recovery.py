@@ -1,6 +1,6 @@
 """Reports about DuckDB's replay of a pending WAL, each with a control on a local directory.
 
-The tests on DuckDB 1.5 assert its faults, and the remedies that docs/duckdb-versions.md gives.
+The test on DuckDB 1.5 asserts its fault, and the remedy that docs/duckdb-versions.md gives.
 """
 
 import itertools
@@ -156,38 +156,18 @@ def find_wrong_lookups(location, reader, expected_counts):
     return wrong_lookups
 
 
-def run_crashes_and_idle_opens(location, start_client, packages, config, first_statement):
-    """Returns the wrong lookups after three rounds of a crash, a takeover and an idle open."""
-    writer = start_client(packages).open_database(location.replace_writer(), **config)
+@pytest.mark.parametrize("config", STORAGE_FORMATS.values(), ids=STORAGE_FORMATS)
+def test_indexes_match_scans_after_a_crash_and_an_idle_open(location, start_client, config):
+    """https://github.com/duckdb/duckdb/pull/23848"""
+    writer = start_client().open_database(location.replace_writer(), **config)
     writer.run_query(CREATE_ITEMS)
-    reader, expected_counts = start_client(packages), {}
+    reader, expected_counts = start_client(), {}
     for round_index in range(3):
         expected_counts |= crash_after_commits(writer, round_index)
         if round_index == 0:
             assert find_wrong_lookups(location, reader, expected_counts) == []
         directory = location.replace_writer()
-        writer = start_client(packages).open_database(directory, **config)
-        writer.run_query(first_statement)
+        writer = start_client().open_database(directory, **config)
+        writer.run_query("SELECT 1")
         writer.close_database().open_database(directory, **config)
-        if wrong_lookups := find_wrong_lookups(location, reader, expected_counts):
-            return wrong_lookups
-    return []
-
-
-@pytest.mark.parametrize("config", STORAGE_FORMATS.values(), ids=STORAGE_FORMATS)
-def test_indexes_match_scans_after_a_crash_and_an_idle_open(location, start_client, config):
-    """https://github.com/duckdb/duckdb/pull/23848"""
-    assert run_crashes_and_idle_opens(location, start_client, None, config, "SELECT 1") == []
-
-
-@pytest.mark.parametrize(
-    ("first_statement", "expected_lookups"),
-    [("SELECT 1", [("code", 100_000)]), ("CHECKPOINT", [])],
-    ids=["idle", "checkpoint"],
-)
-def test_duckdb_1_5_loses_index_entries_unless_it_checkpoints_after_opening(
-    location, start_client, first_statement, expected_lookups
-):
-    """https://github.com/duckdb/duckdb/pull/23848"""
-    lookups = run_crashes_and_idle_opens(location, start_client, DUCKDB_1_5, {}, first_statement)
-    assert lookups == expected_lookups
+        assert find_wrong_lookups(location, reader, expected_counts) == []

@@ -263,10 +263,14 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn open(&self, _: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let (is_writing, thread_id) = (flags.acc_mode() != OpenAccMode::O_RDONLY, request.pid());
         self.run_request(|mount| async move {
-            let handle = mount.open_file(number, flags.acc_mode() != OpenAccMode::O_RDONLY).await;
-            send_reply!(reply, handle.and_then(|handle| mount.insert_handle(handle)), (handle, flags) => reply.opened(handle, flags));
+            let handle = mount.open_file(number, is_writing).await;
+            send_reply!(reply, handle.and_then(|handle| mount.insert_handle(handle)), (handle, flags) => {
+                mount.record_open(handle, is_writing, thread_id);
+                reply.opened(handle, flags);
+            });
         });
     }
 
@@ -292,7 +296,7 @@ impl Filesystem for Adapter {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -303,8 +307,10 @@ impl Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let (data, length) = (Bytes::copy_from_slice(data), data.len() as u32);
+        let thread_id = request.pid();
         self.run_request(|mount| async move {
             let result = async {
+                mount.check_checkpoint(handle, thread_id, offset, &data).await?;
                 let file = mount.get_handle(handle)?;
                 file.write_at(offset, data).await?;
                 // With direct I/O, the kernel sends no sync after an O_SYNC or O_DSYNC write.
@@ -323,7 +329,8 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, is_data_only: bool, reply: ReplyEmpty) {
+        self.get_mount().checkpoint_guard.record_sync(handle, is_data_only);
         self.run_request(|mount| async move {
             send_reply!(reply, async { mount.get_handle(handle)?.sync().await }.await, () => reply.ok());
         });

@@ -55,6 +55,7 @@ impl Mount {
     }
 
     pub(crate) fn release_handle(&self, number: FileHandle) {
+        self.checkpoint_guard.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }

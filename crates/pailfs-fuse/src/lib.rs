@@ -7,6 +7,7 @@
 //! ```
 
 mod adapter;
+mod checkpoint_guard;
 mod error;
 mod handles;
 mod inodes;

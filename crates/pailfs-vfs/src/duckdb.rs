@@ -1,5 +1,5 @@
-//! What this crate knows about DuckDB's files. It serves speed only: when a file is encrypted or
-//! its format has changed, these functions return nothing, and no result is affected.
+//! What this crate knows about DuckDB's files. When a file is encrypted or its format has changed,
+//! the parsers return `None`. No stored byte depends on them.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,8 +9,10 @@ use bytes::{Buf, Bytes};
 /// Three headers precede the first block: the main header, and two alternating database headers.
 pub(crate) const HEADER_BYTES: u32 = 12_288;
 const DATABASE_HEADER_OFFSETS: [usize; 2] = [4_096, 8_192];
+const DATABASE_HEADER_BYTES: usize = 4_096;
 const MAGIC_RANGE: Range<usize> = 8..12;
 const ITERATION_OFFSET: usize = 8;
+const CATALOG_OFFSET: usize = 16;
 const FREE_LIST_OFFSET: usize = 24;
 const BLOCK_SIZE_OFFSET: usize = 40;
 /// A metadata block is a checksum and this many slots. A slot starts with a pointer to the next.
@@ -19,6 +21,8 @@ const CHECKSUM_BYTES: u64 = 8;
 const END_OF_CHAIN: u64 = u64::MAX;
 /// Bounds the work on a file that only looks like a database. It fits 2 million free blocks.
 const MAX_CHAIN_SLOTS: usize = 4096;
+/// Starts the catalog entry of a `CREATE INDEX` index: fields 99 and 100 both give entry type 4.
+const INDEX_ENTRY_PREFIX: [u8; 9] = [99, 0, 4, 100, 0, 1, 100, 0, 4];
 /// What DuckDB appends to the name of a database to name its write-ahead logs.
 pub(crate) const WAL_SUFFIXES: [&str; 3] = [".wal", ".wal.checkpoint", ".wal.recovery"];
 
@@ -27,46 +31,84 @@ pub(crate) fn is_wal_name(name: &str) -> bool {
     WAL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
+/// Whether `name` is a write-ahead log of the database `database_name`.
+pub fn is_wal_of(name: &str, database_name: &str) -> bool {
+    name.strip_prefix(database_name).is_some_and(|suffix| WAL_SUFFIXES.contains(&suffix))
+}
+
+/// Whether a write of `length` bytes at `offset` replaces one database header.
+pub fn is_database_header_write(offset: u64, length: usize) -> bool {
+    length == DATABASE_HEADER_BYTES && DATABASE_HEADER_OFFSETS.contains(&(offset as usize))
+}
+
 /// Whether a file that starts with `header` is a DuckDB database.
 pub fn is_database_header(header: &[u8]) -> bool {
     header.get(MAGIC_RANGE) == Some(b"DUCK")
 }
 
-/// Returns a field of the newer database header. It is ciphertext in an encrypted file.
-fn read_header_field(header: &[u8], field_offset: usize) -> Option<u64> {
-    let read = |offset: usize| header.get(offset..)?.try_get_u64_le().ok();
-    let newer =
-        DATABASE_HEADER_OFFSETS.into_iter().max_by_key(|offset| read(offset + ITERATION_OFFSET));
-    read(newer? + field_offset)
+fn read_field(bytes: &[u8], offset: usize) -> Option<u64> {
+    bytes.get(offset..)?.try_get_u64_le().ok()
+}
+
+/// Returns the newer database header. It is ciphertext in an encrypted file.
+fn find_database_header(header: &[u8]) -> Option<&[u8]> {
+    let read_iteration = |offset: &usize| read_field(header, offset + ITERATION_OFFSET);
+    let offset = DATABASE_HEADER_OFFSETS.into_iter().max_by_key(read_iteration)?;
+    header.get(offset..).filter(|_| is_database_header(header))
 }
 
 /// Returns the block size field of each database header.
 pub(crate) fn read_block_sizes(header: &[u8]) -> impl Iterator<Item = u64> {
-    let read = |offset: usize| header.get(offset + BLOCK_SIZE_OFFSET..)?.try_get_u64_le().ok();
+    let read = |offset: usize| read_field(header, offset + BLOCK_SIZE_OFFSET);
     DATABASE_HEADER_OFFSETS.into_iter().filter_map(read)
 }
 
 /// The block numbers that a checkpoint has recorded.
-pub(crate) struct BlockLists {
+pub struct BlockLists {
+    /// The blocks that the next checkpoint may overwrite.
     pub free: BTreeSet<u64>,
+    /// The blocks that hold metadata slots.
     pub metadata: BTreeSet<u64>,
 }
 
 /// Follows the free list of the database with `header`, whose blocks have `block_bytes`.
-pub(crate) async fn read_block_lists<F: Future<Output = Option<Bytes>>>(
+pub async fn read_block_lists<F: Future<Output = Option<Bytes>>>(
     header: &[u8],
     block_bytes: u64,
     read_block: impl Fn(u64) -> F,
 ) -> Option<BlockLists> {
-    if !is_database_header(header) || read_header_field(header, BLOCK_SIZE_OFFSET)? != block_bytes {
+    let database_header = find_database_header(header)?;
+    let content = read_chain(database_header, FREE_LIST_OFFSET, block_bytes, read_block).await?;
+    parse_block_lists(&content)
+}
+
+/// Whether the catalog that `database_header` refers to has a `CREATE INDEX` index. A string in the
+/// catalog can cause a false positive.
+pub async fn has_secondary_index<F: Future<Output = Option<Bytes>>>(
+    database_header: &[u8],
+    block_bytes: u64,
+    read_block: impl Fn(u64) -> F,
+) -> Option<bool> {
+    let content = read_chain(database_header, CATALOG_OFFSET, block_bytes, read_block).await?;
+    Some(memchr::memmem::find(&content, &INDEX_ENTRY_PREFIX).is_some())
+}
+
+/// Returns the content of the chain of slots whose first pointer is at `field_offset`.
+async fn read_chain<F: Future<Output = Option<Bytes>>>(
+    database_header: &[u8],
+    field_offset: usize,
+    block_bytes: u64,
+    read_block: impl Fn(u64) -> F,
+) -> Option<Vec<u8>> {
+    if read_field(database_header, BLOCK_SIZE_OFFSET)? != block_bytes {
         return None;
     }
     let slot_bytes = (block_bytes - CHECKSUM_BYTES) / SLOTS_PER_BLOCK / 8 * 8;
-    let mut pointer = read_header_field(header, FREE_LIST_OFFSET)?;
+    let mut pointer = read_field(database_header, field_offset)?;
     let mut content = Vec::new();
     for _ in 0..MAX_CHAIN_SLOTS {
         if pointer == END_OF_CHAIN {
-            return parse_block_lists(&content);
+            return Some(content);
         }
         // The slot index is in the highest byte.
         let block = read_block(pointer & (u64::MAX >> 8)).await?;

@@ -3,7 +3,7 @@
 //! A [`WritableDirectory`] is the writer's view, and a [`SnapshotSet`] holds a reader's immutable
 //! [`SnapshotDirectory`]s. `docs/file-semantics.md` states what a sync publishes.
 
-mod duckdb;
+pub mod duckdb;
 mod error;
 mod grid;
 mod namespace;
@@ -12,7 +12,6 @@ mod reader;
 pub mod transfer;
 mod writer;
 
-pub use duckdb::is_database_header;
 pub use error::{Error, Result};
 pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};

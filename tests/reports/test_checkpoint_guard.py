@@ -1,0 +1,108 @@
+"""A mount refuses the checkpoint with which DuckDB before 2.0.1 loses index entries.
+
+https://github.com/duckdb/duckdb/pull/23848
+"""
+
+import pytest
+
+from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
+
+CREATE_TABLES = """
+    CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER);
+    INSERT INTO items SELECT range, range FROM range(50_000);
+    CREATE TABLE other (id INTEGER)"""
+CREATE_INDEX = "CREATE UNIQUE INDEX items_by_code ON items (code)"
+INSERT_ROW = "INSERT INTO items VALUES (100_000, 100_000)"
+INDEX_IN_CHECKPOINT = f"{CREATE_TABLES}; {CREATE_INDEX}; CHECKPOINT; {INSERT_ROW}"
+INDEX_IN_WAL = f"{CREATE_TABLES}; CHECKPOINT; {CREATE_INDEX}; {INSERT_ROW}"
+NO_INDEX = f"{CREATE_TABLES}; CHECKPOINT; {INSERT_ROW}"
+# The catalog then spans several metadata slots before the entry of the index.
+LARGE_CATALOG = "; ".join(f"CREATE VIEW view_{n} AS SELECT '{'x' * 3000}'" for n in range(9))
+AUTOMATIC_CHECKPOINT = "SET checkpoint_threshold = '1KB'; INSERT INTO other FROM range(1000)"
+LOOKUP = "SELECT id FROM items WHERE code = 100_000"
+REFUSAL = "Could not write file.*Operation not permitted"
+
+
+def attach_database(client, directory, options="TYPE duckdb"):
+    """With `TYPE duckdb`, 2.0 reads the headers exactly as 1.5 does."""
+    client.run_query(f"ATTACH '{directory / DATABASE_NAME}' AS x ({options}); USE x")
+    return client
+
+
+def crash_after_query(client, query):
+    client.run_query(query)
+    client.terminate_abruptly()
+
+
+@pytest.fixture
+def mount(start_mount):
+    return start_mount("writer", writer=True)
+
+
+@pytest.mark.parametrize(
+    ("packages", "setup_query", "query"),
+    [
+        (DUCKDB_1_5, INDEX_IN_CHECKPOINT, "SELECT 1"),
+        (DUCKDB_1_5, INDEX_IN_WAL, AUTOMATIC_CHECKPOINT),
+        (DUCKDB_2_0_0, f"{LARGE_CATALOG}; {INDEX_IN_CHECKPOINT}", AUTOMATIC_CHECKPOINT),
+    ],
+    ids=["1.5_close", "1.5_index_in_wal", "2.0.0"],
+)
+def test_takeover_by_an_affected_release_loses_no_index_entry(
+    start_writer, start_client, inspect_bucket, tmp_path, packages, setup_query, query
+):
+    crash_after_query(start_client(packages).open_database(tmp_path), setup_query)
+    control = start_client(packages).open_database(tmp_path)
+    control.run_query(query)
+    control.close_database()
+    assert start_client().open_database(tmp_path).run_query(LOOKUP) == []
+
+    crash_after_query(start_writer("old", packages=packages)[1], setup_query)
+    mount, writer = start_writer("new", packages=packages)
+    if query == AUTOMATIC_CHECKPOINT:
+        with pytest.raises(QueryError, match=REFUSAL):
+            writer.run_query(query)
+    writer.close_database()
+    message = mount.get_status()["task_errors"]["checkpoint"]["message"]
+    assert "can lose index entries" in message
+    assert "can lose index entries" in mount.read_log()
+    assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+
+    # The remedy that the message names, after which the affected release works again.
+    crash_after_query(start_client().open_database(mount.latest), "CHECKPOINT")
+    writer.open_database(mount.latest).run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
+    assert mount.get_status()["task_errors"]["checkpoint"]["recovered"]
+    assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+
+
+@pytest.mark.parametrize("storage_version", ["v0.10.2", "v1.5.0"])
+def test_duckdb_1_5_recovers_by_recreating_the_index(mount, start_client, storage_version):
+    options = f"STORAGE_VERSION '{storage_version}', BLOCK_SIZE 16384"
+    client = attach_database(start_client(DUCKDB_1_5), mount.latest, options)
+    crash_after_query(client, INDEX_IN_CHECKPOINT)
+    client = start_client(DUCKDB_1_5).open_database(mount.latest)
+    with pytest.raises(QueryError, match=REFUSAL):
+        client.run_query(AUTOMATIC_CHECKPOINT)
+    client.open_database(mount.latest)
+    client.run_query(f"DROP INDEX items_by_code; CHECKPOINT; {CREATE_INDEX}; CHECKPOINT")
+    assert client.open_database(mount.latest).run_query(LOOKUP) == [(100_000,)]
+
+
+@pytest.mark.parametrize(
+    ("packages", "setup_query"),
+    [
+        (DUCKDB_1_5, NO_INDEX),
+        (DUCKDB_1_5, f"{INDEX_IN_CHECKPOINT}; CHECKPOINT"),
+        (None, INDEX_IN_CHECKPOINT),
+    ],
+    ids=["1.5_without_index", "1.5_without_wal", "default_duckdb"],
+)
+def test_safe_checkpoint_of_a_legacy_database_succeeds(mount, start_client, packages, setup_query):
+    crash_after_query(start_client(DUCKDB_1_5).open_database(mount.latest), setup_query)
+    client = attach_database(start_client(packages), mount.latest)
+    client.run_query("INSERT INTO other VALUES (1)")
+    # A read of the WAL by another process is no replay.
+    assert (mount.latest / f"{DATABASE_NAME}.wal").read_bytes()
+    client.run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
+    assert "checkpoint" not in mount.get_status()["task_errors"]
+    assert client.open_database(mount.latest).run_query(LOOKUP) == [(100_000,)]
