@@ -67,7 +67,59 @@ these tests follows a takeover with an idle open.
 | Support 1.5 in the Python package: checkpoint after each open, and after index DDL | The first is one line. The second needs to inspect every statement, and readers still fail between the commit and the checkpoint. Nothing in the client prevents the abort or the crash after a fork |
 | Refuse it in the Python package | **Chosen.** The dependency already says `>=2.0.1`, but a later `pip install duckdb==1.5.6` only prints a warning. The check runs before the mount starts, so a wrong environment cannot fence a running writer |
 | Refuse old storage formats in the mount | Rejected: it would also refuse imported databases under 2.0, where they are safe, and DuckLake catalogs under 1.5 |
-| Detect 1.5 in the mount, from `fsync` in place of `fdatasync` | Rejected: other programs call `fsync`, and the difference is an accident of two releases |
+| Detect 1.5 in the mount, from `fsync` in place of `fdatasync` | Rejected at first: other programs call `fsync`, and the difference is an accident of two releases. Adopted later, for a narrower case: see below |
 
-A database that 2.0 created is safe from SQL clients too, since 1.5 refuses its format. What remains is
-a 1.5 SQL writer on an older file. That case is documented with a tested remedy, and is not prevented.
+A database that 2.0 created is safe from SQL clients too, since 1.5 refuses its format. What remained was
+a 1.5 SQL writer on an older file, for which a warning in the manual was the only protection.
+
+## A guard in the mount
+
+### The exact trigger
+
+On a local directory: a crash with rows in the WAL, a read-write open, one step, then an index lookup
+with 2.0.1.
+
+| Release | Checkpoint at close | Automatic checkpoint | `CHECKPOINT` | Read-only open |
+|---|---|---|---|---|
+| 1.3.2 | correct | correct | correct | correct |
+| 1.4.0 | **misses rows** | **misses rows** | **misses rows** | correct |
+| 1.5.6 | **misses rows** | **misses rows** | correct | correct, or an error |
+| 2.0.0, either format | correct | **misses rows** | correct | correct |
+| 2.0.1 | correct | correct | correct | correct |
+
+I had assumed that 2.0.0 was safe, and that the old storage format was a condition. Neither is true.
+Inserts, bulk inserts and updates of the key all trigger it, whether the index is in the checkpoint or
+was created in the WAL. Primary keys, `ADD PRIMARY KEY`, `UNIQUE` constraints and foreign keys never did,
+on 1.4.5, 1.5.6 or 2.0.0.
+
+### Signals
+
+| Signal | Result |
+|---|---|
+| A version in the WAL or the headers | None. The main header names the release that created the file |
+| The reads of an open: 1.x reads 4 bytes at offset 8 | 2.0.1 does the same for `ATTACH ... (TYPE duckdb)`, and would be refused |
+| The damage itself: an index whose blocks a checkpoint leaves unchanged | Not built. It needs a full parser of the catalog and the WAL, fails on encrypted files, and would refuse a correct checkpoint after an insert of NULL keys |
+| `fsync` in place of `fdatasync` | **Chosen for 1.x.** 2.0 calls `fdatasync` even with `fsync_mode='FULL'`. It counts only on a handle for writing, after the thread that opened the database has read its WAL, which excludes other programs |
+| The source id in the client's executable or DuckDB library, through `/proc` | **Chosen for 2.0.0**, whose requests equal those of 2.0.1. It is searched once for each recovery. A client in another PID namespace is accepted, since the alternative refuses 2.0.1 in every sidecar |
+
+To keep databases without such an index working, as DuckLake catalogs are, the guard searches the
+catalog's chain of slots and the replayed WAL for the 9 bytes that start an index entry. An unreadable
+catalog counts as having one.
+
+### Where to refuse
+
+The first design (commit "Refuse the header write of a checkpoint that can lose index entries") failed
+only the header write. Commits to the WAL kept working, the mount stayed healthy, and 1.5 could recover
+alone with `DROP INDEX`. It passed on 1.5.0, 1.5.6 and 2.0.0. On 1.4.0 and 1.4.5 it **made the database
+unreadable**: each refused checkpoint had already synced its marker to the WAL, and DuckDB then fails
+with `WAL cannot contain more than one checkpoint marker`.
+
+So the marker must never be published. It is written before the sync that identifies 1.x, and the mount
+cannot truncate a file whose size the kernel has cached. The guard therefore fails the writer at the
+first sync after the replay. That also refuses the safe explicit `CHECKPOINT` of 1.5, whose requests do not
+prove that it is safe, and it reports the fault at the first write and not hours later.
+
+On mounts, with 1.4.0, 1.4.5, 1.5.0, 1.5.6, 2.0.0 and 2.0.1, four takeovers in a row (idle, automatic
+checkpoint, `CHECKPOINT`, bulk insert) left every lookup correct. With an index in the checkpoint or in
+the WAL, all releases but 2.0.1 were refused; without one, none. The statically linked 2.0.0 command line
+was recognized too.

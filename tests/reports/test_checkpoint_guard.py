@@ -1,12 +1,15 @@
-"""A mount refuses the checkpoint with which DuckDB before 2.0.1 loses index entries.
+"""A mount stops DuckDB before 2.0.1 ahead of the checkpoint that would lose index entries.
 
 https://github.com/duckdb/duckdb/pull/23848
 """
+
+from contextlib import suppress
 
 import pytest
 
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
 
+WAL_NAME = f"{DATABASE_NAME}.wal"
 CREATE_TABLES = """
     CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER);
     INSERT INTO items SELECT range, range FROM range(50_000);
@@ -20,7 +23,6 @@ NO_INDEX = f"{CREATE_TABLES}; CHECKPOINT; {INSERT_ROW}"
 LARGE_CATALOG = "; ".join(f"CREATE VIEW view_{n} AS SELECT '{'x' * 3000}'" for n in range(9))
 AUTOMATIC_CHECKPOINT = "SET checkpoint_threshold = '1KB'; INSERT INTO other FROM range(1000)"
 LOOKUP = "SELECT id FROM items WHERE code = 100_000"
-REFUSAL = "Could not write file.*Operation not permitted"
 
 
 def attach_database(client, directory, options="TYPE duckdb"):
@@ -32,11 +34,6 @@ def attach_database(client, directory, options="TYPE duckdb"):
 def crash_after_query(client, query):
     client.run_query(query)
     client.terminate_abruptly()
-
-
-@pytest.fixture
-def mount(start_mount):
-    return start_mount("writer", writer=True)
 
 
 @pytest.mark.parametrize(
@@ -57,35 +54,48 @@ def test_takeover_by_an_affected_release_loses_no_index_entry(
     control.close_database()
     assert start_client().open_database(tmp_path).run_query(LOOKUP) == []
 
-    crash_after_query(start_writer("old", packages=packages)[1], setup_query)
+    old_mount, writer = start_writer("old", packages=packages)
+    crash_after_query(writer, setup_query)
+    wal = (old_mount.latest / WAL_NAME).read_bytes()
     mount, writer = start_writer("new", packages=packages)
-    if query == AUTOMATIC_CHECKPOINT:
-        with pytest.raises(QueryError, match=REFUSAL):
-            writer.run_query(query)
-    writer.close_database()
-    message = mount.get_status()["task_errors"]["checkpoint"]["message"]
-    assert "can lose index entries" in message
-    assert "can lose index entries" in mount.read_log()
+    # 1.5 aborts if a commit fails, so the reply may be missing.
+    with suppress(QueryError, AssertionError):
+        writer.run_query(query)
+        writer.close_database()
     assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+    assert mount.get_status()["state"] == "failed"
+    assert "can lose index entries" in mount.get_status()["error"]
+    assert "can lose index entries" in mount.read_log()
 
     # The remedy that the message names, after which the affected release works again.
-    crash_after_query(start_client().open_database(mount.latest), "CHECKPOINT")
-    writer.open_database(mount.latest).run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
-    assert mount.get_status()["task_errors"]["checkpoint"]["recovered"]
+    mount, writer = start_writer("repair")
+    assert (mount.latest / WAL_NAME).read_bytes() == wal
+    crash_after_query(writer, "CHECKPOINT")
+    _, writer = start_writer("repaired", packages=packages)
+    writer.run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
     assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
 
 
-@pytest.mark.parametrize("storage_version", ["v0.10.2", "v1.5.0"])
-def test_duckdb_1_5_recovers_by_recreating_the_index(mount, start_client, storage_version):
-    options = f"STORAGE_VERSION '{storage_version}', BLOCK_SIZE 16384"
-    client = attach_database(start_client(DUCKDB_1_5), mount.latest, options)
-    crash_after_query(client, INDEX_IN_CHECKPOINT)
-    client = start_client(DUCKDB_1_5).open_database(mount.latest)
-    with pytest.raises(QueryError, match=REFUSAL):
-        client.run_query(AUTOMATIC_CHECKPOINT)
-    client.open_database(mount.latest)
-    client.run_query(f"DROP INDEX items_by_code; CHECKPOINT; {CREATE_INDEX}; CHECKPOINT")
-    assert client.open_database(mount.latest).run_query(LOOKUP) == [(100_000,)]
+@pytest.mark.parametrize(
+    ("options", "setup_query"),
+    [
+        ("STORAGE_VERSION 'v1.5.0', BLOCK_SIZE 16384", INDEX_IN_CHECKPOINT),
+        ("ENCRYPTION_KEY 'key'", INDEX_IN_WAL),
+    ],
+    ids=["small_blocks", "encrypted"],
+)
+def test_duckdb_1_5_is_refused_in_other_formats(start_mount, start_client, options, setup_query):
+    mount = start_mount("writer", writer=True)
+
+    def start_writer():
+        client = start_client(DUCKDB_1_5)
+        client.run_query("SET force_mbedtls_unsafe = 'true'")
+        return attach_database(client, mount.latest, options)
+
+    crash_after_query(start_writer(), setup_query)
+    with pytest.raises(QueryError, match="fsync"):
+        start_writer().run_query("CHECKPOINT")
+    assert "can lose index entries" in mount.get_status()["error"]
 
 
 @pytest.mark.parametrize(
@@ -95,14 +105,18 @@ def test_duckdb_1_5_recovers_by_recreating_the_index(mount, start_client, storag
         (DUCKDB_1_5, f"{INDEX_IN_CHECKPOINT}; CHECKPOINT"),
         (None, INDEX_IN_CHECKPOINT),
     ],
-    ids=["1.5_without_index", "1.5_without_wal", "default_duckdb"],
+    ids=["1.5_without_index", "1.5_with_checkpointed_wal", "default_duckdb"],
 )
-def test_safe_checkpoint_of_a_legacy_database_succeeds(mount, start_client, packages, setup_query):
-    crash_after_query(start_client(DUCKDB_1_5).open_database(mount.latest), setup_query)
+def test_safe_checkpoint_of_a_legacy_database_succeeds(
+    start_writer, start_mount, start_client, packages, setup_query
+):
+    crash_after_query(start_writer("old", packages=DUCKDB_1_5)[1], setup_query)
+    mount = start_mount("new", writer=True)
+    assert (mount.latest / WAL_NAME).exists()
     client = attach_database(start_client(packages), mount.latest)
     client.run_query("INSERT INTO other VALUES (1)")
     # A read of the WAL by another process is no replay.
-    assert (mount.latest / f"{DATABASE_NAME}.wal").read_bytes()
+    assert (mount.latest / WAL_NAME).read_bytes()
     client.run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
-    assert "checkpoint" not in mount.get_status()["task_errors"]
+    assert mount.get_status()["state"] == "ok"
     assert client.open_database(mount.latest).run_query(LOOKUP) == [(100_000,)]

@@ -240,7 +240,7 @@ impl Filesystem for Adapter {
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         _: Mode,
@@ -252,18 +252,27 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let attributes = self.resolve_child(parent, name, Mount::create_file);
+        let thread_id = request.pid();
         self.run_request(|mount| async move {
             let result = async {
                 let attributes = attributes?;
                 Ok((attributes, mount.insert_handle(mount.open_file(attributes.ino, true).await?)?))
             };
             send_reply!(reply, result.await, (attributes, (handle, flags)) => {
+                mount.record_open(handle, true, thread_id);
                 reply.created_with_ttls(&ATTRIBUTE_TTL, &Duration::ZERO, &attributes, Generation(0), handle, flags);
             });
         });
     }
 
-    fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        flags: OpenFlags,
+        _: bool,
+        reply: ReplyOpen,
+    ) {
         let (is_writing, thread_id) = (flags.acc_mode() != OpenAccMode::O_RDONLY, request.pid());
         self.run_request(|mount| async move {
             let handle = mount.open_file(number, is_writing).await;
@@ -296,7 +305,7 @@ impl Filesystem for Adapter {
 
     fn write(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -307,10 +316,8 @@ impl Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let (data, length) = (Bytes::copy_from_slice(data), data.len() as u32);
-        let thread_id = request.pid();
         self.run_request(|mount| async move {
             let result = async {
-                mount.check_checkpoint(handle, thread_id, offset, &data).await?;
                 let file = mount.get_handle(handle)?;
                 file.write_at(offset, data).await?;
                 // With direct I/O, the kernel sends no sync after an O_SYNC or O_DSYNC write.
@@ -329,10 +336,21 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, is_data_only: bool, reply: ReplyEmpty) {
-        self.get_mount().checkpoint_guard.record_sync(handle, is_data_only);
+    fn fsync(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        is_data_only: bool,
+        reply: ReplyEmpty,
+    ) {
+        let thread_id = request.pid();
         self.run_request(|mount| async move {
-            send_reply!(reply, async { mount.get_handle(handle)?.sync().await }.await, () => reply.ok());
+            let result = async {
+                mount.check_sync(handle, is_data_only, thread_id).await?;
+                mount.get_handle(handle)?.sync().await
+            };
+            send_reply!(reply, result.await, () => reply.ok());
         });
     }
 

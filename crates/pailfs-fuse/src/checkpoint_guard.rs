@@ -1,29 +1,32 @@
-//! Refuses the checkpoint with which DuckDB 1.4 to 2.0.0 would lose index entries.
+//! Stops DuckDB 1.4 to 2.0.0 before it can write a checkpoint that loses index entries.
 //!
 //! Those releases buffer a replayed WAL's changes to a `CREATE INDEX` index, and can write the
-//! next checkpoint without them. A checkpoint takes effect with its database header, so failing
-//! that write leaves the previous checkpoint and the WAL intact. See journal/duckdb-versions.md.
+//! next checkpoint without them. Every checkpoint syncs before it writes its header, so the first
+//! sync after a replay decides. A refusal fails the writer, because the WAL may already end in a
+//! checkpoint marker that must not be published. See journal/duckdb-versions.md.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
+use std::sync::Arc;
 
-use fuser::{Errno, FileHandle};
-use memchr::memmem::Finder;
-use pailfs_vfs::WritableFile;
-use pailfs_vfs::duckdb::{is_database_header_write, is_wal_of};
+use bytes::Bytes;
+use fuser::FileHandle;
+use memchr::memmem::{self, Finder};
+use pailfs_engine::{Error, FileId};
+use pailfs_vfs::duckdb::{WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_wal_of};
+use pailfs_vfs::{FileRecord, WritableDirectory};
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use crate::error::FuseResult;
 use crate::handles::Handle;
 use crate::{Mount, Role};
 
-/// The key of a refusal in `task_errors`.
-const TASK_NAME: &str = "checkpoint";
 /// The value of `source_id` in `PRAGMA version`, which every build of that release contains.
 const DUCKDB_2_0_0_SOURCE_ID: &[u8] = b"d54cbbe3df\0";
-const SEARCH_BUFFER_BYTES: u64 = 1 << 20;
+const SEARCH_BUFFER_BYTES: usize = 1 << 20;
 
 /// The state of each handle that is open for writing.
 #[derive(Default)]
@@ -31,27 +34,37 @@ pub(crate) struct CheckpointGuard(Mutex<HashMap<FileHandle, WriteHandle>>);
 
 #[derive(Clone)]
 struct WriteHandle {
+    file_id: FileId,
     file_name: String,
     /// DuckDB opens a database and then its WAL on one thread.
     opener_thread_id: u32,
-    /// Whether the opener has read a WAL that no checkpoint has covered since.
-    has_replayed_wal: bool,
-    /// DuckDB 1.x calls `fsync` before it writes a header, and 2.0 calls only `fdatasync`.
-    has_called_fsync: bool,
+    /// The WALs that the opener has read since the last check, with their sizes at that time.
+    replayed_wals: Vec<FileRecord>,
 }
 
 impl CheckpointGuard {
-    pub fn record_sync(&self, number: FileHandle, is_data_only: bool) {
-        self.0.lock().entry(number).and_modify(|handle| handle.has_called_fsync |= !is_data_only);
-    }
-
     pub fn record_release(&self, number: FileHandle) {
         self.0.lock().remove(&number);
     }
+
+    /// Returns the handle of the database that `number` writes to, if it has an unchecked replay.
+    fn find_replay(&self, number: FileHandle) -> Option<(FileHandle, WriteHandle)> {
+        let handles = self.0.lock();
+        let synced_name = &handles.get(&number)?.file_name;
+        let (&number, database) = handles.iter().find(|&(&other_number, other)| {
+            !other.replayed_wals.is_empty()
+                && (other_number == number || is_wal_of(synced_name, &other.file_name))
+        })?;
+        Some((number, database.clone()))
+    }
+}
+
+fn find_name(directory: &WritableDirectory, file_id: FileId) -> Option<String> {
+    directory.list_files().into_iter().find(|(_, file)| file.id == file_id).map(|(name, _)| name)
 }
 
 impl Mount {
-    /// Tracks a database that is opened for writing, and the open that replays its WAL.
+    /// Tracks a file that is opened for writing, and the open that replays a database's WAL.
     pub(crate) fn record_open(&self, number: FileHandle, is_writing: bool, thread_id: u32) {
         let (Role::Writer(directory), Ok(Handle::Writable(file))) =
             (self.get_role(), self.get_handle(number))
@@ -59,82 +72,96 @@ impl Mount {
             return;
         };
         let record = file.get_record();
-        let Some((file_name, _)) =
-            directory.list_files().into_iter().find(|(_, other)| other.id == record.id)
-        else {
-            return;
-        };
+        let Some(file_name) = find_name(directory, record.id) else { return };
         let mut handles = self.checkpoint_guard.0.lock();
         if is_writing {
             let handle = WriteHandle {
+                file_id: record.id,
                 file_name,
                 opener_thread_id: thread_id,
-                has_replayed_wal: false,
-                has_called_fsync: false,
+                replayed_wals: Vec::new(),
             };
             handles.insert(number, handle);
         } else if record.size > 0 {
             for handle in handles.values_mut() {
-                handle.has_replayed_wal |= handle.opener_thread_id == thread_id
-                    && is_wal_of(&file_name, &handle.file_name);
+                if handle.opener_thread_id == thread_id && is_wal_of(&file_name, &handle.file_name)
+                {
+                    handle.replayed_wals.push(record);
+                }
             }
         }
     }
 
-    /// Fails with `EPERM` if writing `data` at `offset` completes a checkpoint that is unsafe.
-    pub(crate) async fn check_checkpoint(
+    /// Fails the writer if an affected DuckDB syncs after a replay that can involve an index.
+    pub(crate) async fn check_sync(
         &self,
         number: FileHandle,
+        is_data_only: bool,
         thread_id: u32,
-        offset: u64,
-        data: &[u8],
     ) -> FuseResult<()> {
-        if !is_database_header_write(offset, data.len()) {
-            return Ok(());
-        }
-        let handles = &self.checkpoint_guard.0;
-        let handle = handles.lock().get(&number).cloned();
-        let (Some(handle), Handle::Writable(file)) = (handle, self.get_handle(number)?) else {
+        let (Role::Writer(directory), Some((database_number, mut database))) =
+            (self.get_role(), self.checkpoint_guard.find_replay(number))
+        else {
             return Ok(());
         };
-        let outcome = check_header(&handle, &file, thread_id, data).await;
-        self.get_volume().record_outcome(TASK_NAME, &outcome);
-        outcome.map_err(|_| Errno::EPERM)?;
-        handles.lock().entry(number).and_modify(|handle| handle.has_replayed_wal = false);
+        // DuckDB unlinks a WAL that the last checkpoint covers, and does not replay it.
+        database.replayed_wals.retain(|wal| find_name(directory, wal.id).is_some());
+        if !database.replayed_wals.is_empty()
+            && let Some(release) = identify_affected_release(is_data_only, thread_id).await
+            && find_secondary_index(directory, &database).await != Some(false)
+        {
+            let error = Error::InvalidArgument(format!(
+                "refused a write to {:?} by DuckDB {release}, which can lose index entries after \
+                 it replays a WAL, because the database has a CREATE INDEX index or is encrypted; \
+                 committed data is intact; mount again, and run CHECKPOINT with DuckDB 2.0.1 or later",
+                database.file_name
+            ));
+            return Err(pailfs_vfs::Error::from(directory.get_writer().fail(error)).into());
+        }
+        let mut handles = self.checkpoint_guard.0.lock();
+        handles.entry(database_number).and_modify(|handle| handle.replayed_wals.clear());
         Ok(())
     }
 }
 
-async fn check_header(
-    handle: &WriteHandle,
-    file: &WritableFile,
-    thread_id: u32,
-    database_header: &[u8],
-) -> Result<(), String> {
-    if !handle.has_replayed_wal {
-        return Ok(());
+/// Whether the catalog or a replayed WAL has a `CREATE INDEX` index, or `None` if that is unknown.
+async fn find_secondary_index(
+    directory: &Arc<WritableDirectory>,
+    database: &WriteHandle,
+) -> Option<bool> {
+    let read_range = async |file_id, offset, length| {
+        let file = directory.open_file(file_id).ok()?;
+        Some(Bytes::from(file.read_at(offset, length).await.ok()?.concat()))
+    };
+    let grid = directory.get_record(database.file_id).ok()?.grid;
+    let header = read_range(database.file_id, 0, grid.header_bytes as usize).await?;
+    let read_block = |block: u64| {
+        let offset = grid.get_chunk_range(block + 1).start;
+        read_range(database.file_id, offset, grid.chunk_bytes as usize)
+    };
+    if has_secondary_index(&header, grid.chunk_bytes.into(), read_block).await? {
+        return Some(true);
     }
-    let release = if handle.has_called_fsync {
-        "1.x"
-    } else if matches!(
-        tokio::task::spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await,
-        Ok(Ok(true))
-    ) {
-        "2.0.0"
-    } else {
-        return Ok(());
-    };
-    let cause = match file.has_secondary_index(database_header).await {
-        Some(false) => return Ok(()),
-        Some(true) => "the database has a CREATE INDEX index",
-        None => "the catalog is encrypted or unreadable, and may have a CREATE INDEX index",
-    };
-    Err(format!(
-        "refused a checkpoint of {:?} by DuckDB {release}, which can lose index entries after it \
-         has replayed a WAL: {cause}; committed data is intact; open the database with DuckDB \
-         2.0.1 or later and run CHECKPOINT",
-        handle.file_name
-    ))
+    for wal in &database.replayed_wals {
+        for offset in (0..wal.size).step_by(SEARCH_BUFFER_BYTES) {
+            let window_bytes = SEARCH_BUFFER_BYTES + WAL_INDEX_ENTRY_PREFIX.len();
+            let length = window_bytes.min((wal.size - offset) as usize);
+            let content = read_range(wal.id, offset, length).await?;
+            if memmem::find(&content, &WAL_INDEX_ENTRY_PREFIX).is_some() {
+                return Some(true);
+            }
+        }
+    }
+    Some(false)
+}
+
+/// DuckDB 1.x calls only `fsync`, and 2.0 only `fdatasync`.
+async fn identify_affected_release(is_data_only: bool, thread_id: u32) -> Option<&'static str> {
+    if !is_data_only {
+        return Some("1.x");
+    }
+    let is_match = spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await;
+    matches!(is_match, Ok(Ok(true))).then_some("2.0.0")
 }
 
 /// 2.0.0 and 2.0.1 send the same requests, so only the code that the client has loaded differs.
@@ -154,7 +181,7 @@ fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
 
 fn contains_bytes(path: &Path, pattern: &[u8]) -> io::Result<bool> {
     let (file, finder, mut buffer) = (File::open(path)?, Finder::new(pattern), Vec::new());
-    while (&file).take(SEARCH_BUFFER_BYTES).read_to_end(&mut buffer)? > 0 {
+    while (&file).take(SEARCH_BUFFER_BYTES as u64).read_to_end(&mut buffer)? > 0 {
         if finder.find(&buffer).is_some() {
             return Ok(true);
         }

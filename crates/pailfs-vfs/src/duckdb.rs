@@ -9,7 +9,6 @@ use bytes::{Buf, Bytes};
 /// Three headers precede the first block: the main header, and two alternating database headers.
 pub(crate) const HEADER_BYTES: u32 = 12_288;
 const DATABASE_HEADER_OFFSETS: [usize; 2] = [4_096, 8_192];
-const DATABASE_HEADER_BYTES: usize = 4_096;
 const MAGIC_RANGE: Range<usize> = 8..12;
 const ITERATION_OFFSET: usize = 8;
 const CATALOG_OFFSET: usize = 16;
@@ -23,6 +22,8 @@ const END_OF_CHAIN: u64 = u64::MAX;
 const MAX_CHAIN_SLOTS: usize = 4096;
 /// Starts the catalog entry of a `CREATE INDEX` index: fields 99 and 100 both give entry type 4.
 const INDEX_ENTRY_PREFIX: [u8; 9] = [99, 0, 4, 100, 0, 1, 100, 0, 4];
+/// Starts the WAL entry that creates such an index: WAL entry type 23, then catalog entry type 4.
+pub const WAL_INDEX_ENTRY_PREFIX: [u8; 9] = [100, 0, 23, 101, 0, 1, 100, 0, 4];
 /// What DuckDB appends to the name of a database to name its write-ahead logs.
 pub(crate) const WAL_SUFFIXES: [&str; 3] = [".wal", ".wal.checkpoint", ".wal.recovery"];
 
@@ -34,11 +35,6 @@ pub(crate) fn is_wal_name(name: &str) -> bool {
 /// Whether `name` is a write-ahead log of the database `database_name`.
 pub fn is_wal_of(name: &str, database_name: &str) -> bool {
     name.strip_prefix(database_name).is_some_and(|suffix| WAL_SUFFIXES.contains(&suffix))
-}
-
-/// Whether a write of `length` bytes at `offset` replaces one database header.
-pub fn is_database_header_write(offset: u64, length: usize) -> bool {
-    length == DATABASE_HEADER_BYTES && DATABASE_HEADER_OFFSETS.contains(&(offset as usize))
 }
 
 /// Whether a file that starts with `header` is a DuckDB database.
@@ -77,29 +73,28 @@ pub async fn read_block_lists<F: Future<Output = Option<Bytes>>>(
     block_bytes: u64,
     read_block: impl Fn(u64) -> F,
 ) -> Option<BlockLists> {
-    let database_header = find_database_header(header)?;
-    let content = read_chain(database_header, FREE_LIST_OFFSET, block_bytes, read_block).await?;
-    parse_block_lists(&content)
+    parse_block_lists(&read_chain(header, FREE_LIST_OFFSET, block_bytes, read_block).await?)
 }
 
-/// Whether the catalog that `database_header` refers to has a `CREATE INDEX` index. A string in the
+/// Whether the catalog of the database with `header` has a `CREATE INDEX` index. A string in the
 /// catalog can cause a false positive.
 pub async fn has_secondary_index<F: Future<Output = Option<Bytes>>>(
-    database_header: &[u8],
+    header: &[u8],
     block_bytes: u64,
     read_block: impl Fn(u64) -> F,
 ) -> Option<bool> {
-    let content = read_chain(database_header, CATALOG_OFFSET, block_bytes, read_block).await?;
+    let content = read_chain(header, CATALOG_OFFSET, block_bytes, read_block).await?;
     Some(memchr::memmem::find(&content, &INDEX_ENTRY_PREFIX).is_some())
 }
 
 /// Returns the content of the chain of slots whose first pointer is at `field_offset`.
 async fn read_chain<F: Future<Output = Option<Bytes>>>(
-    database_header: &[u8],
+    header: &[u8],
     field_offset: usize,
     block_bytes: u64,
     read_block: impl Fn(u64) -> F,
 ) -> Option<Vec<u8>> {
+    let database_header = find_database_header(header)?;
     if read_field(database_header, BLOCK_SIZE_OFFSET)? != block_bytes {
         return None;
     }

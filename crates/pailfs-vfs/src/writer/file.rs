@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::WritableDirectory;
 use super::changes::{ChunkSource, FileState};
-use crate::duckdb::{has_secondary_index, is_database_header, read_block_lists};
+use crate::duckdb::{is_database_header, read_block_lists};
 use crate::grid::{Span, slice_spans};
 use crate::namespace::MAX_FILE_BYTES;
 use crate::{Error, FileRecord, Grid, Result};
@@ -261,18 +261,9 @@ impl WritableFile {
     async fn record_checkpoint(&self) {
         let Ok(header) = self.read_chunk(0).await else { return };
         let block_bytes = self.get_record().grid.chunk_bytes.into();
-        let lists = read_block_lists(&header, block_bytes, |block| self.read_block(block)).await;
+        let read_block = async |block: u64| self.read_chunk(block + 1).await.ok();
+        let lists = read_block_lists(&header, block_bytes, read_block).await;
         self.with_state(|file| file.recorder.record_checkpoint(is_database_header(&header), lists));
-    }
-
-    /// Applies [`has_secondary_index`] to the blocks of this file.
-    pub async fn has_secondary_index(&self, database_header: &[u8]) -> Option<bool> {
-        let block_bytes = self.get_record().grid.chunk_bytes.into();
-        has_secondary_index(database_header, block_bytes, |block| self.read_block(block)).await
-    }
-
-    async fn read_block(&self, block: u64) -> Option<Bytes> {
-        self.read_chunk(block + 1).await.ok()
     }
 
     /// Returns once the writes so far are durable in the bucket.
