@@ -144,3 +144,29 @@ The Python client uses 64: most of the gain, for half the waste of 128 on a `LIM
 between the request and the disk cache. A byte limit brought the same run to 940 MiB. Turning off
 transparent huge pages in the allocator took an idle mount from about 70 to 17 MiB, and the peak of
 an 8,000-block sync from 956-1,016 to 751-874 MiB.
+
+## 7. Downloads after a checkpoint
+
+On 60 machines, each mount downloaded 77 MB after a checkpoint of 13 MB ([fleet.md](fleet.md)). The
+suspect was read-around, wrongly: it is off for a file that exceeds the cache. A trace of every read
+(`PAILFS_LOG=trace`), on 2 million shipments with 1 KiB documents and a 1 GiB cache, showed four causes.
+
+- **Cache hits drove read-ahead.** One miss started a stream, and a dashboard's hits on narrow columns
+  continued it across the documents between them. One window downloaded 17 MB of documents that nobody
+  read, and a window can be 128 MiB. Only misses, and first reads of what read-ahead downloaded, count
+  now. The window is at most 4 times their number.
+- **The written hint was all or nothing, by block count.** A followed list included the documents. A
+  refused one (342 blocks) left 14 serial misses on blocks of 0 to 175 KB. Every block saves one round
+  trip, whatever it costs, so the smallest now go first, within a budget of stored bytes.
+- **Hits confirmed a deferred read hint,** and 1,024 blocks (256 MiB) needed no confirmation. This
+  is from reading the code: the runs had no such list.
+- **A WAL could queue behind prefetch,** also from the code. It had background priority, and once
+  congestion had lowered the request limit, up to 192 background requests were ahead of every demand
+  read in one FIFO queue. Background requests now have their own limiter.
+
+| A commit every 0.7 s, a checkpoint every 6; side by side, one run | Before | After |
+|---|---|---|
+| Downloaded in 100 s, WALs included | 544 MB | 475 MB |
+| Staleness p99 / max | 1.7 / 2.2 s | 1.3 / 1.4 s |
+| Requests over 50 ms, of about 660 | 98 | 82 |
+| Request p99, which are lookups of old rows | 584 ms | 688 ms |

@@ -28,12 +28,18 @@ pub(crate) struct Downloads {
     in_progress: Mutex<HashMap<ContentHash, Arc<Download>>>,
     /// Bounds the bytes of content between the request and the disk cache.
     buffer: Semaphore,
+    /// The part of `buffer` that background requests can hold or wait for.
+    background_share: Semaphore,
 }
 
 impl Downloads {
     pub fn new(buffer_bytes: u64) -> Self {
-        let buffer = Semaphore::new(buffer_bytes.max(MAX_REQUEST_BYTES) as usize);
-        Self { in_progress: Mutex::default(), buffer }
+        let create_semaphore = |bytes: u64| Semaphore::new(bytes.max(MAX_REQUEST_BYTES) as usize);
+        Self {
+            in_progress: Mutex::default(),
+            buffer: create_semaphore(buffer_bytes),
+            background_share: create_semaphore(buffer_bytes * 2 / 3),
+        }
     }
 }
 
@@ -127,8 +133,12 @@ impl Volume {
     async fn run_request(self: Arc<Self>, downloads: Vec<Arc<Download>>, priority: Priority) {
         let chunks: Vec<ChunkRef> = downloads.iter().map(|download| download.chunk).collect();
         let length: u64 = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
-        let _permit =
-            self.downloads.buffer.acquire_many(length.min(MAX_REQUEST_BYTES) as u32).await;
+        let length = length.min(MAX_REQUEST_BYTES) as u32;
+        let _background_permit = match priority {
+            Priority::Background => self.downloads.background_share.acquire_many(length).await.ok(),
+            _ => None,
+        };
+        let _permit = self.downloads.buffer.acquire_many(length).await;
         let results = self.download_chunks(&chunks, priority).await;
         for (download, result) in downloads.iter().zip(&results) {
             match result {

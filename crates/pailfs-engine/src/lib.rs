@@ -36,6 +36,7 @@ pub use lease_summary::LeaseSummary;
 pub use named_snapshot::{NamedSnapshotInfo, SnapshotName};
 pub use options::Options;
 pub use pailfs_disk_cache::DiskCache;
+pub use pailfs_store::Priority;
 pub use reader::{Head, Reader};
 pub use snapshot::Snapshot;
 pub use tasks::TaskError;

@@ -105,11 +105,11 @@ impl Snapshot {
         Ok(contents)
     }
 
-    /// Brings the chunks of `keys` into the cache, all at once and at background priority.
-    pub async fn prefetch_chunks(&self, keys: &[ChunkKey]) -> Result<()> {
+    /// Brings the chunks of `keys` into the cache, all at once.
+    pub async fn prefetch_chunks(&self, keys: &[ChunkKey], priority: Priority) -> Result<()> {
         let volume = self.get_volume();
         let mut missing_chunks = Vec::new();
-        for chunk in self.find_chunks(keys, Priority::Background).await?.into_iter().flatten() {
+        for chunk in self.find_chunks(keys, priority).await?.into_iter().flatten() {
             if volume.cache.contains(chunk.hash) {
                 continue;
             }
@@ -118,7 +118,7 @@ impl Snapshot {
                 None => missing_chunks.push(chunk),
             }
         }
-        volume.fetch_chunks(&missing_chunks, Priority::Background).await.map(drop)
+        volume.fetch_chunks(&missing_chunks, priority).await.map(drop)
     }
 
     /// Loads the tables of the chunk index, newest first, as far as the cache holds them.

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cache::{ChunkCache, TableCache, create_memory_cache};
 use crate::fetch::Downloads;
-use crate::format::{Envelope, Manifest, ObjectId, VolumeId};
+use crate::format::{ContentHash, Envelope, Manifest, ObjectId, VolumeId};
 use crate::keys::MANIFEST_KEY;
 use crate::lease_summary::KnownLeases;
 use crate::tasks::TaskErrors;
@@ -75,6 +75,11 @@ impl Volume {
     /// Returns how many bytes of chunks the cache can hold.
     pub fn get_cache_capacity(&self) -> u64 {
         self.cache.get_capacity()
+    }
+
+    /// Whether the cache holds the chunk with `hash`.
+    pub fn is_cached(&self, hash: ContentHash) -> bool {
+        self.cache.contains(hash)
     }
 
     /// Returns the number of reads that are waiting for the store.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::Health;
@@ -38,7 +37,8 @@ pub enum Priority {
     Control,
     /// Data that a caller is waiting for.
     Foreground,
-    /// Prefetch and maintenance: limited to a part of the foreground concurrency.
+    /// Prefetch and maintenance: has a lower limit and a queue of its own, so that no foreground
+    /// request waits behind it.
     Background,
 }
 
@@ -89,7 +89,7 @@ pub(crate) struct Executor {
     pub health: Health,
     reads: Limiter,
     writes: Limiter,
-    background: Semaphore,
+    background: Limiter,
 }
 
 impl Executor {
@@ -99,7 +99,7 @@ impl Executor {
             health: Health::default(),
             reads: Limiter::new(MAX_READS),
             writes: Limiter::new(MAX_WRITES),
-            background: Semaphore::new(MAX_BACKGROUND_REQUESTS),
+            background: Limiter::new(MAX_BACKGROUND_REQUESTS),
         }
     }
 
@@ -108,10 +108,6 @@ impl Executor {
     where
         F: Future<Output = Result<T>>,
     {
-        let _background_permit = match call.priority {
-            Priority::Background => self.background.acquire().await.ok(),
-            _ => None,
-        };
         let transfer_time =
             Duration::from_secs_f64(call.expected_bytes as f64 / MIN_BYTES_PER_SECOND);
         let mut attempt_timeout = call.policy.reply_timeout + transfer_time;
@@ -164,7 +160,11 @@ impl Executor {
     where
         F: Future<Output = Result<T>>,
     {
-        let limiter = if call.is_write { &self.writes } else { &self.reads };
+        let limiter = match call.priority {
+            Priority::Background => &self.background,
+            _ if call.is_write => &self.writes,
+            _ => &self.reads,
+        };
         let is_data = call.priority != Priority::Control;
         let _permit = if is_data { Some(limiter.acquire().await) } else { None };
         let (started_at, answer_count) = (self.platform.get_time(), self.health.count_answers());
@@ -183,10 +183,15 @@ impl Executor {
             })
         });
         self.health.record_outcome(result.as_ref().err());
+        let record_overload = || {
+            limiter.record_overload(started_at, now);
+            // Background requests share the link and the store's request budget with all others.
+            self.background.record_overload(started_at, now);
+        };
         match &result {
-            Err(StoreError::Throttled(_)) => limiter.record_overload(started_at, now),
+            Err(StoreError::Throttled(_)) => record_overload(),
             Err(error) if !error.is_definite() => {}
-            _ if is_congested && is_data => limiter.record_overload(started_at, now),
+            _ if is_congested && is_data => record_overload(),
             _ => limiter.record_success(),
         }
         if result.as_ref().err().is_none_or(StoreError::is_definite)
@@ -232,5 +237,34 @@ impl Executor {
             }
             delay = delay.max(REPEATED_HEDGE_DELAY);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::future::join_all;
+    use futures::{FutureExt, poll};
+
+    use super::*;
+    use crate::SystemPlatform;
+
+    fn describe_read(priority: Priority) -> Call {
+        let policy = RetryPolicy { timeout: Duration::ZERO, ..RetryPolicy::FAIL_FAST };
+        Call { priority, policy, is_write: false, may_hedge: false, expected_bytes: 0 }
+    }
+
+    #[tokio::test]
+    async fn a_foreground_read_does_not_queue_behind_background_reads_after_congestion() {
+        let executor = Executor::new(Arc::new(SystemPlatform::default()));
+        executor.reads.record_overload(Duration::ZERO, Duration::ZERO);
+        let start_background_read =
+            |_| executor.execute(describe_read(Priority::Background), pending::<Result<()>>);
+        let background_reads = join_all((0..MAX_READS).map(start_background_read));
+        let mut background_reads = Box::pin(tokio::task::unconstrained(background_reads));
+        assert!(poll!(&mut background_reads).is_pending());
+        let read = executor.execute(describe_read(Priority::Foreground), || ready(Ok(())));
+        assert!(matches!(read.now_or_never(), Some(Ok(()))));
     }
 }

@@ -3,6 +3,7 @@
 //! DuckDB opens a database with a chain of dependent reads: metadata blocks, then the index blocks
 //! that replaying the WAL touches. With the writer's hints, that chain costs one round trip.
 
+mod download;
 mod hints;
 mod read_ahead;
 mod read_around;
@@ -14,17 +15,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use futures::future::{join, try_join_all};
+use download::{Downloader, find_candidates};
+use futures::future::{try_join, try_join3};
 use futures::poll;
 pub use hints::{ChunkList, PrefetchHints};
-use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
-use pailfs_engine::{ChunkKey, FileId, Snapshot, Version, Volume};
+use pailfs_engine::format::Manifest;
+use pailfs_engine::{FileId, Priority, Result, Snapshot, Version, Volume};
 use parking_lot::Mutex;
 use read_ahead::{Read, ReadAhead};
 use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
-use selection::HintSelection;
-use tokio::sync::Semaphore;
+use selection::{HintSelection, NewHints};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::duckdb::is_wal_name;
@@ -33,17 +34,19 @@ use crate::{FileRecord, Namespace};
 
 /// DuckDB checkpoints when its write-ahead log reaches 16 MiB, unless told otherwise.
 const MAX_WAL_BYTES: u64 = 64 << 20;
-const BATCH_CHUNK_COUNT: usize = 32;
 
 /// The prefetching of one process.
 pub(crate) struct Prefetcher {
     volume: Arc<Volume>,
-    state: Mutex<State>,
-    /// Bounds the memory of the downloads in flight.
-    batch_permits: Arc<Semaphore>,
-    max_chunks_in_flight: u64,
+    shared: Arc<Shared>,
     is_writer: bool,
     shutdown: DropGuard,
+}
+
+/// What the background tasks use.
+struct Shared {
+    state: Mutex<State>,
+    downloader: Downloader,
 }
 
 #[derive(Default)]
@@ -56,17 +59,10 @@ struct State {
 
 impl Prefetcher {
     pub fn new(volume: &Arc<Volume>) -> Self {
-        // A cache in memory alone keeps only about a quarter of itself for unused entries.
-        let bytes_in_flight =
-            (volume.get_options().memory_limit / 8).min(volume.get_cache_capacity() / 4);
-        let max_chunks_in_flight = bytes_in_flight / u64::from(MAX_CHUNK_BYTES);
+        let shared = Shared { state: Mutex::default(), downloader: Downloader::new(volume) };
         Self {
             volume: volume.clone(),
-            state: Mutex::default(),
-            batch_permits: Arc::new(Semaphore::new(
-                (max_chunks_in_flight as usize).div_ceil(BATCH_CHUNK_COUNT).max(1),
-            )),
-            max_chunks_in_flight,
+            shared: Arc::new(shared),
             is_writer: false,
             shutdown: CancellationToken::new().drop_guard(),
         }
@@ -78,7 +74,7 @@ impl Prefetcher {
 
     /// Starts on the first `manifest` of a process, while it is still taking its lease or epoch.
     /// That is safe, since all content is verified and a failure only leaves the cache cold.
-    pub fn prefetch_first_manifest(&self, manifest: &Manifest) -> pailfs_engine::Result<()> {
+    pub fn prefetch_first_manifest(&self, manifest: &Manifest) -> Result<()> {
         let namespace = Namespace::decode(manifest)?;
         self.prefetch_snapshot(
             &Snapshot::new_unprotected(&self.volume, manifest.clone()),
@@ -89,13 +85,12 @@ impl Prefetcher {
 
     /// Starts to load what a client needs to open `snapshot`, unless that has been done.
     pub fn prefetch_snapshot(&self, snapshot: &Snapshot, namespace: &Namespace) {
-        let mut state = self.state.lock();
+        let mut state = self.shared.state.lock();
         let version = snapshot.get_manifest().version;
-        let previous_version = state.last_version;
-        if version <= previous_version {
+        if version <= state.last_version {
             return;
         }
-        state.last_version = version;
+        let is_first = std::mem::replace(&mut state.last_version, version) == Version(0);
         state.files.retain(|file_id, _| namespace.hints.contains_key(file_id));
         let (mut required, mut hinted) = (Vec::new(), Vec::new());
         for (name, file) in &namespace.files {
@@ -104,19 +99,20 @@ impl Prefetcher {
                 .extend((0..file.grid.count_chunks(size)).map(|index| file.get_chunk_key(index)));
             if let Some(hints) = namespace.hints.get(&file.id) {
                 let selection = state.files.entry(file.id).or_default();
-                // The written chunks can wait while a process starts.
-                let indexes = selection.select_hints(file, hints, previous_version != Version(0));
-                hinted.extend(indexes.into_iter().map(|index| file.get_chunk_key(index)));
+                hinted.push((*file, selection.take_new_hints(file, hints)));
             }
         }
         drop(state);
-        self.start_download(snapshot, hinted);
-        let snapshot = snapshot.clone();
-        self.volume.spawn_task(self.shutdown.token(), async move {
-            let (chunks, index) =
-                join(snapshot.prefetch_chunks(&required), snapshot.preload_index()).await;
-            snapshot.get_volume().record_outcome("prefetch", &chunks.and(index));
+        // Every client reads these, so they must not queue behind speculative downloads.
+        self.start_task(snapshot, |_, snapshot| async move {
+            let chunks = snapshot.prefetch_chunks(&required, Priority::Foreground);
+            try_join(chunks, snapshot.preload_index()).await.map(drop)
         });
+        for (file, hints) in hinted {
+            self.start_task(snapshot, |shared, snapshot| async move {
+                shared.follow_hints(&snapshot, &file, hints, is_first).await
+            });
+        }
     }
 
     /// Runs `read`, a client's read of `spans` of `file`, and prefetches what may follow it.
@@ -133,22 +129,8 @@ impl Prefetcher {
             let waiting_count = self.volume.count_waiting_reads();
             let (indexes, time) = (first.index..last.index + 1, self.volume.get_time());
             let is_miss = first_poll.is_pending() && waiting_count > 0;
-            let mut state = self.state.lock();
-            let confirmed = state
-                .files
-                .get_mut(&file.id)
-                .map(|selection| selection.record_read(file, first.index));
             let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
-            let ahead = state.read_ahead.record_read(&access, self.max_chunks_in_flight);
-            // Regions would evict a reader's working set. A writer's misses stall everyone.
-            let may_read_around = self.is_writer || file.size <= self.volume.get_cache_capacity();
-            let around =
-                if may_read_around { state.read_around.record_read(&access) } else { 0..0 };
-            drop(state);
-            let chunk_count = file.grid.count_chunks(file.size);
-            let indexes = confirmed.into_iter().flatten().chain(ahead).chain(around);
-            let indexes = indexes.filter(|&index| index < chunk_count);
-            self.start_download(snapshot, indexes.map(|index| file.get_chunk_key(index)).collect());
+            self.record_read(snapshot, *file, &access);
         }
         match first_poll {
             Poll::Ready(result) => result,
@@ -156,20 +138,85 @@ impl Prefetcher {
         }
     }
 
-    fn start_download(&self, snapshot: &Snapshot, mut keys: Vec<ChunkKey>) {
-        // More would evict itself before it is read.
-        keys.truncate((self.volume.get_cache_capacity() / 2 / u64::from(MAX_CHUNK_BYTES)) as usize);
-        if keys.is_empty() {
-            return;
+    fn record_read(&self, snapshot: &Snapshot, file: FileRecord, read: &Read) {
+        let mut state = self.shared.state.lock();
+        let mut indexes = Vec::new();
+        if let Some(selection) = state.files.get_mut(&file.id) {
+            for index in read.indexes.clone() {
+                indexes.extend(selection.record_read(&file, index, read.is_miss));
+            }
         }
-        let (snapshot, permits) = (snapshot.clone(), self.batch_permits.clone());
+        let ahead = state.read_ahead.record_read(read, self.shared.downloader.max_chunks_in_flight);
+        // Regions would evict a reader's working set. A writer's misses stall everyone.
+        let may_read_around = self.is_writer || file.size <= self.volume.get_cache_capacity();
+        let around = if may_read_around { state.read_around.record_read(read) } else { 0..0 };
+        drop(state);
+        tracing::trace!(?read, confirmed_count = indexes.len(), ?ahead, ?around, "READ");
+        let is_in_file = |&index: &u64| index < file.grid.count_chunks(file.size);
+        indexes.extend(around.filter(is_in_file));
+        if !indexes.is_empty() {
+            self.start_task(snapshot, |shared, snapshot| async move {
+                shared.downloader.download_chunks(&snapshot, &file, &indexes).await
+            });
+        }
+        let ahead: Vec<u64> = ahead.filter(is_in_file).collect();
+        if !ahead.is_empty() {
+            self.start_task(snapshot, |shared, snapshot| async move {
+                shared.read_ahead(&snapshot, &file, &ahead).await
+            });
+        }
+    }
+
+    fn start_task<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        snapshot: &Snapshot,
+        create_task: impl FnOnce(Arc<Shared>, Snapshot) -> F,
+    ) {
+        let (task, volume) =
+            (create_task(self.shared.clone(), snapshot.clone()), self.volume.clone());
         self.volume.spawn_task(self.shutdown.token(), async move {
-            let download = async |batch: &[ChunkKey]| {
-                let _permit = permits.acquire().await;
-                snapshot.prefetch_chunks(batch).await
-            };
-            let outcome = try_join_all(keys.chunks(BATCH_CHUNK_COUNT).map(download)).await;
-            snapshot.get_volume().record_outcome("prefetch", &outcome);
+            volume.record_outcome("prefetch", &task.await);
         });
+    }
+}
+
+impl Shared {
+    async fn follow_hints(
+        &self,
+        snapshot: &Snapshot,
+        file: &FileRecord,
+        hints: NewHints,
+        is_first_snapshot: bool,
+    ) -> Result<()> {
+        let (metadata, read, written) = try_join3(
+            find_candidates(snapshot, file, &hints.metadata),
+            find_candidates(snapshot, file, &hints.read),
+            find_candidates(snapshot, file, &hints.written),
+        )
+        .await?;
+        let missing_metadata = metadata.iter().filter(|candidate| !candidate.is_cached);
+        let mut indexes: Vec<u64> = missing_metadata.map(|candidate| candidate.index).collect();
+        if let Some(selection) = self.state.lock().files.get_mut(&file.id) {
+            indexes.extend(selection.select_read(&read, is_first_snapshot));
+            let written = selection.select_written(written);
+            // An open does not need these, so they can wait while a process starts.
+            indexes.extend(written.into_iter().filter(|_| !is_first_snapshot));
+        }
+        let version = snapshot.get_manifest().version;
+        tracing::trace!(%version, file.revision, selected_count = indexes.len(), "HINTS");
+        self.downloader.download_chunks(snapshot, file, &indexes).await
+    }
+
+    async fn read_ahead(
+        &self,
+        snapshot: &Snapshot,
+        file: &FileRecord,
+        indexes: &[u64],
+    ) -> Result<()> {
+        let candidates = find_candidates(snapshot, file, indexes).await?;
+        let missing = candidates.iter().filter(|candidate| !candidate.is_cached);
+        let indexes: Vec<u64> = missing.map(|candidate| candidate.index).collect();
+        self.state.lock().read_ahead.record_downloads(file.id, &indexes);
+        self.downloader.download_chunks(snapshot, file, &indexes).await
     }
 }

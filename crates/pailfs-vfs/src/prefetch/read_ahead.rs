@@ -1,9 +1,10 @@
 //! Read-ahead for clients that keep few reads in flight: `cp`, or DuckDB without its prefetch.
 //!
 //! Such a client is limited to about 2.5 MB/s for each thread, so fetching the blocks of other
-//! columns along with its own is still many times faster.
+//! columns along with its own is still many times faster. Only reads that would have missed
+//! count toward a stream, or queries on cached columns would download the columns between them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,8 +21,12 @@ const MIN_STREAM_LENGTH: u64 = 8;
 const MIN_SEQUENTIAL_LENGTH: u64 = 64;
 /// A client with this many reads in flight does its own read-ahead, which is more accurate.
 const MIN_PARALLEL_READ_COUNT: usize = 12;
+/// Bounds what a stream that ends has wasted, as a multiple of what it has read.
+const MAX_WINDOW_PER_READ: u64 = 4;
+const MAX_UNREAD_COUNT: usize = 16 << 10;
 
 /// One read by a client.
+#[derive(Debug)]
 pub(super) struct Read {
     pub file_id: FileId,
     pub indexes: Range<u64>,
@@ -35,7 +40,7 @@ struct Stream {
     file_id: FileId,
     /// The end of the furthest read.
     end: u64,
-    /// How many chunks were read, and how many were skipped.
+    /// How many uncached chunks were read, and how many were skipped.
     length: u64,
     skipped_count: u64,
     prefetched_end: u64,
@@ -47,9 +52,19 @@ pub(super) struct ReadAhead {
     /// The most recently used is first.
     streams: VecDeque<Stream>,
     parallel_until: Duration,
+    /// The chunks that read-ahead has downloaded and no client has read.
+    unread: BTreeSet<(FileId, u64)>,
 }
 
 impl ReadAhead {
+    /// Notes that `indexes`, from a range that [`Self::record_read`] returned, were not cached.
+    pub fn record_downloads(&mut self, file_id: FileId, indexes: &[u64]) {
+        if self.unread.len() > MAX_UNREAD_COUNT {
+            self.unread.clear();
+        }
+        self.unread.extend(indexes.iter().map(|&index| (file_id, index)));
+    }
+
     /// Notes `read`, and returns the chunks to prefetch, at most `max_window` ahead of it.
     pub fn record_read(&mut self, read: &Read, max_window: u64) -> Range<u64> {
         let Read { file_id, indexes, time, .. } = read;
@@ -57,6 +72,12 @@ impl ReadAhead {
             self.parallel_until = *time + STREAM_TIMEOUT;
         }
         self.streams.retain(|stream| time.saturating_sub(stream.last_read_at) < STREAM_TIMEOUT);
+        if self.streams.is_empty() {
+            self.unread.clear();
+        }
+        let prefetched_count =
+            indexes.clone().filter(|&index| self.unread.remove(&(*file_id, index))).count();
+        let is_uncached = read.is_miss || prefetched_count > 0;
         let is_near = |stream: &Stream| {
             stream.file_id == *file_id && stream.end.abs_diff(indexes.start) <= MAX_GAP
         };
@@ -78,16 +99,21 @@ impl ReadAhead {
             None => return 0..0,
         };
         stream.skipped_count += indexes.start.saturating_sub(stream.end);
-        stream.length += indexes.end.saturating_sub(stream.end.max(indexes.start));
+        if is_uncached {
+            stream.length += indexes.end.saturating_sub(stream.end.max(indexes.start));
+        }
+        if is_uncached || indexes.end > stream.end {
+            stream.last_read_at = *time;
+        }
         stream.end = stream.end.max(indexes.end);
-        stream.last_read_at = *time;
 
         let is_sequential =
             stream.length >= MIN_SEQUENTIAL_LENGTH && stream.skipped_count < stream.length / 4;
         let is_enabled =
             is_sequential || (stream.length >= MIN_STREAM_LENGTH && *time >= self.parallel_until);
-        let window = if is_enabled {
-            ((stream.length + stream.skipped_count) * 2).min(max_window)
+        let window = if is_enabled && is_uncached {
+            let span = stream.length + stream.skipped_count;
+            (span * 2).min(stream.length * MAX_WINDOW_PER_READ).min(max_window)
         } else {
             0
         };
@@ -105,22 +131,31 @@ impl ReadAhead {
 mod tests {
     use super::*;
 
-    fn list_prefetched(stride: u64, is_miss: bool, waiting_count: usize) -> Vec<u64> {
-        let mut read_ahead = ReadAhead::default();
-        let create_read = |step| Read {
-            file_id: FileId(1),
-            indexes: step * stride..step * stride + 1,
-            is_miss,
-            waiting_count,
-            time: Duration::from_millis(step),
-        };
-        (0..500).flat_map(|step| read_ahead.record_read(&create_read(step), 100)).collect()
+    /// Reads every `stride`-th chunk, of which the first `uncached_count` start uncached.
+    fn list_prefetched(stride: u64, uncached_count: u64, waiting_count: usize) -> Vec<u64> {
+        let (mut read_ahead, mut prefetched) = (ReadAhead::default(), Vec::new());
+        let is_uncached = |&index: &u64| index % stride != 0 || index / stride < uncached_count;
+        for step in 0..500 {
+            let index = step * stride;
+            let read = Read {
+                file_id: FileId(1),
+                indexes: index..index + 1,
+                is_miss: is_uncached(&index) && !prefetched.contains(&index),
+                waiting_count,
+                time: Duration::from_millis(step),
+            };
+            let downloads: Vec<u64> =
+                read_ahead.record_read(&read, 100).filter(is_uncached).collect();
+            read_ahead.record_downloads(FileId(1), &downloads);
+            prefetched.extend(downloads);
+        }
+        prefetched
     }
 
     #[test]
     fn prefetches_each_chunk_of_a_stream_once() {
         for (stride, waiting_count) in [(1, 1), (1, 100), (5, 4)] {
-            let indexes = list_prefetched(stride, true, waiting_count);
+            let indexes = list_prefetched(stride, u64::MAX, waiting_count);
             assert!(indexes.is_sorted_by(|a, b| a + 1 == *b));
             assert!((70..=100).contains(&(indexes.last().unwrap() - 499 * stride)));
         }
@@ -128,8 +163,14 @@ mod tests {
 
     #[test]
     fn ignores_scattered_reads_cached_reads_and_parallel_scans() {
-        assert!(list_prefetched(100, true, 1).is_empty());
-        assert!(list_prefetched(1, false, 0).is_empty());
-        assert!(list_prefetched(5, true, 100).is_empty());
+        assert!(list_prefetched(100, u64::MAX, 1).is_empty());
+        assert!(list_prefetched(1, 0, 0).is_empty());
+        assert!(list_prefetched(5, u64::MAX, 100).is_empty());
+    }
+
+    #[test]
+    fn stops_when_a_stream_reaches_cached_chunks() {
+        assert!(list_prefetched(10, 1, 1).is_empty());
+        assert!((1..=4 * 8).contains(&list_prefetched(10, 8, 1).len()));
     }
 }

@@ -7,8 +7,8 @@ use crate::duckdb::BlockLists;
 
 const MAX_READ_COUNT: usize = 64 << 10;
 const MAX_CARRIED_COUNT: usize = 4 << 10;
-/// Every reader machine downloads the `written` hint, so a bulk load must not have one.
-const MAX_WRITTEN_COUNT: usize = 1024;
+/// Every reader machine looks up the whole `written` hint, so a large bulk load has none.
+const MAX_WRITTEN_COUNT: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct AccessRecorder {
