@@ -1,12 +1,15 @@
 """`pailfs import`, `export` and `verify`, against parallel PUTs and GETs of the same size.
 
-The file is random and new, behind a DuckDB header. The exported file must equal it.
+The file is random and new, behind a DuckDB header. The exported file must equal it. An export
+cannot be faster than the local file system, so a direct write of the same size is timed too.
 """
 
 import filecmp
+import mmap
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
@@ -20,6 +23,7 @@ from testkit.mount import get_pailfs_binary
 _PART_BYTES = 8 * MEBIBYTE
 _PART_COUNT = 512
 _HEADER_BYTES = 12_288
+_WRITE_THREAD_COUNT = 8
 
 
 def measure_transfer(context: Context, report: Report) -> None:
@@ -38,6 +42,7 @@ def measure_transfer(context: Context, report: Report) -> None:
             raise RuntimeError(f"{exported} differs from the imported file {source}")
         exported.unlink()
         source.unlink()
+        report.add_sample("export", "local write", _time_local_write(exported, part_count), "s")
         for metric, method in (("import", "put"), ("export", "get")):
             [duration], _ = run_peer(context, "raw", method, _PART_BYTES, part_count, 1)
             report.add_sample(metric, "raw store", duration, "s")
@@ -54,6 +59,23 @@ def _generate_file(path: Path, part_count: int) -> None:
     with path.open("ab") as file:
         for _ in range(part_count):
             file.write(generator.random_raw(_PART_BYTES // 8).data)
+
+
+def _time_local_write(path: Path, part_count: int) -> float:
+    """Return the seconds for parallel direct writes of `part_count` parts, and a sync."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    path.unlink()
+    size = part_count * _PART_BYTES
+    # A mapping has the alignment that O_DIRECT requires.
+    with os.fdopen(descriptor, "wb", buffering=0) as file, mmap.mmap(-1, _PART_BYTES) as part:
+        part.write(os.urandom(_PART_BYTES))
+        file.truncate(size)
+        started_at = time.perf_counter()
+        with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as pool:
+            offsets = range(0, size, _PART_BYTES)
+            list(pool.map(lambda offset: os.pwrite(descriptor, part, offset), offsets))
+        os.fsync(descriptor)
+        return time.perf_counter() - started_at
 
 
 def _measure_command(context: Context, report: Report, name: str, *arguments: str | Path) -> None:

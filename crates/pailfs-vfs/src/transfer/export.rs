@@ -6,7 +6,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,12 +15,13 @@ use futures::TryStreamExt;
 use pailfs_engine::Snapshot;
 use tempfile::TempPath;
 
+use super::output_file::OutputFile;
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
 use crate::duckdb::{WAL_SUFFIXES, is_wal_name};
 use crate::{FileRecord, Namespace};
 
 const TEMPORARY_PREFIX: &str = ".pailfs-export-";
-const CONCURRENT_WRITES: usize = 2;
+const CONCURRENT_WRITES: usize = 8;
 
 /// Writes every file of `snapshot` into `output_directory`, which is created if it is absent.
 /// Replaces no existing file.
@@ -47,6 +48,8 @@ pub async fn export_files(
             .tempfile_in(output_directory)
             .map_err(describe_io_error("create a file in", output_directory))?
             .into_parts();
+        let file = OutputFile::new(file, &temporary_path, record.size);
+        let file = file.map_err(describe_io_error("write", &path))?;
         write_content(snapshot, record, Arc::new(file), &path, progress).await?;
         renames.push((temporary_path, path));
     }
@@ -76,11 +79,10 @@ fn check_name_unused(output_directory: &Path, name: &str) -> TransferResult<()> 
 async fn write_content(
     snapshot: &Snapshot,
     record: FileRecord,
-    file: Arc<File>,
+    file: Arc<OutputFile>,
     path: &Path,
     progress: &impl Progress,
 ) -> TransferResult<()> {
-    file.set_len(record.size).map_err(describe_io_error("write", path))?;
     let write_batch = async |batch: Vec<pailfs_engine::DownloadedChunk>| -> TransferResult<u64> {
         let mut writes = Vec::new();
         for ((key, _), content) in batch {
@@ -89,9 +91,9 @@ async fn write_content(
             writes.push((range.start, content));
         }
         let (file, byte_count) = (file.clone(), writes.iter().map(|w| w.1.len() as u64).sum());
-        let write_all =
-            move || writes.iter().try_for_each(|(offset, data)| file.write_all_at(data, *offset));
-        run_blocking(write_all).await.map_err(describe_io_error("write", path))?;
+        run_blocking(move || file.write_chunks(&writes))
+            .await
+            .map_err(describe_io_error("write", path))?;
         Ok(byte_count)
     };
     let batches = snapshot.download_entries(snapshot.scan_file(record.id)).err_into();
@@ -100,7 +102,7 @@ async fn write_content(
         progress.add_completed_bytes(byte_count);
     }
     let file = file.clone();
-    run_blocking(move || file.sync_all()).await.map_err(describe_io_error("sync", path))
+    run_blocking(move || file.sync()).await.map_err(describe_io_error("sync", path))
 }
 
 /// Gives all files their final names, or none of them. It does not yield, so it is not cancelled.

@@ -5,6 +5,7 @@
 
 mod export;
 mod import;
+mod output_file;
 mod restore;
 mod verify;
 
