@@ -69,11 +69,11 @@ def export_files(url, output_directory, *options):
     return read_directory(output_directory)
 
 
-def generate_database_bytes(chunk_count, seed=0):
+def generate_database_bytes(chunk_count, seed=0, chunk_bytes=CHUNK_BYTES):
     """Returns incompressible bytes that have the magic number of a DuckDB file."""
-    content = bytearray(random.Random(seed).randbytes(HEADER_BYTES + chunk_count * CHUNK_BYTES))
+    content = bytearray(random.Random(seed).randbytes(HEADER_BYTES + chunk_count * chunk_bytes))
     content[8:12] = b"DUCK"
-    content[4136:4144] = CHUNK_BYTES.to_bytes(8, "little")
+    content[4136:4144] = chunk_bytes.to_bytes(8, "little")
     return bytes(content)
 
 

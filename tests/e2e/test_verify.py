@@ -130,11 +130,11 @@ def test_missing_volume_and_damaged_manifest_are_errors(store, url, tmp_path):
     assert "object manifest is damaged" in run_expecting_error("verify", url)
 
 
-@pytest.mark.parametrize("paused_key", ["logs/", "manifest"])
-def test_interrupt_releases_the_lease(store, url, cleanup, tmp_path, paused_key):
+@pytest.mark.parametrize(("paused_key", "skip"), [("logs/", 2), ("manifest", 1)])
+def test_interrupt_releases_the_lease(store, url, cleanup, tmp_path, paused_key, skip):
     import_generated_file(url, tmp_path, 40)
-    # The third read of the manifest is the first one under the lease.
-    with store.add_rule("pause", method="GET", key_contains=paused_key, skip=2) as rule:
+    # The second read of the manifest is the first one under the lease.
+    with store.add_rule("pause", method="GET", key_contains=paused_key, skip=skip) as rule:
         process = start_command(cleanup, "verify", url)
         rule.wait_until_triggered(2)
         assert len(store.list_objects("volume/leases/")) == 1

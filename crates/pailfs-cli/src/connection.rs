@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use pailfs_engine::{DiskCache, Error, Options, Volume};
+use anyhow::Result;
+use pailfs_engine::{DiskCache, Options, Volume};
 use pailfs_store::{RetryPolicy, S3Backend, Store, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -16,18 +16,20 @@ pub fn parse_url(text: &str) -> Result<VolumeUrl> {
     Ok(text.parse()?)
 }
 
+async fn connect_store(url: &VolumeUrl) -> Result<Store> {
+    // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(Store::new(Arc::new(S3Backend::connect(url).await?), Arc::new(SystemPlatform::default())))
+}
+
 /// Configures the connection to `url`. Sends no request to the store.
 pub async fn connect_volume(
     url: &VolumeUrl,
     options: Options,
     disk_cache: Option<DiskCache>,
 ) -> Result<Arc<Volume>> {
-    // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    let store =
-        Store::new(Arc::new(S3Backend::connect(url).await?), Arc::new(SystemPlatform::default()));
-    Ok(Volume::new(store, options, disk_cache, describe_process()))
+    Ok(Volume::new(connect_store(url).await?, options, disk_cache, describe_process()))
 }
 
 /// Like [`connect_with_options`], with the default settings.
@@ -38,14 +40,9 @@ pub async fn connect_for_command(url: &str) -> Result<Arc<Volume>> {
 /// Connects for a command that runs once, without a disk cache. The first request fails fast, to
 /// report a wrong setting. Later ones wait through an outage.
 pub async fn connect_with_options(url: &str, options: Options) -> Result<Arc<Volume>> {
-    let url = parse_url(url)?;
-    let fail_fast_volume = connect_volume(&url, options.clone(), None).await?;
-    if let Err(error @ Error::Store(_)) = fail_fast_volume.read_manifest().await {
-        return Err(error).with_context(|| format!("cannot read {url}"));
-    }
     let policy =
         RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
-    let store = fail_fast_volume.get_store().with_retry_policy(policy);
+    let store = connect_store(&parse_url(url)?).await?.with_deferred_retry_policy(policy);
     Ok(Volume::new(store, options, None, describe_process()))
 }
 

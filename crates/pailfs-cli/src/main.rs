@@ -3,6 +3,7 @@
 mod commands;
 mod connection;
 mod daemon;
+mod local_path;
 mod logging;
 mod metrics;
 mod output;

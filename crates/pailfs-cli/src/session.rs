@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Error, Reader, Snapshot, SnapshotName, Volume, Writer};
+use pailfs_engine::{Epoch, Error, Reader, Snapshot, SnapshotName, Volume, Writer};
 use pailfs_vfs::WritableDirectory;
 use tokio::time::timeout;
 
@@ -96,19 +96,27 @@ pub async fn run_with_writer<T>(
         } else {
             Writer::open_if_idle(volume, check_manifest).await
         };
+        if opened.is_err() {
+            drop(volume.get_store().wait_for_probe_deletes().await);
+        }
         if let Err(error @ Error::WriterRunning(_)) = &opened {
             bail!("{error}; stop that writer, or pass --fence-writer to fence it");
         }
-        let writer = opened?;
-        writer.wait_for_lease().await?;
-        Ok(WritableDirectory::new(writer)?)
+        Ok(WritableDirectory::new(opened?)?)
     };
     let close = async |directory: &Arc<WritableDirectory>, has_succeeded: bool| {
         let writer = directory.get_writer();
+        // The lease is stored concurrently with `work`, which may have ended first.
+        drop(writer.wait_for_lease().await);
         if !has_succeeded {
             writer.fail(Error::Closed);
         }
-        writer.close().await;
+        // The first writer inherits no garbage, and a command writes each chunk once.
+        if writer.get_snapshot().get_manifest().epoch == Epoch(1) {
+            writer.close_without_collection().await;
+        } else {
+            writer.close().await;
+        }
     };
     run_session(open, work, close).await
 }

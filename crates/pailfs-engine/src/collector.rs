@@ -9,11 +9,13 @@
 //! 3. `snapshot create` releases its lease only after the snapshot is stored, so a round that
 //!    misses the lease finds the snapshot.
 //!
-//! What is garbage stays garbage, so a round may be paused or fenced at any step.
+//! What is garbage stays garbage, so a round may be paused or fenced at any step, and may list the
+//! objects at any time.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
+use futures::future::join;
 use pailfs_store::{ObjectInfo, PROBE_PREFIX};
 use serde::Serialize;
 
@@ -68,6 +70,15 @@ pub(crate) struct RoundBasis {
     pub version: Version,
     /// A writer's own lease is replaced by `version`, which is more recent.
     pub is_writer: bool,
+    /// The key of that lease, which need not be read.
+    pub own_lease_key: Option<String>,
+}
+
+impl RoundBasis {
+    /// Returns the basis of a process that is not the writer.
+    fn new(store_time: SystemTime, epoch: Epoch, version: Version) -> Self {
+        Self { store_time, epoch, version, is_writer: false, own_lease_key: None }
+    }
 }
 
 impl Volume {
@@ -75,7 +86,7 @@ impl Volume {
     pub(crate) async fn read_protection(&self, basis: &RoundBasis) -> Result<Protection> {
         let mut oldest_version = basis.version;
         let mut expired_lease_keys = Vec::new();
-        let leases = self.read_leases().await?;
+        let leases = self.read_leases_except(basis.own_lease_key.as_deref()).await?;
         let summaries = leases.iter().map(|lease| lease.summarize(basis.store_time, basis.epoch));
         self.known_leases.lock().listed =
             Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
@@ -118,14 +129,25 @@ impl Volume {
     pub async fn collect_garbage(&self, dry_run: bool) -> Result<CollectionReport> {
         // The clock probe must not write to a prefix that holds no volume.
         self.read_manifest().await?;
-        let store_time = self.store.read_store_time().await?;
-        let (catalog, epoch) = self.read_catalog().await?;
-        let basis = RoundBasis { store_time, epoch, version: catalog.version, is_writer: false };
-        let protection = self.read_protection(&basis).await?;
+        let report = self.run_standalone_round(dry_run).await;
+        let deleted = self.store.wait_for_probe_deletes().await;
+        report.and_then(|report| Ok(deleted.map(|()| report)?))
+    }
+
+    async fn run_standalone_round(&self, dry_run: bool) -> Result<CollectionReport> {
+        let read_in_order = async {
+            let store_time = self.store.read_store_time().await?;
+            let (catalog, epoch) = self.read_catalog().await?;
+            let basis = RoundBasis::new(store_time, epoch, catalog.version);
+            let protection = self.read_protection(&basis).await?;
+            Ok((basis, catalog, protection))
+        };
+        let (result, objects): (Result<_>, _) = join(read_in_order, self.store.list("")).await;
+        let (RoundBasis { store_time, epoch, .. }, catalog, protection) = result?;
         let mut keys = protection.expired_lease_keys.clone();
         let mut report =
             CollectionReport { expired_leases: keys.len() as u64, ..Default::default() };
-        for object in self.store.list("").await? {
+        for object in objects? {
             let object_id = ObjectId::parse_key(&object.key, self.get_id());
             let record = object_id.and_then(|object_id| catalog.records.get(&object_id));
             if record.is_some_and(|record| protection.allows_deletion(record)) {

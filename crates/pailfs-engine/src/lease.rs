@@ -57,6 +57,11 @@ impl Lease {
         (self.volume.get_time() - sent_at < self.volume.options.get_lease_validity()).then_some(id)
     }
 
+    /// Returns the object key of the lease while it can be relied on.
+    pub fn get_valid_key(&self) -> Option<String> {
+        self.get_valid_id().map(format_lease_key)
+    }
+
     /// Takes a new lease unless the current one is valid.
     pub async fn acquire(&self, store: &Store) -> Result<()> {
         let _guard = self.write_lock.lock().await;
@@ -134,7 +139,16 @@ impl LeaseInfo {
 impl Volume {
     /// Reads every lease. One that is listed and then gone has been released.
     pub async fn read_leases(&self) -> Result<Vec<LeaseInfo>> {
+        self.read_leases_except(None).await
+    }
+
+    /// Like [`Volume::read_leases`], but omits the lease with `excluded_key`.
+    pub(crate) async fn read_leases_except(
+        &self,
+        excluded_key: Option<&str>,
+    ) -> Result<Vec<LeaseInfo>> {
         let keys = self.store.list(LEASE_PREFIX).await?.into_iter().map(|object| object.key);
+        let keys = keys.filter(|key| Some(key.as_str()) != excluded_key);
         let keys: Vec<String> = keys.filter(|key| is_random_key(key, LEASE_PREFIX)).collect();
         let reads =
             stream::iter(keys).map(|key| self.read_lease(key)).buffered(CONCURRENT_LEASE_READS);

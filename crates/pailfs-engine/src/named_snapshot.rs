@@ -12,7 +12,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use pailfs_store::{Condition, ETag, PutOutcome};
 
 use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
@@ -76,42 +76,44 @@ pub struct NamedSnapshotInfo {
 impl Volume {
     /// Names the newest version, and returns the version of its last sync.
     pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
-        let condition = match self.store.get(&name.format_key()).await? {
-            None => Condition::IfAbsent,
-            Some(object) => {
-                match NamedSnapshotRecord::decode(&name.format_key(), &object.body)?.state {
-                    Confirmed(_) => {
-                        return Err(Error::InvalidArgument(format!(
-                            "snapshot {:?} already exists",
-                            name.0
-                        )));
-                    }
-                    Pending(_) | Deleted => Condition::IfMatch(object.etag),
-                }
-            }
-        };
-        let reader = Reader::open(self).await?;
+        let (reader, condition) = join(Reader::open(self), self.check_name_unused(name)).await;
+        let reader = reader?;
         let (lease_id, head) = (reader.get_lease_id(), reader.get_head());
         let manifest = head.snapshot.get_manifest();
-        let pending_etag = self.replace_record(name, Pending(manifest.clone()), condition).await;
+        let pending_etag =
+            async { self.replace_record(name, Pending(manifest.clone()), condition?).await }.await;
         let was_protected = lease_id.is_some() && reader.get_lease_id() == lease_id;
-        reader.close().await;
-        let condition = Condition::IfMatch(pending_etag?);
-        if !was_protected {
-            return self
-                .replace_record(name, Deleted, condition)
-                .await
-                .and(Err(Error::LeaseExpired));
+        let confirm = async {
+            let condition = Condition::IfMatch(pending_etag?);
+            if !was_protected {
+                self.replace_record(name, Deleted, condition).await?;
+                return Err(Error::LeaseExpired);
+            }
+            self.replace_record(name, Confirmed(manifest.clone()), condition).await?;
+            Ok(manifest.sync_version)
+        };
+        // The pending snapshot protects its objects, so the lease is no longer needed.
+        join(reader.close(), confirm).await.1
+    }
+
+    /// Returns the condition under which a new snapshot is stored as `name`.
+    async fn check_name_unused(&self, name: &SnapshotName) -> Result<Condition> {
+        let key = name.format_key();
+        let Some(object) = self.store.get(&key).await? else { return Ok(Condition::IfAbsent) };
+        match NamedSnapshotRecord::decode(&key, &object.body)?.state {
+            Confirmed(_) => {
+                Err(Error::InvalidArgument(format!("snapshot {:?} already exists", name.0)))
+            }
+            Pending(_) | Deleted => Ok(Condition::IfMatch(object.etag)),
         }
-        self.replace_record(name, Confirmed(manifest.clone()), condition).await?;
-        Ok(manifest.sync_version)
     }
 
     /// Deletes a named snapshot, even an unconfirmed or damaged one.
     pub async fn delete_named_snapshot(&self, name: &SnapshotName) -> Result<()> {
-        self.read_manifest().await?;
-        let object =
-            self.store.get(&name.format_key()).await?.ok_or_else(|| name.report_missing())?;
+        let (manifest, object) =
+            join(self.read_manifest(), self.store.get(&name.format_key())).await;
+        manifest?;
+        let object = object?.ok_or_else(|| name.report_missing())?;
         if let Ok(NamedSnapshotRecord { state: Deleted, .. }) =
             Envelope::decode(&name.format_key(), &object.body)
         {
@@ -122,8 +124,8 @@ impl Volume {
 
     /// Opens a named snapshot. It needs no lease, and is protected until it is deleted.
     pub async fn open_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Snapshot> {
-        self.read_manifest().await?;
-        match self.read_state(name).await? {
+        let (manifest, state) = join(self.read_manifest(), self.read_state(name)).await;
+        match manifest.and(state)? {
             Confirmed(manifest) => {
                 Ok(Snapshot::new_unprotected(self, self.accept_manifest(manifest)?))
             }

@@ -4,6 +4,8 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tokio_util::task::TaskTracker;
 
 use crate::{Condition, ETag, Object, Result, Store, StoreError};
 
@@ -15,9 +17,36 @@ const RACER_COUNT: usize = 8;
 /// Some stores check the condition and then receive the body, so a larger body widens the race.
 const RACER_BODY_BYTES: usize = 16 << 10;
 
+/// The deletes of probe objects, which no result waits for.
+#[derive(Default)]
+pub(crate) struct ProbeDeletes {
+    tasks: TaskTracker,
+    last_error: Mutex<Option<StoreError>>,
+}
+
 impl Store {
     fn generate_probe_key(&self) -> String {
         format!("{PROBE_PREFIX}{:016x}", self.get_platform().generate_random())
+    }
+
+    /// Deletes `keys` in the background. If that fails, a later orphan sweep deletes them.
+    fn start_probe_delete(&self, keys: Vec<String>) {
+        let store = self.clone();
+        let delete = self.probe_deletes.tasks.track_future(async move {
+            if let Err(error) = store.delete(&keys).await {
+                tracing::warn!(%error, "cannot delete the objects of a store probe");
+                *store.probe_deletes.last_error.lock() = Some(error);
+            }
+        });
+        self.get_platform().spawn_task(Box::pin(delete));
+    }
+
+    /// Waits for the deletes of all probes, and returns their last error, which has been logged.
+    /// To be called before the process exits.
+    pub async fn wait_for_probe_deletes(&self) -> Result<()> {
+        self.probe_deletes.tasks.close();
+        self.probe_deletes.tasks.wait().await;
+        self.probe_deletes.last_error.lock().take().map_or(Ok(()), Err)
     }
 
     /// Returns a time that the store's clock showed at or before the end of this call.
@@ -25,7 +54,7 @@ impl Store {
         let key = self.generate_probe_key();
         self.put(&key, Bytes::from_static(b"time")).await?;
         let probe = self.read_probe(&key).await?;
-        self.delete(&[key]).await?;
+        self.start_probe_delete(vec![key]);
         Ok(probe.modified_at)
     }
 
@@ -33,10 +62,12 @@ impl Store {
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         let keys: Vec<String> = (0..KEY_COUNT).map(|_| self.generate_probe_key()).collect();
         let results = join_all(keys.iter().map(|key| self.probe_key(key))).await;
-        if let Err(error) = self.delete(&keys).await {
-            tracing::warn!(%error, "cannot delete the objects of the store probe");
+        self.start_probe_delete(keys);
+        let result: Result<()> = results.into_iter().collect();
+        if result.is_err() {
+            drop(self.wait_for_probe_deletes().await);
         }
-        results.into_iter().collect()
+        result
     }
 
     async fn probe_key(&self, key: &str) -> Result<()> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Priority, Result,
@@ -23,13 +24,22 @@ pub struct Store {
     executor: Arc<Executor>,
     priority: Priority,
     policy: RetryPolicy,
+    /// Whether `policy` applies only after the store has answered a request.
+    is_policy_deferred: bool,
+    pub(crate) probe_deletes: Arc<ProbeDeletes>,
 }
 
 impl Store {
     /// Creates a handle with control priority that fails fast.
     pub fn new(backend: Arc<dyn Backend>, platform: Arc<dyn Platform>) -> Self {
-        let executor = Arc::new(Executor::new(platform));
-        Self { backend, executor, priority: Priority::Control, policy: RetryPolicy::FAIL_FAST }
+        Self {
+            backend,
+            executor: Arc::new(Executor::new(platform)),
+            priority: Priority::Control,
+            policy: RetryPolicy::FAIL_FAST,
+            is_policy_deferred: false,
+            probe_deletes: Arc::default(),
+        }
     }
 
     /// Returns a handle whose requests have `priority`.
@@ -39,7 +49,13 @@ impl Store {
 
     /// Returns a handle whose requests follow `policy`.
     pub fn with_retry_policy(&self, policy: RetryPolicy) -> Self {
-        Self { policy, ..self.clone() }
+        Self { policy, is_policy_deferred: false, ..self.clone() }
+    }
+
+    /// Returns a handle whose requests fail fast until the store has answered one, so that a wrong
+    /// setting is reported quickly. Later requests follow `policy`.
+    pub fn with_deferred_retry_policy(&self, policy: RetryPolicy) -> Self {
+        Self { policy, is_policy_deferred: true, ..self.clone() }
     }
 
     /// Returns the clock, randomness and task spawner.
@@ -73,8 +89,9 @@ impl Store {
     }
 
     fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call {
-        let (priority, policy) = (self.priority, self.policy);
-        Call { priority, policy, is_write, may_hedge: true, expected_bytes }
+        let fails_fast = self.is_policy_deferred && self.executor.health.count_answers() == 0;
+        let policy = if fails_fast { RetryPolicy::FAIL_FAST } else { self.policy };
+        Call { priority: self.priority, policy, is_write, may_hedge: true, expected_bytes }
     }
 
     async fn read(

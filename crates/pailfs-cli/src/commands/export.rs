@@ -8,6 +8,7 @@ use pailfs_engine::SnapshotName;
 use pailfs_vfs::transfer::export_files;
 
 use super::transfer_arguments::TransferArguments;
+use crate::local_path::create_path_parser;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::run_with_snapshot;
 
@@ -16,6 +17,7 @@ pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
     /// Receives the files; it is created if it does not exist
+    #[arg(value_parser = create_path_parser())]
     directory: PathBuf,
     /// Export this named snapshot instead of the newest version
     #[arg(long, value_name = "NAME")]

@@ -1,6 +1,6 @@
 //! `pailfs gc`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 
@@ -20,8 +20,9 @@ pub struct Arguments {
 }
 
 pub async fn run_gc(arguments: Arguments) -> Result<()> {
-    let report =
-        connect_for_command(&arguments.url).await?.collect_garbage(arguments.dry_run).await?;
+    let volume = connect_for_command(&arguments.url).await?;
+    let report = volume.collect_garbage(arguments.dry_run).await;
+    let report = report.with_context(|| format!("cannot collect garbage in {}", arguments.url))?;
     if arguments.json {
         return print_text(format_json(&report));
     }

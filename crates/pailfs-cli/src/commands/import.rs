@@ -4,15 +4,19 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use pailfs_engine::Options;
 use pailfs_vfs::transfer::ImportSource;
 
 use super::transfer_arguments::TransferArguments;
+use crate::connection::connect_with_options;
+use crate::local_path::create_path_parser;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::{WriterArguments, run_with_writer};
 
 #[derive(Args)]
 pub struct Arguments {
     /// A DuckDB database that no process has open for writing
+    #[arg(value_parser = create_path_parser())]
     file: PathBuf,
     /// A new or empty volume: s3://bucket/prefix
     url: String,
@@ -24,7 +28,8 @@ pub struct Arguments {
 
 pub async fn run_import(Arguments { file, url, writer, transfer }: Arguments) -> Result<()> {
     let source = ImportSource::open(&file)?;
-    let volume = transfer.connect_volume(&url).await?;
+    let options = Options { is_write_only: true, ..transfer.build_options()? };
+    let volume = connect_with_options(&url, options).await?;
     let summary =
         run_with_writer(&volume, &writer, ImportSource::check_target, async |directory| {
             source.import_files(directory, &TransferBar::new("importing")).await?;

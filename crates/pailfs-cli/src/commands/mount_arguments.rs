@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use pailfs_engine::{Options, SnapshotName};
 
+use crate::local_path::create_path_parser;
 use crate::logging::LogFormat;
 use crate::metrics::parse_address;
 
@@ -20,6 +21,7 @@ pub struct Arguments {
     /// The volume: s3://bucket/prefix
     pub url: String,
     /// An empty directory; it is created if it does not exist
+    #[arg(value_parser = create_path_parser())]
     pub mountpoint: PathBuf,
     /// Open as the writer: create the volume if it is absent, and fence all older writers
     #[arg(long)]
@@ -31,7 +33,7 @@ pub struct Arguments {
     #[arg(long)]
     pub foreground: bool,
     /// Holds the disk cache, spill files and logs [default: ~/.cache/pailfs]
-    #[arg(long, value_name = "DIRECTORY")]
+    #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser())]
     pub cache_dir: Option<PathBuf>,
     /// The size of this mount's disk cache; 0 disables it
     #[arg(long, value_name = "SIZE", default_value = "20GiB", value_parser = parse_size)]
@@ -58,7 +60,7 @@ pub struct Arguments {
     #[arg(long, value_name = "[HOST:]PORT", value_parser = parse_address)]
     pub metrics_address: Option<SocketAddr>,
     /// Append the log to FILE [default: standard error with --foreground, else CACHE_DIR/pailfs.log]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub log_file: Option<PathBuf>,
     /// The format of the log
     #[arg(long, value_name = "FORMAT", default_value = "text")]
@@ -81,8 +83,9 @@ pub(super) fn parse_size(text: &str) -> Result<ByteSize> {
 
 fn parse_duration(text: &str) -> Result<Duration> {
     let valid_range = Duration::from_millis(100)..=Options::MAX_LEASE_DURATION;
-    let duration =
-        humantime::parse_duration(text).ok().filter(|duration| valid_range.contains(duration));
+    let duration = humantime::parse_duration(&text.to_lowercase())
+        .ok()
+        .filter(|duration| valid_range.contains(duration));
     duration.ok_or_else(|| anyhow!("expected a duration such as 90s or 5m, from 100ms to 24h"))
 }
 

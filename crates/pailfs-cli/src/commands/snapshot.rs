@@ -1,6 +1,6 @@
 //! `pailfs snapshot`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Subcommand;
 use humantime::format_rfc3339_seconds;
 use pailfs_engine::{NamedSnapshotInfo, SnapshotName};
@@ -38,17 +38,22 @@ pub enum Command {
 pub async fn run_snapshot(command: Command) -> Result<()> {
     match command {
         Command::Create { url, name } => {
-            let version = connect_for_command(&url).await?.create_named_snapshot(&name).await?;
+            let version = connect_for_command(&url).await?.create_named_snapshot(&name).await;
+            let version = version.with_context(|| format!("cannot create a snapshot of {url}"))?;
             print_text(format_args!("created snapshot {name} at version {version}\n"))
         }
         Command::Delete { url, name } => {
-            connect_for_command(&url).await?.delete_named_snapshot(&name).await?;
+            let result = connect_for_command(&url).await?.delete_named_snapshot(&name).await;
+            result.with_context(|| format!("cannot delete a snapshot of {url}"))?;
             print_text(format_args!("deleted snapshot {name}\n"))
         }
         Command::List { url, json } => {
             let volume = connect_for_command(&url).await?;
-            volume.read_manifest().await?;
-            print_snapshots(&volume.list_named_snapshots().await?, json)
+            let (manifest, snapshots) =
+                tokio::join!(volume.read_manifest(), volume.list_named_snapshots());
+            let snapshots =
+                manifest.and(snapshots).with_context(|| format!("cannot read {url}"))?;
+            print_snapshots(&snapshots, json)
         }
     }
 }

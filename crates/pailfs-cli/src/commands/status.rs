@@ -9,6 +9,7 @@ use pailfs_engine::Options;
 use pailfs_fuse::{MountpointState, STATUS_FILE_NAME, inspect_mountpoint};
 
 use crate::connection::{connect_volume, parse_url};
+use crate::local_path::resolve_path;
 use crate::output::{format_json, print_text};
 use crate::status::{BucketStatus, MountStatus};
 
@@ -33,7 +34,7 @@ pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
         let status = status.with_context(|| format!("cannot read {url}"))?;
         if json { format_json(&status) } else { status.to_string() }
     } else {
-        let status = read_mount_status(Path::new(&target)).await?;
+        let status = read_mount_status(&resolve_path(target.into())?).await?;
         if json { format_json(&status) } else { status.to_string() }
     };
     print_text(text)

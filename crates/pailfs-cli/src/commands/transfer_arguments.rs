@@ -18,8 +18,11 @@ pub struct TransferArguments {
 }
 
 impl TransferArguments {
+    pub fn build_options(&self) -> Result<Options> {
+        Ok(Options { memory_limit: check_memory_limit(self.memory_limit)?, ..Options::default() })
+    }
+
     pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
-        let memory_limit = check_memory_limit(self.memory_limit)?;
-        connect_with_options(url, Options { memory_limit, ..Options::default() }).await
+        connect_with_options(url, self.build_options()?).await
     }
 }

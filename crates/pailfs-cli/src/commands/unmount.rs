@@ -9,12 +9,15 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use pailfs_fuse::{MountpointState, SHUTDOWN_FILE_NAME, detach_mount, inspect_mountpoint};
 
+use crate::local_path::create_path_parser;
+
 const DETACH_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Args)]
 pub struct Arguments {
     /// The directory that `pailfs mount` was given
+    #[arg(value_parser = create_path_parser())]
     mountpoint: PathBuf,
 }
 

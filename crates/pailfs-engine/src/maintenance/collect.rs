@@ -3,6 +3,8 @@
 
 use std::time::SystemTime;
 
+use futures::future::join;
+
 use super::{Maintenance, RoundState};
 use crate::Result;
 use crate::collector::RoundBasis;
@@ -11,9 +13,19 @@ use crate::collector::RoundBasis;
 const MAX_CLEAN_PAGES: usize = 2;
 
 impl Maintenance {
-    pub(super) async fn collect_garbage(&self, round: &mut RoundState) -> Result<()> {
+    /// Deletes retired objects, expired leases and orphans. `store_time` was read before the call.
+    pub(super) async fn collect_garbage(
+        &self,
+        round: &mut RoundState,
+        store_time: SystemTime,
+    ) -> Result<()> {
+        let (collected, swept) =
+            join(self.delete_retired(store_time), self.sweep_orphans(round, store_time)).await;
+        collected.and(swept)
+    }
+
+    async fn delete_retired(&self, store_time: SystemTime) -> Result<()> {
         let (state, volume) = (&self.state, &self.state.volume);
-        let store_time = volume.store.read_store_time().await?;
         let (mut retired, version) = {
             let mut liveness = self.liveness.lock().await;
             liveness.catalog.update(volume, state.get_snapshot().get_manifest()).await?;
@@ -22,8 +34,8 @@ impl Maintenance {
                 liveness.catalog.version.min(state.version_pins.get_oldest_version()),
             )
         };
-        let basis =
-            RoundBasis { store_time, epoch: state.allocator.epoch, version, is_writer: true };
+        let (epoch, own_lease_key) = (state.allocator.epoch, state.lease.get_valid_key());
+        let basis = RoundBasis { store_time, epoch, version, is_writer: true, own_lease_key };
         let protection = volume.read_protection(&basis).await?;
         retired.retain(|(_, record)| protection.allows_deletion(record));
 
@@ -38,7 +50,7 @@ impl Maintenance {
             .await
             .deleted_objects
             .extend(retired.iter().map(|(object_id, _)| *object_id));
-        self.sweep_orphans(round, store_time).await
+        Ok(())
     }
 
     /// Continues the listing where the last round stopped, and deletes the orphans in it.

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use pailfs_store::{ListCursor, Priority};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -87,6 +88,14 @@ impl Maintenance {
         }
     }
 
+    /// Runs only the first step of a round, without delay.
+    pub async fn run_flush(&self) -> Result<()> {
+        self.state.expedite_edits();
+        let flushed = self.flush_index(Vec::new(), Duration::ZERO).await;
+        self.state.volume.record_outcome("flush", &flushed);
+        flushed
+    }
+
     /// Runs each step even if another fails, and returns the first error. A flush waits up to
     /// `flush_delay` for a sync to share its manifest.
     pub async fn run_round(&self, flush_delay: Duration) -> Result<()> {
@@ -95,11 +104,18 @@ impl Maintenance {
         }
         let volume = &self.state.volume;
         let mut round = self.round.lock().await;
-        let flushed = self.flush_index(Vec::new(), flush_delay).await;
+        // An early time is safe, but it understates the age of leases by the flush's delay.
+        let early_time = flush_delay.is_zero().then(|| volume.store.read_store_time());
+        let (flushed, early_time) =
+            join(self.flush_index(Vec::new(), flush_delay), OptionFuture::from(early_time)).await;
         volume.record_outcome("flush", &flushed);
         let compacted = self.compact_objects(flush_delay).await;
         volume.record_outcome("compaction", &compacted);
-        let collected = self.collect_garbage(&mut round).await;
+        let store_time = match early_time {
+            Some(store_time) => store_time,
+            None => volume.store.read_store_time().await,
+        };
+        let collected = async { self.collect_garbage(&mut round, store_time?).await }.await;
         volume.record_outcome("collection", &collected);
         flushed.and(compacted).and(collected)
     }

@@ -24,6 +24,7 @@ pub(crate) use allocator::{ObjectAllocator, ObjectPin, PinSet};
 pub use batch::Batch;
 use bytes::Bytes;
 pub(crate) use committer::Edit;
+use futures::future::join;
 pub(crate) use log_object::LogObject;
 use pailfs_store::{ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
@@ -205,12 +206,25 @@ impl Writer {
     /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
+        self.close_after(self.maintenance.run_round(Duration::ZERO)).await;
+    }
+
+    /// Like [`Writer::close`], but only flushes. For a volume in which nothing has been replaced.
+    pub async fn close_without_collection(&self) {
+        self.close_after(self.maintenance.run_flush()).await;
+    }
+
+    async fn close_after(&self, maintenance: impl Future<Output = Result<()>>) {
         if self.check_failure().is_ok() {
-            // The round records its own errors, and the next writer repeats what is left.
-            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
+            // The maintenance records its own errors, and the next writer repeats what is left.
+            let maintenance = self.state.run_until_failure(maintenance);
+            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, maintenance).await);
         }
         self.state.fail(Error::Closed);
-        self.state.lease.release().await;
+        drop(
+            join(self.state.lease.release(), self.state.volume.store.wait_for_probe_deletes())
+                .await,
+        );
     }
 }
 

@@ -16,11 +16,14 @@ use rustix::io::Errno;
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
 use crate::duckdb::{HEADER_BYTES, WAL_SUFFIXES, is_database_header};
 use crate::namespace::validate_name;
-use crate::{Grid, Namespace, WritableDirectory};
+use crate::{Grid, Namespace, WritableDirectory, WritableFile};
 
 /// A multiple of every chunk size.
 const READ_BATCH_BYTES: u64 = 4 << 20;
 const CONCURRENT_READS: usize = 8;
+/// One uncommitted chunk is allowed for this many bytes of the memory limit. Its index entry takes
+/// about 300 bytes.
+const MEMORY_BYTES_PER_UNCOMMITTED_CHUNK: u64 = 8 << 10;
 
 /// A local database that DuckDB cannot open for writing while this value exists.
 pub struct ImportSource {
@@ -146,14 +149,40 @@ impl SourceFile {
         let mut batches = stream::iter(split_range(header_bytes..size, READ_BATCH_BYTES))
             .map(read_batch)
             .buffered(CONCURRENT_READS);
+        let memory_limit =
+            directory.get_writer().get_snapshot().get_volume().get_options().memory_limit;
+        let commit_interval = memory_limit.div_ceil(MEMORY_BYTES_PER_UNCOMMITTED_CHUNK);
+        let mut chunk_count = 0_u64;
         while let Some(batch) = batches.next().await {
             for (offset, content) in batch.map_err(describe_io_error("read", &self.path))? {
                 let byte_count = content.len() as u64;
                 target.write_at(offset, content).await?;
                 progress.add_completed_bytes(byte_count);
+                chunk_count += 1;
+                if chunk_count.is_multiple_of(commit_interval) {
+                    target.flush().await?;
+                    directory.commit_without_names().await?;
+                }
             }
         }
+        self.record_hints(&target).await;
         Ok(())
+    }
+
+    /// Derives the prefetch hints from the local file. The sync would read the same blocks from the
+    /// bucket, one at a time.
+    async fn record_hints(&self, target: &WritableFile) {
+        let record = target.get_record();
+        let read_chunk = |index| {
+            let file = self.file.clone();
+            let range = (index < record.grid.count_chunks(record.size))
+                .then(|| record.get_chunk_range(index));
+            async move {
+                let range = range?;
+                run_blocking(move || read_range(&file, range)).await.ok()
+            }
+        };
+        target.record_checkpoint(read_chunk).await;
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
 use pailfs_engine::{ChunkKey, FileId, Snapshot};
 use tokio::time::timeout;
@@ -251,18 +252,22 @@ impl WritableFile {
         let _guard = self.write_lock.lock().await;
         self.stage_partial_chunk().await?;
         if self.with_state(|file| file.recorder.is_header_changed()) {
-            timeout(HINT_TIMEOUT, self.record_checkpoint()).await.unwrap_or(());
+            // The blocks of a new header are normally still cached.
+            let read_chunk = |index| self.read_chunk(index).map(|content| content.ok());
+            timeout(HINT_TIMEOUT, self.record_checkpoint(read_chunk)).await.unwrap_or(());
         }
         self.with_state(FileState::close_changes);
         Ok(())
     }
 
-    /// Updates the prefetch hints from a new header, whose blocks are normally still cached.
-    async fn record_checkpoint(&self) {
-        let Ok(header) = self.read_chunk(0).await else { return };
+    /// Updates the prefetch hints from a new header. `read_chunk` returns the chunk at an index.
+    pub(crate) async fn record_checkpoint<F: Future<Output = Option<Bytes>>>(
+        &self,
+        read_chunk: impl Fn(u64) -> F,
+    ) {
+        let Some(header) = read_chunk(0).await else { return };
         let block_bytes = self.get_record().grid.chunk_bytes.into();
-        let read_block = async |block: u64| self.read_chunk(block + 1).await.ok();
-        let lists = read_block_lists(&header, block_bytes, read_block).await;
+        let lists = read_block_lists(&header, block_bytes, |block| read_chunk(block + 1)).await;
         self.with_state(|file| file.recorder.record_checkpoint(is_database_header(&header), lists));
     }
 

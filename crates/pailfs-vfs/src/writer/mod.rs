@@ -197,6 +197,29 @@ impl WritableDirectory {
         {
             return Ok(self.writer.confirm_ownership().await?);
         }
+        self.commit_batch(batch, namespace, &mut published).await
+    }
+
+    /// Moves the writes that preceded a close from memory into the index, and publishes all files
+    /// as unlinked: readers see none, and the next writer deletes them. A sync then publishes their
+    /// names. For a volume that has no published file.
+    pub(crate) async fn commit_without_names(&self) -> Result<()> {
+        let mut published = self.published.lock().await;
+        assert!(published.files.is_empty(), "the commit would unlink a published file");
+        let (mut batch, mut namespace) = self.state.lock().start_commit(&published);
+        let files = std::mem::take(&mut namespace.files);
+        namespace.unlinked_files.extend(files.values().map(|record| record.id));
+        namespace.hints.clear();
+        batch.metadata = namespace.encode();
+        self.commit_batch(batch, namespace, &mut published).await
+    }
+
+    async fn commit_batch(
+        &self,
+        batch: Batch,
+        namespace: Namespace,
+        published: &mut Namespace,
+    ) -> Result<()> {
         // If this future is dropped, it is unknown whether the batch was published.
         let abandoned = AbandonGuard(&self.writer);
         let result = self.writer.commit(batch).await;
