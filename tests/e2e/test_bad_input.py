@@ -97,6 +97,24 @@ def test_reader_on_a_volume_that_does_not_exist(expect_refusal, url):
     expect_refusal(f"no volume.*{url}|{url}.*(no volume|does not exist)")
 
 
+def test_new_volume_inside_another_volume(
+    store, url, volume, expect_refusal, open_writer, tmp_path
+):
+    cause = f"inside the volume {url};"
+    expect_refusal(cause, "--writer", url=f"{url}/a/b")
+    objects_before = read_bucket(store)
+    with pytest.raises(pailfs.MountError, match=cause):
+        open_writer(f"{url}/pailfs.duckdb")
+    duckdb.connect(tmp_path / "x.duckdb").close()
+    assert cause in run_pailfs("import", tmp_path / "x.duckdb", f"{url}/x.duckdb").stderr
+    assert read_bucket(store) == objects_before
+
+
+def test_new_volume_below_a_foreign_object_named_manifest(store, url, start_mount):
+    store.put_object("manifest", b"not written by pailfs")
+    assert start_mount("writer", writer=True).get_status()["state"] == "ok"
+
+
 def test_new_volume_on_a_prefix_with_other_data(store, expect_refusal):
     store.put_object("volume/report.csv", b"a,b\n")
     expect_refusal("report.csv|other (data|objects)|not empty", "--writer")

@@ -41,6 +41,11 @@ pub enum Error {
     /// A new volume would share its prefix with other objects.
     #[error("cannot create a volume: the prefix is not empty and holds other data, such as {0:?}")]
     PrefixNotEmpty(String),
+    /// A new volume would lie under the prefix of the volume with this URL.
+    #[error(
+        "cannot create a volume inside the volume {0}; a URL names a volume and not a file in it, so use that URL or a prefix outside it"
+    )]
+    NestedVolume(String),
     /// An object was written by a newer release.
     #[error(
         "{key} has format version {found}, and this pailfs reads only {FORMAT_VERSION}; upgrade pailfs"

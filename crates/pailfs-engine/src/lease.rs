@@ -12,9 +12,11 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{RetryPolicy, Store};
+use pailfs_store::{Condition, ETag, RetryPolicy, Store, StoreError};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::format::{Envelope, LeaseRecord};
 use crate::keys::{LEASE_PREFIX, is_random_key};
@@ -24,6 +26,8 @@ use crate::{Epoch, Options, Result, Volume};
 /// Covers the store's timestamps, which are in whole seconds.
 const TIMESTAMP_SLACK: Duration = Duration::from_secs(2);
 const CONCURRENT_LEASE_READS: usize = 32;
+/// How long a release waits for the first PUT of a lease, which its DELETE must follow.
+const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// This process's lease on the versions in `pins`.
 pub(crate) struct Lease {
@@ -32,11 +36,30 @@ pub(crate) struct Lease {
     writer_epoch: Option<Epoch>,
     /// The id, and when its last successful renewal was sent.
     current: Mutex<Option<(u64, Duration)>>,
-    write_lock: tokio::sync::Mutex<()>,
+    /// The ETag of the last confirmed PUT. Locked for a whole write.
+    last_etag: tokio::sync::Mutex<Option<ETag>>,
 }
 
 fn format_lease_key(id: u64) -> String {
     format!("{LEASE_PREFIX}{id:016x}")
+}
+
+/// A renewal is conditional, so that a copy that lands after the lease's DELETE has no effect.
+async fn put_lease(
+    store: &Store,
+    id: u64,
+    body: Bytes,
+    renewed_etag: Option<ETag>,
+) -> Result<ETag> {
+    let key = format_lease_key(id);
+    if let Some(etag) = renewed_etag {
+        match store.write(&key, &body, &Condition::IfMatch(etag)).await {
+            // An earlier attempt has landed without a reply, or the store has no conditional PUT.
+            Err(StoreError::PreconditionFailed(_) | StoreError::Unsupported(_)) => {}
+            result => return Ok(result?),
+        }
+    }
+    Ok(store.put(&key, body).await?)
 }
 
 impl Lease {
@@ -46,7 +69,7 @@ impl Lease {
             pins: pins.clone(),
             writer_epoch,
             current: Mutex::new(None),
-            write_lock: tokio::sync::Mutex::new(()),
+            last_etag: tokio::sync::Mutex::new(None),
         }
     }
 
@@ -64,9 +87,9 @@ impl Lease {
 
     /// Takes a new lease unless the current one is valid.
     pub async fn acquire(&self, store: &Store) -> Result<()> {
-        let _guard = self.write_lock.lock().await;
+        let mut last_etag = self.last_etag.lock().await;
         if self.get_valid_id().is_none() {
-            self.write_record(store).await?;
+            self.write_record(store, &mut last_etag).await?;
         }
         Ok(())
     }
@@ -74,18 +97,19 @@ impl Lease {
     /// Raises the lease to the oldest version in use, and records the outcome.
     pub async fn renew(&self) {
         let interval = self.volume.options.get_lease_renewal_interval();
-        let _guard = self.write_lock.lock().await;
-        // A redundant PUT right after `acquire` could land after the DELETE of an early `release`.
+        let mut last_etag = self.last_etag.lock().await;
+        // A PUT right after `acquire` would be redundant.
         let last_sent_at = self.current.lock().map(|(_, sent_at)| sent_at);
         if last_sent_at.is_some_and(|sent_at| self.volume.get_time() - sent_at < interval / 2) {
             return;
         }
         let policy = RetryPolicy::persist_for(interval);
-        let outcome = self.write_record(&self.volume.store.with_retry_policy(policy)).await;
+        let store = self.volume.store.with_retry_policy(policy);
+        let outcome = self.write_record(&store, &mut last_etag).await;
         self.volume.record_outcome("lease", &outcome);
     }
 
-    async fn write_record(&self, store: &Store) -> Result<()> {
+    async fn write_record(&self, store: &Store, last_etag: &mut Option<ETag>) -> Result<()> {
         let sent_at = self.volume.get_time();
         let renewed_id = self.get_valid_id();
         let id = renewed_id.unwrap_or_else(|| self.volume.generate_random());
@@ -95,7 +119,8 @@ impl Lease {
             writer_epoch: self.writer_epoch,
             host: self.volume.host.clone(),
         };
-        store.put(&format_lease_key(id), record.encode()).await?;
+        let renewed_etag = renewed_id.and(last_etag.clone());
+        *last_etag = Some(put_lease(store, id, record.encode(), renewed_etag).await?);
         // A renewal that is confirmed too late may have landed after the lease expired.
         if self.get_valid_id() == renewed_id {
             *self.current.lock() = Some((id, sent_at));
@@ -106,6 +131,9 @@ impl Lease {
 
     /// Deletes the lease. If that fails, the lease expires by itself.
     pub async fn release(&self) {
+        if self.get_valid_id().is_none() {
+            drop(timeout(FIRST_WRITE_TIMEOUT, self.last_etag.lock()).await);
+        }
         let Some((id, _)) = self.current.lock().take() else { return };
         let outcome = self.volume.store.delete(&[format_lease_key(id)]).await;
         self.volume.record_outcome("lease", &outcome);

@@ -1,4 +1,4 @@
-//! A writer's background requests: takeover notices and lease renewals.
+//! A writer's background requests: takeover notices, lease renewals and flushes.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -7,41 +7,86 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use pailfs_engine::format::{Envelope, TakeoverNotice};
-use pailfs_engine::{Batch, Epoch, Options, Volume, Writer};
+use pailfs_engine::{Batch, ChunkKey, Epoch, Error, FileId, Options, Reader, Volume, Writer};
 use pailfs_store::{
-    Backend, Condition, ETag, ListCursor, ListPage, Object, Result, Store, StoreError,
+    Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, Store, StoreError,
     SystemPlatform,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_128;
 
 const PAUSE: Duration = Duration::from_secs(4);
 
-/// Stores whole objects, lists none, and rejects every delete.
+/// Uses Tokio's paused clock, since the given instant.
+struct TokioPlatform(Instant);
+
+impl Platform for TokioPlatform {
+    fn get_time(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn generate_random(&self) -> u64 {
+        SystemPlatform::default().generate_random()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+/// Stores whole objects, lists none, and deletes only leases.
 #[derive(Default)]
-struct NoDeleteBackend(Mutex<HashMap<String, Object>>);
+struct MemoryBackend {
+    objects: Arc<Mutex<HashMap<String, Object>>>,
+    /// How long a PUT of a lease is in flight. It lands even if its sender is cancelled.
+    lease_delay: Mutex<Duration>,
+}
+
+impl MemoryBackend {
+    fn connect_volume(self: &Arc<Self>) -> Arc<Volume> {
+        let store = Store::new(self.clone(), Arc::new(TokioPlatform(Instant::now())));
+        Volume::new(store, Options::default(), None, "host".into())
+    }
+
+    fn count_leases(&self) -> usize {
+        self.objects.lock().keys().filter(|key| key.starts_with("leases/")).count()
+    }
+}
 
 #[async_trait]
-impl Backend for NoDeleteBackend {
+impl Backend for MemoryBackend {
     async fn get(&self, key: &str, _: Option<Range<u64>>, _: Option<&ETag>) -> Result<Object> {
-        self.0.lock().get(key).cloned().ok_or_else(|| StoreError::NotFound(key.into()))
+        self.objects.lock().get(key).cloned().ok_or_else(|| StoreError::NotFound(key.into()))
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
-        let mut objects = self.0.lock();
-        let current_etag = objects.get(key).map(|object| object.etag.clone());
-        let satisfied_condition = current_etag.map_or(Condition::IfAbsent, Condition::IfMatch);
-        if ![Condition::Always, satisfied_condition].contains(condition) {
-            return Err(StoreError::PreconditionFailed(key.into()));
-        }
-        let (etag, modified_at) = (ETag(format!("{body:x}")), SystemTime::UNIX_EPOCH);
-        objects.insert(key.into(), Object { body, etag: etag.clone(), modified_at });
-        Ok(etag)
+        let (objects, key, condition) = (self.objects.clone(), key.to_owned(), condition.clone());
+        let delay = Some(*self.lease_delay.lock()).filter(|_| key.starts_with("leases/"));
+        let request = tokio::spawn(async move {
+            sleep(delay.unwrap_or_default()).await;
+            let mut objects = objects.lock();
+            let current_etag = objects.get(&key).map(|object| object.etag.clone());
+            let satisfied_condition = current_etag.map_or(Condition::IfAbsent, Condition::IfMatch);
+            if ![Condition::Always, satisfied_condition].contains(&condition) {
+                return Err(StoreError::PreconditionFailed(key));
+            }
+            let (etag, modified_at) =
+                (ETag(format!("{:x}", xxh3_128(&body))), SystemTime::UNIX_EPOCH);
+            objects.insert(key, Object { body, etag: etag.clone(), modified_at });
+            Ok(etag)
+        });
+        request.await.expect("the request does not panic")
     }
 
-    async fn delete(&self, _: &[String]) -> Result<()> {
-        Err(StoreError::Rejected("access denied".into()))
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        if !keys.iter().all(|key| key.starts_with("leases/")) {
+            return Err(StoreError::Rejected("access denied".into()));
+        }
+        self.objects.lock().retain(|key, _| !keys.contains(key));
+        Ok(())
     }
 
     async fn list(&self, _: &str, _: Option<&ListCursor>) -> Result<ListPage> {
@@ -50,10 +95,18 @@ impl Backend for NoDeleteBackend {
 }
 
 async fn open_writer() -> (Store, Writer) {
-    let backend = Arc::new(NoDeleteBackend::default());
-    let store = Store::new(backend, Arc::new(SystemPlatform::default()));
-    let volume = Volume::new(store.clone(), Options::default(), None, "incumbent".into());
-    (store, Writer::open(&volume).await.expect("the backend applies conditions"))
+    let volume = Arc::<MemoryBackend>::default().connect_volume();
+    let writer = Writer::open(&volume).await.expect("the backend applies conditions");
+    (volume.get_store().clone(), writer)
+}
+
+async fn commit_chunks(writer: &Writer, chunk_count: u64) -> pailfs_engine::Result<()> {
+    let mut batch = Batch::default();
+    for index in 0..chunk_count {
+        let key = ChunkKey { file_id: FileId(0), index };
+        batch.chunks.insert(key, writer.stage_chunk(key, "content".into()).await?);
+    }
+    writer.commit(batch).await.map(drop)
 }
 
 /// A second PUT could land after the DELETE of a writer that closes early, and restore the lease.
@@ -81,4 +134,56 @@ async fn each_undeletable_notice_pauses_one_commit() {
         }
         assert_eq!(paused_count, 1, "nonce={nonce}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_lease_in_flight_is_released() {
+    let backend = Arc::<MemoryBackend>::default();
+    *backend.lease_delay.lock() = Duration::from_millis(40);
+    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    sleep(Duration::from_millis(1)).await;
+    writer.fail(Error::Closed);
+    writer.close().await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(backend.count_leases(), 0);
+}
+
+/// The renewal is slow enough to be hedged, so several copies land after the DELETE.
+#[tokio::test(start_paused = true)]
+async fn renewal_in_flight_does_not_restore_a_released_lease() {
+    let backend = Arc::<MemoryBackend>::default();
+    let volume = backend.connect_volume();
+    Writer::open(&volume).await.unwrap().close().await;
+    let reader = Reader::open(&volume).await.unwrap();
+    *backend.lease_delay.lock() = Duration::from_secs(10);
+    let hedged_count = volume.get_store().get_metrics().hedged_requests;
+    while volume.get_store().get_metrics().hedged_requests == hedged_count {
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(backend.count_leases(), 1);
+    reader.close().await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(backend.count_leases(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_fail_before_failing_flushes_make_the_manifest_large() {
+    let backend = Arc::<MemoryBackend>::default();
+    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    commit_chunks(&writer, 1000).await.unwrap();
+    // Collection fails on this backend, after the flush.
+    drop(writer.run_maintenance().await);
+    backend.objects.lock().retain(|key, _| !key.starts_with("tables/"));
+
+    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    for _ in 0..1024 {
+        commit_chunks(&writer, 1).await.unwrap();
+    }
+    let error = commit_chunks(&writer, 1).await.unwrap_err();
+    assert!(matches!(&error, Error::Corrupt { key, .. } if key.starts_with("tables/")), "{error}");
+
+    // The one commit of `pailfs restore` must still succeed.
+    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    commit_chunks(&writer, 1).await.unwrap();
+    commit_chunks(&writer, 1).await.unwrap_err();
 }

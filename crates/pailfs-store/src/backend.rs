@@ -1,6 +1,7 @@
 //! The requests that an object store must support.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use async_trait::async_trait;
@@ -77,4 +78,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Lists one page of the keys that start with `prefix`.
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage>;
+
+    /// Returns the URL and a backend of each prefix that contains this one.
+    fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
+        Vec::new()
+    }
 }

@@ -58,6 +58,12 @@ impl Store {
         Self { policy, is_policy_deferred: true, ..self.clone() }
     }
 
+    /// Returns the URL and a fail-fast handle of each prefix that contains this one.
+    pub fn list_ancestors(&self) -> Vec<(String, Self)> {
+        let create_store = |(url, backend)| (url, Self::new(backend, self.get_platform().clone()));
+        self.backend.list_ancestors().into_iter().map(create_store).collect()
+    }
+
     /// Returns the clock, randomness and task spawner.
     pub fn get_platform(&self) -> &Arc<dyn Platform> {
         &self.executor.platform
@@ -141,12 +147,7 @@ impl Store {
 
     /// Resends the same bytes until the answer is definite. `PreconditionFailed` can therefore
     /// be the result of an earlier attempt of the same call.
-    pub(crate) async fn write(
-        &self,
-        key: &str,
-        body: &Bytes,
-        condition: &Condition,
-    ) -> Result<ETag> {
+    pub async fn write(&self, key: &str, body: &Bytes, condition: &Condition) -> Result<ETag> {
         let size = body.len() as u64;
         tracing::trace!(key, size, priority = ?self.priority, "PUT");
         let call = self.describe_call(true, size);

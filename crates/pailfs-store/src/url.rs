@@ -18,6 +18,14 @@ pub struct VolumeUrl {
     pub(crate) prefix: String,
 }
 
+impl VolumeUrl {
+    /// Returns this URL without its last segment, or `None` for the root of the bucket.
+    pub(crate) fn get_parent(&self) -> Option<Self> {
+        let length = self.prefix.strip_suffix('/')?.rfind('/').map_or(0, |index| index + 1);
+        Some(Self { bucket: self.bucket.clone(), prefix: self.prefix[..length].to_owned() })
+    }
+}
+
 impl FromStr for VolumeUrl {
     type Err = StoreError;
 

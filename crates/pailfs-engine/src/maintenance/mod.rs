@@ -1,6 +1,6 @@
 //! A writer's background work: flush the index, compact sparse objects, collect garbage.
 //!
-//! None of it changes a chunk or the metadata, and no sync waits for it.
+//! None of it changes a chunk or the metadata, and no sync waits for it unless flushes keep failing.
 
 mod collect;
 mod compact;

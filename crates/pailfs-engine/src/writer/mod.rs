@@ -42,11 +42,17 @@ use crate::{ChunkKey, Error, Result, Snapshot, Version, Volume};
 /// How long closing may spend on its last round of maintenance.
 const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// With this many recent layers a commit waits for a flush, and fails if that does. Every reader
+/// downloads the manifest after each commit, so it must stay small even if a table is damaged.
+const MAX_UNFLUSHED_LAYERS: usize = 1024;
+
 /// The one owner of a volume. Dropping it is like a crash: nothing further is published.
 pub struct Writer {
     state: Arc<WriterState>,
     uploader: Arc<Uploader>,
     maintenance: Arc<Maintenance>,
+    /// The version that started this writer's epoch.
+    opened_version: Version,
 }
 
 /// What the writer's tasks share.
@@ -129,7 +135,7 @@ impl Writer {
     ) -> Result<Self> {
         let (manifest, etag) = takeover::acquire_epoch(volume, check_manifest).await?;
         tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
-        let version_pins = Arc::default();
+        let (opened_version, version_pins) = (manifest.version, Arc::default());
         let (edits, requests) = mpsc::unbounded_channel();
         let state = Arc::new(WriterState {
             volume: volume.clone(),
@@ -150,6 +156,7 @@ impl Writer {
             uploader: Uploader::new(&state, Priority::Foreground, buffer_bytes),
             maintenance: Maintenance::start(&state),
             state,
+            opened_version,
         })
     }
 
@@ -185,11 +192,22 @@ impl Writer {
     pub async fn commit(&self, batch: Batch) -> Result<Version> {
         let state = &self.state;
         let commit = async {
+            if self.is_flush_overdue() {
+                state.run_until_failure(self.maintenance.run_flush()).await?;
+            }
             let edit =
                 state.run_until_failure(batch::prepare_edit(state, &self.uploader, batch)).await?;
             state.publish(edit).await
         };
         state.run_with_timeout(commit).await
+    }
+
+    /// Never for a writer's first commit, which may be the restore that repairs the volume.
+    fn is_flush_overdue(&self) -> bool {
+        let snapshot = self.get_snapshot();
+        let manifest = snapshot.get_manifest();
+        manifest.sync_version > self.opened_version
+            && manifest.chunks.get_recent_layers().len() >= MAX_UNFLUSHED_LAYERS
     }
 
     /// A sync with nothing to write: succeeds only if no newer writer had opened when it started.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pailfs_store::Priority;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::WriterState;
 use crate::format::{Envelope, TakeoverNotice};
@@ -21,7 +22,7 @@ const OWNERSHIP_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) fn start_monitoring(state: &Arc<WriterState>) {
     state.volume.spawn_task(&state.shutdown, watch_notices(state.clone()));
     state.volume.spawn_task(&state.shutdown, watch_ownership(state.clone()));
-    state.volume.spawn_task(&state.shutdown, renew_periodically(state.clone()));
+    state.volume.spawn_task(&CancellationToken::new(), renew_periodically(state.clone()));
 }
 
 impl WriterState {
@@ -86,8 +87,13 @@ async fn watch_ownership(state: Arc<WriterState>) {
 /// The lease protects this writer's reads from `pailfs gc`. It needs no second read of the
 /// manifest, because only this writer retires objects.
 async fn renew_periodically(state: Arc<WriterState>) {
-    loop {
+    // The first PUT outlives a shutdown, because the release needs its outcome.
+    if !state.shutdown.is_cancelled() {
         state.lease.renew().await;
-        sleep(state.volume.options.get_lease_renewal_interval()).await;
     }
+    let renew = async || {
+        sleep(state.volume.options.get_lease_renewal_interval()).await;
+        state.lease.renew().await;
+    };
+    while state.shutdown.run_until_cancelled(renew()).await.is_some() {}
 }

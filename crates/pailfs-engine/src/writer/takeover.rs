@@ -7,7 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome};
+use futures::future::{try_join, try_join_all};
+use pailfs_store::{
+    Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, Store, StoreError,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::format::{Envelope, Manifest, TakeoverNotice, VolumeId, WriterId};
@@ -88,11 +91,23 @@ async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condition)> {
         }
         // The objects can belong to a volume that another writer has just created, so the
         // manifest is read once more before they count as foreign.
-        foreign_key = find_foreign_key(volume).await?;
+        let ancestor_checks = volume.store.list_ancestors().into_iter().map(check_ancestor);
+        (foreign_key, _) =
+            try_join(find_foreign_key(volume), try_join_all(ancestor_checks)).await?;
         if foreign_key.is_none() {
             let volume_id = VolumeId(volume.generate_random());
             return Ok((Manifest { volume_id, ..Manifest::default() }, Condition::IfAbsent));
         }
+    }
+}
+
+/// Fails if the prefix at `url`, which contains a new volume, holds a volume itself.
+async fn check_ancestor((url, store): (String, Store)) -> Result<()> {
+    match store.get_range(MANIFEST_KEY, 0..Manifest::MAGIC.len() as u64).await {
+        Ok(magic) if magic[..] == Manifest::MAGIC[..] => Err(Error::NestedVolume(url)),
+        Err(error @ (StoreError::Throttled(_) | StoreError::Unreachable(_))) => Err(error.into()),
+        // This includes a refusal: credentials may be limited to the new volume's prefix.
+        _ => Ok(()),
     }
 }
 

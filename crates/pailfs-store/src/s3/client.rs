@@ -13,6 +13,7 @@ use crate::{Result, StoreError, VolumeUrl};
 /// S3 closes idle connections after about 20 s; reusing one at that moment fails a request.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
+#[derive(Clone)]
 pub(super) struct Client {
     pub objects: AmazonS3,
     /// Signs its requests. For those that bypass `object_store`.

@@ -8,7 +8,9 @@ mod listing;
 mod settings;
 mod signing;
 
+use std::iter::successors;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -101,5 +103,12 @@ impl Backend for S3Backend {
 
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
         listing::list_page(&self.client, &self.url, prefix, cursor).await
+    }
+
+    fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
+        let create_backend = |url: VolumeUrl| {
+            (url.to_string(), Arc::new(Self { client: self.client.clone(), url }) as _)
+        };
+        successors(self.url.get_parent(), VolumeUrl::get_parent).map(create_backend).collect()
     }
 }
