@@ -7,6 +7,8 @@ from .errors import DatabaseNotFoundError, MountError, StaleSnapshotError
 from .reader import Cursor, Reader, open_reader
 from .writer import Writer, WriterCursor, open_writer
 
+__version__ = "0.1.0"
+
 __all__ = [
     "Cursor",
     "DatabaseNotFoundError",

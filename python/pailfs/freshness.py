@@ -35,8 +35,10 @@ class Request:
     min_version: int
     max_staleness: float
 
-    def accepts_snapshot(self, snapshot: Snapshot) -> bool:
+    def accepts_snapshot(self, snapshot: Snapshot, polled_at: float) -> bool:
         """Returns True to use `snapshot`, or False to poll the bucket and advance.
+
+        `polled_at` is the time at which any request last started such a poll.
 
         Raises StaleSnapshotError if `snapshot` is unacceptable and a poll cannot improve on it.
         """
@@ -45,8 +47,10 @@ class Request:
         staleness = self.arrived_at - snapshot.confirmed_at
         is_outage = self.arrived_at - snapshot.unreachable_at < OUTAGE_REPORT_VALIDITY_SECONDS
         if snapshot.version < self.min_version:
-            if is_outage or staleness <= 0:
-                cause = "the bucket is unreachable" if is_outage else "no later version exists"
+            # An outage that was reported before the request arrived may have ended.
+            has_failed = self.arrived_at <= polled_at <= snapshot.unreachable_at
+            if has_failed or staleness <= 0:
+                cause = "the bucket is unreachable" if has_failed else "no later version exists"
                 raise StaleSnapshotError(
                     f"version {snapshot.version} is below min_version={self.min_version}, "
                     f"and {cause}"

@@ -54,7 +54,7 @@ class SnapshotTracker:
         self._prepare_instance = prepare_instance
         self._idle_timeout = idle_timeout
         self._highest_version = 0
-        self._last_request_at = -math.inf
+        self._last_request_at = self._polled_at = -math.inf
         self._is_closed = False
         self.reset_after_fork()
         register_for_fork(self)
@@ -75,12 +75,14 @@ class SnapshotTracker:
         """Calls `create_cursor` with a snapshot that `request` accepts, and may wait for one."""
         self._last_request_at = request.arrived_at
         snapshot = self._current
-        if snapshot is not None and request.accepts_snapshot(snapshot):
+        if snapshot is not None and request.accepts_snapshot(snapshot, self._polled_at):
             with suppress(duckdb.ConnectionException):  # It was superseded and closed meanwhile.
                 return create_cursor(snapshot)
         with self._advance_lock:
             poll_count = 0
-            while (snapshot := self._current) is None or not request.accepts_snapshot(snapshot):
+            while (snapshot := self._current) is None or not request.accepts_snapshot(
+                snapshot, self._polled_at
+            ):
                 if poll_count > 0:
                     time.sleep(POLL_RETRY_INTERVAL_SECONDS)
                 self._advance_snapshot(request)
@@ -139,7 +141,8 @@ class SnapshotTracker:
         self, mount: Mount, request: Request, cleanup: ExitStack
     ) -> SpeculativeOpen | None:
         """Makes the mount confirm its newest snapshot, unless it did after `request` arrived."""
-        waited_seconds = read_clock() - request.arrived_at
+        self._polled_at = read_clock()
+        waited_seconds = self._polled_at - request.arrived_at
         freshness = mount.read_freshness()
         staleness = get_newest_staleness(freshness)
         if self._snapshot_name is not None or staleness <= waited_seconds:

@@ -17,6 +17,7 @@ from e2e.support import (
     list_open_snapshots,
     wait_until,
 )
+from pailfs.freshness import OUTAGE_MIN_DURATION_SECONDS
 
 
 def test_results_stay_valid_while_the_reader_advances(writer, open_reader):
@@ -187,6 +188,16 @@ def test_outage_serves_the_old_snapshot_unless_max_staleness_forbids(store, writ
             reader.cursor(min_version=writer.version)
     wait_until(lambda: count_rows(reader) == 2)
     assert reader.cursor().staleness < FRESHNESS_BOUND_SECONDS
+
+
+def test_min_version_polls_as_soon_as_an_outage_ends(store, writer, open_reader):
+    reader = open_reader()
+    with store.add_rule("reset", client="reader"):
+        writer.execute("INSERT INTO items VALUES (1)")
+        wait_until(lambda: reader.cursor().staleness > OUTAGE_MIN_DURATION_SECONDS + 1)
+        with pytest.raises(pailfs.StaleSnapshotError, match="unreachable"):
+            reader.cursor(min_version=writer.version)
+    assert count_rows(reader, min_version=writer.version) == 2
 
 
 def test_min_version_waits_through_a_burst_of_store_errors(store, writer, open_reader):

@@ -7,8 +7,9 @@ import sys
 
 import pytest
 
+import pailfs
 from e2e.support import count_rows
-from testkit.mount import REPOSITORY_ROOT
+from testkit.mount import REPOSITORY_ROOT, run_pailfs
 
 
 @pytest.mark.packaging
@@ -42,3 +43,7 @@ def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
     store.s3.create_bucket(Bucket="bucket")
     run_command("venv/bin/python", "-c", example)
     assert count_rows(open_reader("s3://bucket/shipments"), "shipments") > 0
+
+
+def test_package_version_equals_the_version_of_the_binary():
+    assert run_pailfs("--version").stdout.split() == ["pailfs", pailfs.__version__]
