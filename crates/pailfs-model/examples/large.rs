@@ -19,7 +19,6 @@ const LEASE: LeaseModel = LeaseModel {
     version_count: 3,
     max_time: 3,
     collector_order: CORRECT_ORDER,
-    checks_unacknowledged_snapshots: false,
     mutation: None,
 };
 
@@ -42,7 +41,11 @@ fn main() -> Result<(), &'static str> {
             check_model!(LeaseModel { version_count: 2, max_time: 5, ..LEASE });
             check_model!(LeaseModel { role: Role::Writer, ..LEASE });
         }
-        _ => return Err("expected one argument: commit, flush, sweep or lease"),
+        Some("snapshot") => {
+            let role = Role::RetryingSnapshotCreator;
+            check_model!(LeaseModel { role, version_count: 2, ..LEASE });
+        }
+        _ => return Err("expected one argument: commit, flush, sweep, lease or snapshot"),
     }
     Ok(())
 }

@@ -110,16 +110,19 @@ mod lease {
         version_count: 2,
         max_time: 3,
         collector_order: CORRECT_ORDER,
-        checks_unacknowledged_snapshots: false,
         mutation: None,
     };
     const WRITER: LeaseModel = LeaseModel { role: Role::Writer, ..READER };
     const CREATOR: LeaseModel = LeaseModel { role: Role::SnapshotCreator, ..READER };
+    /// No lease lapses here. The `large` example combines both.
+    const NAME_REUSE: LeaseModel =
+        LeaseModel { role: Role::RetryingSnapshotCreator, max_time: 0, ..READER };
 
     define_correctness_tests! {
         reader_satisfies_properties: READER;
         writer_satisfies_properties: WRITER;
         snapshot_creator_satisfies_properties: CREATOR;
+        name_reuse_satisfies_properties: NAME_REUSE;
     }
 
     define_mutation_tests! { LeaseModel;
@@ -131,8 +134,16 @@ mod lease {
         detects_newest_version_renewal: READER, NewestVersionRenewed => LEASED_VERSION_IS_INTACT;
         detects_ignored_writer_lease: WRITER, CurrentWriterLeaseIgnored => LEASED_VERSION_IS_INTACT;
         detects_unchecked_snapshot_lease:
-            CREATOR, SnapshotLeaseNotChecked => ACKNOWLEDGED_SNAPSHOT_IS_INTACT;
-        detects_ignored_snapshots: CREATOR, SnapshotsIgnored => ACKNOWLEDGED_SNAPSHOT_IS_INTACT;
+            CREATOR, SnapshotLeaseNotChecked => CONFIRMED_SNAPSHOT_IS_INTACT;
+        detects_ignored_snapshots: CREATOR, SnapshotsIgnored => CONFIRMED_SNAPSHOT_IS_INTACT;
+        detects_ignored_pending_snapshot:
+            CREATOR, PendingSnapshotsIgnored => CONFIRMED_SNAPSHOT_IS_INTACT;
+        detects_skipped_pending_state: CREATOR, PendingStateSkipped => CONFIRMED_SNAPSHOT_IS_INTACT;
+        detects_late_pending_put: CREATOR, UnconditionalPendingPut => ACKNOWLEDGED_SNAPSHOT_EXISTS;
+        detects_confirmation_after_delete:
+            NAME_REUSE, UnconditionalConfirmation => CONFIRMED_SNAPSHOT_IS_INTACT;
+        detects_late_snapshot_delete:
+            NAME_REUSE, UnconditionalSnapshotDelete => ACKNOWLEDGED_SNAPSHOT_EXISTS;
     }
 
     #[test]
@@ -157,21 +168,7 @@ mod lease {
             [Time, Snapshots, Leases, Manifest],
         ] {
             let model = LeaseModel { collector_order, ..CREATOR };
-            assert_violated(model, ACKNOWLEDGED_SNAPSHOT_IS_INTACT);
+            assert_violated(model, CONFIRMED_SNAPSHOT_IS_INTACT);
         }
-    }
-
-    /// A limit of the protocol: the PUT of a creator whose lease expired still creates the key.
-    #[test]
-    fn failed_create_can_leave_a_damaged_snapshot() {
-        let model = LeaseModel { checks_unacknowledged_snapshots: true, ..CREATOR };
-        assert_violated(model, STORED_SNAPSHOT_IS_INTACT);
-    }
-
-    /// A limit of the protocol: an unconditional DELETE cannot tell two uses of a name apart.
-    #[test]
-    fn late_delete_can_remove_a_recreated_snapshot() {
-        let model = LeaseModel { role: Role::RetryingSnapshotCreator, ..CREATOR };
-        assert_violated(model, ACKNOWLEDGED_SNAPSHOT_EXISTS);
     }
 }

@@ -40,11 +40,11 @@ impl Collector {
         self.completed_read_count += 1;
     }
 
-    pub(super) fn read_store(&mut self, read: Read, store: &Store) {
+    pub(super) fn read_store(&mut self, model: &LeaseModel, read: Read, store: &Store) {
         match read {
             Read::Time => self.time = store.time,
             Read::Manifest => self.version = store.version,
-            Read::Snapshots => self.snapshot = store.snapshot,
+            Read::Snapshots => self.snapshot = store.snapshot.get_protected_version(model),
             Read::Leases => {
                 // The newer id comes first, so a round can miss it and still see the older id.
                 self.read_lease_count += 1;
@@ -75,9 +75,8 @@ impl Collector {
                 oldest_version = oldest_version.min(lease.version);
             }
         }
-        let snapshot = self.snapshot.filter(|_| !model.has_mutation(Mutation::SnapshotsIgnored));
         // Object `v` is retired at `v + 1`, so these are retired at or before `oldest_version`.
-        store.deleted_objects |= collect_mask(0..oldest_version) & !collect_mask(snapshot);
+        store.deleted_objects |= collect_mask(0..oldest_version) & !collect_mask(self.snapshot);
         *self = Self::default();
     }
 }

@@ -1,5 +1,6 @@
 //! The holder of the lease model: acquiring, renewing, exposing versions and `snapshot create`.
 
+use super::snapshot::{Content, ETag};
 use super::{
     EXPIRY_TICKS, LEASE_ID_COUNT, LeaseModel, MAX_VERSION_COUNT, Mutation, Network, Role, Store,
     VALIDITY_TICKS,
@@ -23,10 +24,15 @@ pub enum HolderAction {
     ReleaseOldest,
     /// Abandons a lapsed lease and starts again under a new id.
     Restart,
-    /// Sends the named snapshot.
+    /// Sends the named snapshot as pending.
     SendSnapshot,
-    /// Learns that the named snapshot is stored, checks the lease and releases it.
+    /// Learns that it is stored, checks the lease, releases it, and sends a confirmation or a
+    /// tombstone.
     ConfirmSnapshot,
+    /// Learns that the confirmation is stored, and reports success.
+    AcknowledgeSnapshot,
+    /// Crashes or exits. Another `snapshot create` reads the record, and finds the name unused.
+    RetrySnapshot,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -43,7 +49,11 @@ enum Phase {
     Active,
     /// The store answered a poll with this version, and the reply is in flight.
     Polling(u8),
-    WritingSnapshot(u8),
+    WritingSnapshot {
+        version: u8,
+        is_applied: bool,
+    },
+    ConfirmingSnapshot,
     Done,
 }
 
@@ -57,7 +67,10 @@ pub(super) struct Holder {
     pub(super) exposed: Mask,
     /// The time before which each version must stay intact. Only the properties read it.
     protected_until: [u8; MAX_VERSION_COUNT],
-    pub(super) acknowledged_snapshot: Option<u8>,
+    /// The record that `snapshot create` read before it took its lease.
+    name_etag: ETag,
+    /// The record of the last `snapshot create` that succeeded.
+    pub(super) acknowledged_etag: ETag,
 }
 
 impl Holder {
@@ -81,14 +94,23 @@ impl Holder {
             Phase::Active if model.creates_snapshot() && self.exposed != 0 => &[SendSnapshot],
             Phase::Active => &[ReadManifest, SendLease, ReleaseOldest, Restart],
             Phase::Polling(_) => &[Expose, Restart],
-            Phase::WritingSnapshot(_) => &[ConfirmSnapshot],
-            Phase::Done => &[],
+            Phase::WritingSnapshot { .. } => &[ConfirmSnapshot, RetrySnapshot],
+            Phase::ConfirmingSnapshot => &[AcknowledgeSnapshot, RetrySnapshot],
+            Phase::Done => &[RetrySnapshot],
         }
     }
 
     pub(super) fn observe_lease_put(&mut self, id: usize, applied_version: u8) {
         if let Phase::Writing { version, is_applied, .. } = &mut self.phase {
             *is_applied |= id == usize::from(self.lease_id) && applied_version == *version;
+        }
+    }
+
+    /// The reply can arrive after another process has replaced the record.
+    pub(super) fn observe_snapshot_put(&mut self, nonce: u8) {
+        let is_own = nonce == self.get_pending_nonce();
+        if let Phase::WritingSnapshot { is_applied, .. } = &mut self.phase {
+            *is_applied |= is_own;
         }
     }
 
@@ -145,28 +167,34 @@ impl Holder {
         Some(Phase::Starting)
     }
 
+    /// Each attempt has its own lease id, and sends this nonce and the next.
+    fn get_pending_nonce(&self) -> u8 {
+        self.lease_id * 2
+    }
+
     fn confirm_snapshot(
         &mut self,
         model: &LeaseModel,
         store: &mut Store,
         network: &mut Network,
         version: u8,
-    ) -> Option<Phase> {
-        require(store.snapshot == Some(version))?;
+    ) -> Phase {
+        let nonce = self.get_pending_nonce();
         network.lease_deletes[usize::from(self.lease_id)] = true;
         self.protected_until = Default::default();
-        if self.is_valid(store) || model.has_mutation(Mutation::SnapshotLeaseNotChecked) {
-            self.acknowledged_snapshot = Some(version);
-            return Some(Phase::Done);
-        }
-        // The DELETE succeeds, but an earlier attempt that timed out may still be in flight.
-        store.snapshot = None;
-        network.has_snapshot_delete = true;
-        if model.role == Role::RetryingSnapshotCreator {
-            self.restart_lease(model)
-        } else {
-            Some(Phase::Done)
-        }
+        let is_protected =
+            self.is_valid(store) || model.has_mutation(Mutation::SnapshotLeaseNotChecked);
+        let content = if is_protected { Content::Confirmed(version) } else { Content::Deleted };
+        store.snapshot.send_put(nonce + 1, Some(nonce), content);
+        Phase::ConfirmingSnapshot
+    }
+
+    /// Starts `snapshot create` again. The requests of the previous attempt stay in flight.
+    fn retry_snapshot(&mut self, model: &LeaseModel, store: &Store) -> Option<Phase> {
+        require(model.role == Role::RetryingSnapshotCreator)?;
+        require(store.snapshot.get_confirmed_version().is_none())?;
+        self.name_etag = store.snapshot.etag;
+        self.restart_lease(model)
     }
 
     pub(super) fn apply_action(
@@ -208,12 +236,22 @@ impl Holder {
             }
             (HolderAction::SendSnapshot, _) => {
                 let version = self.get_oldest_version()?;
-                network.snapshot_puts |= to_mask(version);
-                Phase::WritingSnapshot(version)
+                let skips_pending = model.has_mutation(Mutation::PendingStateSkipped);
+                let content = if skips_pending { Content::Confirmed } else { Content::Pending };
+                store.snapshot.send_put(self.get_pending_nonce(), self.name_etag, content(version));
+                Phase::WritingSnapshot { version, is_applied: false }
             }
-            (HolderAction::ConfirmSnapshot, Phase::WritingSnapshot(version)) => {
-                self.confirm_snapshot(model, store, network, version)?
+            (
+                HolderAction::ConfirmSnapshot,
+                Phase::WritingSnapshot { version, is_applied: true },
+            ) => self.confirm_snapshot(model, store, network, version),
+            (HolderAction::AcknowledgeSnapshot, _) => {
+                store.snapshot.get_confirmed_version()?;
+                require(store.snapshot.etag == Some(self.get_pending_nonce() + 1))?;
+                self.acknowledged_etag = store.snapshot.etag;
+                Phase::Done
             }
+            (HolderAction::RetrySnapshot, _) => self.retry_snapshot(model, store)?,
             _ => return None,
         };
         Some(())

@@ -7,6 +7,7 @@
 
 mod collector;
 mod holder;
+mod snapshot;
 
 use stateright::{Model, Property};
 
@@ -14,16 +15,15 @@ use self::collector::Collector;
 pub use self::collector::{CORRECT_ORDER, Read};
 use self::holder::Holder;
 pub use self::holder::HolderAction;
-use crate::{Mask, has_index, require, to_mask};
+use self::snapshot::{Content, NONCE_COUNT, NamedSnapshot};
+use crate::{Mask, has_index, require};
 
 /// An exposed version is intact when exposed, and until its lease expires or it is released.
 pub const LEASED_VERSION_IS_INTACT: &str = "a leased version is intact";
-/// No object of an acknowledged named snapshot is deleted.
-pub const ACKNOWLEDGED_SNAPSHOT_IS_INTACT: &str = "an acknowledged named snapshot is intact";
-/// An acknowledged named snapshot stays in the store.
+/// No object of a confirmed named snapshot is deleted, even if its creator has crashed.
+pub const CONFIRMED_SNAPSHOT_IS_INTACT: &str = "a confirmed named snapshot is intact";
+/// An acknowledged named snapshot stays in the store, until `snapshot delete` has read it.
 pub const ACKNOWLEDGED_SNAPSHOT_EXISTS: &str = "an acknowledged named snapshot exists";
-/// No object of any stored named snapshot is deleted. The protocol does not guarantee this.
-pub const STORED_SNAPSHOT_IS_INTACT: &str = "every stored named snapshot is intact";
 
 const MAX_VERSION_COUNT: usize = 4;
 const LEASE_ID_COUNT: usize = 2;
@@ -51,6 +51,16 @@ pub enum Mutation {
     SnapshotLeaseNotChecked,
     /// The collector ignores named snapshots.
     SnapshotsIgnored,
+    /// The collector ignores named snapshots that are pending.
+    PendingSnapshotsIgnored,
+    /// `snapshot create` stores its first record as confirmed.
+    PendingStateSkipped,
+    /// The PUT of a pending snapshot has no condition.
+    UnconditionalPendingPut,
+    /// The PUT that confirms a snapshot has no condition.
+    UnconditionalConfirmation,
+    /// A snapshot is removed without a condition, as by a DELETE.
+    UnconditionalSnapshotDelete,
     /// The collector ignores the lease of the writer that owns its manifest's epoch.
     CurrentWriterLeaseIgnored,
 }
@@ -64,7 +74,7 @@ pub enum Role {
     Writer,
     /// One `snapshot create`.
     SnapshotCreator,
-    /// A `snapshot create` that is run again with the same name after it fails.
+    /// Two runs of `snapshot create` with one name, and one `snapshot delete`.
     RetryingSnapshotCreator,
 }
 
@@ -79,8 +89,6 @@ pub struct LeaseModel {
     pub max_time: u8,
     /// The order of the collector's reads.
     pub collector_order: [Read; 4],
-    /// Whether to check [`STORED_SNAPSHOT_IS_INTACT`].
-    pub checks_unacknowledged_snapshots: bool,
     /// The broken variant, or `None` for the correct protocol.
     pub mutation: Option<Mutation>,
 }
@@ -99,18 +107,15 @@ struct Store {
     takeover_version: Option<u8>,
     deleted_objects: Mask,
     leases: [Option<Lease>; LEASE_ID_COUNT],
-    /// The version of the named snapshot.
-    snapshot: Option<u8>,
+    snapshot: NamedSnapshot,
 }
 
-/// Every request that was sent, and that the store may therefore still apply.
+/// Every lease request that was sent, and that the store may therefore still apply.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Network {
     /// The versions sent for each lease id.
     lease_puts: [Mask; LEASE_ID_COUNT],
     lease_deletes: [bool; LEASE_ID_COUNT],
-    snapshot_puts: Mask,
-    has_snapshot_delete: bool,
 }
 
 /// The store, the network, the holder and the collector.
@@ -135,10 +140,10 @@ pub enum Action {
     ApplyLeasePut(usize, u8),
     /// The store applies a DELETE of this lease id.
     ApplyLeaseDelete(usize),
-    /// The store applies a create-if-absent PUT of the named snapshot with this version.
+    /// The store applies the PUT of the named snapshot with this nonce.
     ApplySnapshotPut(u8),
-    /// The store applies a DELETE of the named snapshot.
-    ApplySnapshotDelete,
+    /// `snapshot delete` reads the record and sends its tombstone.
+    SendSnapshotDelete,
     /// The holder takes a step.
     Holder(HolderAction),
     /// The collector reads this version, which is old if it is a fenced writer's last manifest.
@@ -182,16 +187,17 @@ impl LeaseModel {
                 require(network.lease_deletes[id])?;
                 store.leases[id] = None;
             }
-            Action::ApplySnapshotPut(version) => {
-                store.snapshot.get_or_insert(version);
+            Action::ApplySnapshotPut(nonce) => {
+                store.snapshot.apply_put(self, nonce)?;
+                holder.observe_snapshot_put(nonce);
             }
-            Action::ApplySnapshotDelete => {
-                require(network.has_snapshot_delete)?;
-                store.snapshot = None;
+            Action::SendSnapshotDelete => {
+                require(self.role == Role::RetryingSnapshotCreator)?;
+                store.snapshot.send_delete()?;
             }
             Action::Holder(action) => holder.apply_action(self, store, network, action)?,
             Action::CollectorManifest(version) => collector.read_manifest(version),
-            Action::Collector(read) => collector.read_store(read, store),
+            Action::Collector(read) => collector.read_store(self, read, store),
             Action::CollectorDelete => collector.delete_garbage(self, store, network),
         }
         Some(())
@@ -218,11 +224,22 @@ impl LeaseModel {
                 },
             ));
         }
+        if self.role == Role::RetryingSnapshotCreator {
+            properties.push(Property::sometimes(
+                "a deleted name is created again",
+                |_, State { store, holder, .. }: &State| {
+                    store.snapshot.deleted_etag == Some(1) && holder.acknowledged_etag == Some(3)
+                },
+            ));
+        }
         if self.creates_snapshot() {
             properties.push(Property::sometimes(
                 "only the named snapshot protects a retired object",
-                |_, State { store, holder, .. }: &State| {
-                    holder.acknowledged_snapshot.is_some_and(|version| version < store.version)
+                |_, State { store, .. }: &State| {
+                    store
+                        .snapshot
+                        .get_confirmed_version()
+                        .is_some_and(|version| version < store.version)
                         && store.leases == [None; LEASE_ID_COUNT]
                 },
             ));
@@ -259,8 +276,8 @@ impl Model for LeaseModel {
                 .extend(list_versions(versions).map(|version| Action::ApplyLeasePut(id, version)));
             actions.push(Action::ApplyLeaseDelete(id));
         }
-        actions.extend(list_versions(state.network.snapshot_puts).map(Action::ApplySnapshotPut));
-        actions.push(Action::ApplySnapshotDelete);
+        actions.extend((0..NONCE_COUNT).map(Action::ApplySnapshotPut));
+        actions.push(Action::SendSnapshotDelete);
         actions.extend(state.holder.list_actions(self).iter().copied().map(Action::Holder));
         match state.collector.get_next_read(self) {
             Some(Read::Manifest) => {
@@ -283,25 +300,14 @@ impl Model for LeaseModel {
             Property::always(LEASED_VERSION_IS_INTACT, |_, state: &State| {
                 state.holder.get_protected(&state.store) & state.store.deleted_objects == 0
             }),
-            Property::always(ACKNOWLEDGED_SNAPSHOT_IS_INTACT, |_, state: &State| {
-                state.store.is_intact(state.holder.acknowledged_snapshot)
+            Property::always(CONFIRMED_SNAPSHOT_IS_INTACT, |_, State { store, .. }: &State| {
+                !matches!(store.snapshot.content, Content::Confirmed(version) if has_index(store.deleted_objects, version))
             }),
             Property::always(ACKNOWLEDGED_SNAPSHOT_EXISTS, |_, state: &State| {
-                let acknowledged = state.holder.acknowledged_snapshot;
-                acknowledged.is_none() || acknowledged == state.store.snapshot
+                let NamedSnapshot { etag, deleted_etag, .. } = state.store.snapshot;
+                [None, etag, deleted_etag].contains(&state.holder.acknowledged_etag)
             }),
         ]);
-        if self.checks_unacknowledged_snapshots {
-            properties.push(Property::always(STORED_SNAPSHOT_IS_INTACT, |_, state: &State| {
-                state.store.is_intact(state.store.snapshot)
-            }));
-        }
         properties
-    }
-}
-
-impl Store {
-    fn is_intact(&self, version: Option<u8>) -> bool {
-        version.map_or(0, to_mask) & self.deleted_objects == 0
     }
 }

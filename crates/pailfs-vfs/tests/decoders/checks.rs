@@ -4,6 +4,9 @@
 //! accepted. An accepted value must have the properties that its users rely on.
 
 use std::collections::BTreeSet;
+use std::future::ready;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
@@ -14,9 +17,12 @@ use pailfs_engine::format::{
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
+use pailfs_vfs::duckdb::{BlockLists, has_secondary_index, read_block_lists};
 use xxhash_rust::xxh3::xxh3_128;
 
 const KEY: &str = "key";
+/// The smallest chunk size. A metadata slot then has 56 bytes.
+pub const BLOCK_BYTES: u64 = 4096;
 
 fn decode_payload<T: Envelope>(payload: &[u8]) -> Option<T> {
     // The input as a whole frame exercises the envelope. Almost any such input is rejected.
@@ -152,4 +158,35 @@ pub fn check_lease(payload: &[u8]) -> bool {
 
 pub fn check_takeover_notice(payload: &[u8]) -> bool {
     decode_payload::<TakeoverNotice>(payload).is_some()
+}
+
+fn poll_once<T>(future: impl Future<Output = T>) -> T {
+    let Poll::Ready(value) = pin!(future).poll(&mut Context::from_waker(Waker::noop())) else {
+        panic!("the future waits, although every block is in memory");
+    };
+    value
+}
+
+/// The payload is one pointer for both the catalog and the free list, followed by the blocks.
+pub fn parse_duckdb_metadata(payload: &[u8]) -> (Option<BlockLists>, Option<bool>) {
+    let Some((pointer, blocks)) = payload.split_first_chunk::<8>() else { return (None, None) };
+    let mut header = vec![0; 12_288];
+    header[8..12].copy_from_slice(b"DUCK");
+    let fields = [1_u64.to_le_bytes(), *pointer, *pointer, [0; 8], BLOCK_BYTES.to_le_bytes()];
+    header[4_104..4_144].copy_from_slice(fields.as_flattened());
+    let blocks: Vec<_> = blocks.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice).collect();
+    let read_block = |block: u64| ready(blocks.get(block as usize).cloned());
+    (
+        poll_once(read_block_lists(&header, BLOCK_BYTES, read_block)),
+        poll_once(has_secondary_index(&header, BLOCK_BYTES, read_block)),
+    )
+}
+
+pub fn check_duckdb_metadata(payload: &[u8]) -> bool {
+    // The input as a whole header exercises the bounds of its fields.
+    poll_once(read_block_lists(payload, BLOCK_BYTES, |_| ready(None)));
+    let (Some(lists), has_index) = parse_duckdb_metadata(payload) else { return false };
+    assert!(has_index.is_some(), "one chain was both accepted and rejected");
+    assert!((lists.free.len() + lists.metadata.len()) * 8 <= payload.len());
+    true
 }

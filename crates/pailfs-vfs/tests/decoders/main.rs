@@ -3,10 +3,10 @@
 mod checks;
 mod samples;
 
-use proptest::collection::vec;
+use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use samples::list_samples;
+use samples::{encode_block_lists, encode_chain, list_samples};
 
 /// The Postcard encoding of `u64::MAX`. As a length, it asks for an impossible allocation.
 const MAX_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
@@ -33,7 +33,38 @@ fn any_byte_can_be_replaced_by_a_boundary_value() {
     }
 }
 
+#[test]
+fn cyclic_metadata_chain_is_rejected() {
+    // Every pointer is zero, so slot 0 refers to itself.
+    assert!(matches!(checks::parse_duckdb_metadata(&[0; 100]), (None, None)));
+}
+
+fn shuffle_slots() -> impl Strategy<Value = Vec<u64>> {
+    Just((0..192).collect::<Vec<u64>>()).prop_shuffle()
+}
+
 proptest! {
+    #[test]
+    fn block_lists_are_read_from_slots_in_any_order(
+        free in btree_set(any::<u64>(), 0..200),
+        metadata in btree_set(any::<u64>(), 0..200),
+        slots in shuffle_slots(),
+    ) {
+        let content = encode_block_lists(&Vec::from_iter(free.clone()), &Vec::from_iter(metadata.clone()));
+        let lists = checks::parse_duckdb_metadata(&encode_chain(&content, &slots)).0;
+        prop_assert_eq!(lists.map(|lists| (lists.free, lists.metadata)), Some((free, metadata)));
+    }
+
+    #[test]
+    fn index_entry_is_found_at_any_offset(offset in 0..500_usize, slots in shuffle_slots()) {
+        // The start of a catalog entry in a file that DuckDB wrote. A table has type 1.
+        for (entry_type, expected) in [(4, true), (1, false)] {
+            let entry = [0x63, 0, entry_type, 0x64, 0, 1, 0x64, 0, entry_type];
+            let payload = encode_chain(&[&vec![0; offset][..], &entry].concat(), &slots);
+            prop_assert_eq!(checks::parse_duckdb_metadata(&payload).1, Some(expected));
+        }
+    }
+
     #[test]
     fn random_edits_of_valid_payloads(
         edits in vec((any::<Index>(), 0..3_usize, vec(any::<u8>(), 0..4)), 1..4),

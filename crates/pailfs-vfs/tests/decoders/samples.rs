@@ -71,6 +71,32 @@ fn build_manifest() -> Manifest {
     manifest
 }
 
+/// Encodes a free list as DuckDB does, with one shared block.
+pub fn encode_block_lists(free: &[u64], metadata: &[u64]) -> Vec<u8> {
+    let encode_list = |blocks: &[u64], value_bytes: usize| {
+        let encode_entry = |block: &u64| [&block.to_le_bytes()[..], &vec![1; value_bytes]].concat();
+        let entries = blocks.iter().flat_map(encode_entry);
+        (blocks.len() as u64).to_le_bytes().into_iter().chain(entries).collect::<Vec<u8>>()
+    };
+    [encode_list(free, 0), encode_list(&[7], 4), encode_list(metadata, 8)].concat()
+}
+
+/// Returns a payload whose chain holds `content` in the first of `slots`, which count across blocks.
+pub fn encode_chain(content: &[u8], slots: &[u64]) -> Vec<u8> {
+    let slots = &slots[..content.len().div_ceil(48)];
+    let encode_pointer = |index: usize| {
+        slots.get(index).map_or(u64::MAX, |slot| ((slot % 64) << 56) | (slot / 64)).to_le_bytes()
+    };
+    let mut payload = encode_pointer(0).to_vec();
+    for (index, (slot, piece)) in slots.iter().zip(content.chunks(48)).enumerate() {
+        let start = (8 + slot / 64 * checks::BLOCK_BYTES + 8 + slot % 64 * 56) as usize;
+        payload.resize(payload.len().max(start + 56), 0);
+        let slot_content = [&encode_pointer(index + 1), piece].concat();
+        payload[start..][..slot_content.len()].copy_from_slice(&slot_content);
+    }
+    payload
+}
+
 pub fn list_samples() -> Vec<Sample> {
     let record =
         ObjectRecord { size: 9, data_bytes: 5, live_bytes: 5, added: Version(1), retired: None };
@@ -82,7 +108,9 @@ pub fn list_samples() -> Vec<Sample> {
     let chunk = [&encode_value(&build_chunk(0)), &compress_chunk(&build_content())[..]].concat();
     let log_index = LogIndex(vec![(build_key(0), build_chunk(0)), (build_key(1), build_chunk(0))]);
     let snapshot = NamedSnapshotRecord { nonce: [1; 8], state };
+    let block_lists = encode_chain(&encode_block_lists(&[3, 4, 9], &[0, 5]), &[2, 0]);
     vec![
+        ("duckdb_metadata", checks::check_duckdb_metadata, block_lists),
         ("manifest", checks::check_manifest, encode_value(&build_manifest())),
         ("named_snapshot", checks::check_named_snapshot, encode_value(&snapshot)),
         ("namespace", checks::check_namespace, encode_value(&build_namespace())),
