@@ -19,6 +19,9 @@ from zinfandel.history import Record
 MEGABYTE = 10**6
 MEBIBYTE = 2**20
 DUCKDB_THREAD_COUNT = 4
+# The layout of a DuckDB file.
+HEADER_BYTES = 12_288
+BLOCK_BYTES = 256 * 1024
 
 _READ_THREAD_COUNT = 128
 _READ_BYTES = 4 * MEBIBYTE

@@ -14,14 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from benchmarks.context import Context, parse_peak_rss, read_peak_rss
+from benchmarks.context import BLOCK_BYTES, HEADER_BYTES, Context, parse_peak_rss, read_peak_rss
 from benchmarks.report import Report
 
 _DRIVER = Path(__file__).parents[1] / "target/release/pailfs-shape"
 _LARGE_CHUNK_COUNT = 8_400_000
 _SMALL_CHUNK_COUNT = 4_000
-_HEADER_BYTES = 12_288
-_BLOCK_BYTES = 256 * 1024
 _READ_COUNT = 4_000
 _READ_THREAD_COUNT = 64
 
@@ -80,7 +78,7 @@ def _measure_reader(
 
 def _read_chunk(descriptor: int, index: int) -> float:
     started_at = time.perf_counter()
-    content = os.pread(descriptor, 8, _HEADER_BYTES + (index - 1) * _BLOCK_BYTES)
+    content = os.pread(descriptor, 8, HEADER_BYTES + (index - 1) * BLOCK_BYTES)
     if int.from_bytes(content, "little") != index:
         raise RuntimeError(f"chunk {index} starts with {content!r}")
     return time.perf_counter() - started_at

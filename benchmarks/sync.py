@@ -13,6 +13,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.context import (
+    BLOCK_BYTES,
+    HEADER_BYTES,
     MEBIBYTE,
     Context,
     compute_file_digests,
@@ -25,8 +27,6 @@ from benchmarks.report import Report
 SMALL_SYNC_BYTES = 200_000
 _SMALL_SYNC_COUNT = 200
 _BLOCK_COUNT = 8_000
-_BLOCK_BYTES = 256 * 1024
-_HEADER_BYTES = 12_288
 _RAW_PUT_BYTES = 8 * MEBIBYTE
 _SLATEDB_METHODS = {"SlateDB, WAL on": "slatedb-wal", "SlateDB, WAL off": "slatedb-no-wal"}
 
@@ -66,10 +66,10 @@ def measure_large_sync(context: Context, report: Report) -> None:
     """Write and sync 8,000 incompressible blocks, against parallel PUTs of 8 MiB."""
     block_count = context.options.scale_size(_BLOCK_COUNT)
     report.parameters["block_count"] = block_count
-    peers = {"raw PUT": ("put", _RAW_PUT_BYTES, -(-block_count * _BLOCK_BYTES // _RAW_PUT_BYTES))}
+    peers = {"raw PUT": ("put", _RAW_PUT_BYTES, -(-block_count * BLOCK_BYTES // _RAW_PUT_BYTES))}
     if context.options.with_peers:
         peers |= {
-            subject: (method, _BLOCK_BYTES, block_count)
+            subject: (method, BLOCK_BYTES, block_count)
             for subject, method in _SLATEDB_METHODS.items()
         }
     for repeat in range(context.options.repeat_count):
@@ -88,19 +88,19 @@ def measure_large_sync(context: Context, report: Report) -> None:
 
 
 def _measure_block_writes(context: Context, report: Report, block_count: int, name: str) -> None:
-    word_count = (_HEADER_BYTES + block_count * _BLOCK_BYTES) // 8
+    word_count = (HEADER_BYTES + block_count * BLOCK_BYTES) // 8
     content = np.random.SFC64().random_raw(word_count).data.cast("B")
     url = context.store.get_url(name)
     with (
         context.start_mount(url, name, writer=True) as mount,
         (mount.latest / "data").open("wb", buffering=0) as file,
     ):
-        file.write(content[:_HEADER_BYTES])
+        file.write(content[:HEADER_BYTES])
         os.fdatasync(file.fileno())
         context.store.reset_counters()
         started_at = time.perf_counter()
-        for offset in range(_HEADER_BYTES, len(content), _BLOCK_BYTES):
-            file.write(content[offset : offset + _BLOCK_BYTES])
+        for offset in range(HEADER_BYTES, len(content), BLOCK_BYTES):
+            file.write(content[offset : offset + BLOCK_BYTES])
         write_seconds = time.perf_counter() - started_at
         os.fdatasync(file.fileno())
         report.add_sample("write and sync", "pailfs", time.perf_counter() - started_at, "s")

@@ -15,14 +15,13 @@ from pathlib import Path
 import duckdb
 import numpy as np
 
-from benchmarks.context import MEBIBYTE, Context
+from benchmarks.context import HEADER_BYTES, MEBIBYTE, Context
 from benchmarks.report import Report
 from benchmarks.sync import run_peer
 from testkit.mount import get_pailfs_binary
 
 _PART_BYTES = 8 * MEBIBYTE
 _PART_COUNT = 512
-_HEADER_BYTES = 12_288
 _WRITE_THREAD_COUNT = 8
 
 
@@ -54,7 +53,7 @@ def measure_transfer(context: Context, report: Report) -> None:
 
 def _generate_file(path: Path, part_count: int) -> None:
     duckdb.connect(path).close()
-    os.truncate(path, _HEADER_BYTES)
+    os.truncate(path, HEADER_BYTES)
     generator = np.random.SFC64()
     with path.open("ab") as file:
         for _ in range(part_count):

@@ -40,11 +40,20 @@ subscriber's layer ignores write errors by default.
 
 | Finding | Why |
 |---|---|
-| A periodic renewal that is in flight at a close can still land after the DELETE | The window is one round trip a minute, and the lease only protects more. `--fence-writer` overrides it |
 | A reader whose second manifest read fails leaves its lease to expire | The store is failing at that moment, so a DELETE would mostly delay the error |
-| While every flush fails, as with a damaged table, each sync adds a layer to the manifest | The status reports it. Failing syncs instead would stop ingest that is still durable |
 | A foreground read can join a prefetch that is queued at background priority | It costs time only, and a change needs a measurement |
 | With a stalled cache disk, each read of a cached chunk takes 2 s longer and leaves a queued job, and an unmount waits for queued writes | Disabling the cache needs a rule for enabling it again |
 | A kill that arrives before a waiting read is registered does not end that read | The read still ends with its reply or the sync timeout |
 | The remaining 24 textual repeats | They are trait signatures, constants, argument lists and test set-up |
 | `adapter.rs` has 419 lines | It is one trait implementation, and mostly signatures |
+
+## Fixed after the review
+
+Each has a test that failed before the fix.
+
+| Finding | Fix | Options that lost, and what remains |
+|---|---|---|
+| A lease PUT that was in flight at a close landed after the DELETE, and blocked `import` and `restore` for 40 minutes | A renewal has `If-Match`, and falls back to a plain PUT after a 412. A release waits up to 2 s for a writer's first PUT | Waiting for every renewal misses its hedged copies. `put_if` would accept an older PUT of the same bytes as the renewal. The late copy of a hedged first PUT can still land, and so can a renewal on a store that accepts `If-Match` on a missing key, as MinIO does |
+| While every flush failed, as with a damaged table, each sync added a layer to the manifest, which every reader downloads | At 1,024 unflushed layers a commit runs the flush, and fails with its error | The review had kept ingest running instead, but freshness and space then have no bound. Merging the recent layers alone would keep it running on a volume that is already damaged. A writer's first commit is exempt, so that `restore` works |
+| A URL that named a file in a volume created a second volume inside it | Creation reads 8 bytes of `manifest` under each enclosing prefix, in parallel with its listing | Opening an existing volume sends nothing more. A prefix that the credentials cannot read is not checked |
+| `min_version` raised for about a second after an outage | It raises only after a poll that started after the request arrived | `max_staleness` still fails at once, since every request of a dashboard would otherwise wait for a poll |

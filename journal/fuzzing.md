@@ -47,5 +47,7 @@ The disk cache target first stopped on a leak report of 124 bytes, allocated whe
 spawned. Its input did not reproduce it in 300 runs. Pool threads exit in the background, so the
 likely cause is a race with the leak check, which is off for that target.
 
-Not fuzzed: the engine running on an accepted manifest, and the DuckDB metadata parser that produces
-prefetch hints.
+The parsers of DuckDB's free list and catalog were added later, as `duckdb_metadata`. Its property tests
+also read generated lists from slots in any order, and found no fault. libFuzzer has not run on it yet.
+
+Not fuzzed: the engine running on an accepted manifest.

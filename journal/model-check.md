@@ -22,26 +22,26 @@ is argued, not checked.
 | lease, reader | 2 versions, 3 ticks | 1,324,091 | 3 versions, 3 ticks | 14,155,345 | 21 s |
 | lease, reader | | | 2 versions, 5 ticks | 15,232,739 | 19 s |
 | lease, writer | 2 versions, 3 ticks | 1,337,227 | 3 versions, 3 ticks | 14,370,549 | 21 s |
-| lease, `snapshot create` | 2 versions, 3 ticks | 895,213 | 3 versions, 3 ticks | 5,096,647 | 5 s |
+| lease, `snapshot create` | 2 versions, 3 ticks | 1,200,038 | | | |
+| lease, two creates and a delete | 2 versions, 0 ticks | 95,173 | 2 versions, 3 ticks | 27,402,332 | 120 s |
 
 None of these runs violated a property, and every `sometimes` property was reached.
 `cargo test -p pailfs-model` took 21 s on 2 cores at opt-level 1. The larger bounds ran once, on 8
 threads of a shared 32-core machine:
-`cargo run --release -p pailfs-model --example large -- commit|flush|sweep|lease`.
+`cargo run --release -p pailfs-model --example large -- commit|flush|sweep|lease|snapshot`.
 
 ## Counterexamples to the protocol
 
-Both are in `snapshot create` (lease, second read, PUT if absent, check the lease, DELETE if it
-lapsed), in configurations that the table omits. Each is a test that asserts the counterexample.
-Neither fix is modelled.
+Both were in the first design of `snapshot create` (lease, second read, PUT if absent, check the lease,
+DELETE if it lapsed). The engine and the model now have both fixes, and each old design is a mutation.
 
 1. **A failed create can leave a damaged snapshot.** The creator pauses past its lease's expiry, the
    collector deletes the objects, the PUT lands, and the creator dies before its DELETE. The snapshot
    was never acknowledged, but it is listed, so `restore` and `export` must fail on a missing object
-   before they publish anything. Possible fix: store it as pending, and confirm it with `If-Match`
+   before they publish anything. Fix: store it as pending, and confirm it with `If-Match`
    after the lease check.
 2. **A late DELETE can remove an acknowledged snapshot.** The cleanup DELETE times out, its retry
-   succeeds, the user creates the same name again, and the first attempt lands. Possible fix: a nonce
+   succeeds, the user creates the same name again, and the first attempt lands. Fix: a nonce
    in the body, and a tombstone written with `If-Match` instead of the DELETE.
 
 Two more behaviours are reachable and violate no property. An opener whose PUT landed, and whom the
@@ -50,7 +50,7 @@ that timed out can still be applied, so a timeout must be reported as an unknown
 
 ## Mutations
 
-All 43 are caught. Each test names the violated property, and prints the trace with `--nocapture`.
+All 48 are caught. Each test names the violated property, and prints the trace with `--nocapture`.
 
 | Model | Mutation | Violated property |
 |---|---|---|
@@ -68,7 +68,8 @@ All 43 are caught. Each test names the violated property, and prints the trace w
 | sweep | Record removed before the delete | A leased version is readable |
 | lease | Second read skipped; store time read after the leases; current writer's lease ignored | A leased version is intact |
 | lease | Lapsed id reused; renewal reply unchecked; poll exposed after a lapse; validity counted from the reply; newest version renewed | The same |
-| lease | Each of the five wrong orders of manifest, leases and snapshots; snapshots ignored; lease unchecked after the snapshot PUT | An acknowledged named snapshot is intact |
+| lease | Each of the five wrong orders of manifest, leases and snapshots; snapshots ignored, or only pending ones; no pending state; lease unchecked after the snapshot PUT; unconditional confirmation | A confirmed named snapshot is intact |
+| lease | Unconditional PUT of a pending snapshot, or of a tombstone | An acknowledged named snapshot exists |
 
 ## What went wrong
 
@@ -87,5 +88,5 @@ All 43 are caught. Each test names the violated property, and prints the trace w
 ## Not covered
 
 Liveness (the takeover notice, freshness, bounded space), clock rate differences, failed collector
-reads, the sorted tables as objects, `restore` and `snapshot delete`. The lease model has one holder
+reads, the sorted tables as objects, and `restore`. The lease model has one holder
 with two lease ids, and one collector whose lease deletes can overlap its later rounds.

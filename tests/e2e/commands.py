@@ -106,7 +106,13 @@ def list_log_keys(store):
     return sorted(sizes, key=sizes.get, reverse=True)
 
 
+def flip_bits(content, offsets, mask=0xFF):
+    """Returns `content` with the bits of `mask` inverted in the byte at each of `offsets`."""
+    damaged = bytearray(content)
+    for offset in offsets:
+        damaged[offset] ^= mask
+    return bytes(damaged)
+
+
 def invert_byte(store, key, offset):
-    body = bytearray(store.get_object(key))
-    body[offset] ^= 0xFF
-    store.put_object(key, bytes(body))
+    store.put_object(key, flip_bits(store.get_object(key), [offset]))

@@ -9,7 +9,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import list_log_keys
+from e2e.commands import flip_bits, list_log_keys
 from e2e.support import (
     count_rows,
     find_mount_processes,
@@ -131,16 +131,9 @@ def test_newer_format_version(store, volume, expect_refusal, role):
 @ROLES
 def test_damaged_manifest(store, volume, expect_refusal, role):
     manifest = store.get_object("volume/manifest")
-    for body in (flip_bytes(manifest, [len(manifest) // 2]), manifest[:-1], b""):
+    for body in (flip_bits(manifest, [len(manifest) // 2], mask=1), manifest[:-1], b""):
         store.put_object("volume/manifest", body)
         expect_refusal("manifest.*(damaged|corrupt)|(damaged|corrupt).*manifest", *role)
-
-
-def flip_bytes(content, offsets):
-    damaged = bytearray(content)
-    for offset in offsets:
-        damaged[offset] ^= 1
-    return bytes(damaged)
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
@@ -148,7 +141,7 @@ def test_damaged_object(store, volume, open_reader, tmp_path, damage):
     key = list_log_keys(store)[0]
     content = store.get_object(key)
     if damage == "flip":
-        store.put_object(key, flip_bytes(content, [len(content) // 2]))
+        store.put_object(key, flip_bits(content, [len(content) // 2], mask=1))
     elif damage == "truncate":
         store.put_object(key, content[: len(content) // 2])
     else:

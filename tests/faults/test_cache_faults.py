@@ -41,7 +41,7 @@ def test_full_cache_disk(cluster):
     cluster.check_promises()
 
 
-def flip_bytes(path):
+def corrupt_pages(path):
     """Inverts one byte in every 4 KiB that is not zero."""
     generator = random.Random(1)
     with path.open("r+b", buffering=0) as stream:
@@ -58,7 +58,7 @@ def shift_content(path):
         os.pwrite(stream.fileno(), os.pread(stream.fileno(), 2**27, 2**18), 0)
 
 
-DAMAGES = (flip_bytes, shift_content, lambda path: os.truncate(path, 1000), os.unlink)
+DAMAGES = (corrupt_pages, shift_content, lambda path: os.truncate(path, 1000), os.unlink)
 
 
 def damage_cache(mount, damage):

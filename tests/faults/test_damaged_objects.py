@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from e2e.commands import flip_bits
 from e2e.support import wait_until
 from faults.block_file import BlockFile
 from faults.held_snapshot import HeldSnapshot
@@ -13,16 +14,13 @@ from zinfandel.history import select_successes
 MANIFEST_KEY = "volume/manifest"
 
 
-def flip_bytes(body):
+def corrupt_body(body):
     """Inverts one byte in every 1,000."""
-    damaged = bytearray(body)
-    for index in range(min(len(body) // 2, 500), len(body), 1000):
-        damaged[index] ^= 0xFF
-    return bytes(damaged)
+    return flip_bits(body, range(min(len(body) // 2, 500), len(body), 1000))
 
 
 DAMAGES = {
-    "flipped": flip_bytes,
+    "flipped": corrupt_body,
     "truncated": lambda body: body[: len(body) // 2],
     "zeroed": lambda body: bytes(len(body)),
     "shifted": lambda body: body[len(body) // 2 :] + body[: len(body) // 2],
@@ -122,7 +120,7 @@ def test_damaged_lease_still_protects_its_snapshot(cluster):
     held = HeldSnapshot(cluster, "holder", cluster.start_mount("holder"))
     [key] = cluster.store.list_objects("volume/leases/").keys() - other_leases
     with cluster.store.add_rule("error", client="holder", method="PUT"):
-        cluster.store.put_object(key, flip_bytes(cluster.store.get_object(key)))
+        cluster.store.put_object(key, corrupt_body(cluster.store.get_object(key)))
         cluster.wait_for_progress(ingest, commit_count=25)
         run_pailfs("gc", cluster.url, environment=cluster.store.get_environment("gc"))
         assert held.read_all_data()
