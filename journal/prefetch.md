@@ -154,7 +154,9 @@ suspect was read-around, wrongly: it is off for a file that exceeds the cache. A
 - **Cache hits drove read-ahead.** One miss started a stream, and a dashboard's hits on narrow columns
   continued it across the documents between them. One window downloaded 17 MB of documents that nobody
   read, and a window can be 128 MiB. Only misses, and first reads of what read-ahead downloaded, count
-  now. The window is at most 4 times their number.
+  now. The window is at most 4 times their number in all current streams. A limit for each stream by
+  itself was tried first, and took a cold Q6 without DuckDB's prefetch from 5.5 to 14.5 s, since its
+  threads keep starting new streams. With the sum it takes 5.0-6.0 s, against 6.0-6.1 s before.
 - **The written hint was all or nothing, by block count.** A followed list included the documents. A
   refused one (342 blocks) left 14 serial misses on blocks of 0 to 175 KB. Every block saves one round
   trip, whatever it costs, so the smallest now go first, within a budget of stored bytes.

@@ -21,7 +21,8 @@ const MIN_STREAM_LENGTH: u64 = 8;
 const MIN_SEQUENTIAL_LENGTH: u64 = 64;
 /// A client with this many reads in flight does its own read-ahead, which is more accurate.
 const MIN_PARALLEL_READ_COUNT: usize = 12;
-/// Bounds what a stream that ends has wasted, as a multiple of what it has read.
+/// Bounds what a stream that ends has wasted, as a multiple of what all current streams have read.
+/// The threads of one scan keep starting new streams, which would each have to grow again.
 const MAX_WINDOW_PER_READ: u64 = 4;
 const MAX_UNREAD_COUNT: usize = 16 << 10;
 
@@ -113,7 +114,8 @@ impl ReadAhead {
             is_sequential || (stream.length >= MIN_STREAM_LENGTH && *time >= self.parallel_until);
         let window = if is_enabled && is_uncached {
             let span = stream.length + stream.skipped_count;
-            (span * 2).min(stream.length * MAX_WINDOW_PER_READ).min(max_window)
+            let other_length: u64 = self.streams.iter().map(|other| other.length).sum();
+            (span * 2).min((stream.length + other_length) * MAX_WINDOW_PER_READ).min(max_window)
         } else {
             0
         };
@@ -166,6 +168,22 @@ mod tests {
         assert!(list_prefetched(100, u64::MAX, 1).is_empty());
         assert!(list_prefetched(1, 0, 0).is_empty());
         assert!(list_prefetched(5, u64::MAX, 100).is_empty());
+    }
+
+    #[test]
+    fn a_new_stream_of_a_running_scan_gets_a_larger_window() {
+        let mut read_ahead = ReadAhead::default();
+        let mut read_stream = |start: u64| {
+            let create_read = |step: u64| Read {
+                file_id: FileId(1),
+                indexes: start + step * 10..start + step * 10 + 1,
+                is_miss: true,
+                waiting_count: 1,
+                time: Duration::ZERO,
+            };
+            (0..8).flat_map(|step| read_ahead.record_read(&create_read(step), 1000)).count()
+        };
+        assert_eq!([0, 1000, 2000].map(&mut read_stream), [32, 64, 96]);
     }
 
     #[test]
