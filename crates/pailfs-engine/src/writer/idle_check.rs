@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use pailfs_store::Priority;
 
 use super::Writer;
+use super::takeover::read_predecessor;
 use crate::format::Manifest;
 use crate::keys::MANIFEST_KEY;
 use crate::{Epoch, Error, Result, Volume};
@@ -21,7 +23,9 @@ impl Writer {
         volume: &Arc<Volume>,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
-        let idle_epoch = find_idle_epoch(volume, &check_manifest).await?;
+        let (idle_epoch, predecessor) =
+            join(find_idle_epoch(volume, &check_manifest), read_predecessor(volume)).await;
+        let (idle_epoch, predecessor) = (idle_epoch?, predecessor?);
         let check_epoch = |manifest: &Manifest| {
             check_manifest(manifest)?;
             if manifest.epoch == idle_epoch {
@@ -29,7 +33,7 @@ impl Writer {
             }
             Err(Error::WriterRunning(format!("{:?} has just opened it", manifest.writer_host)))
         };
-        Self::open_if(volume, check_epoch).await
+        Self::replace_writer(volume, predecessor, check_epoch).await
     }
 
     /// Waits until this writer's lease is stored, so that an early [`Writer::close`] releases it.

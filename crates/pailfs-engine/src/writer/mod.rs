@@ -26,7 +26,7 @@ use bytes::Bytes;
 pub(crate) use committer::Edit;
 use futures::future::join;
 pub(crate) use log_object::LogObject;
-use pailfs_store::{ETag, Priority, RetryPolicy, Store};
+use pailfs_store::{Condition, ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -133,7 +133,16 @@ impl Writer {
         volume: &Arc<Volume>,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
-        let (manifest, etag) = takeover::acquire_epoch(volume, check_manifest).await?;
+        Self::replace_writer(volume, takeover::read_predecessor(volume).await?, check_manifest)
+            .await
+    }
+
+    async fn replace_writer(
+        volume: &Arc<Volume>,
+        predecessor: (Manifest, Condition),
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Self> {
+        let (manifest, etag) = takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
         tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
         let (opened_version, version_pins) = (manifest.version, Arc::default());
         let (edits, requests) = mpsc::unbounded_channel();
@@ -229,7 +238,10 @@ impl Writer {
 
     /// Like [`Writer::close`], but only flushes. For a volume in which nothing has been replaced.
     pub async fn close_without_collection(&self) {
-        self.close_after(self.maintenance.run_flush()).await;
+        // A flush reads only the current tables, which no other process retires.
+        let flush =
+            async { join(self.maintenance.run_flush(), self.state.lease.release()).await.0 };
+        self.close_after(flush).await;
     }
 
     async fn close_after(&self, maintenance: impl Future<Output = Result<()>>) {

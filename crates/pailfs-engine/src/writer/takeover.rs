@@ -22,12 +22,13 @@ use crate::{Error, Result, Volume};
 const ATTEMPTS_PER_PAUSE: u32 = 3;
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 
-/// Publishes a manifest that has a new epoch and a new writer id, and returns it.
+/// Publishes a manifest that has a new epoch and a new writer id, and returns it. The first
+/// attempt replaces a result of [`read_predecessor`].
 pub(super) async fn acquire_epoch(
     volume: &Arc<Volume>,
+    (mut current, mut condition): (Manifest, Condition),
     check_manifest: impl Fn(&Manifest) -> Result<()>,
 ) -> Result<(Manifest, ETag)> {
-    let (mut current, mut condition) = read_predecessor(volume).await?;
     check_manifest(&current)?;
     volume.store.probe_conditional_writes().await?;
 
@@ -80,7 +81,7 @@ pub(super) async fn acquire_epoch(
 }
 
 /// Returns the manifest to replace, which has version 0 for a new volume, and the condition.
-async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condition)> {
+pub(super) async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condition)> {
     let mut foreign_key = None;
     loop {
         match (volume.read_manifest().await, foreign_key) {
