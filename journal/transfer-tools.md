@@ -37,6 +37,71 @@ The allocator stopped using transparent huge pages between the first two rows, w
 Bulk reads bypass the chunk cache and the shared downloads: each chunk is read once, and `verify` needs one result
 for each chunk instead of the first error.
 
+## Throughput, second attempt
+
+The same benchmark, with the local files on a virtual disk, on all 32 cores at a load average of 27 to 39. Three
+alternating runs, `c150d26` against the result:
+
+| | Before | After | Raw store, in the runs after | Local write, in the runs after |
+|---|---|---|---|---|
+| Import | 5.09, 5.01, 4.84 s | 3.51, 4.18, 3.16 s | 1.86, 2.52, 1.42 s | |
+| Export | 4.73, 4.65, 5.42 s | 3.48, 2.94, 3.92 s | 1.02, 1.25, 0.98 s | 3.02, 3.10, 2.71 s |
+
+**Import reaches 45 to 60% of raw, so it has no margin at 4 GiB. Export reaches 25 to 43%, and misses.** Neither target
+can hold for a small file, whose raw transfer is one round trip.
+
+Import has no single-threaded bottleneck: its profile is flat, and the largest item is `memmove` at 13%.
+
+- Serial round trips were 2.3 s, and are about 1.1 s: see [command-round-trips.md](command-round-trips.md). The first
+  writer of a volume also skips its last collection, since it has replaced nothing but its own tables.
+- The upload buffer of 384 MiB allowed 48 requests of 0.19 s, which is 2.1 GB/s, while 256 MiB cached chunks that
+  nobody reads. The buffer now has both shares. With 768 MiB, peak RSS was 1,070 to 1,120 MiB, above the limit.
+  Buffers of 640, 768 and 1,025 MiB took 2.65-3.21, 2.64-2.77 and 2.64-2.89 s, with the source in tmpfs.
+- Of such a run, 0.6 s precede the first upload, the uploads take 1.5 to 1.9 s with the commit, the flush takes 0.25 s, and
+  the exit 0.15 to 0.3 s, probably to unmap the memory. Only the uploads grow with the file.
+- The sync derived the prefetch hints from cached blocks. Import now reads those from the local file.
+
+Export was limited by the inode lock: 21% of its CPU time was `rwsem_spin_on_owner`. Ways to write 2 GiB, from a C
+program on the busy machine:
+
+| Method | tmpfs | Virtual disk, with `fsync` |
+|---|---|---|
+| `pwrite`, 1 or 2 threads | 1.2-1.5 s | 1.0 s once, 7.1-7.8 s twice |
+| `fallocate`, then `pwrite` | 1.7 s | |
+| `mmap`, 8 or 16 threads | 0.7-0.8 s, with 3 to 9 times the CPU time | |
+| `mmap` with `MADV_POPULATE_WRITE`, which reports a full disk without SIGBUS | 1.0-1.4 s | 3.2 s |
+| `O_DIRECT`, 8 threads (kept) | | 0.8-1.2 s |
+
+`mmap` helps on tmpfs only, and only in its unsafe form. `fallocate` before each direct write gained nothing (3.24
+against 3.08 s). An export now takes about as long as the benchmark's `local write`, which by itself exceeds twice the raw
+GETs. Even with a faster disk, 0.6 s of serial round trips and 1.2 s of downloads would leave no margin at this size.
+
+## Memory for each block
+
+A staged chunk takes about 300 bytes until its commit, which is 2.5 GB for a 2 TB import. Import now commits
+periodically, with its files listed as unlinked. Readers see no file, and the next writer deletes them as it deletes any
+unlinked file, so the format and the protocol are unchanged. Peak RSS for zero-filled blocks of 16 KiB, with
+`--memory-limit 128MiB`:
+
+| Blocks | Import before | Import after | Restore |
+|---|---|---|---|
+| 262,144 | 230 MiB | 188 MiB | 309 MiB |
+| 1,048,576 | 445 MiB | 306 MiB | 517 MiB |
+| 2,097,152 | | 368 MiB | |
+| 8,388,608 | | 492 MiB | |
+
+The remaining growth is probably the flush, which holds a decoded table for each layer that it merges. This input adds
+400 layers a minute, and a real file at 2.5 GB/s adds 5.
+
+Restore still takes 280 bytes for each copied block. It changes published files in place, so it has nowhere to commit
+them unseen; a new file id would make it copy the equal blocks too.
+
+## `cp` from a mount
+
+It runs at 0.5 GB/s. The guess was the read-ahead window of 128 MiB, but `dd bs=128k` of 3.75 GiB took 7.8 to 8.9 s with
+windows of 128, 256 and 512 MiB alike, had 20 cache misses, and took 7.6 s from a warm disk cache. The limit is the
+latency of each serial FUSE read, about 250 µs on the busy machine. With `bs=1M` it took 6.7 s cold and 4.2 s warm.
+
 ## Not fencing a running writer
 
 The check reads the manifest, the store's time and the leases, and the takeover then accepts only the epoch that was
