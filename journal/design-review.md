@@ -55,5 +55,5 @@ Each has a test that failed before the fix.
 |---|---|---|
 | A lease PUT that was in flight at a close landed after the DELETE, and blocked `import` and `restore` for 40 minutes | A renewal has `If-Match`, and falls back to a plain PUT after a 412. A release waits up to 2 s for a writer's first PUT | Waiting for every renewal misses its hedged copies. `put_if` would accept an older PUT of the same bytes as the renewal. The late copy of a hedged first PUT can still land, and so can a renewal on a store that accepts `If-Match` on a missing key, as MinIO does |
 | While every flush failed, as with a damaged table, each sync added a layer to the manifest, which every reader downloads | At 1,024 unflushed layers a commit runs the flush, and fails with its error | The review had kept ingest running instead, but freshness and space then have no bound. Merging the recent layers alone would keep it running on a volume that is already damaged. A writer's first commit is exempt, so that `restore` works |
-| A URL that named a file in a volume created a second volume inside it | Creation reads 8 bytes of `manifest` under each enclosing prefix, in parallel with its listing | Opening an existing volume sends nothing more. A prefix that the credentials cannot read is not checked |
+| A URL that named a file in a volume created a second volume inside it | Creation reads 8 bytes of `manifest` under each enclosing prefix, in parallel with its listing | Opening an existing volume sends nothing more. A prefix that the credentials cannot read is not checked. The first version of the check failed fast, and broke `import` during an outage |
 | `min_version` raised for about a second after an outage | It raises only after a poll that started after the request arrived | `max_staleness` still fails at once, since every request of a dashboard would otherwise wait for a poll |

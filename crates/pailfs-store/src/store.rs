@@ -58,9 +58,13 @@ impl Store {
         Self { policy, is_policy_deferred: true, ..self.clone() }
     }
 
-    /// Returns the URL and a fail-fast handle of each prefix that contains this one.
+    /// Returns the URL and a handle of each prefix that contains this one. The handles wait through
+    /// an outage as this one does, but never retry a refusal.
     pub fn list_ancestors(&self) -> Vec<(String, Self)> {
-        let create_store = |(url, backend)| (url, Self::new(backend, self.get_platform().clone()));
+        let policy = RetryPolicy { retry_rejections: false, ..self.policy };
+        let create_store = |(url, backend)| {
+            (url, Self { policy, ..Self::new(backend, self.get_platform().clone()) })
+        };
         self.backend.list_ancestors().into_iter().map(create_store).collect()
     }
 
