@@ -17,11 +17,13 @@ from zinfandel.reader import ReaderOptions, run_reader
 
 # Enough that a request never queues behind others that wait for the store.
 _WORKER_COUNT = 16
+# A scan reads about 2.5 MB/s with each of these threads, whatever the dashboards' setting is.
+_SCANNER_ASYNC_THREAD_COUNT = 128
 
 
 @dataclass(frozen=True)
 class ReaderLoad:
-    """The processes of one machine. `scanner_count` of the `reader_count` run long queries."""
+    """The processes of one machine. `scanner_count` of `reader_count` run one long query."""
 
     reader_count: int
     scanner_count: int
@@ -58,8 +60,10 @@ def _run_reader_process(machine: Machine, load: ReaderLoad, index: int) -> None:
     options = ReaderOptions(request_rate=load.request_rate, worker_count=_WORKER_COUNT)
     if index >= load.reader_count - load.scanner_count:
         options = dataclasses.replace(
-            options, request_rate=0, mix={"full_scan": 1}, scan_duration_seconds=load.scan_seconds
+            options, request_count=1, mix={"full_scan": 1}, scan_duration_seconds=load.scan_seconds
         )
+        settings = machine.settings | {"async_threads": str(_SCANNER_ASYNC_THREAD_COUNT)}
+        machine = dataclasses.replace(machine, settings=settings)
     if index == 0:
         start_client_samplers(machine, history)
         threading.Thread(target=_hold_mount, args=(history,), daemon=True).start()
