@@ -38,6 +38,7 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--output-dir": (Path, None, "directory of the history, the report and the plot"),
     "--cache-dir": (Path, None, "directory for caches"),
     "--cache-size": (_parse_size, "2GiB", "disk cache of a reader's mount"),
+    "--scan-cache-size": (_parse_size, "2GiB", "disk cache of a mount with a long query"),
     "--memory-limit": (_parse_size, "1GiB", "memory limit of a reader's mount"),
     "--writer-cache-size": (_parse_size, "2GiB", "disk cache of a writer's mount"),
     "--writer-duckdb-memory": (_parse_size, "12GiB", "DuckDB memory_limit of a writer"),
@@ -69,7 +70,13 @@ _WRITER = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-inter
 _SCHEDULE = ["--mounts", "--baseline-seconds", "--load-seconds", "--fault-seconds"]
 LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes", "--rewrite-blocks"]
 WRITER_FLAGS = [*_WRITER, "--commit-interval", "--rewrite-interval", "--takeover-timeout"]
-READER_FLAGS = ["--cache-size", "--memory-limit", "--threads", "--async-threads"]
+READER_FLAGS = [
+    "--cache-size",
+    "--scan-cache-size",
+    "--memory-limit",
+    "--threads",
+    "--async-threads",
+]
 READER_FLAGS += ["--duckdb-memory", "--rate", "--scan-seconds", "--idle-seconds"]
 
 
@@ -163,8 +170,9 @@ def _run_writer(arguments: argparse.Namespace) -> None:
 
 def _run_readers(arguments: argparse.Namespace) -> None:
     """Run the readers of one machine until SIGTERM."""
+    cache_size = arguments.scan_cache_size if arguments.scanners else arguments.cache_size
     mount_options = (
-        f"--cache-size={arguments.cache_size}",
+        f"--cache-size={cache_size}",
         f"--memory-limit={arguments.memory_limit}",
     )
     settings = {

@@ -17,6 +17,7 @@ SMALL_RUN_FLAGS = [
     "--batch-size=200",
     "--rewrite-blocks=200",
     "--cache-size=32MiB",
+    "--scan-cache-size=32MiB",
     "--commit-interval=1",
     "--maintenance-interval=3",
     "--takeover-timeout=6",
