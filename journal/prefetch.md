@@ -172,3 +172,25 @@ suspect was read-around, wrongly: it is off for a file that exceeds the cache. A
 | Staleness p99 / max | 1.7 / 2.2 s | 1.3 / 1.4 s |
 | Requests over 50 ms, of about 660 | 98 | 82 |
 | Request p99, which are lookups of old rows | 584 ms | 688 ms |
+
+## A scan beside the dashboards, through a small cache
+
+With a 128 MiB cache, the one machine that also ran a long scan had a staleness of up to 13 s. The scan
+replaces the cache every 2.5 s, and dashboards read their blocks again every 5 s, so each advance missed
+them one at a time. A trace also showed 22 serial misses on adjacent index blocks that the budget of the
+written hint had skipped. Commit `ae587b2` tried two remedies: each snapshot downloads again the hints that
+clients read in the previous one, and three nearby misses download the skipped blocks around them.
+
+Side by side on separate machines, each with 4 or 5 dashboard processes, for 95 to 190 s:
+
+| Cache; scan | Staleness p99 without / with, s | Request p99 without / with, s |
+|---|---|---|
+| 2 GiB; none | 1.3 / 1.2 | 0.88 / 0.93 |
+| 2 GiB; 90 MB/s | 2.5 / 2.4 | 1.7 / 1.5 |
+| 512 MiB; 55 MB/s | 1.6 / 2.6 | 2.6 / 2.6 |
+| 128 MiB; 50 MB/s | 13.4 / 13.0 | 47 / 44 |
+
+Neither gained anything, and both were removed. At 128 MiB the dashboards' own data is evicted too, which
+no hint covers. The cache must hold about 10 s of a scan's downloads; the default holds minutes. A
+probationary queue in the disk cache would remove that limit, at the price of a second miss for any
+working set above a quarter of the cache. It was not built.

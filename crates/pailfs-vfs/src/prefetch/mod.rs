@@ -188,14 +188,14 @@ impl Shared {
         hints: NewHints,
         is_first_snapshot: bool,
     ) -> Result<()> {
-        let (required, read, written) = try_join3(
-            find_candidates(snapshot, file, &hints.required),
+        let (metadata, read, written) = try_join3(
+            find_candidates(snapshot, file, &hints.metadata),
             find_candidates(snapshot, file, &hints.read),
             find_candidates(snapshot, file, &hints.written),
         )
         .await?;
-        let missing = required.iter().filter(|candidate| !candidate.is_cached);
-        let mut indexes: Vec<u64> = missing.map(|candidate| candidate.index).collect();
+        let missing_metadata = metadata.iter().filter(|candidate| !candidate.is_cached);
+        let mut indexes: Vec<u64> = missing_metadata.map(|candidate| candidate.index).collect();
         if let Some(selection) = self.state.lock().files.get_mut(&file.id) {
             indexes.extend(selection.select_read(&read, is_first_snapshot));
             let written = selection.select_written(written);

@@ -15,15 +15,10 @@ const MAX_TRUSTED_FIRST_READ_BYTES: u64 = 128 << 20;
 const CONFIRMING_MISS_COUNT: usize = 4;
 /// This much of a checkpoint is downloaded even if no client read the previous ones.
 const MIN_WRITTEN_BUDGET_BYTES: u64 = 4 << 20;
-/// A checkpoint writes an index as adjacent chunks, which a WAL replay reads one at a time. After
-/// this many consecutive misses near each other, the chunks within that distance are downloaded.
-const CHAIN_MISS_COUNT: usize = 3;
-const CHAIN_DISTANCE: u64 = 24;
 
 /// The hints of a snapshot that the previous snapshot did not have.
 pub(super) struct NewHints {
-    /// The metadata, and the earlier hints that clients have read: a scan may have evicted them.
-    pub required: Vec<u64>,
+    pub metadata: Vec<u64>,
     pub read: Vec<u64>,
     pub written: Vec<u64>,
 }
@@ -34,15 +29,10 @@ pub(super) struct HintSelection {
     /// The revision of the file that `handled` and `deferred` refer to.
     revision: u64,
     handled: BTreeSet<u64>,
-    /// The part of `handled` that clients have read since the previous snapshot.
-    used: BTreeSet<u64>,
     /// Hints that wait for confirming misses.
     deferred: BTreeSet<u64>,
     confirming_miss_count: usize,
     written: ChunkList,
-    /// The part of `written` that exceeded its budget, and the latest nearby misses on it.
-    skipped: BTreeSet<u64>,
-    chain: Vec<u64>,
     /// The stored size of each chunk that was hinted since that list, or 0 once it has been read.
     stored_bytes: BTreeMap<u64, u64>,
     /// The stored bytes of those that clients have read. The next checkpoint replaces such chunks.
@@ -57,24 +47,21 @@ impl HintSelection {
         if self.revision != file.revision {
             (self.revision, self.confirming_miss_count) = (file.revision, 0);
             self.handled.clear();
-            self.used.clear();
             self.deferred.clear();
         }
         let mut take_new = |list: &ChunkList| -> Vec<u64> {
             list.list_indexes().filter(|&index| self.handled.insert(index)).collect()
         };
-        let (mut required, read) = (take_new(&hints.metadata), take_new(&hints.read));
-        required.extend(std::mem::take(&mut self.used));
+        let (metadata, read) = (take_new(&hints.metadata), take_new(&hints.read));
         let mut written = Vec::new();
         if hints.written != self.written {
             self.written = hints.written.clone();
             self.stored_bytes.clear();
-            self.skipped.clear();
             self.expected_read_bytes =
                 std::mem::take(&mut self.read_bytes).max(self.expected_read_bytes / 2);
             written.extend(self.written.list_indexes());
         }
-        NewHints { required, read, written }
+        NewHints { metadata, read, written }
     }
 
     /// Returns which of the new `read` hints to download now: all or none.
@@ -104,10 +91,7 @@ impl HintSelection {
             *remaining_bytes = remaining_bytes.checked_sub(candidate.stored_bytes)?;
             Some(candidate.index)
         });
-        let selected: BTreeSet<u64> = selected.collect();
-        let indexes = candidates.iter().map(|candidate| candidate.index);
-        self.skipped.extend(indexes.filter(|index| !selected.contains(index)));
-        selected.into_iter().collect()
+        selected.collect::<BTreeSet<u64>>().into_iter().collect()
     }
 
     fn record_candidates(&mut self, candidates: &[Candidate]) {
@@ -116,30 +100,17 @@ impl HintSelection {
         }
     }
 
-    /// Notes a client's read of `index`, and returns the hints that it confirms.
+    /// Notes a client's read of `index`, and returns the deferred hints if it confirms them.
     pub fn record_read(&mut self, file: &FileRecord, index: u64, is_miss: bool) -> Vec<u64> {
-        if self.revision != file.revision {
+        if self.revision == file.revision {
+            self.read_bytes += self.stored_bytes.get_mut(&index).map_or(0, std::mem::take);
+            self.confirming_miss_count += usize::from(self.deferred.remove(&index) && is_miss);
+        }
+        if self.confirming_miss_count < CONFIRMING_MISS_COUNT {
             return Vec::new();
         }
-        self.read_bytes += self.stored_bytes.get_mut(&index).map_or(0, std::mem::take);
-        self.used.extend(self.handled.get(&index));
-        self.confirming_miss_count += usize::from(self.deferred.remove(&index) && is_miss);
-        if self.confirming_miss_count >= CONFIRMING_MISS_COUNT {
-            self.confirming_miss_count = 0;
-            return std::mem::take(&mut self.deferred).into_iter().collect();
-        }
-        if self.skipped.remove(&index) && is_miss { self.extend_chain(index) } else { Vec::new() }
-    }
-
-    fn extend_chain(&mut self, index: u64) -> Vec<u64> {
-        self.chain.retain(|earlier| earlier.abs_diff(index) <= CHAIN_DISTANCE);
-        self.chain.push(index);
-        if self.chain.len() < CHAIN_MISS_COUNT {
-            return Vec::new();
-        }
-        self.chain.clear();
-        let range = index.saturating_sub(CHAIN_DISTANCE)..=index.saturating_add(CHAIN_DISTANCE);
-        self.skipped.extract_if(range, |_| true).collect()
+        self.confirming_miss_count = 0;
+        std::mem::take(&mut self.deferred).into_iter().collect()
     }
 }
 
@@ -212,27 +183,6 @@ mod tests {
             (0..100).for_each(|index| drop(selection.record_read(&file, index, false)));
         }
         assert_eq!(run_checkpoint(&mut selection, candidates, 0).len(), 16 + 150);
-    }
-
-    #[test]
-    fn downloads_skipped_chunks_around_a_chain_of_misses() {
-        let (mut selection, file) = (HintSelection::default(), create_file(1));
-        run_checkpoint(&mut selection, create_candidates(0..1000, |_| 256 << 10), 0);
-        let counts = [100, 300, 500, 500, 500, 510, 505, 506]
-            .map(|index| selection.record_read(&file, index, true).len());
-        assert_eq!(counts, [0, 0, 0, 0, 0, 0, 46, 0]);
-    }
-
-    #[test]
-    fn requires_the_hints_that_clients_read_in_the_previous_snapshot() {
-        let (mut selection, file) = (HintSelection::default(), create_file(1));
-        let read = ChunkList::new(&(0..10).collect());
-        let hints = PrefetchHints { read, ..Default::default() };
-        selection.take_new_hints(&file, &hints);
-        selection.record_read(&file, 3, false);
-        selection.record_read(&file, 50, false);
-        assert_eq!(selection.take_new_hints(&file, &hints).required, [3]);
-        assert!(selection.take_new_hints(&file, &hints).required.is_empty());
     }
 
     #[test]
