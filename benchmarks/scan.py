@@ -11,6 +11,7 @@ from pathlib import Path
 
 from benchmarks import datasets, sql_process
 from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_peak_rss
+from benchmarks.fuse_floor import FUSE_FLOOR_SUBJECT, mount_fuse_floor
 from benchmarks.report import Report
 from benchmarks.sql_process import DUCKLAKE_VERSION, HTTPFS_VERSION, SqlResult, run_sql
 
@@ -78,8 +79,11 @@ class _QueryRun:
                 "local": local_access,
                 "open_reader": access,
             }
-            for subject, warm_access in [*warm_accesses.items()] * _WARM_SAMPLE_COUNT:
-                self._add_time("warm", subject, run_sql(context, warm_access, self._statements))
+            with mount_fuse_floor(context.directory, path) as floor_path:
+                floor_access = sql_process.build_local_access(floor_path, read_only=True)
+                warm_accesses[FUSE_FLOOR_SUBJECT] = floor_access
+                for subject, warm_access in [*warm_accesses.items()] * _WARM_SAMPLE_COUNT:
+                    self._add_time("warm", subject, run_sql(context, warm_access, self._statements))
             report.add_sample("mount peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB")
         shutil.rmtree(context.get_cache_directory(client_name))
 

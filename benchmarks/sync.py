@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 
@@ -22,6 +23,7 @@ from benchmarks.context import (
     read_cpu_seconds,
     read_peak_rss,
 )
+from benchmarks.fuse_floor import FUSE_FLOOR_SUBJECT, mount_fuse_floor
 from benchmarks.report import Report
 
 SMALL_SYNC_BYTES = 200_000
@@ -99,9 +101,7 @@ def _measure_block_writes(context: Context, report: Report, block_count: int, na
         os.fdatasync(file.fileno())
         context.store.reset_counters()
         started_at = time.perf_counter()
-        for offset in range(HEADER_BYTES, len(content), BLOCK_BYTES):
-            file.write(content[offset : offset + BLOCK_BYTES])
-        write_seconds = time.perf_counter() - started_at
+        write_seconds = _time_block_writes(file, content)
         os.fdatasync(file.fileno())
         report.add_sample("write and sync", "pailfs", time.perf_counter() - started_at, "s")
         report.add_sample("write only", "pailfs", write_seconds, "s")
@@ -110,6 +110,21 @@ def _measure_block_writes(context: Context, report: Report, block_count: int, na
         _report_traffic(context, report, "pailfs", name, 1)
     shutil.rmtree(context.get_cache_directory(name))
     _verify_content(context, url, "data", content)
+    with mount_fuse_floor(context.directory) as floor_path:
+        local_path = context.directory / "local"
+        local_path.touch()
+        for subject, path in {FUSE_FLOOR_SUBJECT: floor_path, "local": local_path}.items():
+            with path.open("r+b", buffering=0) as file:
+                file.write(content[:HEADER_BYTES])
+                report.add_sample("write only", subject, _time_block_writes(file, content), "s")
+        local_path.unlink()
+
+
+def _time_block_writes(file: BinaryIO, content: memoryview) -> float:
+    started_at = time.perf_counter()
+    for offset in range(HEADER_BYTES, len(content), BLOCK_BYTES):
+        file.write(content[offset : offset + BLOCK_BYTES])
+    return time.perf_counter() - started_at
 
 
 def _verify_content(context: Context, url: str, name: str, content: bytes | memoryview) -> None:
