@@ -1,5 +1,6 @@
 """What the kernel leaves to the file system: signals during a request, and synchronous writes."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -9,6 +10,8 @@ import pytest
 from e2e.support import write_file
 
 FILE_BYTES = 16 << 20
+HEADER_BYTES = 12_288
+BLOCK_BYTES = 256 << 10
 
 
 def assert_still_waiting(process):
@@ -74,7 +77,43 @@ def test_synchronous_write_is_published(start_mount, flag):
     writer = start_mount("writer", writer=True)
     descriptor = os.open(writer.latest / "file", os.O_WRONLY | os.O_CREAT | flag)
     try:
-        os.write(descriptor, b"content")
-        assert (start_mount("reader").latest / "file").read_bytes() == b"content"
+        reader, expected = start_mount("reader"), b""
+        # The last write replaces exactly one chunk.
+        for length in (7, HEADER_BYTES + BLOCK_BYTES - 7, BLOCK_BYTES):
+            content = os.urandom(length)
+            os.write(descriptor, content)
+            expected += content
+            assert (reader.mountpoint / "refresh/file").read_bytes() == expected
     finally:
         os.close(descriptor)
+
+
+def test_block_write_is_visible_as_soon_as_it_returns(start_mount):
+    """The mount replies to the write of a whole block before it copies the data."""
+    writer, blocks = start_mount("writer", writer=True), [b""] * 8
+    with (writer.latest / "file").open("w+b", buffering=0) as file:
+        for number in range(400):
+            index = number % len(blocks)
+            offset, blocks[index] = HEADER_BYTES + index * BLOCK_BYTES, os.urandom(BLOCK_BYTES)
+            os.pwrite(file.fileno(), bytes(BLOCK_BYTES), offset)
+            os.pwrite(file.fileno(), blocks[index], offset)
+            if number < 200:
+                assert os.pread(file.fileno(), BLOCK_BYTES, offset) == blocks[index]
+        os.fsync(file.fileno())
+        published = (start_mount("reader").latest / "file").read_bytes()
+        assert published == bytes(HEADER_BYTES) + b"".join(blocks)
+
+
+def test_block_write_fails_on_a_fenced_writer(start_mount):
+    writer = start_mount("writer", writer=True)
+    descriptor = os.open(writer.latest / "file", os.O_WRONLY | os.O_CREAT)
+    try:
+        os.write(descriptor, bytes(HEADER_BYTES + BLOCK_BYTES))
+        start_mount("successor", writer=True)
+        with pytest.raises(OSError, match="Input/output error"):
+            os.fsync(descriptor)
+        with pytest.raises(OSError, match="Input/output error"):
+            os.write(descriptor, bytes(BLOCK_BYTES))
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)

@@ -21,6 +21,7 @@ use pailfs_vfs::{MAX_FILE_COUNT, MAX_NAME_BYTES};
 use rustix::fs::OFlags;
 use tokio::task::AbortHandle;
 
+use crate::busy_poll::BusyPoller;
 use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::inodes::Node;
@@ -43,6 +44,7 @@ pub(crate) struct Adapter {
     pub mount: Arc<OnceLock<Arc<Mount>>>,
     pub runtime: tokio::runtime::Handle,
     pub waiting_reads: WaitingReads,
+    pub busy_poller: Arc<BusyPoller>,
 }
 
 /// Sends `$result` as an error, or binds its value and evaluates `$send`.
@@ -315,13 +317,25 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (data, length) = (Bytes::copy_from_slice(data), data.len() as u32);
+        // With direct I/O, the kernel sends no sync after an O_SYNC or O_DSYNC write.
+        let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::SYNC);
+        let length = data.len() as u32;
+        if !is_synchronous
+            && let Ok(Handle::Writable(file)) = self.get_mount().get_handle(handle)
+            && let Some(slot) = file.try_reserve_write(offset, data.len())
+        {
+            // The copy and the wake-up of a task overlap the caller's next write.
+            reply.written(length);
+            let _runtime = self.runtime.enter();
+            slot.fill(Bytes::copy_from_slice(data));
+            return self.busy_poller.wait_for_next_write();
+        }
+        let data = Bytes::copy_from_slice(data);
         self.run_request(|mount| async move {
             let result = async {
                 let file = mount.get_handle(handle)?;
                 file.write_at(offset, data).await?;
-                // With direct I/O, the kernel sends no sync after an O_SYNC or O_DSYNC write.
-                if OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::SYNC) {
+                if is_synchronous {
                     file.sync().await?;
                 }
                 Ok(())

@@ -7,6 +7,7 @@
 //! ```
 
 mod adapter;
+mod busy_poll;
 mod checkpoint_guard;
 mod error;
 mod handles;

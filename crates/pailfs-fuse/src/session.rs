@@ -14,6 +14,7 @@ use pailfs_engine::Volume;
 use tokio::sync::oneshot;
 
 use crate::adapter::Adapter;
+use crate::busy_poll::BusyPoller;
 use crate::mountpoint::find_mounted_device;
 use crate::{Mount, MountError, MountpointState, Role, detach_mount, inspect_mountpoint};
 
@@ -103,13 +104,16 @@ impl PendingMount {
             std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREAD_COUNT),
         );
         let mount = Arc::new(OnceLock::new());
+        let busy_poller = Arc::new(BusyPoller::default());
         let adapter = Adapter {
             mount: mount.clone(),
             runtime: tokio::runtime::Handle::current(),
             waiting_reads: Default::default(),
+            busy_poller: busy_poller.clone(),
         };
         let path = fs::canonicalize(path).map_err(fail("resolve"))?;
         let session = Session::new(adapter, &path, &config).map_err(fail("attach FUSE to"))?;
+        busy_poller.set_device(&session).map_err(MountError::Device)?;
         let device = find_mounted_device(&path).map_err(fail("inspect"))?;
         Ok(Self { attachment: Attachment { path, device }, session, mount })
     }

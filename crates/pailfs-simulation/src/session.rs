@@ -208,7 +208,11 @@ impl Session {
         let (file, model) = self.resolve_handle(handle);
         let offset = offset.unwrap_or(model.current.size);
         model.current.write_bytes(offset, &data);
-        file.write_at(offset, data.into()).await
+        let Some(slot) = file.try_reserve_write(offset, data.len()) else {
+            return file.write_at(offset, data.into()).await;
+        };
+        slot.fill(data.into());
+        Ok(())
     }
 
     async fn flush_file(&mut self, handle: usize) -> Result<()> {

@@ -30,8 +30,8 @@ use pailfs_store::{Condition, ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
-pub use uploader::StagedChunk;
 pub(crate) use uploader::Uploader;
+pub use uploader::{ChunkSlot, StagedChunk};
 
 use crate::format::{MAX_CHUNK_BYTES, Manifest};
 use crate::lease::Lease;
@@ -121,6 +121,15 @@ impl WriterState {
     }
 }
 
+fn validate_chunk_length(length: usize) -> Result<()> {
+    if length == 0 || length > MAX_CHUNK_BYTES as usize {
+        return Err(Error::InvalidArgument(format!(
+            "a chunk has 1 to {MAX_CHUNK_BYTES} bytes, not {length}"
+        )));
+    }
+    Ok(())
+}
+
 impl Writer {
     /// Creates the volume if it is absent, and fences every older writer.
     pub async fn open(volume: &Arc<Volume>) -> Result<Self> {
@@ -186,15 +195,17 @@ impl Writer {
 
     /// Starts to upload `content`, for a later batch. Waits while the upload buffer is full.
     pub async fn stage_chunk(&self, key: ChunkKey, content: Bytes) -> Result<StagedChunk> {
-        if content.is_empty() || content.len() > MAX_CHUNK_BYTES as usize {
-            let length = content.len();
-            return Err(Error::InvalidArgument(format!(
-                "a chunk has 1 to {MAX_CHUNK_BYTES} bytes, not {length}"
-            )));
-        }
+        validate_chunk_length(content.len())?;
         self.state
             .run_with_timeout(self.state.run_until_failure(self.uploader.stage_chunk(key, content)))
             .await
+    }
+
+    /// Like [`Writer::stage_chunk`], for `length` bytes that the caller supplies afterwards.
+    /// Returns `None` if that call would wait or fail.
+    pub fn try_reserve_chunk(&self, key: ChunkKey, length: usize) -> Option<ChunkSlot> {
+        validate_chunk_length(length).and(self.check_failure()).ok()?;
+        self.uploader.try_reserve_chunk(key, length as u32)
     }
 
     /// Publishes `batch` atomically, and returns its version once it is durable.

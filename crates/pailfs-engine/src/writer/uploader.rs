@@ -42,6 +42,52 @@ impl StagedChunk {
     }
 }
 
+/// A staged chunk that has its share of the upload buffer, and does not have its content yet.
+#[must_use = "reads and commits of the chunk wait until the slot is filled"]
+pub struct ChunkSlot {
+    uploader: Arc<Uploader>,
+    key: ChunkKey,
+    staged: StagedChunk,
+    buffer_permit: OwnedSemaphorePermit,
+    previous_append: Option<oneshot::Receiver<()>>,
+    append_guard: oneshot::Sender<()>,
+}
+
+impl ChunkSlot {
+    /// Returns the chunk, which can be read and committed before the slot is filled.
+    pub fn get_chunk(&self) -> StagedChunk {
+        self.staged.clone()
+    }
+
+    /// Hashes, caches and compresses `content` on another task, so that one caller can use
+    /// several cores. `content` must have the reserved length.
+    pub fn fill(self, content: Bytes) -> StagedChunk {
+        let Self { uploader, key, staged, buffer_permit, previous_append, append_guard } = self;
+        assert_eq!(content.len(), buffer_permit.num_permits(), "content has the reserved length");
+        let (platform, location) = (uploader.store.get_platform().clone(), staged.0.clone());
+        // Not cancelled when the writer fails, since reads of the chunk wait for it.
+        platform.spawn_task(Box::pin(async move {
+            let volume = &uploader.state.volume;
+            let hash = ContentHash::compute(volume.get_id(), &content);
+            let (length, stored) = (content.len() as u32, compress_chunk(&content));
+            volume.cache.insert_in_memory(hash, content.clone());
+            volume.cache.insert_on_disk(hash, content).await;
+            if let Some(previous_append) = previous_append {
+                previous_append.await.unwrap_or(());
+            }
+            drop(location.set(uploader.append_chunk(EncodedChunk {
+                key,
+                hash,
+                length,
+                stored,
+                buffer_permit,
+            })));
+            drop(append_guard);
+        }));
+        staged
+    }
+}
+
 pub(crate) struct Uploader {
     state: Arc<WriterState>,
     store: Store,
@@ -81,38 +127,30 @@ impl Uploader {
         (pending_appends.insert(file_id, receiver), sender)
     }
 
-    /// Hashes, caches and compresses `content` on another task, so that one caller can use
-    /// several cores. A file's chunks are appended in the order of the calls, so that reads of
-    /// consecutive chunks coalesce.
+    /// A file's chunks are appended in the order of their slots, so that reads of consecutive
+    /// chunks coalesce.
+    fn create_slot(
+        self: &Arc<Self>,
+        key: ChunkKey,
+        buffer_permit: OwnedSemaphorePermit,
+    ) -> ChunkSlot {
+        let (previous_append, append_guard) = self.enqueue_append(key.file_id);
+        let (uploader, staged) = (self.clone(), StagedChunk(Arc::default()));
+        ChunkSlot { uploader, key, staged, buffer_permit, previous_append, append_guard }
+    }
+
+    /// Returns a slot for `length` bytes, unless the buffer is full.
+    pub fn try_reserve_chunk(self: &Arc<Self>, key: ChunkKey, length: u32) -> Option<ChunkSlot> {
+        Some(self.create_slot(key, self.buffer.clone().try_acquire_many_owned(length).ok()?))
+    }
+
+    /// Waits for room in the buffer, and fills a slot with `content`.
     pub async fn stage_chunk(
         self: &Arc<Self>,
         key: ChunkKey,
         content: Bytes,
     ) -> Result<StagedChunk> {
-        let buffer_permit = self.reserve_buffer(content.len()).await?;
-        let staged = StagedChunk(Arc::default());
-        let (uploader, location) = (self.clone(), staged.0.clone());
-        let (previous_append, append_guard) = self.enqueue_append(key.file_id);
-        // Not cancelled when the writer fails, since reads of the chunk wait for it.
-        self.store.get_platform().spawn_task(Box::pin(async move {
-            let volume = &uploader.state.volume;
-            let hash = ContentHash::compute(volume.get_id(), &content);
-            let (length, stored) = (content.len() as u32, compress_chunk(&content));
-            volume.cache.insert_in_memory(hash, content.clone());
-            volume.cache.insert_on_disk(hash, content).await;
-            if let Some(previous_append) = previous_append {
-                previous_append.await.unwrap_or(());
-            }
-            drop(location.set(uploader.append_chunk(EncodedChunk {
-                key,
-                hash,
-                length,
-                stored,
-                buffer_permit,
-            })));
-            drop(append_guard);
-        }));
-        Ok(staged)
+        Ok(self.create_slot(key, self.reserve_buffer(content.len()).await?).fill(content))
     }
 
     /// Appends a copy of `chunk`, whose stored form is `stored`.

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
-use pailfs_engine::{ChunkKey, FileId, Snapshot};
+use pailfs_engine::{ChunkKey, ChunkSlot, FileId, Snapshot};
 use tokio::time::timeout;
 
 use super::WritableDirectory;
@@ -123,11 +123,30 @@ impl WritableFile {
         let writer = &self.directory.writer;
         writer.check_failure()?;
         change.await.map_err(|error| writer.fail(error))?;
-        self.with_state(|file| {
-            file.record.revision += 1;
-            file.record.modified_at = read_wall_clock();
-        });
+        self.with_state(FileState::raise_revision);
         Ok(())
+    }
+
+    /// Applies a write of `length` bytes at `offset` without its data, if it replaces exactly one
+    /// chunk and needs no wait. The write cannot fail afterwards, so the caller can acknowledge it
+    /// first and fill the slot then. Reads and syncs of the chunk wait for that.
+    pub fn try_reserve_write(&self, offset: u64, length: usize) -> Option<ChunkSlot> {
+        let _guard = self.write_lock.try_lock().ok()?;
+        let FileRecord { size, grid, .. } = self.get_record();
+        let end = offset.checked_add(length as u64).filter(|&end| end <= MAX_FILE_BYTES)?;
+        let index = grid.find_index(offset);
+        // The first write past the header chooses the grid.
+        if size <= grid.header_bytes.into() || grid.get_chunk_range(index) != (offset..end) {
+            return None;
+        }
+        let key = ChunkKey { file_id: self.id, index };
+        let slot = self.directory.writer.try_reserve_chunk(key, length)?;
+        self.with_state(|file| {
+            file.insert_chunk(index, slot.get_chunk());
+            file.record.size = size.max(end);
+            file.raise_revision();
+        });
+        Some(slot)
     }
 
     /// Writes `data` at `offset`. Waits while the upload buffer is full, and for the current
@@ -214,11 +233,7 @@ impl WritableFile {
             .writer
             .stage_chunk(ChunkKey { file_id: self.id, index }, content)
             .await?;
-        self.with_state(|file| {
-            file.partial_chunk.take_if(|partial| partial.0 == index);
-            file.open_changes.chunks.insert(index, chunk);
-            file.recorder.record_write(index);
-        });
+        self.with_state(|file| file.insert_chunk(index, chunk));
         Ok(())
     }
 
