@@ -85,4 +85,4 @@ took 1.78 s; the baseline took 3.1 s there, so that figure varies with the machi
 The suspicion was that turning off huge pages made each 256 KiB copy fault its pages in. On Linux 7.3,
 three runs each took 1.81-2.01 s as built, 1.91-2.24 s with freed memory never purged, 2.19-2.23 s with
 no disk cache, and 1.87-2.80 s for the baseline, which has huge pages. In all of them, about 85% of the
-time is the 8,000 serial `write` calls. The next thing to try is the hand-off to the FUSE threads.
+time is the 8,000 serial `write` calls. [kernel-path.md](kernel-path.md) has the cause and the fix.
