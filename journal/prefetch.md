@@ -173,7 +173,81 @@ suspect was read-around, wrongly: it is off for a file that exceeds the cache. A
 | Requests over 50 ms, of about 660 | 98 | 82 |
 | Request p99, which are lookups of old rows | 584 ms | 688 ms |
 
-## A scan beside the dashboards, through a small cache
+The dashboard, at `--scale 0.3 --time-scale 0.25`, both binaries side by side on 8 busy cores, one run:
+its request p99 went from 55 to 51 ms, and with `--cold-cache` from 142 to 96 ms.
+
+## 8. Staleness with UUID keys
+
+At 50 million rows it reached 13.4 s, and the 1.3 GB that each checkpoint rewrites got the blame. Timing
+each open beside a trace showed two separate causes. Each figure is one run with two readers, on a busy machine.
+
+**After a checkpoint, the replay missed serially.** The read hint arrives only with the writer's next
+commit, and the longest open spent 12.7 s on misses that no hint covered. A checkpoint of up to 32,768
+blocks now has a written hint, and reads of hinted index blocks count toward its budget (section 7). The
+download then starts with the checkpoint, and is nearly over when the next commit arrives.
+
+| A checkpoint every 7 commits | Before | After |
+|---|---|---|
+| The first open with a WAL after each of two checkpoints | 8.4 and 6.8 s | 2.9 s (one was in the run) |
+| Misses until the next checkpoint | about 300 | 1 |
+| Staleness, max | 13.4 s | 8.8 s |
+| Request p99 | 7.7 s | 0.07 s |
+
+The first run had a higher load, and a reader cache of 9 instead of 13 GiB, so it may also have missed
+evicted blocks. The gain is an upper bound.
+
+**With a full WAL, an open outlasts the commit interval, with no miss at all.** At DuckDB's own
+checkpoint threshold, staleness still reached 13.4 s. The replay reads 9,800 index blocks, one at a time.
+
+| `ATTACH` with a WAL of 10 MB | Seconds |
+|---|---|
+| Local file; 650,000 page faults for 2.6 GB of buffers | 3.1-4.6 |
+| Mount, from the disk cache | 6.7-7.7 |
+| Mount, from memory (`--memory-limit 40GiB`), beside a local 4.6 | 6.5-6.7 |
+| Mount, without copying disk hits into the memory cache | 8.3-8.7 |
+| The same with one FUSE thread | 6.1-6.5 |
+
+DuckDB's allocator settings changed nothing. None of these gets an open below the 5 s between
+commits, and one open after another leaves a reader two opens behind. The Python reader now starts the next
+open beside one that has run for 3 s.
+
+| WAL of 10-15 MB, opens of about 7.5 s | One at a time | Overlapping (prototype, product) |
+|---|---|---|
+| Staleness p50 | 8.2 s | 6.5, 5.4 s |
+| Staleness p99 / max | 13.2 / 13.3 s | 9.4 / 9.5, 8.3 / 8.4 s |
+
+It costs one more instance, 2.6 GB here, and about 1.5 cores instead of 1. On a machine without an idle
+CPU, two opens would each take twice as long and leave the reader three opens behind, so it is off there.
+
+## 9. What remains of a cold scan
+
+A trace of Q3 on a busy machine, in which DuckDB waits for each step before it asks for the next:
+
+| Ends at | Step | Serial round trips |
+|---|---|---|
+| 0.30 s | Mount: manifest, lease, manifest. Beside the last two: index table, then header and metadata | 3 |
+| 0.48 s | Instance and attach, with no miss | 0 |
+| 0.66 s | The join's first build side | 1 |
+| 1.06 s | Its second | 2 |
+| 1.82 s | `lineitem`: 700 requests, about 200 at a time | 4 |
+
+Both chains of the open have three steps, so shortening one gains nothing. Two steps would need a lease
+on version 0 beside the first read, which stalls collection, and chunk locations in the hints, which is a
+new format. That would save about 0.1 s of the 0.5 s by which the target is missed, and was not built.
+
+The rest is the depth of DuckDB's read-ahead. Mount, attach and query, three runs each:
+
+| `read_ahead_depth`, `async_threads` | Q3 | Q6 |
+|---|---|---|
+| 64, 256 (the default) | 1.55-1.62 s | 1.08-1.30 s |
+| 128, 256 | 1.33-1.54 s | 0.92-1.12 s |
+| 256, 512 | 1.31-1.40 s | 0.81-0.92 s |
+| Half of httpfs, from the quiet machine | 0.98 s | 0.69 s |
+
+A depth of 256 requests the whole table at once, and still misses. It would also quadruple what a `LIMIT`
+reads (section 5), so the default stays.
+
+## 10. A scan beside the dashboards, through a small cache
 
 With a 128 MiB cache, the one machine that also ran a long scan had a staleness of up to 13 s. The scan
 replaces the cache every 2.5 s, and dashboards read their blocks again every 5 s, so each advance missed
