@@ -1,8 +1,9 @@
 """Opens the mount's newest snapshot while a poll checks that it is still the newest."""
 
 import threading
+import time
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 
 from .snapshot import Snapshot
 
@@ -12,12 +13,17 @@ class SpeculativeOpen:
 
     def __init__(self, version: int, open_version: Callable[[int], Snapshot]) -> None:
         self.version = version
+        self.started_at = time.monotonic()
         self._future: Future[Snapshot] = Future()
         self._is_taken = False
         # Not a daemon: interpreter shutdown must wait until the thread has left DuckDB.
         threading.Thread(
             target=self._run_open, args=(open_version,), name="pailfs-open", daemon=False
         ).start()
+
+    def wait_until_done(self, timeout_seconds: float) -> bool:
+        """Returns whether the open has ended, after at most `timeout_seconds`."""
+        return bool(wait([self._future], timeout_seconds).done)
 
     def take_snapshot(self) -> Snapshot:
         """Waits for the open, and returns its snapshot or raises its error."""

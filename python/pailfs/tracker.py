@@ -3,6 +3,7 @@
 Invariants:
 - `_current` changes only under `_advance_lock`, and never to a lower version.
 - A request that `_current` satisfies takes no lock of the tracker and does not access the mount.
+- At most one open runs ahead of the one that is awaited, and the next advance takes it.
 - Only the background thread closes a superseded instance, after its last connection.
 - The background thread exists only while an instance is open.
 """
@@ -26,6 +27,7 @@ from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, i
 from .large_wal import wait_for_checkpoint
 from .mount import Mount, acquire_shared_mount, logger, start_mount
 from .options import Options
+from .overlap import OverlappingOpener
 from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
 from .speculation import SpeculativeOpen
 
@@ -68,6 +70,7 @@ class SnapshotTracker:
         self._mount: Mount | None = None
         self._current: Snapshot | None = None
         self._superseded: list[Snapshot] = []
+        self._opener = OverlappingOpener()
 
     def open_cursor(
         self, request: Request, create_cursor: Callable[[Snapshot], CursorType]
@@ -113,6 +116,7 @@ class SnapshotTracker:
             raise duckdb.ConnectionException("the Reader is closed")
         if self._mount is not None and self._mount.find_failure() is not None:
             self._mount = None
+            self._opener.discard_next()
             if self._current is not None:
                 self._current.is_valid = False
         if self._mount is None:
@@ -181,11 +185,15 @@ class SnapshotTracker:
                 version = wait_for_checkpoint(
                     mount, version, snapshot.wal_bytes, lambda: self._is_closed
                 )
+            is_background = threading.current_thread() is self._thread
             if speculation is not None and speculation.version == version:
                 snapshot = speculation.take_snapshot()
             else:
-                snapshot = self._open_version(mount, version)
-            if threading.current_thread() is self._thread:
+                open_version = partial(self._open_version, mount)
+                snapshot = self._opener.open_next(
+                    mount, version, open_version, may_overlap=is_background
+                )
+            if is_background:
                 warm_up_snapshot(snapshot)
         try:
             self._confirm_snapshot(mount, snapshot)
@@ -205,6 +213,8 @@ class SnapshotTracker:
 
     def _replace_current(self, snapshot: Snapshot | None) -> None:
         previous, self._current = self._current, snapshot
+        if snapshot is None:
+            self._opener.discard_next()
         if previous is snapshot:
             return
         if previous is not None:

@@ -210,6 +210,30 @@ def test_min_version_waits_through_a_burst_of_store_errors(store, writer, open_r
         rule.wait_until_triggered(3)
 
 
+def test_slow_opens_overlap_and_are_served_in_order(writer, open_reader, monkeypatch):
+    monkeypatch.setattr("pailfs.overlap.MIN_OVERLAP_DELAY_SECONDS", 0.0)
+    monkeypatch.setattr("pailfs.overlap.has_idle_cpu", lambda: True)
+    releases = {row_count: threading.Event() for row_count in (2, 3)}
+    opened_row_counts = []
+
+    def block_open(root):
+        [(row_count,)] = root.execute("SELECT count(*) FROM items").fetchall()
+        opened_row_counts.append(row_count)
+        assert row_count not in releases or releases[row_count].wait(60)
+
+    reader = open_reader(prepare_instance=block_open)
+    assert count_rows(reader) == 1
+    writer.execute("INSERT INTO items VALUES (1)")
+    wait_until(lambda: opened_row_counts == [1, 2])
+    writer.execute("INSERT INTO items VALUES (2)")
+    wait_until(lambda: opened_row_counts == [1, 2, 3])
+    releases[2].set()
+    wait_until(lambda: count_rows(reader) == 2)
+    releases[3].set()
+    wait_until(lambda: count_rows(reader) == 3)
+    assert opened_row_counts == [1, 2, 3]
+
+
 def test_large_tables_are_warmed_up_in_the_background(writer, open_reader):
     reader = open_reader(prepare_instance=lambda root: root.execute("CALL enable_logging()"))
     writer.execute("""
