@@ -22,7 +22,7 @@ CHECK_INTERVAL_SECONDS = 0.2
 
 
 def has_idle_cpu() -> bool:
-    """Returns whether a second open would run beside the first, instead of slowing it."""
+    """Returns whether the load average leaves a CPU for a second, concurrent open."""
     return os.getloadavg()[0] + 1 <= (os.cpu_count() or 1)
 
 
@@ -54,7 +54,7 @@ class OverlappingOpener:
         return snapshot
 
     def discard_next(self) -> None:
-        """Closes the snapshot that was started ahead, once it is open."""
+        """Closes the snapshot of `_next_open` once that open completes."""
         next_open, self._next_open = self._next_open, None
         if next_open is not None:
             next_open.discard()

@@ -1,4 +1,4 @@
-//! Keeps one thread awake between the writes of a bulk transfer.
+//! Busy-polls the FUSE device on one thread between the writes of a bulk transfer.
 //!
 //! Waking a thread on an idle CPU takes as long as copying a block. See journal/kernel-path.md.
 

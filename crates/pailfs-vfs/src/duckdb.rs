@@ -1,5 +1,5 @@
 //! What this crate knows about DuckDB's files. When a file is encrypted or its format has changed,
-//! the parsers return `None`. No stored byte depends on them.
+//! the parsers return `None`. No file's content depends on them.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

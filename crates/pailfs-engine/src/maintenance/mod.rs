@@ -1,6 +1,6 @@
 //! A writer's background work: flush the index, compact sparse objects, collect garbage.
 //!
-//! None of it changes a chunk or the metadata, and no sync waits for it unless flushes keep failing.
+//! None of it changes a chunk or the metadata, and a sync waits only for an overdue flush.
 
 mod collect;
 mod compact;

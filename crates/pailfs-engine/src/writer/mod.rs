@@ -42,8 +42,8 @@ use crate::{ChunkKey, Error, Result, Snapshot, Version, Volume};
 /// How long closing may spend on its last round of maintenance.
 const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// With this many recent layers a commit waits for a flush, and fails if that does. Every reader
-/// downloads the manifest after each commit, so it must stay small even if a table is damaged.
+/// With this many recent layers a commit waits for a flush, and fails if the flush fails. Readers
+/// download the manifest after each commit, so it must stay small even if a table is damaged.
 const MAX_UNFLUSHED_LAYERS: usize = 1024;
 
 /// The one owner of a volume. Dropping it is like a crash: nothing further is published.
@@ -202,7 +202,7 @@ impl Writer {
     }
 
     /// Like [`Writer::stage_chunk`], for `length` bytes that the caller supplies afterwards.
-    /// Returns `None` if that call would wait or fail.
+    /// Returns `None` if `stage_chunk` would wait or fail.
     pub fn try_reserve_chunk(&self, key: ChunkKey, length: usize) -> Option<ChunkSlot> {
         validate_chunk_length(length).and(self.check_failure()).ok()?;
         self.uploader.try_reserve_chunk(key, length as u32)
@@ -222,7 +222,7 @@ impl Writer {
         state.run_with_timeout(commit).await
     }
 
-    /// Never for a writer's first commit, which may be the restore that repairs the volume.
+    /// Returns false for a writer's first commit, which may be the restore that repairs the volume.
     fn is_flush_overdue(&self) -> bool {
         let snapshot = self.get_snapshot();
         let manifest = snapshot.get_manifest();

@@ -144,7 +144,7 @@ impl Uploader {
         Some(self.create_slot(key, self.buffer.clone().try_acquire_many_owned(length).ok()?))
     }
 
-    /// Waits for room in the buffer, and fills a slot with `content`.
+    /// Waits for free space in the buffer, and fills a slot with `content`.
     pub async fn stage_chunk(
         self: &Arc<Self>,
         key: ChunkKey,

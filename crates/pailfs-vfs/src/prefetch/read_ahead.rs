@@ -22,7 +22,7 @@ const MIN_SEQUENTIAL_LENGTH: u64 = 64;
 /// A client with this many reads in flight does its own read-ahead, which is more accurate.
 const MIN_PARALLEL_READ_COUNT: usize = 12;
 /// Bounds what a stream that ends has wasted, as a multiple of what all current streams have read.
-/// The threads of one scan keep starting new streams, which would each have to grow again.
+/// The threads of one scan keep starting new streams, whose windows would each start small.
 const MAX_WINDOW_PER_READ: u64 = 4;
 const MAX_UNREAD_COUNT: usize = 16 << 10;
 
