@@ -26,6 +26,7 @@ from .forking import register_for_fork
 from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, is_outage_reported
 from .large_wal import wait_for_checkpoint
 from .mount import Mount, acquire_shared_mount, logger, start_mount
+from .open_slots import wait_for_slot
 from .options import Options
 from .overlap import OverlappingOpener
 from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
@@ -124,7 +125,7 @@ class SnapshotTracker:
         try:
             with ExitStack() as cleanup:
                 speculation = self._poll_bucket(self._mount, request, cleanup) if request else None
-                self._follow_mount(self._mount, speculation)
+                self._follow_mount(self._mount, speculation, cleanup)
         except (OSError, *STORAGE_ERRORS) as error:
             failure = self._mount.find_failure()
             if failure is not None and may_retry:
@@ -165,7 +166,9 @@ class SnapshotTracker:
             mount, directory, self._options, self._prepare_instance, self._notify_unused
         )
 
-    def _follow_mount(self, mount: Mount, speculation: SpeculativeOpen | None) -> None:
+    def _follow_mount(
+        self, mount: Mount, speculation: SpeculativeOpen | None, cleanup: ExitStack
+    ) -> None:
         freshness = mount.read_freshness()
         version = freshness["version"]
         if version < self._highest_version:
@@ -182,6 +185,8 @@ class SnapshotTracker:
             or (snapshot.version < version and may_advance)
         ):
             if snapshot is not None:
+                wait_for_slot(cleanup, lambda: self._is_closed)
+                version = mount.read_freshness()["version"]
                 version = wait_for_checkpoint(
                     mount, version, snapshot.wal_bytes, lambda: self._is_closed
                 )

@@ -17,6 +17,7 @@ from e2e.support import (
     list_open_snapshots,
     wait_until,
 )
+from pailfs.directories import lock_path
 from pailfs.freshness import OUTAGE_MIN_DURATION_SECONDS
 
 
@@ -208,6 +209,23 @@ def test_min_version_waits_through_a_burst_of_store_errors(store, writer, open_r
         writer.execute("INSERT INTO items VALUES (2)")
         assert count_rows(reader, min_version=writer.version) == 3
         rule.wait_until_triggered(3)
+
+
+def test_advance_waits_for_a_slot_until_the_timeout(writer, open_reader, monkeypatch, tmp_path):
+    monkeypatch.setattr("pailfs.open_slots.list_slot_paths", lambda: [tmp_path])
+    monkeypatch.setattr("pailfs.open_slots.TIMEOUT_SECONDS", 60.0)
+    reader = open_reader()
+    with lock_path(tmp_path):
+        writer.execute("INSERT INTO items VALUES (1)")
+        assert count_rows(open_reader(), min_version=writer.version) == 2
+        time.sleep(1)
+        assert count_rows(reader) == 1
+    wait_until(lambda: count_rows(reader) == 2)
+
+    monkeypatch.setattr("pailfs.open_slots.TIMEOUT_SECONDS", 0.5)
+    with lock_path(tmp_path):
+        writer.execute("INSERT INTO items VALUES (2)")
+        assert count_rows(reader, min_version=writer.version) == 3
 
 
 def test_slow_opens_overlap_and_are_served_in_order(writer, open_reader, monkeypatch):
