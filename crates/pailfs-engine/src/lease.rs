@@ -129,7 +129,7 @@ impl Lease {
         Ok(())
     }
 
-    /// Deletes the lease. If that fails, the lease expires by itself.
+    /// Deletes the lease, whose renewals must have been cancelled. If that fails, it expires.
     pub async fn release(&self) {
         if self.get_valid_id().is_none() {
             drop(timeout(FIRST_WRITE_TIMEOUT, self.last_etag.lock()).await);

@@ -41,8 +41,9 @@ impl Platform for TokioPlatform {
 #[derive(Default)]
 struct MemoryBackend {
     objects: Arc<Mutex<HashMap<String, Object>>>,
-    /// How long a PUT of a lease is in flight. It lands even if its sender is cancelled.
-    lease_delay: Mutex<Duration>,
+    /// How long a PUT is in flight, by the first segment of its key. It lands even if its sender
+    /// is cancelled.
+    put_delays: Mutex<HashMap<&'static str, Duration>>,
 }
 
 impl MemoryBackend {
@@ -64,7 +65,8 @@ impl Backend for MemoryBackend {
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
         let (objects, key, condition) = (self.objects.clone(), key.to_owned(), condition.clone());
-        let delay = Some(*self.lease_delay.lock()).filter(|_| key.starts_with("leases/"));
+        let delay =
+            key.split('/').next().and_then(|name| self.put_delays.lock().get(name).copied());
         let request = tokio::spawn(async move {
             sleep(delay.unwrap_or_default()).await;
             let mut objects = objects.lock();
@@ -139,7 +141,7 @@ async fn each_undeletable_notice_pauses_one_commit() {
 #[tokio::test(start_paused = true)]
 async fn first_lease_in_flight_is_released() {
     let backend = Arc::<MemoryBackend>::default();
-    *backend.lease_delay.lock() = Duration::from_millis(40);
+    backend.put_delays.lock().insert("leases", Duration::from_millis(40));
     let writer = Writer::open(&backend.connect_volume()).await.unwrap();
     sleep(Duration::from_millis(1)).await;
     writer.fail(Error::Closed);
@@ -155,13 +157,30 @@ async fn renewal_in_flight_does_not_restore_a_released_lease() {
     let volume = backend.connect_volume();
     Writer::open(&volume).await.unwrap().close().await;
     let reader = Reader::open(&volume).await.unwrap();
-    *backend.lease_delay.lock() = Duration::from_secs(10);
+    backend.put_delays.lock().insert("leases", Duration::from_secs(10));
     let hedged_count = volume.get_store().get_metrics().hedged_requests;
     while volume.get_store().get_metrics().hedged_requests == hedged_count {
         sleep(Duration::from_millis(100)).await;
     }
     assert_eq!(backend.count_leases(), 1);
     reader.close().await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(backend.count_leases(), 0);
+}
+
+/// The renewal gets a 412 after the DELETE, while the flush still keeps the writer open.
+#[tokio::test(start_paused = true)]
+async fn renewal_during_the_last_flush_does_not_restore_the_lease() {
+    let backend = Arc::<MemoryBackend>::default();
+    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    backend.put_delays.lock().insert("leases", Duration::from_secs(1));
+    // The first PUT ends after 1 s, so the first renewal is in flight from 61 s to 62 s.
+    sleep(Duration::from_millis(61_500)).await;
+    commit_chunks(&writer, 1).await.unwrap();
+    backend.put_delays.lock().insert("manifest", Duration::from_secs(5));
+    assert_eq!(backend.count_leases(), 1);
+    writer.close_without_collection().await;
+    assert!(writer.get_snapshot().get_manifest().chunks.get_recent_layers().is_empty());
     sleep(Duration::from_secs(20)).await;
     assert_eq!(backend.count_leases(), 0);
 }

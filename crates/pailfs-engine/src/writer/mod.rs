@@ -65,6 +65,8 @@ pub(crate) struct WriterState {
     pub flush_needed: Notify,
     /// Cancelled after `failure` is set.
     pub shutdown: CancellationToken,
+    /// Ends the renewals of `lease`. A child of `shutdown`.
+    lease_shutdown: CancellationToken,
     failure: OnceLock<Error>,
     /// The last manifest that this writer has published.
     head: Mutex<(Snapshot, ETag)>,
@@ -155,6 +157,7 @@ impl Writer {
         tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
         let (opened_version, version_pins) = (manifest.version, Arc::default());
         let (edits, requests) = mpsc::unbounded_channel();
+        let shutdown = CancellationToken::new();
         let state = Arc::new(WriterState {
             volume: volume.clone(),
             allocator: ObjectAllocator::new(manifest.epoch, manifest.writer_id),
@@ -162,7 +165,8 @@ impl Writer {
             head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
             version_pins,
             flush_needed: Notify::new(),
-            shutdown: CancellationToken::new(),
+            lease_shutdown: shutdown.child_token(),
+            shutdown,
             failure: OnceLock::new(),
             edits,
             paused_until: Mutex::new(None),
@@ -249,10 +253,10 @@ impl Writer {
 
     /// Like [`Writer::close`], but only flushes. For a volume in which nothing has been replaced.
     pub async fn close_without_collection(&self) {
+        // A renewal that follows the release would store the lease again.
+        self.state.lease_shutdown.cancel();
         // A flush reads only the current tables, which no other process retires.
-        let flush =
-            async { join(self.maintenance.run_flush(), self.state.lease.release()).await.0 };
-        self.close_after(flush).await;
+        join(self.state.lease.release(), self.close_after(self.maintenance.run_flush())).await;
     }
 
     async fn close_after(&self, maintenance: impl Future<Output = Result<()>>) {
