@@ -5,6 +5,7 @@ leaves a reader up to two opens behind, and overlapping ones a single open. See 
 """
 
 import os
+import threading
 import time
 from collections.abc import Callable
 from typing import TypeAlias
@@ -64,6 +65,9 @@ class OverlappingOpener:
     ) -> None:
         is_due = time.monotonic() - current_open.started_at > MIN_OVERLAP_DELAY_SECONDS
         if self._next_open is not None or not is_due or not has_idle_cpu():
+            return
+        # Interpreter shutdown joins the threads of opens, but not one that starts after that step.
+        if not threading.main_thread().is_alive():
             return
         freshness = mount.read_freshness()
         version = freshness["version"]

@@ -1,7 +1,9 @@
 """Mounts that the Python package starts: sharing, exit, recovery and fork."""
 
 import os
+import select
 import signal
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -15,6 +17,7 @@ from e2e.support import (
     list_open_snapshots,
     wait_until,
 )
+from pailfs.overlap import CHECK_INTERVAL_SECONDS
 from zinfandel.process import is_running
 
 
@@ -115,6 +118,37 @@ def test_writer_mount_ends_with_its_process(start_python, open_reader, ending):
     assert process.wait(60) == (-9 if "kill" in ending else 0)
     wait_until(lambda: not is_running(pid) and not is_mounted(mountpoint))
     assert count_rows(open_reader()) == 3
+
+
+def test_no_overlapping_open_starts_during_interpreter_shutdown(writer, start_python):
+    process = start_python("""
+        import threading
+        pailfs.overlap.MIN_OVERLAP_DELAY_SECONDS = 0.0
+        pailfs.overlap.has_idle_cpu = lambda: True
+        is_opening = threading.Event()
+
+        def block_second_open(root):
+            row_count = root.execute("SELECT count(*) FROM items").fetchall()[0][0]
+            if row_count == 2:
+                is_opening.set()
+                threading.main_thread().join()
+            print(row_count)
+            if row_count == 2:
+                input()
+
+        reader = pailfs.open_reader(url, prepare_instance=block_second_open)
+        print(get_mountpoint(reader))
+        is_opening.wait()
+    """)
+    assert process.read_line() == "1"
+    mountpoint = process.read_line()
+    writer.execute("INSERT INTO items VALUES (1)")
+    assert process.read_line() == "2"
+    writer.execute("INSERT INTO items VALUES (2)")
+    Path(mountpoint, "refresh").readlink()
+    assert not select.select([process.stdout], [], [], 10 * CHECK_INTERVAL_SECONDS)[0]
+    process.send_line()
+    assert process.wait(60) == 0
 
 
 def test_reader_works_in_forked_children_while_it_advances(start_python):
