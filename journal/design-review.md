@@ -57,3 +57,16 @@ Each has a test that failed before the fix.
 | While every flush failed, as with a damaged table, each sync added a layer to the manifest, which every reader downloads | At 1,024 unflushed layers a commit runs the flush, and fails with its error | The review had kept ingest running instead, but freshness and space then have no bound. Merging the recent layers alone would keep it running on a volume that is already damaged. A writer's first commit is exempt, so that `restore` works |
 | A URL that named a file in a volume created a second volume inside it | Creation reads 8 bytes of `manifest` under each enclosing prefix, in parallel with its listing | Opening an existing volume sends nothing more. A prefix that the credentials cannot read is not checked. The first version of the check failed fast, and broke `import` during an outage |
 | `min_version` raised for about a second after an outage | It raises only after a poll that started after the request arrived | `max_staleness` still fails at once, since every request of a dashboard would otherwise wait for a poll |
+
+## Review of the round-trip, prefetch and guard changes
+
+No interleaving was found that breaks a promise. Each of these has a test that failed before the fix.
+
+| Fault | Fix |
+|---|---|
+| `import` released its lease during its last flush, with renewals still running. A renewal in flight got a 412 after the DELETE, and its fallback PUT stored the lease again, which blocks `restore` for 40 minutes | Renewals are cancelled before the release |
+| The reader's daemon thread could start an overlapping open after the interpreter had joined its threads, so that open was inside DuckDB during finalization | No overlapping open starts once the main thread has ended |
+| The checkpoint guard treated a file without a DuckDB header like an encrypted database. Any program that wrote `x`, read `x.wal` and called `fsync` failed the writer | Such a file has no index |
+
+Not changed, because it needs a measurement: throttling of any request lowers the background limit, and
+only background successes raise it again. A read that joins a queued prefetch then waits at that limit.

@@ -7,11 +7,10 @@ import subprocess
 
 import pytest
 
+from e2e.commands import CHUNK_BYTES, HEADER_BYTES
 from e2e.support import write_file
 
 FILE_BYTES = 16 << 20
-HEADER_BYTES = 12_288
-BLOCK_BYTES = 256 << 10
 
 
 def assert_still_waiting(process):
@@ -79,7 +78,7 @@ def test_synchronous_write_is_published(start_mount, flag):
     try:
         reader, expected = start_mount("reader"), b""
         # The last write replaces exactly one chunk.
-        for length in (7, HEADER_BYTES + BLOCK_BYTES - 7, BLOCK_BYTES):
+        for length in (7, HEADER_BYTES + CHUNK_BYTES - 7, CHUNK_BYTES):
             content = os.urandom(length)
             os.write(descriptor, content)
             expected += content
@@ -94,11 +93,11 @@ def test_block_write_is_visible_as_soon_as_it_returns(start_mount):
     with (writer.latest / "file").open("w+b", buffering=0) as file:
         for number in range(400):
             index = number % len(blocks)
-            offset, blocks[index] = HEADER_BYTES + index * BLOCK_BYTES, os.urandom(BLOCK_BYTES)
-            os.pwrite(file.fileno(), bytes(BLOCK_BYTES), offset)
+            offset, blocks[index] = HEADER_BYTES + index * CHUNK_BYTES, os.urandom(CHUNK_BYTES)
+            os.pwrite(file.fileno(), bytes(CHUNK_BYTES), offset)
             os.pwrite(file.fileno(), blocks[index], offset)
             if number < 200:
-                assert os.pread(file.fileno(), BLOCK_BYTES, offset) == blocks[index]
+                assert os.pread(file.fileno(), CHUNK_BYTES, offset) == blocks[index]
         os.fsync(file.fileno())
         published = (start_mount("reader").latest / "file").read_bytes()
         assert published == bytes(HEADER_BYTES) + b"".join(blocks)
@@ -108,12 +107,12 @@ def test_block_write_fails_on_a_fenced_writer(start_mount):
     writer = start_mount("writer", writer=True)
     descriptor = os.open(writer.latest / "file", os.O_WRONLY | os.O_CREAT)
     try:
-        os.write(descriptor, bytes(HEADER_BYTES + BLOCK_BYTES))
+        os.write(descriptor, bytes(HEADER_BYTES + CHUNK_BYTES))
         start_mount("successor", writer=True)
         with pytest.raises(OSError, match="Input/output error"):
             os.fsync(descriptor)
         with pytest.raises(OSError, match="Input/output error"):
-            os.write(descriptor, bytes(BLOCK_BYTES))
+            os.write(descriptor, bytes(CHUNK_BYTES))
     finally:
         with contextlib.suppress(OSError):
             os.close(descriptor)

@@ -3,10 +3,12 @@
 https://github.com/duckdb/duckdb/pull/23848
 """
 
+import os
 from contextlib import suppress
 
 import pytest
 
+from e2e.support import write_file
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
 
 WAL_NAME = f"{DATABASE_NAME}.wal"
@@ -120,3 +122,12 @@ def test_safe_checkpoint_of_a_legacy_database_succeeds(
     client.run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
     assert mount.get_status()["state"] == "ok"
     assert client.open_database(mount.latest).run_query(LOOKUP) == [(100_000,)]
+
+
+def test_fsync_of_a_file_that_is_not_a_duckdb_database_succeeds(start_mount):
+    mount = start_mount("writer", writer=True)
+    write_file(mount.latest / "data.wal", b"entry")
+    with (mount.latest / "data").open("wb", buffering=0) as file:
+        file.write((mount.latest / "data.wal").read_bytes())
+        os.fsync(file.fileno())
+    assert mount.get_status()["state"] == "ok"

@@ -5,28 +5,25 @@
 //! sync after a replay decides. A refusal fails the writer, because the WAL may already end in a
 //! checkpoint marker that must not be published. See journal/duckdb-versions.md.
 
-use std::collections::{BTreeSet, HashMap};
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::Path;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::FileHandle;
-use memchr::memmem::{self, Finder};
+use memchr::memmem;
 use pailfs_engine::{Error, FileId};
-use pailfs_vfs::duckdb::{WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_wal_of};
+use pailfs_vfs::duckdb::{
+    WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_database_header, is_wal_of,
+};
 use pailfs_vfs::{FileRecord, WritableDirectory};
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
+use crate::duckdb_release::identify_affected_release;
 use crate::error::FuseResult;
 use crate::handles::Handle;
 use crate::{Mount, Role};
 
-/// The value of `source_id` in `PRAGMA version`, which every build of that release contains.
-const DUCKDB_2_0_0_SOURCE_ID: &[u8] = b"d54cbbe3df\0";
-const SEARCH_BUFFER_BYTES: usize = 1 << 20;
+const WAL_SEARCH_BYTES: usize = 1 << 20;
 
 /// The state of each handle that is open for writing.
 #[derive(Default)]
@@ -135,6 +132,9 @@ async fn find_secondary_index(
     };
     let grid = directory.get_record(database.file_id).ok()?.grid;
     let header = read_range(database.file_id, 0, grid.header_bytes as usize).await?;
+    if !is_database_header(&header) {
+        return Some(false);
+    }
     let read_block = |block: u64| {
         let offset = grid.get_chunk_range(block + 1).start;
         read_range(database.file_id, offset, grid.chunk_bytes as usize)
@@ -143,8 +143,8 @@ async fn find_secondary_index(
         return Some(true);
     }
     for wal in &database.replayed_wals {
-        for offset in (0..wal.size).step_by(SEARCH_BUFFER_BYTES) {
-            let window_bytes = SEARCH_BUFFER_BYTES + WAL_INDEX_ENTRY_PREFIX.len();
+        for offset in (0..wal.size).step_by(WAL_SEARCH_BYTES) {
+            let window_bytes = WAL_SEARCH_BYTES + WAL_INDEX_ENTRY_PREFIX.len();
             let length = window_bytes.min((wal.size - offset) as usize);
             let content = read_range(wal.id, offset, length).await?;
             if memmem::find(&content, &WAL_INDEX_ENTRY_PREFIX).is_some() {
@@ -153,40 +153,4 @@ async fn find_secondary_index(
         }
     }
     Some(false)
-}
-
-/// DuckDB 1.x calls only `fsync`, and 2.0 only `fdatasync`.
-async fn identify_affected_release(is_data_only: bool, thread_id: u32) -> Option<&'static str> {
-    if !is_data_only {
-        return Some("1.x");
-    }
-    let is_match = spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await;
-    matches!(is_match, Ok(Ok(true))).then_some("2.0.0")
-}
-
-/// 2.0.0 and 2.0.1 send the same requests, so only the code that the client has loaded differs.
-/// Fails if the client is in another PID namespace.
-fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
-    let process = Path::new("/proc").join(thread_id.to_string());
-    let mappings = fs::read(process.join("maps"))?;
-    let mappings = String::from_utf8_lossy(&mappings);
-    let libraries = mappings
-        .lines()
-        .filter_map(|line| line.split_once(" r-xp ")?.1.split_once('/'))
-        .filter(|(_, path)| path.contains("duckdb"))
-        .map(|(_, path)| process.join("root").join(path));
-    let paths: BTreeSet<_> = libraries.chain([process.join("exe")]).collect();
-    Ok(paths.iter().any(|path| contains_bytes(path, DUCKDB_2_0_0_SOURCE_ID).unwrap_or(false)))
-}
-
-fn contains_bytes(path: &Path, pattern: &[u8]) -> io::Result<bool> {
-    let (file, finder, mut buffer) = (File::open(path)?, Finder::new(pattern), Vec::new());
-    while (&file).take(SEARCH_BUFFER_BYTES as u64).read_to_end(&mut buffer)? > 0 {
-        if finder.find(&buffer).is_some() {
-            return Ok(true);
-        }
-        // A match can span two reads.
-        buffer.drain(..buffer.len().saturating_sub(pattern.len()));
-    }
-    Ok(false)
 }

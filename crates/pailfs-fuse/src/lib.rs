@@ -9,6 +9,7 @@
 mod adapter;
 mod busy_poll;
 mod checkpoint_guard;
+mod duckdb_release;
 mod error;
 mod handles;
 mod inodes;

@@ -1,0 +1,53 @@
+//! Identifies the DuckDB release of a client, for [`crate::checkpoint_guard`].
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+
+use memchr::memmem::Finder;
+use tokio::task::spawn_blocking;
+
+/// The value of `source_id` in `PRAGMA version`, which every build of that release contains.
+const DUCKDB_2_0_0_SOURCE_ID: &[u8] = b"d54cbbe3df\0";
+const SEARCH_BUFFER_BYTES: usize = 1 << 20;
+
+/// Returns the release that sends a sync, if it can lose index entries. DuckDB 1.x calls only
+/// `fsync`, and 2.0 only `fdatasync`.
+pub(crate) async fn identify_affected_release(
+    is_data_only: bool,
+    thread_id: u32,
+) -> Option<&'static str> {
+    if !is_data_only {
+        return Some("1.x");
+    }
+    let is_match = spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await;
+    matches!(is_match, Ok(Ok(true))).then_some("2.0.0")
+}
+
+/// 2.0.0 and 2.0.1 send the same requests, so only the code that the client has loaded differs.
+/// Fails if the client is in another PID namespace.
+fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
+    let process = Path::new("/proc").join(thread_id.to_string());
+    let mappings = fs::read(process.join("maps"))?;
+    let mappings = String::from_utf8_lossy(&mappings);
+    let libraries = mappings
+        .lines()
+        .filter_map(|line| line.split_once(" r-xp ")?.1.split_once('/'))
+        .filter(|(_, path)| path.contains("duckdb"))
+        .map(|(_, path)| process.join("root").join(path));
+    let paths: BTreeSet<_> = libraries.chain([process.join("exe")]).collect();
+    Ok(paths.iter().any(|path| contains_bytes(path, DUCKDB_2_0_0_SOURCE_ID).unwrap_or(false)))
+}
+
+fn contains_bytes(path: &Path, pattern: &[u8]) -> io::Result<bool> {
+    let (file, finder, mut buffer) = (File::open(path)?, Finder::new(pattern), Vec::new());
+    while (&file).take(SEARCH_BUFFER_BYTES as u64).read_to_end(&mut buffer)? > 0 {
+        if finder.find(&buffer).is_some() {
+            return Ok(true);
+        }
+        // A match can span two reads.
+        buffer.drain(..buffer.len().saturating_sub(pattern.len()));
+    }
+    Ok(false)
+}
