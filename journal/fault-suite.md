@@ -167,3 +167,32 @@ MinIO, in 31 minutes each: the connected reader, and the reader that is cut off 
 
 `LARGE_WORKLOAD_MIX` was reviewed by someone who did not write it. It keeps the bytes that full scans
 read each second the same at both scales, changes nothing at the default scale, and loosens no check.
+
+## The third list of promises
+
+The list was drawn up again from the brief, the README and `docs/`, before it was compared with
+`docs/promises.md` and the tests. These promises had no test under the workload:
+
+| Promise | Test |
+|---|---|
+| `restore` refuses a running writer, publishes nothing if it is killed, and otherwise one version to which readers advance; a named snapshot never advances | `test_restore_under_load.py` |
+| The 10 s of `latest`; `refresh`; `staleness_seconds` and the state `stale` | `test_latest_link.py` |
+| Slow snapshot opens, serial, overlapping or without a slot, never go backward or exceed 15 s | `test_slow_opens.py` |
+| DuckDB 1.5.6 and 2.0.0 are refused after a WAL replay, publish nothing, and resume after a repair | `test_writer_restarts.py` |
+| SIGTERM loses no commit; DuckDB cannot write into a later mount on its path; Python writers; failing flushes | `test_writer_restarts.py` |
+| An export has every earlier commit; a refused or killed import changes nothing, and its uploads are deleted | `test_commands_under_load.py` |
+
+None found a violation, on the emulator or on MinIO. In one run, `latest` trailed by at most 9.7 s with
+throttled polls, and by 16.7 s on the cut-off mount that is the test's control.
+
+**A restore is checked as two histories.** It discards acknowledged commits, which the checker calls a
+loss. Exempting the interval would hide a real one, so the checker runs on the discarded branch and on
+the restored branch, and the test orders the two for each reader. Three forged answers were each
+detected: a return to a discarded commit, a commit older than the snapshot, and wrong rows.
+
+**The first version of `test_slow_opens.py` failed on its own precondition**, with no violation in its
+history. It expected a reader's first slow open, of 18 s, to be overlapped by the next, as the manual
+could be read. Opens overlap only after a slow one has finished. The manual now says so. The replacement
+starts those readers with a 4 s open, keeps the 18 s opens and every assertion, and also requires that
+two opens finish out of order. It replaces two functions of the package, whose names it takes from the
+end-to-end tests, so that the machine's load does not decide what it covers.

@@ -9,8 +9,9 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from e2e.commands import start_program
 from promises.checks import LEASE_SECONDS, find_violations
-from testkit.mount import Mount, run_pailfs
+from testkit.mount import Mount, get_pailfs_binary, run_pailfs
 from testkit.store import Store
 from zinfandel.dashboards import DASHBOARDS
 from zinfandel.history import HistoryWriter, read_clock, read_histories, select_successes
@@ -23,6 +24,13 @@ STEADY_INGEST = ("--commit-interval=1", "--checkpoint-every=4")
 FAST_MAINTENANCE = ("--maintenance-interval=2s",)
 SPACE_FACTOR = 1.3
 SPACE_TIMEOUT_SECONDS = 300
+TESTS_DIRECTORY = Path(__file__).parents[1]
+
+
+def build_import_environment(directory):
+    """Returns the variables with which a Python process imports from `directory` first."""
+    paths = [str(directory), os.environ.get("PYTHONPATH")]
+    return {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
 
 
 @dataclass
@@ -34,6 +42,10 @@ class Ingest:
 
     def resume_process(self):
         self.process.process.send_signal(signal.SIGCONT)
+
+    def expect_fenced(self):
+        assert self.process.process.wait(120) == 1
+        assert self.mount.get_status()["state"] == "fenced"
 
 
 @dataclass
@@ -96,16 +108,16 @@ class Cluster:
         self.processes.append(process)
         return self.cleanup.enter_context(process)
 
-    def start_writer(self, name, *arguments, mount=None):
+    def start_writer(self, name, *arguments, mount=None, environment=None):
         """Starts a writer that audits its indexes and constraints first; by default, a takeover."""
         mount = mount or self.start_mount(name, writer=True)
         arguments = ["--audit", *SMALL_WORKLOAD, *STEADY_INGEST, *arguments]
-        return Ingest(mount, self.start_process(name, "write", mount, arguments))
+        return Ingest(mount, self.start_process(name, "write", mount, arguments, environment))
 
     def start_stepped_writer(self, name, operation, mount, *arguments):
         """Starts `stepped_writer`, and waits until it has stopped itself before `operation`."""
         arguments = ["--audit", *SMALL_WORKLOAD, "--set=checkpoint_threshold=100GB", *arguments]
-        environment = {"OPERATION": operation, "PYTHONPATH": str(Path(__file__).parents[1])}
+        environment = {"OPERATION": operation} | build_import_environment(TESTS_DIRECTORY)
         writer = self.start_process(
             name, "write", mount, arguments, environment, "faults.stepped_writer"
         )
@@ -113,10 +125,10 @@ class Cluster:
         assert event.si_code == os.CLD_STOPPED, writer.log_path.read_text()
         return Ingest(mount, writer)
 
-    def start_reader(self, name, *arguments, mount=None, environment=None):
+    def start_reader(self, name, *arguments, mount=None, **process_options):
         """Starts a reader of all dashboards, and waits until it has opened the database."""
         arguments = ["--open-timeout=60", "--rate=2", "--mix", ",".join(DASHBOARDS), *arguments]
-        reader = self.start_process(name, "read", mount, arguments, environment)
+        reader = self.start_process(name, "read", mount, arguments, **process_options)
         reader.wait_for_record("open")
         return reader
 
@@ -142,6 +154,24 @@ class Cluster:
         result = run_pailfs(*arguments, environment=self.store.get_environment("operator"))
         assert result.returncode == 0, result.stderr
         return result.stdout
+
+    def run_refused_command(self, *arguments):
+        """Like `run_command`, but expects exit code 1, and returns the standard error."""
+        result = run_pailfs(*arguments, environment=self.store.get_environment("operator"))
+        assert result.returncode == 1, result
+        return result.stderr
+
+    def kill_command_during_upload(self, *arguments):
+        """Sends SIGKILL to a `pailfs` command that has stored a log object but has no reply."""
+        environment = [f"{k}={v}" for k, v in self.store.get_environment("killed").items()]
+        filters = {"client": "killed", "method": "PUT", "key_contains": "logs/"}
+        with self.store.add_rule("delay_response", **filters) as rule:
+            command = ["env", *environment, get_pailfs_binary(), *arguments]
+            process = start_program(self.cleanup, *command)
+            rule.wait_until_triggered()
+            time.sleep(1)  # A premature commit would arrive in this interval.
+            process.kill()
+            assert process.wait() == -signal.SIGKILL
 
     def run_gc(self, *options):
         return json.loads(self.run_command("gc", self.url, "--json", *options))
@@ -194,12 +224,16 @@ class Cluster:
         for process in processes:
             process.wait_for_success()
 
-    def check_promises(self):
-        """Stops the workload, audits the volume from a new machine, and checks the history."""
+    def audit_volume(self):
+        """Stops the workload, and opens a writer and a reader on empty caches."""
         self.stop_processes(*(item for item in self.processes if item.process.poll() is None))
         self.start_writer("final-writer", "--commits=1").process.wait_for_success()
         mount = self.start_mount("final-reader")
         reader = self.start_reader("final-reader", "--mix=full_scan", "--requests=1", mount=mount)
         [scan] = select_successes(reader.wait_for_success(), "query")
         assert scan["writer_name"] == "final-writer"
+
+    def check_promises(self):
+        """Audits the volume, and checks the history."""
+        self.audit_volume()
         assert find_violations(self.read_records(), self.lease_seconds) == {}

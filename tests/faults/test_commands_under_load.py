@@ -1,8 +1,10 @@
-"""`export`, `verify` and `snapshot` while writers commit, take over, compact and collect."""
+"""`export`, `import`, `verify` and `snapshot` while writers commit, compact and collect."""
 
 from concurrent.futures import ThreadPoolExecutor
 
+from e2e.commands import read_directory
 from e2e.support import wait_until
+from testkit.mount import Mount
 from zinfandel.history import select_successes
 from zinfandel.process import WorkloadProcess
 from zinfandel.workload import DATABASE_FILE_NAME
@@ -10,6 +12,10 @@ from zinfandel.workload import DATABASE_FILE_NAME
 
 def scan_export(cluster, name):
     """Scans the export `name` in plain DuckDB, and returns its commit number."""
+    # An export is not a live reader, so the freshness bound does not apply to its scan.
+    cluster.history.append_record(
+        "fault_start", fault_id=name, kind="unreachable", processes=[name], started_at=0
+    )
     path = cluster.directory / name / DATABASE_FILE_NAME
     arguments = ["read", path, "--mix=full_scan", "--requests=1"]
     with WorkloadProcess(name, arguments, cluster.directory) as process:
@@ -45,11 +51,34 @@ def test_stalled_commands_keep_their_version_through_a_takeover(cluster):
     wait_until(lambda: protected_keys - cluster.list_data_objects().keys())
     cluster.run_command("export", cluster.url, cluster.directory / "named", "--snapshot=named")
 
-    # An export is not a live reader, so the freshness bound does not apply to its scan.
-    for name in ("named", "newest"):
-        cluster.history.append_record(
-            "fault_start", fault_id=name, kind="unreachable", processes=[name], started_at=0
-        )
     assert first_commit <= scan_export(cluster, "named") < second_commit
     assert second_commit <= scan_export(cluster, "newest")
+    cluster.check_promises()
+
+
+def test_exports_and_an_interrupted_import_beside_ingest(cluster):
+    """The import's prefix starts with that of the live volume, whose writer sweeps orphans."""
+    ingest = cluster.start_writer("ingest", "--commit-interval=0.2", "--initial-rows=10000")
+    readers = cluster.start_readers()
+    cluster.store.add_rule("truncate_body", client="operator", method="GET", probability=0.05)
+    for name in ("export-0", "export-1", "export-2"):
+        acknowledged_commit = cluster.get_last_commit()
+        cluster.run_command("export", cluster.url, cluster.directory / name)
+        assert scan_export(cluster, name) >= acknowledged_commit
+    source = cluster.directory / name / DATABASE_FILE_NAME
+    assert "files" in cluster.run_refused_command("import", source, cluster.url, "--fence-writer")
+
+    prefix = f"{cluster.prefix}-copy"
+    url = cluster.store.get_url(prefix)
+    cluster.kill_command_during_upload("import", source, url)
+    orphan_keys = cluster.store.list_objects(f"{prefix}/logs/").keys()
+    assert orphan_keys
+    environment = cluster.store.get_environment("copy")
+    with Mount(url, cluster.directory / "copy.mount", environment=environment) as mount:
+        assert read_directory(mount.mountpoint / "refresh") == {}
+        cluster.run_command("import", source, url, "--fence-writer")
+        is_equal = read_directory(mount.mountpoint / "refresh") == read_directory(source.parent)
+        assert is_equal
+    assert not orphan_keys & cluster.store.list_objects(f"{prefix}/logs/").keys()
+    cluster.wait_for_progress(ingest, readers)
     cluster.check_promises()

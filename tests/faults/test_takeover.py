@@ -17,11 +17,6 @@ LATE_UPLOAD_BYTES = 2000 * DATABASE_BLOCK_BYTES
 HELD_UPLOAD_COUNT = 80 if IS_FULL_SCALE else 15
 
 
-def expect_fenced(ingest):
-    assert ingest.process.process.wait(120) == 1
-    assert ingest.mount.get_status()["state"] == "fenced"
-
-
 def freeze_and_take_over(cluster, old, key, request_count=1, before_resume=lambda: None):
     """Freezes `old` with `request_count` PUTs of `key` in flight, and resumes it after a takeover.
 
@@ -39,7 +34,7 @@ def freeze_and_take_over(cluster, old, key, request_count=1, before_resume=lambd
         time.sleep(max(frozen_at + FREEZE_SECONDS - read_clock(), 0))
         before_resume()
         old.mount.resume()
-    expect_fenced(old)
+    old.expect_fenced()
     return new, readers
 
 
@@ -113,7 +108,7 @@ def test_takeover_from_a_writer_that_never_pauses(cluster):
         mount = cluster.start_mount(name, writer=True)
         assert read_clock() - started_at < TAKEOVER_SECONDS
         new = cluster.start_writer(name, *arguments, mount=mount)
-        expect_fenced(old)
+        old.expect_fenced()
         old_name, old = name, new
     cluster.wait_for_progress(old, readers)
     cluster.check_promises()

@@ -1,0 +1,111 @@
+"""Writers that end and are replaced during ingest: by a signal, by a refusal, or by an error."""
+
+import errno
+import os
+import signal
+
+import pytest
+
+from faults.block_file import BLOCK_BYTES
+from faults.cluster import SMALL_WORKLOAD, STEADY_INGEST, Ingest, build_import_environment
+from reports.sql_client import DUCKDB_1_5, DUCKDB_2_0_0, get_package_directory
+from zinfandel.history import select_successes
+
+FAST_INGEST = "--commit-interval=0.1"
+UNFLUSHED_SYNC_LIMIT = 1024
+
+
+def test_writer_that_outlives_its_mount_cannot_write_into_the_next_one(cluster):
+    """Every mount has the same mountpoint. DuckDB is paused until the next writer commits."""
+    ingest = cluster.start_writer(
+        "first", FAST_INGEST, mount=cluster.start_mount("ingest", writer=True)
+    )
+    readers = cluster.start_readers()
+    for signal_number, exit_status in ((signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)):
+        old = ingest
+        old.process.process.send_signal(signal.SIGSTOP)
+        old.mount.process.send_signal(signal_number)
+        assert old.mount.process.wait(60) == exit_status
+        mount = cluster.start_mount("ingest", writer=True)
+        ingest = cluster.start_writer(f"after-{signal_number.name}", FAST_INGEST, mount=mount)
+        cluster.wait_for_progress(ingest)
+        old.resume_process()
+        assert old.process.process.wait(60) == 1
+        cluster.wait_for_progress(ingest, readers)
+    cluster.check_promises()
+
+
+def test_python_writers_are_killed_fenced_and_closed(cluster):
+    def start_writer(name):
+        arguments = ["--audit", *SMALL_WORKLOAD, *STEADY_INGEST, FAST_INGEST]
+        ingest = Ingest(None, cluster.start_process(name, "write", None, arguments))
+        cluster.wait_for_progress(ingest)
+        return ingest
+
+    killed = start_writer("killed")
+    readers = cluster.start_readers()
+    killed.process.process.kill()
+    fenced = start_writer("fenced")
+    closed = start_writer("closed")
+    assert fenced.process.process.wait(60) == 1
+    assert "fenced by epoch" in fenced.process.log_path.read_text()
+    cluster.wait_for_progress(closed, readers)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("packages", [DUCKDB_1_5, DUCKDB_2_0_0])
+def test_old_duckdb_is_refused_after_a_wal_replay_and_loses_nothing(cluster, packages):
+    """The workload has a CREATE INDEX index. The readers have the supported version."""
+    environment = build_import_environment(get_package_directory(packages))
+    arguments = ("--initial-rows=2000", "--commit-interval=0.3", "--checkpoint-every=0")
+    ingest = cluster.start_writer("crashed", *arguments, environment=environment)
+    readers = cluster.start_readers()
+    cluster.wait_for_progress(ingest, readers)
+    ingest.mount.kill()
+
+    mount = cluster.start_mount("refused", writer=True)
+    version = mount.get_status()["version"]
+    refused = cluster.start_writer("refused", mount=mount, environment=environment)
+    assert refused.process.process.wait(60) != 0
+    assert not select_successes(refused.process.read_records(), "commit")
+    assert mount.get_status()["state"] == "failed"
+    assert "can lose index entries" in mount.get_status()["error"]
+    assert cluster.get_volume_status()["version"] == version
+
+    # This writer only audits the indexes and closes the database, which checkpoints it.
+    cluster.start_writer("repair", "--commits=0").process.wait_for_success()
+    ingest = cluster.start_writer("resumed", FAST_INGEST, environment=environment)
+    cluster.wait_for_progress(ingest, readers, commit_count=4)
+    cluster.check_promises()
+
+
+def test_writer_whose_flushes_fail_stops_and_loses_no_sync(cluster):
+    """No table can be stored. Syncs of one byte in each chunk of a file run beside the ingest."""
+    mount = cluster.start_mount("ingest", "--sync-timeout=5s", writer=True)
+    ingest = cluster.start_writer("ingest", mount=mount)
+    readers = cluster.start_readers()
+    for client in ("ingest", "inspector"):
+        cluster.store.set_network(client=client, latency_ms=(0, 0))
+    cluster.store.add_rule(
+        "error", client="ingest", method="PUT", key_contains="tables/", status=403
+    )
+    sync_count = 0
+    with (
+        pytest.raises(OSError, match=os.strerror(errno.EIO)),
+        (mount.latest / "sparse.bin").open("wb", buffering=0) as stream,
+    ):
+        while sync_count < 2 * UNFLUSHED_SYNC_LIMIT:
+            os.pwrite(stream.fileno(), b"x", sync_count * BLOCK_BYTES)
+            os.fsync(stream.fileno())
+            sync_count += 1
+    status = mount.get_status()
+    print(f"{sync_count=}, {status['error']=}, {status['task_errors']=}")
+    assert status["state"] == "failed"
+    assert any(not error["recovered"] for error in status["task_errors"].values())
+    assert ingest.process.process.wait(60) == 1
+
+    cluster.wait_for_progress(cluster.start_writer("successor"), readers, commit_count=1)
+    with (cluster.start_mount("inspector").latest / "sparse.bin").open("rb") as stream:
+        content = [os.pread(stream.fileno(), 1, index * BLOCK_BYTES) for index in range(sync_count)]
+    assert content == [b"x"] * sync_count
+    cluster.check_promises()
