@@ -42,6 +42,10 @@ CursorType = TypeVar("CursorType")
 _trackers: weakref.WeakSet["SnapshotTracker"] = weakref.WeakSet()
 
 
+class _SnapshotReleasedError(Exception):
+    """The mount released a superseded snapshot while this process was paused before its open."""
+
+
 class SnapshotTracker:
     """Opens new snapshots and closes old ones in the background, and replaces a failed mount."""
 
@@ -126,6 +130,8 @@ class SnapshotTracker:
             with ExitStack() as cleanup:
                 speculation = self._poll_bucket(self._mount, request, cleanup) if request else None
                 self._follow_mount(self._mount, speculation, cleanup)
+        except _SnapshotReleasedError:
+            self._advance_snapshot(request, may_retry)
         except (OSError, *STORAGE_ERRORS) as error:
             failure = self._mount.find_failure()
             if failure is not None and may_retry:
@@ -162,9 +168,18 @@ class SnapshotTracker:
 
     def _open_version(self, mount: Mount, version: int) -> Snapshot:
         directory = mount.get_snapshot_directory(version)
-        return open_snapshot(
-            mount, directory, self._options, self._prepare_instance, self._notify_unused
-        )
+        try:
+            return open_snapshot(
+                mount, directory, self._options, self._prepare_instance, self._notify_unused
+            )
+        except (OSError, *STORAGE_ERRORS) as error:
+            freshness = mount.read_freshness()
+            if (
+                version < freshness["version"]
+                and str(version) not in freshness["staleness_seconds"]
+            ):
+                raise _SnapshotReleasedError from error
+            raise
 
     def _follow_mount(
         self, mount: Mount, speculation: SpeculativeOpen | None, cleanup: ExitStack

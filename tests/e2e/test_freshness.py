@@ -19,6 +19,7 @@ from e2e.support import (
 )
 from pailfs.directories import lock_path
 from pailfs.freshness import OUTAGE_MIN_DURATION_SECONDS
+from pailfs.snapshot import open_snapshot
 
 
 def test_results_stay_valid_while_the_reader_advances(writer, open_reader):
@@ -209,6 +210,20 @@ def test_min_version_waits_through_a_burst_of_store_errors(store, writer, open_r
         writer.execute("INSERT INTO items VALUES (2)")
         assert count_rows(reader, min_version=writer.version) == 3
         rule.wait_until_triggered(3)
+
+
+def test_open_of_a_snapshot_that_was_released_during_a_pause(writer, open_reader, monkeypatch):
+    released_versions = []
+
+    def open_after_release(mount, directory, *arguments):
+        if not released_versions:
+            released_versions.append(directory.name)
+            writer.execute("INSERT INTO items VALUES (1)")
+            wait_until(lambda: directory.name not in mount.read_freshness()["staleness_seconds"])
+        return open_snapshot(mount, directory, *arguments)
+
+    monkeypatch.setattr("pailfs.tracker.open_snapshot", open_after_release)
+    assert count_rows(open_reader()) == 2
 
 
 def test_advance_waits_for_a_slot_until_the_timeout(writer, open_reader, monkeypatch, tmp_path):
