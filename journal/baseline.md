@@ -45,3 +45,23 @@ The main number was already good, because the client opens each snapshot in the 
 that only hides the open; it does not shorten it. Every figure in bold but one has the same cause,
 a chain of dependent 100 ms reads, and [prefetch.md](prefetch.md) removes it. The other is memory,
 which nothing bounded for downloads in flight.
+
+## The final figures
+
+Commit `404be7d`, as medians of three runs on an idle VM; [docs/performance.md](../docs/performance.md) has
+the ranges. The baseline ran once on a busy VM, so compare the CPU-bound rows through their floors.
+
+| | Baseline | Final |
+|---|---|---|
+| Request p99 (local copy) | 32 ms (478) | 24 ms (433) |
+| Staleness p99 / max | 9.0 / 12.7 s | 1.3 / 1.9 s |
+| Peak RSS: writer, reader mount | 663, 1,514 MiB | 287, 439 MiB |
+| First aggregation / lookup / commit | 16.6 / 17.8 / 38 s | 0.85 / 1.61 / 1.46 s |
+| TPC-H Q1 / Q3 / Q6, cold | 3.2 / 4.0 / 3.0 s | 1.33 / 1.61 / 1.19 s |
+| The same, warm, through `open_reader` | 0.40 / 0.44 / 0.23 s | 0.44 / 0.36 / 0.22 s |
+| Write and sync 8,000 blocks (raw PUTs) | 3.1 s (0.86) in 827 MiB | 1.92 s (0.81) in 605 MiB |
+| Load and checkpoint 1 GB (local file) | 14.4 s (12.8) | 12.1 s (10.5) |
+| UUID keys | a stall of 110 s at 5 million rows | no request above 0.85 s at 50 million |
+
+The load's excess over a local file and the warm scans show no gain. The commit did not change either: its
+p50 during the dashboard run is 150 ms (138-153), against 144 ms.
