@@ -1,7 +1,7 @@
 # 400 readers on 60 machines
 
-Until this run, every test had one machine and a store without a shared link. All four bottlenecks
-below come from what that hides: bytes through a finite link, multiplied by 60 mounts. None was in
+Until this run, every test had one machine and a store without a shared link. The first four
+bottlenecks come from what that hides: bytes through a finite link, multiplied by 60 mounts. None was in
 the manifest or lease protocol, where we had expected them. [docs/scale.md](../docs/scale.md) has
 the current figures. Each number here is from one run.
 
@@ -54,7 +54,8 @@ That is not the whole gain that it should be: an ordinary machine still download
 10 s. The likely reason is that the previous, small checkpoint had been read, which counts as
 evidence for a list of any length. Five checkpoints of 57 to 391 MB in the second run were each
 followed by 4.2 to 6.1 GB in 10 s, and a staleness p99 of 3.4 to 8.1 s, against about 2 s after those
-of 13 to 20 MB. Commit `8ff7493` limits the hint by what was read; no fleet has run it.
+of 13 to 20 MB. Commit `8ff7493` limits the hint by what was read, and
+[prefetch.md](prefetch.md) has four more causes that a trace showed later.
 
 Before the change, one machine's warm-ups also took 13.2 s with an idle link. That was not traced.
 
@@ -87,13 +88,69 @@ route and the disk cache; all three were normal. In the second run they were the
 
 The last read ends 116 KiB inside the next block, so a block's tail waits for a chunk that nobody
 requested. Snapshot files went through the page cache, which is what enables read-ahead. Commit
-`8ff7493` returns to direct I/O; no fleet has run it.
+`8ff7493` returns to direct I/O.
+
+## 5. The warm-up was most of a reader's CPU
+
+[python-client.md](python-client.md#warming-up) has the figures: 380 ms for each advance, spent on the
+metadata of the document column. With that and the prefetch changes, the third run on 60 machines had:
+
+| | Second run | Third run |
+|---|---|---|
+| Staleness p99 outside faults | 4.2 s | 2.2 s |
+| Reader machine CPU | 30% | 16% |
+| Download, mean / peak | 180 / 1,061 MB/s | 111 / 765 MB/s |
+
+The workload differs a little: each scanner runs one query, with 128 read threads. The ratio of commit
+p99s had compared 159 commits with 59, and only the former followed a large checkpoint. Both phases now
+have one.
+
+## 6. A scan of documents at 3 to 12 MB/s
+
+A rehearsal's scan of 8 GB had not ended after 10 minutes. A row group has 125 MB of documents. DuckDB
+prefetches several, evicts them again under `memory_limit='512MiB'`, and then reads each block serially.
+The blocks are up to 50 apart, as 32 threads loaded them, so the mount sees no stream. A scan of 4 GB
+took 20 s with 16 GiB of DuckDB memory, and did not end in 30 s with 2 GiB or less. A mount's cache of
+512 MiB or more absorbs the second read. The scanning machines now have their own cache size.
+
+## 7. 400 readers on one machine ran out of memory
+
+We estimated 100 MiB for a reader from an 8 GB database. At 102 GB it is 135 MiB, since every instance
+reads 28 MB of metadata, and about 230 MiB while it advances. One thread, `memory_limit='80MiB'`, one
+malloc arena and a fixed mmap threshold each saved under 5%. The readers had about 70 GiB.
+
+| Attempt | Outcome |
+|---|---|
+| Every reader advances at once | Memory ran out 35 s after the start, at the first advances |
+| At most 2 for each CPU, but any reader that is 8 s stale | 7 to 17 GiB stayed free. Stopped: after a store pause, all would be exempt at once |
+| At most 2 for each CPU, with a timeout of 8 s (`open_slots.py`) | 11 minutes. Memory ran out after the 8,000-block checkpoint |
+| The same, at 0.05 requests a second, so that half the readers are idle | 36 GiB free in steady state. The disk filled up, as the leases of the previous attempt protected 4 GB |
+
+The limit is not a complete fix. The machine's CPU is saturated, so many readers reach the timeout,
+and a stalled open keeps its memory.
+
+The history of the third attempt includes three minutes of thrashing, in which the emulator itself
+stalled for up to 33 s. No answer was wrong. 139 were over 15 s stale, all on seven mounts. Those that we
+inspected had polls of 12 s or older, or failed requests, which the promise counts as an unreachable
+store. One request failed, which was a bug: its process stalled for over 10 s between choosing a
+version and opening it, and the mount had released that version. The reader now opens the newest one.
+
+## 8. A mount's memory grew with its thread count
+
+In that run, mounts with `--memory-limit 96MiB` grew from 188 to 258 MiB in 10 minutes. mimalloc gives
+each thread a 4 MiB page for each size class from 84 to 512 KiB, and cached chunks keep those pages alive.
+Private memory after 70 to 80 s, side by side, with 2 readers on 2 GB:
+
+| | MiB |
+|---|---|
+| 32 CPUs | 151-165 |
+| 4 CPUs | 86 |
+| Freed memory purged at once | 130 |
+| No retained full pages | 177 |
+| Collection 100 times as often | 154 |
+| Built with `MI_ENABLE_LARGE_PAGES=0` | 91, with the same CPU time |
 
 ## Open
 
-- Three minutes into the second run, staleness p99 reached 8.6 s after a checkpoint of only 13 MB.
-  The mounts downloaded 4.6 GB in the next 10 s. The clocks were stepped at the end of those 10 s, but
-  the same steps showed nothing in the first run.
-- The ratio of commit p99s is 0.27, and means nothing: one checkpoint of 462 MB fell into the phase
-  without readers. The report now also gives the ratio without checkpoints, which is 2.6.
-- The cold start was limited by the store's link before it could reach the request limit.
+- No run of 100 GB has lasted 30 minutes, or reached the store pause and the takeover.
+- The cold start is limited by the store's link before it reaches 5,500 reads a second.
