@@ -150,6 +150,10 @@ Private memory after 70 to 80 s, side by side, with 2 readers on 2 GB:
 | Collection 100 times as often | 154 |
 | Built with `MI_ENABLE_LARGE_PAGES=0` | 91, with the same CPU time |
 
+That build synced 8,000 blocks in 1.56 and 1.60 s, against 1.43, 1.47 and 1.53 s, alternately. Its
+effect on reads was not timed. The excess is bounded by the thread count, and small beside the default
+limit of 1 GiB, so the faster build stays. 60 mounts on one machine should each get 4 CPUs.
+
 ## Open
 
 - No run of 100 GB has lasted 30 minutes, or reached the store pause and the takeover.
