@@ -196,3 +196,27 @@ could be read. Opens overlap only after a slow one has finished. The manual now 
 starts those readers with a 4 s open, keeps the 18 s opens and every assertion, and also requires that
 two opens finish out of order. It replaces two functions of the package, whose names it takes from the
 end-to-end tests, so that the machine's load does not decide what it covers.
+
+## The run after the last fixes
+
+Commit `1e2b36e`, on the emulator, once, on 32 cores that also ran CI (load average 14 to 28).
+
+| Scale | Tests | Result | Commits | Answers checked | Violations |
+|---|---|---|---|---|---|
+| Default | All 113, of which 37 test the checker | All passed, in 516 s | 2,488 | 4,889, in 61 histories | 0 |
+| Full | Writer frozen while it publishes a commit | Passed | 46 | 196 | 0 |
+| Full | Writer frozen in mid-flush | **Failed**: timeout | 6 | 622 | 0 |
+| Full | `test_sigkill_at_each_step[checkpoint-duckdb]` | Stopped after 477 s and three crashes, for lack of time | 11 | 446 | 0 |
+
+At the default scale, 154 requests failed, all during recorded faults: damaged or missing objects, and
+a killed mount. The 30-minute holds and the two other 2 GB checkpoint crashes were not run at full scale.
+
+**A writer's open with a 2 GB WAL has regressed.** In the failed test, the new writer had not opened
+after 120 s, so the old one was never resumed, and fencing was not checked at that size. In the stopped
+test, two opens on a warm mount took 162 and 170 s, against 41 to 85 s in the runs above. Readers opened
+a WAL of that size in 17 to 35 s.
+
+The store is not the cause: the mount had 6 cache misses in 2.8 million reads. DuckDB made 6,150 reads of
+4 KiB a second, which is 25 MB/s, and at that rate 170 s is two passes over the WAL. The architecture
+page says that only a snapshot's WAL uses the kernel's page cache, so each of a writer's reads is
+presumably a FUSE request. The test is unchanged, and was not repeated.
