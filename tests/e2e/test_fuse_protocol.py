@@ -103,6 +103,28 @@ def test_block_write_is_visible_as_soon_as_it_returns(start_mount):
         assert published == bytes(HEADER_BYTES) + b"".join(blocks)
 
 
+def test_each_wal_replay_reads_the_current_content_in_few_requests(start_mount):
+    writer = start_mount("writer", writer=True)
+    wal = writer.latest / "file.wal"
+
+    def count_chunk_reads():
+        metrics = writer.get_status()["cache"]
+        return metrics["memory_hits"] + metrics["disk_hits"] + metrics["misses"]
+
+    wal.touch()
+    with (writer.latest / "file").open("wb"):
+        for byte_count in (1_000_000, 1_000_000, 1_500_000):
+            content = os.urandom(byte_count)
+            with wal.open("r+b") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            initial_count = count_chunk_reads()
+            with wal.open("rb", buffering=0) as file:
+                assert b"".join(iter(lambda: file.read(4096), b"")) == content
+            assert count_chunk_reads() - initial_count < byte_count / 4096 / 4
+
+
 def test_block_write_fails_on_a_fenced_writer(start_mount):
     writer = start_mount("writer", writer=True)
     descriptor = os.open(writer.latest / "file", os.O_WRONLY | os.O_CREAT)

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags,
+    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
     ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
     ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
@@ -279,8 +279,9 @@ impl Filesystem for Adapter {
         self.run_request(|mount| async move {
             let handle = mount.open_file(number, is_writing).await;
             send_reply!(reply, handle.and_then(|handle| mount.insert_handle(handle)), (handle, flags) => {
-                mount.record_open(handle, is_writing, thread_id);
-                reply.opened(handle, flags);
+                // A replay reads 4 KiB at a time, so it uses the page cache, which each open empties.
+                let is_replay = mount.record_open(handle, is_writing, thread_id);
+                reply.opened(handle, if is_replay { FopenFlags::empty() } else { flags });
             });
         });
     }

@@ -62,15 +62,16 @@ fn find_name(directory: &WritableDirectory, file_id: FileId) -> Option<String> {
 
 impl Mount {
     /// Tracks a file that is opened for writing, and the open that replays a database's WAL.
-    pub(crate) fn record_open(&self, number: FileHandle, is_writing: bool, thread_id: u32) {
+    /// Returns whether this is such a replay, of a WAL that no handle can write to.
+    pub(crate) fn record_open(&self, number: FileHandle, is_writing: bool, thread_id: u32) -> bool {
         let (Role::Writer(directory), Ok(Handle::Writable(file))) =
             (self.get_role(), self.get_handle(number))
         else {
-            return;
+            return false;
         };
         let record = file.get_record();
-        let Some(file_name) = find_name(directory, record.id) else { return };
-        let mut handles = self.checkpoint_guard.0.lock();
+        let Some(file_name) = find_name(directory, record.id) else { return false };
+        let (mut handles, mut is_replay) = (self.checkpoint_guard.0.lock(), false);
         if is_writing {
             let handle = WriteHandle {
                 file_id: record.id,
@@ -84,9 +85,11 @@ impl Mount {
                 if handle.opener_thread_id == thread_id && is_wal_of(&file_name, &handle.file_name)
                 {
                     handle.replayed_wals.push(record);
+                    is_replay = true;
                 }
             }
         }
+        is_replay && handles.values().all(|handle| handle.file_id != record.id)
     }
 
     /// Fails the writer if an affected DuckDB syncs after a replay that can involve an index.
