@@ -226,3 +226,5 @@ guard recognizes it, and only if no handle can write to that WAL, so no cached p
 the slowdown came from a commit or from the machine's load was not determined. With the tests unchanged, at a
 load average of 17, both passed at full scale. The takeover opened in 39 s, and the opens after a crash took
 21 to 25 s.
+The two other 2 GB checkpoint crashes then passed at full scale too, as did the default scale on the emulator
+and on MinIO.
