@@ -76,8 +76,11 @@ READER_FLAGS = [
     "--memory-limit",
     "--threads",
     "--async-threads",
+    "--duckdb-memory",
+    "--rate",
+    "--scan-seconds",
+    "--idle-seconds",
 ]
-READER_FLAGS += ["--duckdb-memory", "--rate", "--scan-seconds", "--idle-seconds"]
 
 
 def _build_parser() -> argparse.ArgumentParser:

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -23,6 +23,7 @@ Process = subprocess.Popen[bytes]
 _THROTTLED_SHARE = 0.5
 _POLL_SECONDS = 0.05
 _TIMEOUT_SECONDS = 600.0
+_READER_MACHINE_CPU_COUNT = 4
 
 
 class _LocalFleet:
@@ -41,7 +42,9 @@ class _LocalFleet:
         self._records: list[Record] = []
         stack.callback(self._wait_for_mount_exits)
 
-    def start_role(self, command: str, name: str, *flags: str) -> Process:
+    def start_role(
+        self, command: str, name: str, *flags: str, wrapper: Sequence[str] = ()
+    ) -> Process:
         """Start `python -m fleet COMMAND` as the machine `name`, with the log `NAME.log`."""
         arguments = [
             f"--name={name}",
@@ -51,11 +54,12 @@ class _LocalFleet:
         ]
         with (self._output_directory / f"{name}.log").open("w") as log:
             process = subprocess.Popen(
-                [sys.executable, "-m", "fleet", command, *arguments, *flags],
+                [*wrapper, sys.executable, "-m", "fleet", command, *arguments, *flags],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                start_new_session=True,
+                # Not a new session: the scheduler compares nice values only within a session.
+                process_group=0,
             )
         self._stack.callback(_kill_process_group, process)
         return process
@@ -159,6 +163,7 @@ def run_locally(
                 f"--readers={len(range(index, arguments.readers, arguments.mounts))}",
                 f"--scanners={len(range(index, arguments.scanners, arguments.mounts))}",
                 *reader_flags,
+                wrapper=_build_reader_wrapper(index / arguments.mounts),
             )
             for index in range(arguments.mounts)
         ]
@@ -174,6 +179,18 @@ def run_locally(
             time.sleep(share * arguments.load_seconds)
             run_step()
         _stop_processes([standby], _TIMEOUT_SECONDS)
+
+
+def _build_reader_wrapper(position: float) -> list[str]:
+    """Return the command prefix of a reader machine, whose CPUs start at `position` in [0, 1).
+
+    A mount's threads and memory follow its CPU count. The nice value keeps the readers from
+    delaying the store and the writer, which stand for other machines.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    first_index = int(position * len(cpus))
+    selected = (cpus * 2)[first_index : first_index + _READER_MACHINE_CPU_COUNT]
+    return ["nice", "taskset", "--cpu-list", ",".join(map(str, selected))]
 
 
 def _create_temporary_directory(stack: contextlib.ExitStack, parent: Path) -> Path:

@@ -4,6 +4,7 @@ An `idle` record (`started_at`, `ended_at`) is the time for which the mount ran 
 """
 
 import dataclasses
+import gc
 import multiprocessing
 import os
 import threading
@@ -35,7 +36,9 @@ class ReaderLoad:
 def run_reader_role(machine: Machine, load: ReaderLoad) -> None:
     """Run the readers until SIGTERM. Raises RuntimeError if one of them fails."""
     stop_event = create_stop_event()
-    context = multiprocessing.get_context("spawn")
+    # As in a pre-fork server, the processes share the memory of the imported modules.
+    gc.freeze()
+    context = multiprocessing.get_context("fork")
     processes = [
         context.Process(target=_run_reader_process, args=(machine, load, index))
         for index in range(load.reader_count)
