@@ -24,13 +24,10 @@ import duckdb
 from .errors import STORAGE_ERRORS, MountError
 from .forking import register_for_fork
 from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, is_outage_reported
-from .large_wal import wait_for_checkpoint
 from .mount import Mount, acquire_shared_mount, logger, start_mount
-from .open_slots import wait_for_slot
+from .opener import SnapshotOpener, SnapshotReleasedError
 from .options import Options
-from .overlap import OverlappingOpener
-from .snapshot import PrepareInstance, Snapshot, open_snapshot, read_clock, warm_up_snapshot
-from .speculation import SpeculativeOpen
+from .snapshot import PrepareInstance, Snapshot, read_clock
 
 # How often the background thread reads the mount's state. This sends no request to the bucket.
 CHECK_INTERVAL_SECONDS = 0.2
@@ -40,10 +37,6 @@ POLL_RETRY_INTERVAL_SECONDS = 0.05
 CursorType = TypeVar("CursorType")
 
 _trackers: weakref.WeakSet["SnapshotTracker"] = weakref.WeakSet()
-
-
-class _SnapshotReleasedError(Exception):
-    """The mount released a superseded snapshot while this process was paused before its open."""
 
 
 class SnapshotTracker:
@@ -75,7 +68,9 @@ class SnapshotTracker:
         self._mount: Mount | None = None
         self._current: Snapshot | None = None
         self._superseded: list[Snapshot] = []
-        self._opener = OverlappingOpener()
+        # Not a bound method, whose reference cycle would delay the release of a dropped reader.
+        on_unused = partial(_notify_unused, self._superseded, self._wakeups)
+        self._opener = SnapshotOpener(self._options, self._prepare_instance, on_unused)
 
     def open_cursor(
         self, request: Request, create_cursor: Callable[[Snapshot], CursorType]
@@ -128,9 +123,10 @@ class SnapshotTracker:
             self._mount = self._acquire_mount()
         try:
             with ExitStack() as cleanup:
-                speculation = self._poll_bucket(self._mount, request, cleanup) if request else None
-                self._follow_mount(self._mount, speculation, cleanup)
-        except _SnapshotReleasedError:
+                if request is not None:
+                    self._poll_bucket(self._mount, request, cleanup)
+                self._follow_mount(self._mount, cleanup)
+        except SnapshotReleasedError:
             self._advance_snapshot(request, may_retry)
         except (OSError, *STORAGE_ERRORS) as error:
             failure = self._mount.find_failure()
@@ -148,42 +144,20 @@ class SnapshotTracker:
         # Not shared, since the name may have been given to another version after a mount started.
         return start_mount(self._options, f"--snapshot={self._snapshot_name}")
 
-    def _poll_bucket(
-        self, mount: Mount, request: Request, cleanup: ExitStack
-    ) -> SpeculativeOpen | None:
+    def _poll_bucket(self, mount: Mount, request: Request, cleanup: ExitStack) -> None:
         """Makes the mount confirm its newest snapshot, unless it did after `request` arrived."""
         self._polled_at = read_clock()
         waited_seconds = self._polled_at - request.arrived_at
         freshness = mount.read_freshness()
         staleness = get_newest_staleness(freshness)
         if self._snapshot_name is not None or staleness <= waited_seconds:
-            return None
-        speculation = None
+            return
         # The snapshot of a mount that was idle is probably superseded, and costly to open.
         if self._current is None and staleness <= FRESHNESS_BOUND_SECONDS:
-            speculation = SpeculativeOpen(freshness["version"], partial(self._open_version, mount))
-            cleanup.callback(speculation.discard)
+            self._opener.start_speculation(mount, freshness["version"], cleanup)
         mount.resolve_link("refresh")
-        return speculation
 
-    def _open_version(self, mount: Mount, version: int) -> Snapshot:
-        directory = mount.get_snapshot_directory(version)
-        try:
-            return open_snapshot(
-                mount, directory, self._options, self._prepare_instance, self._notify_unused
-            )
-        except (OSError, *STORAGE_ERRORS) as error:
-            freshness = mount.read_freshness()
-            if (
-                version < freshness["version"]
-                and str(version) not in freshness["staleness_seconds"]
-            ):
-                raise _SnapshotReleasedError from error
-            raise
-
-    def _follow_mount(
-        self, mount: Mount, speculation: SpeculativeOpen | None, cleanup: ExitStack
-    ) -> None:
+    def _follow_mount(self, mount: Mount, cleanup: ExitStack) -> None:
         freshness = mount.read_freshness()
         version = freshness["version"]
         if version < self._highest_version:
@@ -200,21 +174,11 @@ class SnapshotTracker:
             or (snapshot.version < version and may_advance)
         ):
             if snapshot is not None:
-                wait_for_slot(cleanup, lambda: self._is_closed)
-                version = mount.read_freshness()["version"]
-                version = wait_for_checkpoint(
-                    mount, version, snapshot.wal_bytes, lambda: self._is_closed
+                version = self._opener.wait_for_successor(
+                    mount, snapshot, cleanup, lambda: self._is_closed
                 )
             is_background = threading.current_thread() is self._thread
-            if speculation is not None and speculation.version == version:
-                snapshot = speculation.take_snapshot()
-            else:
-                open_version = partial(self._open_version, mount)
-                snapshot = self._opener.open_next(
-                    mount, version, open_version, may_overlap=is_background
-                )
-            if is_background:
-                warm_up_snapshot(snapshot)
+            snapshot = self._opener.open_version(mount, version, is_background=is_background)
         try:
             self._confirm_snapshot(mount, snapshot)
         finally:
@@ -247,11 +211,6 @@ class SnapshotTracker:
                 )
                 self._thread.start()
         self._wakeups.put(None)
-
-    def _notify_unused(self) -> None:
-        # Most requests end on `_current`, and must not wake a thread that competes for the GIL.
-        if self._superseded:
-            self._wakeups.put(None)
 
     def _run_checks(self) -> None:
         next_check_at = read_clock() + CHECK_INTERVAL_SECONDS
@@ -286,6 +245,12 @@ class SnapshotTracker:
         for snapshot in list(self._superseded):
             if snapshot.instance.close_if_unused():
                 self._superseded.remove(snapshot)
+
+
+def _notify_unused(superseded: list[Snapshot], wakeups: queue.SimpleQueue[None]) -> None:
+    # Most requests use the newest snapshot, and must not wake a thread that competes for the GIL.
+    if superseded:
+        wakeups.put(None)
 
 
 @atexit.register

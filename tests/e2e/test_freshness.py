@@ -222,7 +222,7 @@ def test_open_of_a_snapshot_that_was_released_during_a_pause(writer, open_reader
             wait_until(lambda: directory.name not in mount.read_freshness()["staleness_seconds"])
         return open_snapshot(mount, directory, *arguments)
 
-    monkeypatch.setattr("pailfs.tracker.open_snapshot", open_after_release)
+    monkeypatch.setattr("pailfs.opener.open_snapshot", open_after_release)
     assert count_rows(open_reader()) == 2
 
 
