@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Epoch, Error, Reader, Snapshot, SnapshotName, Volume, Writer};
+use pailfs_engine::{Error, Reader, Snapshot, SnapshotName, Volume, Writer};
 use pailfs_vfs::WritableDirectory;
 use tokio::time::timeout;
 
@@ -111,12 +111,7 @@ pub async fn run_with_writer<T>(
         if !has_succeeded {
             writer.fail(Error::Closed);
         }
-        // The first writer inherits no garbage, and a command writes each chunk once.
-        if writer.get_snapshot().get_manifest().epoch == Epoch(1) {
-            writer.close_without_collection().await;
-        } else {
-            writer.close().await;
-        }
+        writer.close().await;
     };
     run_session(open, work, close).await
 }

@@ -48,8 +48,12 @@ struct MemoryBackend {
 
 impl MemoryBackend {
     fn connect_volume(self: &Arc<Self>) -> Arc<Volume> {
+        self.connect_with_options(Options::default())
+    }
+
+    fn connect_with_options(self: &Arc<Self>, options: Options) -> Arc<Volume> {
         let store = Store::new(self.clone(), Arc::new(TokioPlatform(Instant::now())));
-        Volume::new(store, Options::default(), None, "host".into())
+        Volume::new(store, options, None, "host".into())
     }
 
     fn count_leases(&self) -> usize {
@@ -172,14 +176,15 @@ async fn renewal_in_flight_does_not_restore_a_released_lease() {
 #[tokio::test(start_paused = true)]
 async fn renewal_during_the_last_flush_does_not_restore_the_lease() {
     let backend = Arc::<MemoryBackend>::default();
-    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    let options = Options { is_bulk_load: true, ..Options::default() };
+    let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
     backend.put_delays.lock().insert("leases", Duration::from_secs(1));
     // The first PUT ends after 1 s, so the first renewal is in flight from 61 s to 62 s.
     sleep(Duration::from_millis(61_500)).await;
     commit_chunks(&writer, 1).await.unwrap();
     backend.put_delays.lock().insert("manifest", Duration::from_secs(5));
     assert_eq!(backend.count_leases(), 1);
-    writer.close_without_collection().await;
+    writer.close().await;
     assert!(writer.get_snapshot().get_manifest().chunks.get_recent_layers().is_empty());
     sleep(Duration::from_secs(20)).await;
     assert_eq!(backend.count_leases(), 0);

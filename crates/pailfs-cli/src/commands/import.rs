@@ -28,7 +28,7 @@ pub struct Arguments {
 
 pub async fn run_import(Arguments { file, url, writer, transfer }: Arguments) -> Result<()> {
     let source = ImportSource::open(&file)?;
-    let options = Options { is_write_only: true, ..transfer.build_options()? };
+    let options = Options { is_bulk_load: true, ..transfer.build_options()? };
     let volume = connect_with_options(&url, options).await?;
     let summary =
         run_with_writer(&volume, &writer, ImportSource::check_target, async |directory| {

@@ -37,7 +37,7 @@ use crate::format::{MAX_CHUNK_BYTES, Manifest};
 use crate::lease::Lease;
 use crate::maintenance::Maintenance;
 use crate::snapshot::VersionPins;
-use crate::{ChunkKey, Error, Result, Snapshot, Version, Volume};
+use crate::{ChunkKey, Epoch, Error, Result, Snapshot, Version, Volume};
 
 /// How long closing may spend on its last round of maintenance.
 const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -248,11 +248,10 @@ impl Writer {
     /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
-        self.close_after(self.maintenance.run_round(Duration::ZERO)).await;
-    }
-
-    /// Like [`Writer::close`], but only flushes. For a volume in which nothing has been replaced.
-    pub async fn close_without_collection(&self) {
+        // The first writer inherits no garbage, and a bulk load creates none.
+        if !(self.state.volume.options.is_bulk_load && self.state.allocator.epoch == Epoch(1)) {
+            return self.close_after(self.maintenance.run_round(Duration::ZERO)).await;
+        }
         // A renewal that follows the release would store the lease again.
         self.state.lease_shutdown.cancel();
         // A flush reads only the current tables, which no other process retires.
