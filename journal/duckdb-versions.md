@@ -100,7 +100,7 @@ on 1.4.5, 1.5.6 or 2.0.0.
 | The reads of an open: 1.x reads 4 bytes at offset 8 | 2.0.1 does the same for `ATTACH ... (TYPE duckdb)`, and would be refused |
 | The damage itself: an index whose blocks a checkpoint leaves unchanged | Not built. It needs a full parser of the catalog and the WAL, fails on encrypted files, and would refuse a correct checkpoint after an insert of NULL keys |
 | `fsync` in place of `fdatasync` | **Chosen for 1.x.** 2.0 calls `fdatasync` even with `fsync_mode='FULL'`. It counts only on a handle for writing, after the thread that opened the database has read its WAL, which excludes other programs |
-| The source id in the client's executable or DuckDB library, through `/proc` | **Chosen for 2.0.0**, whose requests equal those of 2.0.1. It is searched once for each recovery. A client in another PID namespace is accepted, since the alternative refuses 2.0.1 in every sidecar |
+| The source id in the client's executable or DuckDB library, through `/proc` | **Chosen for 2.0.0**, whose requests equal those of 2.0.1. It is searched once for each recovery. See [below](#a-client-that-the-mount-cannot-see) for a client in another PID namespace |
 
 To keep databases without such an index working, as DuckLake catalogs are, the guard searches the
 catalog's chain of slots and the replayed WAL for the 9 bytes that start an index entry. An unreadable
@@ -123,3 +123,17 @@ On mounts, with 1.4.0, 1.4.5, 1.5.0, 1.5.6, 2.0.0 and 2.0.1, four takeovers in a
 checkpoint, `CHECKPOINT`, bulk insert) left every lookup correct. With an index in the checkpoint or in
 the WAL, all releases but 2.0.1 were refused; without one, none. The statically linked 2.0.0 command line
 was recognized too.
+
+### A client that the mount cannot see
+
+The first version accepted a 2.0 client whose files it could not read in `/proc`, since a refusal also
+stops 2.0.1 in every sidecar. That left the fault open in a documented deployment, with default settings:
+2.0.0 behind a mount in its own PID namespace lost the index entry. The same held for a library that an
+upgrade had replaced on disk while the process ran.
+
+An unknown release is now refused. That costs a sidecar's owner one line, `shareProcessNamespace` or
+`--allow-unidentified-duckdb`, and one who omits it learns so at a recovery, which is a bad time. Refusing
+the first open would tell them earlier, but would also refuse `cp` and databases without an index.
+
+`fsync_mode='NONE'` stays unchecked. The only request left to check is the close, which also comes from an
+exiting process, whose mappings are already gone: a killed 2.0.1 client would fail the mount.

@@ -40,7 +40,8 @@ class Writer(WriterCursor):
             # Mounting fences the running writer, so invalid settings must fail first.
             with FORK_LOCK, duckdb.connect(":memory:", config=config) as probe:
                 config["read_ahead_depth"] = options.choose_read_ahead_depth(probe)
-            mount = start_mount(options, "--writer")
+            # `Options` has checked DuckDB's version, which the mount cannot see after a setuid.
+            mount = start_mount(options, "--writer", "--allow-unidentified-duckdb")
             cleanup.callback(mount.unmount)
             directory = mount.resolve_link("latest")
             database = options.find_database(directory) or DEFAULT_DATABASE

@@ -36,7 +36,9 @@ class Mount:
     """A `pailfs mount --foreground` child process, ready when the constructor returns.
 
     `environment` is added to this process's variables. `options` are further command-line
-    arguments. The log is `<mountpoint>.log`, and the default cache is `<mountpoint>.cache`.
+    arguments. With `is_pid_isolated`, which requires root, the mount has its own PID namespace,
+    and cannot be paused. The log is `<mountpoint>.log`, and the default cache is
+    `<mountpoint>.cache`.
     """
 
     def __init__(
@@ -48,6 +50,7 @@ class Mount:
         environment: Mapping[str, str] | None = None,
         cache_directory: Path | None = None,
         options: Sequence[str] = (),
+        is_pid_isolated: bool = False,
     ) -> None:
         self.mountpoint = mountpoint
         self.latest = mountpoint / "latest"
@@ -57,6 +60,8 @@ class Mount:
         command += ["--cache-dir", self.cache_directory, *options]
         if writer:
             command.append("--writer")
+        if is_pid_isolated:
+            command = ["unshare", "--pid", "--kill-child", *command]
         mountpoint.parent.mkdir(parents=True, exist_ok=True)
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
@@ -68,16 +73,16 @@ class Mount:
                 start_new_session=True,
             )
         try:
-            self._wait_until_ready()
+            self._wait_until_ready(1 if is_pid_isolated else self.process.pid)
         except BaseException:
             self.close()
             raise
 
-    def _wait_until_ready(self) -> None:
+    def _wait_until_ready(self, pid: int) -> None:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while self.process.poll() is None and time.monotonic() < deadline:
             try:
-                if self.get_status()["pid"] == self.process.pid:
+                if self.get_status()["pid"] == pid:
                     return
             except OSError:
                 pass

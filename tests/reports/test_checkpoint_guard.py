@@ -78,6 +78,24 @@ def test_takeover_by_an_affected_release_loses_no_index_entry(
     assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")
+def test_client_in_another_pid_namespace_recovers_only_if_allowed(
+    start_writer, start_mount, start_client, inspect_bucket
+):
+    crash_after_query(start_writer("old", packages=DUCKDB_2_0_0)[1], INDEX_IN_CHECKPOINT)
+    mount = start_mount("refusing", writer=True, is_pid_isolated=True)
+    with suppress(QueryError):
+        start_client(DUCKDB_2_0_0).open_database(mount.latest).run_query(AUTOMATIC_CHECKPOINT)
+    assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+    option = "--allow-unidentified-duckdb"
+    assert option in mount.get_status()["error"]
+
+    mount = start_mount("allowing", writer=True, is_pid_isolated=True, options=[option])
+    start_client().open_database(mount.latest).run_query(AUTOMATIC_CHECKPOINT)
+    assert mount.get_status()["state"] == "ok"
+    assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+
+
 @pytest.mark.parametrize(
     ("options", "setup_query"),
     [

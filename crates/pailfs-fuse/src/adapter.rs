@@ -26,6 +26,7 @@ use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::inodes::Node;
 use crate::interrupts::WaitingReads;
+use crate::wal_replay::Opener;
 use crate::{Mount, Role};
 
 /// Attributes change only through the kernel, or never.
@@ -254,14 +255,13 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let attributes = self.resolve_child(parent, name, Mount::create_file);
-        let thread_id = request.pid();
+        let opener = Opener { thread_id: request.pid(), is_writing: true };
         self.run_request(|mount| async move {
             let result = async {
                 let attributes = attributes?;
-                Ok((attributes, mount.insert_handle(mount.open_file(attributes.ino, true).await?)?))
+                Ok((attributes, mount.open_handle(attributes.ino, opener).await?))
             };
             send_reply!(reply, result.await, (attributes, (handle, flags)) => {
-                mount.record_open(handle, true, thread_id);
                 reply.created_with_ttls(&ATTRIBUTE_TTL, &Duration::ZERO, &attributes, Generation(0), handle, flags);
             });
         });
@@ -275,14 +275,11 @@ impl Filesystem for Adapter {
         _: bool,
         reply: ReplyOpen,
     ) {
-        let (is_writing, thread_id) = (flags.acc_mode() != OpenAccMode::O_RDONLY, request.pid());
+        let is_writing = flags.acc_mode() != OpenAccMode::O_RDONLY;
+        let opener = Opener { thread_id: request.pid(), is_writing };
         self.run_request(|mount| async move {
-            let handle = mount.open_file(number, is_writing).await;
-            send_reply!(reply, handle.and_then(|handle| mount.insert_handle(handle)), (handle, flags) => {
-                // A replay reads 4 KiB at a time, so it uses the page cache, which each open empties.
-                let is_replay = mount.record_open(handle, is_writing, thread_id);
-                reply.opened(handle, if is_replay { FopenFlags::empty() } else { flags });
-            });
+            let result = mount.open_handle(number, opener).await;
+            send_reply!(reply, result, (handle, flags) => reply.opened(handle, flags));
         });
     }
 
@@ -390,7 +387,7 @@ impl Filesystem for Adapter {
             entries.extend(mount.list_children(node)?);
             mount.insert_handle(Handle::Directory(entries.into()))
         };
-        send_reply!(reply, open(), (handle, flags) => reply.opened(handle, flags));
+        send_reply!(reply, open(), handle => reply.opened(handle, FopenFlags::empty()));
     }
 
     fn readdir(

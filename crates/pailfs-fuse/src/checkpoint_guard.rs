@@ -5,94 +5,25 @@
 //! sync after a replay decides. A refusal fails the writer, because the WAL may already end in a
 //! checkpoint marker that must not be published. See journal/duckdb-versions.md.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::FileHandle;
 use memchr::memmem;
-use pailfs_engine::{Error, FileId};
-use pailfs_vfs::duckdb::{
-    WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_database_header, is_wal_of,
-};
-use pailfs_vfs::{FileRecord, WritableDirectory};
-use parking_lot::Mutex;
+use pailfs_engine::Error;
+use pailfs_vfs::WritableDirectory;
+use pailfs_vfs::duckdb::{WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_database_header};
 
 use crate::duckdb_release::identify_affected_release;
 use crate::error::FuseResult;
-use crate::handles::Handle;
+use crate::wal_replay::WriteHandle;
 use crate::{Mount, Role};
 
 const WAL_SEARCH_BYTES: usize = 1 << 20;
 
-/// The state of each handle that is open for writing.
-#[derive(Default)]
-pub(crate) struct CheckpointGuard(Mutex<HashMap<FileHandle, WriteHandle>>);
-
-#[derive(Clone)]
-struct WriteHandle {
-    file_id: FileId,
-    file_name: String,
-    /// DuckDB opens a database and then its WAL on one thread.
-    opener_thread_id: u32,
-    /// The WALs that the opener has read since the last check, with their sizes at that time.
-    replayed_wals: Vec<FileRecord>,
-}
-
-impl CheckpointGuard {
-    pub fn record_release(&self, number: FileHandle) {
-        self.0.lock().remove(&number);
-    }
-
-    /// Returns the handle of the database that `number` writes to, if it has an unchecked replay.
-    fn find_replay(&self, number: FileHandle) -> Option<(FileHandle, WriteHandle)> {
-        let handles = self.0.lock();
-        let synced_name = &handles.get(&number)?.file_name;
-        let (&number, database) = handles.iter().find(|&(&other_number, other)| {
-            !other.replayed_wals.is_empty()
-                && (other_number == number || is_wal_of(synced_name, &other.file_name))
-        })?;
-        Some((number, database.clone()))
-    }
-}
-
-fn find_name(directory: &WritableDirectory, file_id: FileId) -> Option<String> {
-    directory.list_files().into_iter().find(|(_, file)| file.id == file_id).map(|(name, _)| name)
-}
-
 impl Mount {
-    /// Tracks a file that is opened for writing, and the open that replays a database's WAL.
-    /// Returns whether this is such a replay, of a WAL that no handle can write to.
-    pub(crate) fn record_open(&self, number: FileHandle, is_writing: bool, thread_id: u32) -> bool {
-        let (Role::Writer(directory), Ok(Handle::Writable(file))) =
-            (self.get_role(), self.get_handle(number))
-        else {
-            return false;
-        };
-        let record = file.get_record();
-        let Some(file_name) = find_name(directory, record.id) else { return false };
-        let (mut handles, mut is_replay) = (self.checkpoint_guard.0.lock(), false);
-        if is_writing {
-            let handle = WriteHandle {
-                file_id: record.id,
-                file_name,
-                opener_thread_id: thread_id,
-                replayed_wals: Vec::new(),
-            };
-            handles.insert(number, handle);
-        } else if record.size > 0 {
-            for handle in handles.values_mut() {
-                if handle.opener_thread_id == thread_id && is_wal_of(&file_name, &handle.file_name)
-                {
-                    handle.replayed_wals.push(record);
-                    is_replay = true;
-                }
-            }
-        }
-        is_replay && handles.values().all(|handle| handle.file_id != record.id)
-    }
-
-    /// Fails the writer if an affected DuckDB syncs after a replay that can involve an index.
+    /// Fails the writer if a DuckDB that may be affected syncs after a replay that can involve an
+    /// index.
     pub(crate) async fn check_sync(
         &self,
         number: FileHandle,
@@ -100,27 +31,42 @@ impl Mount {
         thread_id: u32,
     ) -> FuseResult<()> {
         let (Role::Writer(directory), Some((database_number, mut database))) =
-            (self.get_role(), self.checkpoint_guard.find_replay(number))
+            (self.get_role(), self.replays.find_replay(number))
         else {
             return Ok(());
         };
         // DuckDB unlinks a WAL that the last checkpoint covers, and does not replay it.
-        database.replayed_wals.retain(|wal| find_name(directory, wal.id).is_some());
+        database.replayed_wals.retain(|wal| directory.find_name(wal.id).is_some());
         if !database.replayed_wals.is_empty()
-            && let Some(release) = identify_affected_release(is_data_only, thread_id).await
+            && let Some(description) = self.describe_unsafe_client(is_data_only, thread_id).await
             && find_secondary_index(directory, &database).await != Some(false)
         {
             let error = Error::InvalidArgument(format!(
-                "refused a write to {:?} by DuckDB {release}, which can lose index entries after \
-                 it replays a WAL, because the database has a CREATE INDEX index or is encrypted; \
-                 committed data is intact; mount again, and run CHECKPOINT with DuckDB 2.0.1 or later",
+                "refused a write to {:?} after a WAL replay, because DuckDB before 2.0.1 can lose \
+                 index entries then, and the database has a CREATE INDEX index or is encrypted; \
+                 committed data is intact; {description}",
                 database.file_name
             ));
             return Err(pailfs_vfs::Error::from(directory.get_writer().fail(error)).into());
         }
-        let mut handles = self.checkpoint_guard.0.lock();
-        handles.entry(database_number).and_modify(|handle| handle.replayed_wals.clear());
+        self.replays.clear_replay(database_number);
         Ok(())
+    }
+
+    /// Returns the client's release and the remedy, unless it is known to keep index entries.
+    async fn describe_unsafe_client(&self, is_data_only: bool, thread_id: u32) -> Option<String> {
+        match identify_affected_release(is_data_only, thread_id).await {
+            Ok(release) => Some(format!(
+                "the client is DuckDB {}; mount again, and run CHECKPOINT with DuckDB 2.0.1 or later",
+                release?
+            )),
+            Err(_) if self.config.allow_unidentified_duckdb => None,
+            Err(error) => Some(format!(
+                "the client's release cannot be read from /proc/{thread_id}: {error}; mount again \
+                 in the client's PID namespace, or with --allow-unidentified-duckdb if the client \
+                 is DuckDB 2.0.1 or later"
+            )),
+        }
     }
 }
 

@@ -13,20 +13,19 @@ const DUCKDB_2_0_0_SOURCE_ID: &[u8] = b"d54cbbe3df\0";
 const SEARCH_BUFFER_BYTES: usize = 1 << 20;
 
 /// Returns the release that sends a sync, if it can lose index entries. DuckDB 1.x calls only
-/// `fsync`, and 2.0 only `fdatasync`.
+/// `fsync`, and 2.0 only `fdatasync`. Fails if the release is unknown.
 pub(crate) async fn identify_affected_release(
     is_data_only: bool,
     thread_id: u32,
-) -> Option<&'static str> {
+) -> io::Result<Option<&'static str>> {
     if !is_data_only {
-        return Some("1.x");
+        return Ok(Some("1.x"));
     }
-    let is_match = spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await;
-    matches!(is_match, Ok(Ok(true))).then_some("2.0.0")
+    Ok(spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await??.then_some("2.0.0"))
 }
 
 /// 2.0.0 and 2.0.1 send the same requests, so only the code that the client has loaded differs.
-/// Fails if the client is in another PID namespace.
+/// Fails if the client is in another PID namespace, or if one of those files has been replaced.
 fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
     let process = Path::new("/proc").join(thread_id.to_string());
     let mappings = fs::read(process.join("maps"))?;
@@ -37,7 +36,15 @@ fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
         .filter(|(_, path)| path.contains("duckdb"))
         .map(|(_, path)| process.join("root").join(path));
     let paths: BTreeSet<_> = libraries.chain([process.join("exe")]).collect();
-    Ok(paths.iter().any(|path| contains_bytes(path, DUCKDB_2_0_0_SOURCE_ID).unwrap_or(false)))
+    let mut result = Ok(false);
+    for path in paths {
+        match contains_bytes(&path, DUCKDB_2_0_0_SOURCE_ID) {
+            Ok(false) => {}
+            Ok(true) => return Ok(true),
+            error => result = error,
+        }
+    }
+    result
 }
 
 fn contains_bytes(path: &Path, pattern: &[u8]) -> io::Result<bool> {

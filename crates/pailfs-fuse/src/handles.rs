@@ -11,6 +11,7 @@ use pailfs_vfs::{FileRecord, SnapshotDirectory, WritableFile};
 
 use crate::error::FuseResult;
 use crate::inodes::{ControlFile, Node};
+use crate::wal_replay::Opener;
 use crate::{Mount, Role};
 
 #[derive(Clone)]
@@ -26,9 +27,10 @@ pub(crate) enum Handle {
 }
 
 impl Handle {
-    pub fn get_open_flags(&self) -> FopenFlags {
+    fn get_open_flags(&self, is_replay: bool) -> FopenFlags {
         match self {
-            Self::Directory(_) => FopenFlags::empty(),
+            // A replay reads 4 KiB at a time, so it uses the page cache, which each open empties.
+            Self::Writable(_) if is_replay => FopenFlags::empty(),
             // DuckDB reads a WAL twice, 4 KiB at a time. All of it is needed, so read-ahead helps.
             Self::Snapshot(file, directory) if directory.is_wal(file) => {
                 FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH
@@ -43,11 +45,28 @@ impl Handle {
 }
 
 impl Mount {
-    pub(crate) fn insert_handle(&self, handle: Handle) -> FuseResult<(FileHandle, FopenFlags)> {
+    pub(crate) fn insert_handle(&self, handle: Handle) -> FuseResult<FileHandle> {
         self.count_open(&handle)?;
-        let (number, flags) = (self.next_handle.fetch_add(1, Relaxed), handle.get_open_flags());
+        let number = self.next_handle.fetch_add(1, Relaxed);
         self.handles.lock().insert(number, handle);
-        Ok((FileHandle(number), flags))
+        Ok(FileHandle(number))
+    }
+
+    /// Opens the file `inode` for a client, and chooses how the kernel caches it.
+    pub(crate) async fn open_handle(
+        &self,
+        inode: INodeNo,
+        opener: Opener,
+    ) -> FuseResult<(FileHandle, FopenFlags)> {
+        let handle = self.open_file(inode, opener.is_writing).await?;
+        let (number, mut is_replay) = (self.insert_handle(handle.clone())?, false);
+        if let (Role::Writer(directory), Handle::Writable(file)) = (self.get_role(), &handle)
+            && let record = file.get_record()
+            && let Some(file_name) = directory.find_name(record.id)
+        {
+            is_replay = self.replays.record_open(number, file_name, record, opener);
+        }
+        Ok((number, handle.get_open_flags(is_replay)))
     }
 
     pub(crate) fn get_handle(&self, number: FileHandle) -> FuseResult<Handle> {
@@ -55,7 +74,7 @@ impl Mount {
     }
 
     pub(crate) fn release_handle(&self, number: FileHandle) {
-        self.checkpoint_guard.record_release(number);
+        self.replays.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }

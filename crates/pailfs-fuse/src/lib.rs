@@ -20,6 +20,7 @@ mod mountpoint;
 mod names;
 mod session;
 mod spill;
+mod wal_replay;
 
 pub use error::MountError;
 pub use inodes::{SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};

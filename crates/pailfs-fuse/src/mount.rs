@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::MountConfig;
-use crate::checkpoint_guard::CheckpointGuard;
 use crate::handles::Handle;
 use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::spill::SpillTree;
+use crate::wal_replay::ReplayTracker;
 
 /// What a mount shows.
 #[derive(Clone)]
@@ -31,7 +31,7 @@ pub struct Mount {
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) handles: Mutex<HashMap<u64, Handle>>,
     pub(crate) next_handle: AtomicU64,
-    pub(crate) checkpoint_guard: CheckpointGuard,
+    pub(crate) replays: ReplayTracker,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -45,7 +45,7 @@ impl Mount {
             inodes: Mutex::default(),
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
-            checkpoint_guard: CheckpointGuard::default(),
+            replays: ReplayTracker::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

@@ -31,6 +31,8 @@ pub struct MountConfig {
     pub role: Role,
     /// A local directory for the content of spill files.
     pub spill_directory: PathBuf,
+    /// Whether a DuckDB 2.0 client whose release is unknown may recover a database with indexes.
+    pub allow_unidentified_duckdb: bool,
     /// Returns the content of `status.json`.
     pub render_status: RenderStatus,
     /// The timestamp of the directories.

@@ -59,6 +59,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         volume,
         role,
         spill_directory: cache_directory,
+        allow_unidentified_duckdb: arguments.allow_unidentified_duckdb,
         render_status: Box::new(move |mount| {
             format_json(&MountStatus::collect(mount, &status_url)).into()
         }),

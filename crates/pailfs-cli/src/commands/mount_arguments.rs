@@ -53,6 +53,10 @@ pub struct Arguments {
     /// Give all users of this machine full access to the mount
     #[arg(long)]
     pub allow_other: bool,
+    /// Let a DuckDB client that /proc does not show recover a database with indexes; it must be
+    /// 2.0.1 or later
+    #[arg(long, overrides_with = "allow_unidentified_duckdb")]
+    pub allow_unidentified_duckdb: bool,
     /// Exit once MOUNTPOINT/keepalive has been opened and is closed again
     #[arg(long)]
     pub exit_when_unused: bool,

@@ -124,6 +124,11 @@ impl WritableDirectory {
         state.names.iter().map(|(name, id)| (name.clone(), state.files[id].record)).collect()
     }
 
+    /// Returns the name of `file_id`, or `None` if it is unlinked.
+    pub fn find_name(&self, file_id: FileId) -> Option<String> {
+        self.list_files().into_iter().find(|(_, file)| file.id == file_id).map(|(name, _)| name)
+    }
+
     /// Returns the file called `name`.
     pub fn find_file(&self, name: &str) -> Result<FileRecord> {
         let state = self.state.lock();

@@ -1,0 +1,84 @@
+//! Recognizes the open with which DuckDB replays the WAL of a database that it writes to.
+//!
+//! DuckDB opens the database for writing, and then its WAL for reading, on one thread.
+
+use std::collections::HashMap;
+
+use fuser::FileHandle;
+use pailfs_engine::FileId;
+use pailfs_vfs::FileRecord;
+use pailfs_vfs::duckdb::is_wal_of;
+use parking_lot::Mutex;
+
+/// Who opens a file, and how.
+#[derive(Clone, Copy)]
+pub(crate) struct Opener {
+    /// 0 for a client outside the mount's PID namespace.
+    pub thread_id: u32,
+    pub is_writing: bool,
+}
+
+/// A handle that is open for writing.
+#[derive(Clone)]
+pub(crate) struct WriteHandle {
+    pub file_id: FileId,
+    pub file_name: String,
+    opener_thread_id: u32,
+    /// The WALs that the opener has read since [`ReplayTracker::clear_replay`], with their sizes at
+    /// that time.
+    pub replayed_wals: Vec<FileRecord>,
+}
+
+#[derive(Default)]
+pub(crate) struct ReplayTracker(Mutex<HashMap<FileHandle, WriteHandle>>);
+
+impl ReplayTracker {
+    /// Returns whether this open is a replay, of a WAL that no handle can write to.
+    pub fn record_open(
+        &self,
+        number: FileHandle,
+        file_name: String,
+        record: FileRecord,
+        opener: Opener,
+    ) -> bool {
+        let (mut handles, mut is_replay) = (self.0.lock(), false);
+        if opener.is_writing {
+            let handle = WriteHandle {
+                file_id: record.id,
+                file_name,
+                opener_thread_id: opener.thread_id,
+                replayed_wals: Vec::new(),
+            };
+            handles.insert(number, handle);
+        } else if record.size > 0 {
+            for handle in handles.values_mut() {
+                if handle.opener_thread_id == opener.thread_id
+                    && is_wal_of(&file_name, &handle.file_name)
+                {
+                    handle.replayed_wals.push(record);
+                    is_replay = true;
+                }
+            }
+        }
+        is_replay && handles.values().all(|handle| handle.file_id != record.id)
+    }
+
+    pub fn record_release(&self, number: FileHandle) {
+        self.0.lock().remove(&number);
+    }
+
+    /// Returns the handle of the database that `number` writes to, if it has replayed a WAL.
+    pub fn find_replay(&self, number: FileHandle) -> Option<(FileHandle, WriteHandle)> {
+        let handles = self.0.lock();
+        let written_name = &handles.get(&number)?.file_name;
+        let (&number, database) = handles.iter().find(|&(&other_number, other)| {
+            !other.replayed_wals.is_empty()
+                && (other_number == number || is_wal_of(written_name, &other.file_name))
+        })?;
+        Some((number, database.clone()))
+    }
+
+    pub fn clear_replay(&self, database_number: FileHandle) {
+        self.0.lock().entry(database_number).and_modify(|handle| handle.replayed_wals.clear());
+    }
+}
