@@ -10,6 +10,10 @@ class MountError(duckdb.IOException):
     """The mount could not be started, or has failed permanently."""
 
 
+class SnapshotReleasedError(MountError):
+    """The mount released a superseded snapshot before its open ended, as after a process pause."""
+
+
 class DatabaseNotFoundError(duckdb.IOException):
     """The volume has no database, not the named one, or several and none was named."""
 

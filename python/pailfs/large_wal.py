@@ -21,13 +21,24 @@ def count_wal_bytes(directory: Path) -> int:
     return sum(path.stat().st_size for path in directory.glob("*.wal"))
 
 
+def count_version_wal_bytes(mount: Mount, version: int) -> int:
+    """Like `count_wal_bytes`, for the snapshot `version` of `mount`."""
+    with mount.access_snapshot(version) as directory:
+        return count_wal_bytes(directory)
+
+
+def has_large_wal(mount: Mount, version: int, open_wal_bytes: int) -> bool:
+    """Returns whether the WAL of `version` exceeds `open_wal_bytes` by more than the limit."""
+    return count_version_wal_bytes(mount, version) - open_wal_bytes > MAX_WAL_GROWTH_BYTES
+
+
 def wait_for_checkpoint(
     mount: Mount, version: int, open_wal_bytes: int, is_cancelled: Callable[[], bool]
 ) -> int:
     """Returns the version to open: `version`, or a later one if `version` has a large new WAL."""
     started_at = time.monotonic()
     while not is_cancelled():
-        growth = count_wal_bytes(mount.get_snapshot_directory(version)) - open_wal_bytes
+        growth = count_version_wal_bytes(mount, version) - open_wal_bytes
         waited_seconds = time.monotonic() - started_at
         if growth <= MAX_WAL_GROWTH_BYTES or waited_seconds > growth / REPLAY_BYTES_PER_SECOND:
             break

@@ -21,7 +21,7 @@ from typing import Any
 import duckdb
 
 from .directories import TemporaryDirectory, is_private, lock_path
-from .errors import STORAGE_ERRORS, MountError
+from .errors import STORAGE_ERRORS, MountError, SnapshotReleasedError
 from .forking import register_finalizer, register_for_fork, revoke_descriptors
 from .options import Options
 
@@ -46,9 +46,20 @@ class Mount:
         """Returns `status.json`. Raises OSError if the mount process has exited."""
         return self._read_json("status.json")
 
-    def get_snapshot_directory(self, version: int) -> Path:
-        """Returns the directory of the snapshot `version` on a reader mount."""
-        return self.mountpoint / "snapshots" / str(version)
+    @contextmanager
+    def access_snapshot(self, version: int) -> Iterator[Path]:
+        """Yields the directory of the snapshot `version` on a reader mount.
+
+        A storage error of the block becomes SnapshotReleasedError if the mount has released it.
+        """
+        try:
+            yield self.mountpoint / "snapshots" / str(version)
+        except (OSError, *STORAGE_ERRORS) as error:
+            freshness = self.read_freshness()
+            if version >= freshness["version"] or str(version) in freshness["staleness_seconds"]:
+                raise
+            message = f"version {version} was superseded and released during its open: {error}"
+            raise SnapshotReleasedError(message) from error
 
     def read_freshness(self) -> dict[str, Any]:
         """Returns `freshness.json` of a reader mount. Raises OSError if the process has exited."""

@@ -14,6 +14,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from .directories import create_private_directory, lock_path
+from .errors import MountError
 
 # An open also waits for the store.
 SLOTS_PER_CPU = 2
@@ -31,13 +32,19 @@ def list_slot_paths() -> list[Path]:
 
 def wait_for_slot(cleanup: ExitStack, is_cancelled: Callable[[], bool]) -> None:
     """Locks a slot until `cleanup` closes, or returns without one after `TIMEOUT_SECONDS`."""
-    paths, deadline = list_slot_paths(), time.monotonic() + TIMEOUT_SECONDS
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    # A full or misconfigured temporary directory must not stop a running reader.
+    with suppress(OSError, MountError):
+        while time.monotonic() < deadline and not is_cancelled() and not _try_lock_slot(cleanup):
+            time.sleep(RETRY_INTERVAL_SECONDS)
+
+
+def _try_lock_slot(cleanup: ExitStack) -> bool:
+    paths = list_slot_paths()
     # The global generator belongs to the application, which may have seeded it.
-    generator = random.Random()
-    while time.monotonic() < deadline and not is_cancelled():
-        for path in generator.sample(paths, min(len(paths), ATTEMPTS_PER_INTERVAL)):
-            path.mkdir(exist_ok=True)
-            with suppress(BlockingIOError):
-                cleanup.enter_context(lock_path(path, fcntl.LOCK_EX | fcntl.LOCK_NB))
-                return
-        time.sleep(RETRY_INTERVAL_SECONDS)
+    for path in random.Random().sample(paths, min(len(paths), ATTEMPTS_PER_INTERVAL)):
+        path.mkdir(exist_ok=True)
+        with suppress(BlockingIOError):
+            cleanup.enter_context(lock_path(path, fcntl.LOCK_EX | fcntl.LOCK_NB))
+            return True
+    return False

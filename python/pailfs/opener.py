@@ -4,18 +4,13 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 
-from .errors import STORAGE_ERRORS
-from .large_wal import wait_for_checkpoint
+from .large_wal import count_version_wal_bytes, has_large_wal, wait_for_checkpoint
 from .mount import Mount
 from .open_slots import wait_for_slot
 from .options import Options
 from .overlap import OverlappingOpener
 from .snapshot import PrepareInstance, Snapshot, open_snapshot, warm_up_snapshot
 from .speculation import SpeculativeOpen
-
-
-class SnapshotReleasedError(Exception):
-    """The mount released a superseded snapshot while this process was paused before its open."""
 
 
 class SnapshotOpener:
@@ -42,9 +37,15 @@ class SnapshotOpener:
         self, mount: Mount, current: Snapshot, cleanup: ExitStack, is_cancelled: Callable[[], bool]
     ) -> int:
         """Waits until `current` should be replaced, and returns the version to replace it with."""
-        wait_for_slot(cleanup, is_cancelled)
+        if (version := self._overlapping_opener.get_next_version()) is not None:
+            return version
+        # No slot is held meanwhile, or all readers would time out and then open at once.
         version = mount.read_freshness()["version"]
-        return wait_for_checkpoint(mount, version, current.wal_bytes, is_cancelled)
+        version = wait_for_checkpoint(mount, version, current.wal_bytes, is_cancelled)
+        wal_bytes = count_version_wal_bytes(mount, version)
+        wait_for_slot(cleanup, is_cancelled)
+        newest_version: int = mount.read_freshness()["version"]
+        return version if has_large_wal(mount, newest_version, wal_bytes) else newest_version
 
     def open_version(self, mount: Mount, version: int, *, is_background: bool) -> Snapshot:
         """Returns the snapshot of `version`, or an older one whose open overlapped the last."""
@@ -67,16 +68,7 @@ class SnapshotOpener:
             speculation.discard()
 
     def _open_directory(self, mount: Mount, version: int) -> Snapshot:
-        directory = mount.get_snapshot_directory(version)
-        try:
+        with mount.access_snapshot(version) as directory:
             return open_snapshot(
                 mount, directory, self._options, self._prepare_instance, self._on_unused
             )
-        except (OSError, *STORAGE_ERRORS) as error:
-            freshness = mount.read_freshness()
-            if (
-                version < freshness["version"]
-                and str(version) not in freshness["staleness_seconds"]
-            ):
-                raise SnapshotReleasedError from error
-            raise

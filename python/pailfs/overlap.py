@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import TypeAlias
 
 from .freshness import is_outage_reported
-from .large_wal import MAX_WAL_GROWTH_BYTES, count_wal_bytes
+from .large_wal import has_large_wal
 from .mount import Mount
 from .snapshot import Snapshot
 from .speculation import SpeculativeOpen
@@ -33,6 +33,10 @@ class OverlappingOpener:
     def __init__(self) -> None:
         self._next_open: SpeculativeOpen | None = None
         self._was_slow = False
+
+    def get_next_version(self) -> int | None:
+        """Returns the version of the open that runs ahead, if there is one."""
+        return None if self._next_open is None else self._next_open.version
 
     def open_next(
         self, mount: Mount, version: int, open_version: OpenVersion, *, may_overlap: bool
@@ -74,6 +78,6 @@ class OverlappingOpener:
         if (
             version > current_open.version
             and not is_outage_reported(freshness)
-            and count_wal_bytes(mount.get_snapshot_directory(version)) <= MAX_WAL_GROWTH_BYTES
+            and not has_large_wal(mount, version, 0)
         ):
             self._next_open = SpeculativeOpen(version, open_version)

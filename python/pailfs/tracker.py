@@ -21,11 +21,11 @@ from typing import TypeVar
 
 import duckdb
 
-from .errors import STORAGE_ERRORS, MountError
+from .errors import STORAGE_ERRORS, MountError, SnapshotReleasedError
 from .forking import register_for_fork
 from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, is_outage_reported
 from .mount import Mount, acquire_shared_mount, logger, start_mount
-from .opener import SnapshotOpener, SnapshotReleasedError
+from .opener import SnapshotOpener
 from .options import Options
 from .snapshot import PrepareInstance, Snapshot, read_clock
 
@@ -33,6 +33,8 @@ from .snapshot import PrepareInstance, Snapshot, read_clock
 CHECK_INTERVAL_SECONDS = 0.2
 FAILURE_BACKOFF_SECONDS = 1.0
 POLL_RETRY_INTERVAL_SECONDS = 0.05
+# For an advance whose mount fails, or releases the snapshot, during the open.
+MAX_ATTEMPT_COUNT = 3
 
 CursorType = TypeVar("CursorType")
 
@@ -110,7 +112,7 @@ class SnapshotTracker:
             if self._mount is not None:
                 self._mount.release()
 
-    def _advance_snapshot(self, request: Request | None, may_retry: bool = True) -> None:
+    def _advance_snapshot(self, request: Request | None, attempt_count: int = 1) -> None:
         """Updates `_current` from the mount, after replacing the mount if it has failed."""
         if self._is_closed:
             raise duckdb.ConnectionException("the Reader is closed")
@@ -126,12 +128,11 @@ class SnapshotTracker:
                 if request is not None:
                     self._poll_bucket(self._mount, request, cleanup)
                 self._follow_mount(self._mount, cleanup)
-        except SnapshotReleasedError:
-            self._advance_snapshot(request, may_retry)
         except (OSError, *STORAGE_ERRORS) as error:
             failure = self._mount.find_failure()
-            if failure is not None and may_retry:
-                self._advance_snapshot(request, may_retry=False)
+            is_transient = failure is not None or isinstance(error, SnapshotReleasedError)
+            if is_transient and attempt_count < MAX_ATTEMPT_COUNT:
+                self._advance_snapshot(request, attempt_count + 1)
             elif isinstance(error, OSError):
                 message = f"cannot open a snapshot of {self._options.url}: {failure or error}"
                 raise MountError(message) from error

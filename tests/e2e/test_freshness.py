@@ -226,6 +226,13 @@ def test_open_of_a_snapshot_that_was_released_during_a_pause(writer, open_reader
     assert count_rows(open_reader()) == 2
 
 
+def test_advance_without_a_usable_slot_directory(writer, open_reader, monkeypatch, tmp_path):
+    monkeypatch.setattr("pailfs.open_slots.list_slot_paths", lambda: [tmp_path / "missing/slot"])
+    reader = open_reader()
+    writer.execute("INSERT INTO items VALUES (1)")
+    assert count_rows(reader, min_version=writer.version) == 2
+
+
 def test_advance_waits_for_a_slot_until_the_timeout(writer, open_reader, monkeypatch, tmp_path):
     monkeypatch.setattr("pailfs.open_slots.list_slot_paths", lambda: [tmp_path])
     monkeypatch.setattr("pailfs.open_slots.TIMEOUT_SECONDS", 60.0)

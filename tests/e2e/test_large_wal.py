@@ -1,10 +1,14 @@
 """A reader skips a snapshot with a large new WAL only if a smaller one follows."""
 
+import fcntl
 import os
+import time
+from contextlib import nullcontext
 
 import pytest
 
 from e2e.support import count_rows, wait_until
+from pailfs.directories import lock_path
 from pailfs.large_wal import wait_for_checkpoint
 
 MEBIBYTE = 2**20
@@ -16,13 +20,13 @@ class ScriptedMount:
     def __init__(self, root, wal_sizes):
         self.root, self.version, self.last_version = root, 0, len(wal_sizes) - 1
         for version, size in enumerate(wal_sizes):
-            path = self.get_snapshot_directory(version) / "x.duckdb.wal"
+            path = root / str(version) / "x.duckdb.wal"
             path.parent.mkdir()
             path.touch()
             os.truncate(path, size * MEBIBYTE)
 
-    def get_snapshot_directory(self, version):
-        return self.root / str(version)
+    def access_snapshot(self, version):
+        return nullcontext(self.root / str(version))
 
     def read_freshness(self):
         self.version = min(self.version + 1, self.last_version)
@@ -49,3 +53,17 @@ def test_large_wal_is_replayed_if_no_checkpoint_follows(writer, open_reader):
         COMMIT""")
     wait_until(lambda: count_rows(reader) == 2)
     assert reader.execute("SELECT count(*) FROM documents").fetchall() == [(100_000,)]
+
+
+def test_wait_for_a_checkpoint_holds_no_slot(writer, open_reader, monkeypatch, tmp_path):
+    monkeypatch.setattr("pailfs.open_slots.list_slot_paths", lambda: [tmp_path])
+    monkeypatch.setattr("pailfs.large_wal.MAX_WAL_GROWTH_BYTES", 0)
+    monkeypatch.setattr("pailfs.large_wal.REPLAY_BYTES_PER_SECOND", 1)
+    reader = open_reader()
+    writer.execute("INSERT INTO items VALUES (1)")
+    assert count_rows(open_reader(), min_version=writer.version) == 2
+    time.sleep(1)
+    with lock_path(tmp_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        assert count_rows(reader) == 1
+    writer.execute("CHECKPOINT")
+    wait_until(lambda: count_rows(reader) == 2)

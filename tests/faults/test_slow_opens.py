@@ -59,4 +59,4 @@ def test_slow_opens_never_go_backward_or_exceed_the_freshness_bound(cluster):
         assert len(intervals[name]) >= (1 if name == "no_slot" else 2), name
         assert any(second[0] < first[1] for first, second in pairs) == has_idle_cpu, name
     assert any(second[1] < first[1] for first, second in itertools.pairwise(intervals["reordered"]))
-    assert intervals["no_slot"][-1][0] > locked_at + SLOT_TIMEOUT_SECONDS / 2
+    assert intervals["no_slot"][0][0] > locked_at + SLOT_TIMEOUT_SECONDS / 2
