@@ -222,7 +222,8 @@ page says that only a snapshot's WAL uses the kernel's page cache, so each of a 
 presumably a FUSE request. The test is unchanged, and was not repeated.
 
 **The fix** (`59fdd7c`): the open that replays a WAL uses the page cache. It is recognized as the checkpoint
-guard recognizes it, and only if no handle can write to that WAL, so no cached page can be outdated. Whether
+guard recognizes it, and only if no handle can write to that WAL, so no cached page is outdated at the open. A later write
+through another handle relies on the kernel to invalidate the page, which a test checks. Whether
 the slowdown came from a commit or from the machine's load was not determined. With the tests unchanged, at a
 load average of 17, both passed at full scale. The takeover opened in 39 s, and the opens after a crash took
 21 to 25 s.

@@ -125,6 +125,20 @@ def test_each_wal_replay_reads_the_current_content_in_few_requests(start_mount):
             assert count_chunk_reads() - initial_count < byte_count / 4096 / 4
 
 
+@pytest.mark.parametrize("is_wal_open_first", [True, False])
+def test_wal_replay_sees_the_writes_of_another_handle(start_mount, is_wal_open_first):
+    writer = start_mount("writer", writer=True)
+    wal = writer.latest / "file.wal"
+    wal.write_bytes(b"first")
+    with contextlib.ExitStack() as stack:
+        stack.enter_context((writer.latest / "file").open("wb"))
+        modes = ["r+b", "rb"] if is_wal_open_first else ["rb", "r+b"]
+        files = {mode: stack.enter_context(wal.open(mode, buffering=0)) for mode in modes}
+        assert os.pread(files["rb"].fileno(), 4096, 0) == b"first"
+        files["r+b"].write(b"second")
+        assert os.pread(files["rb"].fileno(), 4096, 0) == b"second"
+
+
 def test_block_write_fails_on_a_fenced_writer(start_mount):
     writer = start_mount("writer", writer=True)
     descriptor = os.open(writer.latest / "file", os.O_WRONLY | os.O_CREAT)

@@ -63,8 +63,8 @@ impl Mount {
             Err(_) if self.config.allow_unidentified_duckdb => None,
             Err(error) => Some(format!(
                 "the client's release cannot be read from /proc/{thread_id}: {error}; mount again \
-                 in the client's PID namespace, or with --allow-unidentified-duckdb if the client \
-                 is DuckDB 2.0.1 or later"
+                 as the client's user and in its PID namespace, or with \
+                 --allow-unidentified-duckdb if the client is DuckDB 2.0.1 or later"
             )),
         }
     }

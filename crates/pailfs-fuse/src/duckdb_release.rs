@@ -25,23 +25,23 @@ pub(crate) async fn identify_affected_release(
 }
 
 /// 2.0.0 and 2.0.1 send the same requests, so only the code that the client has loaded differs.
-/// Fails if the client is in another PID namespace, or if one of those files has been replaced.
+/// Fails if `/proc` does not show that code, or if DuckDB's library has been replaced since.
 fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
     let process = Path::new("/proc").join(thread_id.to_string());
     let mappings = fs::read(process.join("maps"))?;
     let mappings = String::from_utf8_lossy(&mappings);
-    let libraries = mappings
+    // DuckDB can be linked into a library of any name.
+    let libraries: BTreeSet<&str> = mappings
         .lines()
-        .filter_map(|line| line.split_once(" r-xp ")?.1.split_once('/'))
-        .filter(|(_, path)| path.contains("duckdb"))
-        .map(|(_, path)| process.join("root").join(path));
-    let paths: BTreeSet<_> = libraries.chain([process.join("exe")]).collect();
-    let mut result = Ok(false);
-    for path in paths {
-        match contains_bytes(&path, DUCKDB_2_0_0_SOURCE_ID) {
-            Ok(false) => {}
+        .filter_map(|line| Some(line.split_once(" r-xp ")?.1.split_once('/')?.1))
+        .collect();
+    let mut result = contains_bytes(&process.join("exe"), DUCKDB_2_0_0_SOURCE_ID);
+    for library in libraries {
+        let is_duckdb = library.rsplit('/').next().is_some_and(|name| name.contains("duckdb"));
+        match contains_bytes(&process.join("root").join(library), DUCKDB_2_0_0_SOURCE_ID) {
             Ok(true) => return Ok(true),
-            error => result = error,
+            Err(error) if is_duckdb && matches!(result, Ok(false)) => result = Err(error),
+            _ => {}
         }
     }
     result
@@ -49,7 +49,9 @@ fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
 
 fn contains_bytes(path: &Path, pattern: &[u8]) -> io::Result<bool> {
     let (file, finder, mut buffer) = (File::open(path)?, Finder::new(pattern), Vec::new());
-    while (&file).take(SEARCH_BUFFER_BYTES as u64).read_to_end(&mut buffer)? > 0 {
+    // A mapped device has a length of 0, and no end.
+    let mut file = (&file).take(file.metadata()?.len());
+    while (&mut file).take(SEARCH_BUFFER_BYTES as u64).read_to_end(&mut buffer)? > 0 {
         if finder.find(&buffer).is_some() {
             return Ok(true);
         }

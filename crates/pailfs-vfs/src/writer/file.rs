@@ -170,10 +170,8 @@ impl WritableFile {
         let record = self.get_record();
         if record.size <= record.grid.header_bytes.into() {
             let header = self.read_chunk(0).await?;
-            let names = self.directory.list_files();
-            let name =
-                names.iter().find(|(_, file)| file.id == self.id).map_or("", |(name, _)| name);
-            let chunk_bytes = Grid::choose(name, &header, write_length).chunk_bytes;
+            let name = self.directory.find_name(self.id).unwrap_or_default();
+            let chunk_bytes = Grid::choose(&name, &header, write_length).chunk_bytes;
             self.with_state(|file| file.record.grid.chunk_bytes = chunk_bytes);
         }
         Ok(())
