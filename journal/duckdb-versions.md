@@ -135,5 +135,9 @@ An unknown release is now refused. That costs a sidecar's owner one line, `share
 `--allow-unidentified-duckdb`, and one who omits it learns so at a recovery, which is a bad time. Refusing
 the first open would tell them earlier, but would also refuse `cp` and databases without an index.
 
+A review found two more cases. The documented systemd unit runs as its own user, and cannot read a client's
+`/proc` entry either, so its recipe has the option. And only libraries with `duckdb` in their path were searched,
+which misses one that links DuckDB statically; all are searched now. No test has such a library.
+
 `fsync_mode='NONE'` stays unchecked. The only request left to check is the close, which also comes from an
 exiting process, whose mappings are already gone: a killed 2.0.1 client would fail the mount.

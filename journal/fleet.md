@@ -2,7 +2,7 @@
 
 Until this run, every test had one machine and a store without a shared link. The first four
 bottlenecks come from what that hides: bytes through a finite link, multiplied by 60 mounts. None was in
-the manifest or lease protocol, where we had expected them. [docs/scale.md](../docs/scale.md) has
+the manifest or lease protocol, where we had expected them. [docs/performance.md](../docs/performance.md#400-readers) has
 the current figures. Each number here is from one run.
 
 ## The harness
@@ -154,7 +154,65 @@ That build synced 8,000 blocks in 1.56 and 1.60 s, against 1.43, 1.47 and 1.53 s
 effect on reads was not timed. The excess is bounded by the thread count, and small beside the default
 limit of 1 GiB, so the faster build stays. 60 mounts on one machine should each get 4 CPUs.
 
+## 9. The fifth attempt on one machine completed
+
+Three changes to the harness, made together, so none has a gain of its own: each mount gets 4 CPUs
+(bottleneck 8), its readers are forked and share their modules, and they have a lower priority than the
+store and the writer. The role processes had each been in a session of their own, in which the scheduler's
+autogroup gave the emulator the weight of one reader machine. The rate is 0.1 requests a second.
+
+| | Third attempt | Fifth |
+|---|---|---|
+| Lasted | 11 minutes | 31 minutes, with every fault |
+| Available memory, min | 0 | 16.8 GB |
+| Mount, private memory | 236 MiB | 107 MiB |
+| Machine CPU | 91% | 82% |
+| Request p50 / p99 | 89 ms / 6.2 s | 139 ms / 3.1 s |
+| Staleness p99 | 12.3 s | 7.9 s |
+
+Half of the CPU time was in the kernel. Page faults took 21% of the machine and `madvise` 15%: each DuckDB
+instance returns its memory when it closes, and the next one faults it in again, 400 times a commit.
+
+## 10. A cache of 128 MiB, and not the CPU, made the tail
+
+With a load average of 110, the CPU was the obvious cause of the missed latency, and we nearly reported
+that. A control with 42 readers on the same data had a median of 49 ms instead of 139 ms, and **the same
+tail**. Side by side, 14 readers each, 200 s, about 280 requests for each row:
+
+| Disk cache | `--memory-limit` | Request p99 | Staleness p99 |
+|---|---|---|---|
+| 128 MiB | 96 MiB | 2.3 s | 9.9 s |
+| 128 MiB | 1 GiB, of which 256 MiB cache chunks | 1.3 s | 10.2 s |
+| 512 MiB | 96 MiB | 1.0 s | 0.7 s |
+| 2 GiB | 96 MiB | 1.2 s | 0.7 s |
+| 2 GiB | 1 GiB | 1.1 s | 0.8 s |
+
+A trace of the first row showed 20 to 80 misses in most advances, on metadata blocks at the start of the
+file that had not changed. An open reads about 200 blocks, each checkpoint brings about 150 more, and the
+cache holds under 500. It is a matter of capacity, and the default cache is 160 times larger, so nothing
+was changed. 60 caches of 512 MiB would have needed 22 GiB more than the machine had free.
+
+## 11. A checkpoint of 56 s after the initial load
+
+The third checkpoint of the writer merged the load's last row groups. It missed 12 blocks a second, while
+its mount downloaded 140 MB/s, over 7 GB in all. The probable cause is that of bottleneck 6: the blocks are too
+far apart for a stream, and read-around fetches a region of 64 MiB as the reads leave it. That was not traced. Later
+checkpoints took at most 15 s. Following such a stride would still download 30 to 50 times what is read, so it was left.
+
+This commit is the p99 without readers, which makes the ratio of 0.06 meaningless. The ratio without
+checkpoints, 1.17, is the one to read.
+
+## 12. A review of the slots
+
+Found by reading, each now with a test. A reader held its slot while it waited out a large WAL, for up to
+80 s. The others would time out, wait without a slot, and then all open at once. It now takes the slot
+afterwards. An unusable slot directory failed every advance, and is now ignored. The run on one machine
+predates both changes, and met neither case.
+
+A child that is forked during an advance keeps that slot locked if its parent is then killed. That costs
+one slot, and was left.
+
 ## Open
 
-- No run of 100 GB has lasted 30 minutes, or reached the store pause and the takeover.
 - The cold start is limited by the store's link before it reaches 5,500 reads a second.
+- No run has had 400 readers, 100 GB and adequate caches at once.

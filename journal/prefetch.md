@@ -219,6 +219,18 @@ open beside one that has run for 3 s.
 It costs one more instance, 2.6 GB here, and about 1.5 cores instead of 1. On a machine without an idle
 CPU, two opens would each take twice as long and leave the reader three opens behind, so it is off there.
 
+Two of three later runs, each beside another benchmark, still reached 12.3 and 13.6 s, so the gain was
+in doubt, and the code was a candidate for removal. Three alternating runs of `uuid-ingest` on an idle machine, two
+copies in each, at `b292141` with and without the overlap, settled it:
+
+| | One at a time | Overlapping |
+|---|---|---|
+| Staleness p50 | 4.1-6.9 s | 2.9-3.5 s |
+| Staleness p99 | 10.8-12.9 s | 6.5-7.1 s |
+| Staleness max | 12.1-13.6 s | 7.4-8.4 s |
+| Slowest request | 140-5,482 ms | 32-39 ms |
+| CPU time of a run | 2,161-2,565 s | 2,413-2,529 s |
+
 ## 9. What remains of a cold scan
 
 A trace of Q3 on a busy machine, in which DuckDB waits for each step before it asks for the next:

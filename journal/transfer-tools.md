@@ -76,6 +76,31 @@ program on the busy machine:
 against 3.08 s). An export now takes about as long as the benchmark's `local write`, which by itself exceeds twice the raw
 GETs. Even with a faster disk, 0.6 s of serial round trips and 1.2 s of downloads would leave no margin at this size.
 
+## Throughput, third attempt
+
+No change to the code came of it. A trace of 4 GiB on an idle machine, in seconds from the start:
+
+| Import | | Export | |
+|---|---|---|---|
+| Manifest, listing, probe, takeover | 0.70 | Manifest, lease, manifest, table | 0.43 |
+| Last upload starts | 2.16 | Last download starts | 3.49 |
+| Commit | 2.48 | | |
+| Flush and exit | 2.78 | 512 MiB of buffered writes, lease, exit | 4.18 |
+
+The uploads take 1.7 s, against 1.26 s for raw PUTs with 1.6 times the bytes in flight. The probe could overlap the
+listing, for 0.25 s, but would then write into a prefix that may hold someone else's objects.
+
+The guess for export was that direct writes into a sparse file take the inode lock. Direct writes of 4 GiB took 3.9-4.3 s into a
+sparse file and 3.9-4.1 s into a preallocated one, and 3.5-4.3 s with 32 threads in place of 8. The device is the limit.
+
+The loopback store moves 27 to 39 Gbit/s, more than the disk and than most machines' links, so one size on it says little:
+
+| Share of raw throughput | Import | Export | Export against a direct write of the same size |
+|---|---|---|---|
+| 4 GiB, loopback | 43% | 21% | 1.32 times the time |
+| 16 GiB, loopback | 55% | 29% | 0.78 |
+| 4 GiB, 10 Gbit/s | 77% | 82% | 1.36 |
+
 ## Memory for each block
 
 A staged chunk takes about 300 bytes until its commit, which is 2.5 GB for a 2 TB import. Import now commits
