@@ -229,3 +229,79 @@ load average of 17, both passed at full scale. The takeover opened in 39 s, and 
 21 to 25 s.
 The two other 2 GB checkpoint crashes then passed at full scale too, as did the default scale on the emulator
 and on MinIO.
+
+## The fourth list of promises
+
+The list was drawn up from the brief, the README and `docs/`, without reading the implementation, and then
+compared with `docs/promises.md` and the tests. It has 50 promises. Those in bold had no test under the
+workload, and now have one. Files are in `tests/faults/`, without the prefix `test_`.
+
+| | Promise | Test |
+|---|---|---|
+| 1 | An acknowledged commit survives SIGKILL of DuckDB, the mount or both, and the loss of the cache | `crashes` |
+| 2 | Every later writer sees it, with intact indexes and constraints | `crashes`, `mixed_faults` |
+| 3 | A commit of unknown outcome appears whole or not at all | `crashes`, `store_faults` |
+| 4 | A sync waits through throttling and an outage | `store_faults` |
+| 5 | **After `--sync-timeout`, a commit fails, and the mount stays failed** | `health`, `file_syncs` |
+| 6 | **A directory sync publishes renames and closed files; an `O_SYNC` write is a sync** | `namespace_syncs` |
+| 7 | A write of 512 KiB is never published in part | `file_syncs` |
+| 8 | SIGTERM publishes all unsynced changes or none, and loses no commit | `file_syncs`, `writer_restarts` |
+| 9 | A writer whose flushes fail stops, and loses no sync | `writer_restarts` |
+| 10 | DuckDB before 2.0.1 is refused after a WAL replay, and publishes nothing | `writer_restarts` |
+| 11 | **So is a client of an unknown release, unless it is allowed** | `writer_restarts` |
+| 12 | A reader sees one completed sync, also in an 8,000-block checkpoint | `crashes` |
+| 13 | A snapshot is fixed for a query or a cursor | `long_snapshot`, and every answer |
+| 14 | A reader never goes backward | `reader_crashes`, `slow_opens` |
+| 15 | A damaged object gives an error, never wrong bytes | `damaged_objects` |
+| 16 | A full, damaged or shared cache causes no error | `cache_faults` |
+| 17 | A deleted, damaged or rolled-back manifest stops the mount | `damaged_objects` |
+| 18 | A request trails by at most 15 s, also after a pause, with throttling and with slow opens | `paused_readers`, `store_faults`, `slow_opens` |
+| 19 | **The bound holds while a reader waits for a checkpoint** | `python_readers` |
+| 20 | **After `idle_timeout`, a request gets the newest snapshot** | `python_readers` |
+| 21 | In an outage, a request gets the old snapshot or an error | `store_faults`, `long_snapshot` |
+| 22 | **An uncached read waits for `--sync-timeout`, fails, and works after the outage** | `read_errors` |
+| 23 | `latest` trails by at most 10 s, `refresh` not at all, and the status's staleness is an upper bound | `latest_link` |
+| 24 | `Cursor.staleness`, `max_staleness` and `min_version` are never wrong | `reported_staleness` |
+| 25 | After a takeover, every sync of an older writer fails, and its data never appears | `takeover` |
+| 26 | **That includes a sync with nothing to write** | `takeover` |
+| 27 | **An applied sync that overlaps a takeover succeeds, for up to 16 takeovers** | `takeover` |
+| 28 | A fenced mount rejects writes within 10 s | `file_syncs` |
+| 29 | One of several concurrent writers remains, and a busy writer can be replaced | `takeover` |
+| 30 | A process that outlives its mount cannot write into the next one | `writer_restarts` |
+| 31 | A writer refuses a store without atomic conditions | `space` |
+| 32 | A snapshot is readable for 30 minutes, also if its reader is cut off | `long_snapshot` |
+| 33 | No promise depends on a wall clock | `clocks` |
+| 34 | A dead or never closed snapshot stops protecting objects | `space` |
+| 35 | The bucket returns to 1.3 times the live bytes, and orphans are deleted | `space`, `takeover` |
+| 36 | A named snapshot never advances, and protects only its own objects | `space`, `restore_under_load` |
+| 37 | `export` copies one version; it, `verify`, `snapshot` and `gc` fence no one | `commands_under_load`, `space` |
+| 38 | `import` and `restore` publish one version or nothing, and fence only on request | `commands_under_load`, `restore_under_load` |
+| 39 | **`verify` names each damaged object and its ranges** | `damaged_objects` |
+| 40 | **`/health` fails when a mount is stale, fenced or failed; `unmount` refuses open files** | `health` |
+| 41 | **A shared mount outlives any reader, serves forked children, and `execute` survives its death** | `python_readers` |
+| 42 | **A reader writes only its lease, and never lists** | `python_readers` |
+| 43 | **Expired credentials act as an outage, and the credentials file is read again** | `expired_credentials` |
+| 44 | A forked child cannot use or close a `Writer` or a `Cursor` | `tests/e2e/` only |
+| 45 | `export` overwrites nothing, and names no incomplete file | `tests/e2e/` only |
+| 46 | `import` refuses a file that is open for writing, or is not a database | `tests/e2e/` only |
+| 47 | No call fails with `EINTR`, and a waiting read can be killed | `tests/e2e/` only |
+| 48 | Each credential provider is refreshed before expiry | `tests/e2e/` only |
+| 49 | Format version 1 stays readable | `tests/e2e/` only |
+| 50 | `--memory-limit` bounds a mount's caches and buffers | Measured in `docs/scale.md`; this suite asserts nothing |
+
+Promises 7, 17, 24, 28, 31 and 34 are checked with file operations, a one-table workload or a stopped
+ingest, and not during the Zinfandel ingest.
+
+**Controls.** Each of these changes to a new test made it fail on the intended assertion: no `O_SYNC`, no
+directory sync, a reader that never becomes idle, and `cursor().execute` in place of `execute`. The test of
+promise 19 lowers two constants of the package, whose names it takes from the end-to-end tests, because a real
+wait of over 15 s needs a WAL of 400 MiB. Its requests waited for up to 15.4 s, and none was stale.
+
+**Errors in the new tests.** Two failed before their first fault, because their helper module was not on
+`PYTHONPATH`. The first version of the shared mount test passed, but kept a request blocked with a
+`memory_limit` of 32 MiB, and its control failed with DuckDB's `OutOfMemoryException` instead of an I/O error.
+It now reads a column that no earlier request has read, and requires that this request is blocked.
+
+**Review of the change to `test_slow_opens.py`** (`994397b`), by someone who did not write it. The intervals
+are sorted by their start, so a lower bound on the first start implies the same bound on the last. The new
+assertion is stricter, and the workload and the timing are unchanged.

@@ -70,7 +70,7 @@ class Cluster:
         stream = self.cleanup.enter_context((self.directory / f"{name}.jsonl").open("x"))
         return HistoryWriter(stream, name)
 
-    def start_mount(self, name, *options, writer=False, environment=None, cache_directory=None):
+    def start_mount(self, name, *options, writer=False, environment=None, **mount_arguments):
         """Starts a mount whose requests belong to the store client `name`.
 
         `options` have the form --NAME=VALUE, and replace the `mount_options` of the same name.
@@ -86,10 +86,11 @@ class Cluster:
                 mountpoint,
                 writer=writer,
                 environment=self.store.get_environment(name) | (environment or {}),
-                cache_directory=cache_directory,
                 options=list(options_by_name.values()),
+                **mount_arguments,
             )
-            record.update(mountpoint=str(mountpoint), mount_pid=mount.process.pid)
+            pid = 1 if mount_arguments.get("is_pid_isolated") else mount.process.pid
+            record.update(mountpoint=str(mountpoint), mount_pid=pid)
         self.mounts.append(mount)
         return self.cleanup.enter_context(mount)
 

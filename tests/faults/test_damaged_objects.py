@@ -1,12 +1,15 @@
 """Damaged, missing and replaced objects give errors, never wrong answers or further loss."""
 
+import errno
+import json
+import os
 import time
 
 import pytest
 
-from e2e.commands import flip_bits
+from e2e.commands import flip_bits, invert_byte
 from e2e.support import wait_until
-from faults.block_file import BlockFile
+from faults.block_file import BLOCK_BYTES, BlockFile
 from faults.held_snapshot import HeldSnapshot
 from testkit.mount import run_pailfs
 from zinfandel.history import select_successes
@@ -124,4 +127,32 @@ def test_damaged_lease_still_protects_its_snapshot(cluster):
         cluster.wait_for_progress(ingest, commit_count=25)
         run_pailfs("gc", cluster.url, environment=cluster.store.get_environment("gc"))
         assert held.read_all_data()
+    cluster.check_promises()
+
+
+def test_verify_names_exactly_the_unreadable_range_during_ingest(cluster):
+    ingest = cluster.start_writer("ingest", "--commit-interval=0.2")
+    readers = cluster.start_readers()
+    archive = BlockFile(ingest.mount.latest / "archive.bin", block_count=28)
+    sizes = cluster.list_data_objects()
+    key = max(sizes, key=sizes.get)
+    invert_byte(cluster.store, key, sizes[key] // 2)
+    environment = cluster.store.get_environment("operator")
+    result = run_pailfs("verify", cluster.url, "--json", environment=environment)
+    assert result.returncode == 1
+    [damaged] = json.loads(result.stdout)["damaged_objects"]
+    [affected] = damaged["affected_ranges"]
+    assert (f"volume/{damaged['key']}", affected["file"]) == (key, "archive.bin")
+    start, end = affected["start"], affected["end"]
+    assert end - start <= BLOCK_BYTES
+
+    with (cluster.start_mount("inspector").latest / "archive.bin").open("rb") as stream:
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            os.pread(stream.fileno(), end - start, start)
+        content = os.pread(stream.fileno(), start, 0) + os.pread(stream.fileno(), sizes[key], end)
+    is_equal = content == archive.content[:start] + archive.content[end:]
+    assert is_equal
+    invert_byte(cluster.store, key, sizes[key] // 2)
+    cluster.run_command("verify", cluster.url)
+    cluster.wait_for_progress(ingest, readers)
     cluster.check_promises()

@@ -1,5 +1,7 @@
 """A new writer opens while an older one is frozen, busy, or opening too."""
 
+import errno
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -111,4 +113,40 @@ def test_takeover_from_a_writer_that_never_pauses(cluster):
         old.expect_fenced()
         old_name, old = name, new
     cluster.wait_for_progress(old, readers)
+    cluster.check_promises()
+
+
+def test_sync_with_nothing_to_write_fails_after_a_takeover(cluster):
+    """The old mount gets late replies, so no earlier request can tell it about the takeover."""
+    old = cluster.start_writer("old", "--commit-interval=0.2")
+    readers = cluster.start_readers()
+    cluster.stop_processes(old.process)
+    with (old.mount.latest / "empty").open("wb", buffering=0) as stream:
+        os.fsync(stream.fileno())
+        cluster.store.add_rule("delay_response", client="old", delay_ms=4000)
+        mount = cluster.start_mount("new", writer=True)
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            os.fsync(stream.fileno())
+    cluster.wait_for_progress(cluster.start_writer("new", mount=mount), readers)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize(("takeover_count", "exit_status"), [(16, 0), (17, 1)])
+def test_applied_sync_whose_reply_is_lost_during_takeovers(cluster, takeover_count, exit_status):
+    """The commit succeeds as long as the manifest lists its writer, and is visible either way."""
+    mount = cluster.start_mount("old", "--maintenance-interval=1h", writer=True)
+    old = cluster.start_stepped_writer("old", "commit", mount, "--batch-size=10")
+    readers, expected_commit = cluster.start_readers(), cluster.get_last_commit() + 1
+    filters = {"client": "old", "key_contains": "manifest"}
+    rule = cluster.store.add_rule("apply_then_drop", **filters, method="PUT", count=1)
+    with cluster.store.add_rule("black_hole", **filters):
+        old.resume_process()
+        rule.wait_until_completed()
+        cluster.store.set_network(client="intermediate", latency_ms=(0, 0))
+        for _ in range(takeover_count - 1):
+            cluster.start_mount("intermediate", writer=True).kill()
+        new = cluster.start_writer("new")
+        assert new.process.wait_for_record("open")["commit_number"] == expected_commit
+    assert old.process.process.wait(60) == exit_status
+    cluster.wait_for_progress(new, readers)
     cluster.check_promises()

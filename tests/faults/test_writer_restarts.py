@@ -109,3 +109,26 @@ def test_writer_whose_flushes_fail_stops_and_loses_no_sync(cluster):
         content = [os.pread(stream.fileno(), 1, index * BLOCK_BYTES) for index in range(sync_count)]
     assert content == [b"x"] * sync_count
     cluster.check_promises()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace requires root")
+def test_unidentified_duckdb_is_refused_after_a_wal_replay_unless_allowed(cluster):
+    """The mounts have their own PID namespace, as in a sidecar container."""
+    ingest = cluster.start_writer("crashed", "--commit-interval=0.3", "--checkpoint-every=0")
+    readers = cluster.start_readers()
+    cluster.wait_for_progress(ingest, readers)
+    ingest.mount.kill()
+
+    mount = cluster.start_mount("refused", writer=True, is_pid_isolated=True)
+    version = mount.get_status()["version"]
+    refused = cluster.start_writer("refused", mount=mount)
+    assert refused.process.process.wait(60) != 0
+    assert not select_successes(refused.process.read_records(), "commit")
+    assert "release cannot be read" in mount.get_status()["error"]
+    assert cluster.get_volume_status()["version"] == version
+
+    option = "--allow-unidentified-duckdb"
+    mount = cluster.start_mount("allowed", option, writer=True, is_pid_isolated=True)
+    ingest = cluster.start_writer("allowed", FAST_INGEST, mount=mount)
+    cluster.wait_for_progress(ingest, readers, commit_count=4)
+    cluster.check_promises()
