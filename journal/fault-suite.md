@@ -305,3 +305,23 @@ It now reads a column that no earlier request has read, and requires that this r
 **Review of the change to `test_slow_opens.py`** (`994397b`), by someone who did not write it. The intervals
 are sorted by their start, so a lower bound on the first start implies the same bound on the last. The new
 assertion is stricter, and the workload and the timing are unchanged.
+
+## The run of the fourth list
+
+The product was that of commit `2b26337`, with the tests of the fourth list added. Each row ran once, and the
+rows overlapped on 32 cores, at a load average of up to 53. No test failed, and no history had a violation.
+
+| Store | Scale | Tests | Acknowledged commits | Answers | Failed requests |
+|---|---|---|---|---|---|
+| Emulator | Default | All 125, in 243 s | 2,811 | 5,292 | 146 |
+| MinIO | Default | All 125, in 267 s | 2,783 | 5,495 | 145 |
+| Emulator | Full | All 125, in four groups | 3,428 | 8,117 | 147 |
+| MinIO | Full | The two 30-minute holds | 732 | 1,626 | 0 |
+| Emulator | Default | `test_mixed_faults.py`, seeds 3 to 34 | 3,373 | 5,715 | 0 |
+
+- Of the 125 tests, 37 test the checker, and those that need a feature of the emulator use it in both runs.
+  The counts omit the negative controls, which cause violations on purpose.
+- Every failed request fell in a recorded fault: damaged or missing objects, a damaged manifest, or a killed mount.
+- The full scale includes the two 30-minute holds (32 minutes), the three crashes of a 2 GB checkpoint, and the
+  two frozen writers. The 2 GB tests were not run on MinIO.
+- `pailfs-simulation --seed-count 20000` passed all seeds, in 40 s.
