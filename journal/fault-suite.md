@@ -287,7 +287,7 @@ workload, and now have one. Files are in `tests/faults/`, without the prefix `te
 | 47 | No call fails with `EINTR`, and a waiting read can be killed | `tests/e2e/` only |
 | 48 | Each credential provider is refreshed before expiry | `tests/e2e/` only |
 | 49 | Format version 1 stays readable | `tests/e2e/` only |
-| 50 | `--memory-limit` bounds a mount's caches and buffers | Measured in `docs/scale.md`; this suite asserts nothing |
+| 50 | `--memory-limit` bounds a mount's caches and buffers | Measured in `docs/performance.md`; this suite asserts nothing |
 
 Promises 7, 17, 24, 28, 31 and 34 are checked with file operations, a one-table workload or a stopped
 ingest, and not during the Zinfandel ingest.
@@ -302,7 +302,7 @@ wait of over 15 s needs a WAL of 400 MiB. Its requests waited for up to 15.4 s, 
 `memory_limit` of 32 MiB, and its control failed with DuckDB's `OutOfMemoryException` instead of an I/O error.
 It now reads a column that no earlier request has read, and requires that this request is blocked.
 
-**Review of the change to `test_slow_opens.py`** (`994397b`), by someone who did not write it. The intervals
+**A separate review of the change to `test_slow_opens.py`** (`994397b`). The intervals
 are sorted by their start, so a lower bound on the first start implies the same bound on the last. The new
 assertion is stricter, and the workload and the timing are unchanged.
 
