@@ -165,7 +165,7 @@ for up to 9 minutes. None failed or was stale.
 On commit `583563d`, both cases of `test_long_snapshot.py` passed at full scale, on the emulator and on
 MinIO, in 31 minutes each: the connected reader, and the reader that is cut off for 20 minutes.
 
-`LARGE_WORKLOAD_MIX` was reviewed by someone who did not write it. It keeps the bytes that full scans
+`LARGE_WORKLOAD_MIX` had a separate review. It keeps the bytes that full scans
 read each second the same at both scales, changes nothing at the default scale, and loosens no check.
 
 ## The third list of promises
