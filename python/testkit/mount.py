@@ -37,8 +37,8 @@ class Mount:
 
     `environment` is added to this process's variables. `options` are further command-line
     arguments. With `is_pid_isolated`, which requires root, the mount has its own PID namespace,
-    and cannot be paused. The log is `<mountpoint>.log`, and the default cache is
-    `<mountpoint>.cache`.
+    and cannot be paused. `pid` is the mount's process id in its own namespace, as its status
+    reports it. The log is `<mountpoint>.log`, and the default cache is `<mountpoint>.cache`.
     """
 
     def __init__(
@@ -72,17 +72,18 @@ class Mount:
                 stderr=log_file,
                 start_new_session=True,
             )
+        self.pid = 1 if is_pid_isolated else self.process.pid
         try:
-            self._wait_until_ready(1 if is_pid_isolated else self.process.pid)
+            self._wait_until_ready()
         except BaseException:
             self.close()
             raise
 
-    def _wait_until_ready(self, pid: int) -> None:
+    def _wait_until_ready(self) -> None:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while self.process.poll() is None and time.monotonic() < deadline:
             try:
-                if self.get_status()["pid"] == pid:
+                if self.get_status()["pid"] == self.pid:
                     return
             except OSError:
                 pass

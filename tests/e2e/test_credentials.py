@@ -1,19 +1,24 @@
 """Every credential provider, against loopback mocks: loading, refreshing and error messages."""
 
-import hashlib
 import json
-import shlex
-import sys
 import time
 
 import pytest
 
-from e2e.aws_mocks import IDENTITY_TOKEN, MockServer, TokenService, format_time
 from e2e.support import wait_until, write_file
+from testkit.aws_home import (
+    PROVIDER_CONFIGURATORS,
+    SOURCE_SECRET_KEY,
+    AwsHome,
+    configure_assumed_role,
+    configure_container,
+    configure_instance_role,
+    configure_sso,
+    configure_web_identity,
+)
 from testkit.mount import Mount, run_pailfs
 from testkit.store_processes import ACCESS_KEY, SECRET_KEY
 
-ROLE_ARN = "arn:aws:iam::123456789012:role/pailfs"
 STATIC_KEYS = f"aws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {SECRET_KEY}\n"
 
 
@@ -25,25 +30,12 @@ def select_emulator():
         yield
 
 
-class AwsEnvironment:
-    """A home directory without keys, in which every AWS service is a loopback mock."""
+class AwsEnvironment(AwsHome):
+    """An `AwsHome` whose variables are set in this process."""
 
     def __init__(self, store, cleanup, monkeypatch, home):
-        self.home, self.monkeypatch, self.url = home, monkeypatch, store.get_url()
-        self.cleanup = cleanup
-        self.tokens = TokenService(store.get_endpoint(), lifetime_seconds=3600)
-        self.provider = cleanup.enter_context(MockServer(self.tokens.handle_provider_request))
-        self.proxy = cleanup.enter_context(MockServer(self.tokens.handle_store_request))
-        for service in ("STS", "SSO", "SSO_OIDC"):
-            monkeypatch.setenv(f"AWS_ENDPOINT_URL_{service}", self.provider.endpoint)
-        self.set_variables(
-            HOME=home,
-            PAILFS_LOG="trace",
-            # A request that ignores its endpoint override ends at a closed loopback port.
-            HTTPS_PROXY="http://127.0.0.1:0",
-            AWS_ENDPOINT_URL=self.proxy.endpoint,
-            AWS_EC2_METADATA_SERVICE_ENDPOINT=self.provider.endpoint,
-        )
+        self.monkeypatch, self.url, self.cleanup = monkeypatch, store.get_url(), cleanup
+        super().__init__(home, store.get_endpoint(), cleanup)
         for name in ("ACCESS_KEY_ID", "SECRET_ACCESS_KEY", "CONFIG_FILE"):
             monkeypatch.delenv(f"AWS_{name}")
         monkeypatch.delenv("AWS_SHARED_CREDENTIALS_FILE")
@@ -51,12 +43,6 @@ class AwsEnvironment:
     def set_variables(self, **variables):
         for name, value in variables.items():
             self.monkeypatch.setenv(name, str(value))
-
-    def write_file(self, name, text):
-        path = self.home / ".aws" / name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(text)
-        return path
 
     def start_writer(self):
         return self.cleanup.enter_context(Mount(self.url, self.home / "writer", writer=True))
@@ -69,8 +55,7 @@ class AwsEnvironment:
         return result.stderr
 
     def assert_no_secret(self, text):
-        for secret in (SECRET_KEY, IDENTITY_TOKEN, "password-9c1", *self.tokens.expiry_by_token):
-            assert secret not in text
+        assert self.find_secrets(text) == []
 
 
 @pytest.fixture
@@ -78,63 +63,7 @@ def aws(store, cleanup, monkeypatch, tmp_path):
     return AwsEnvironment(store, cleanup, monkeypatch, tmp_path)
 
 
-def configure_assumed_role(aws, source_key="source-key"):
-    aws.write_file("config", f"[default]\nrole_arn = {ROLE_ARN}\nsource_profile = source\n")
-    keys = f"aws_access_key_id = {source_key}\naws_secret_access_key = password-9c1\n"
-    aws.write_file("credentials", f"[source]\n{keys}")
-
-
-def configure_web_identity(aws):
-    token_path = aws.write_file("web-identity", IDENTITY_TOKEN)
-    aws.set_variables(AWS_WEB_IDENTITY_TOKEN_FILE=token_path, AWS_ROLE_ARN=ROLE_ARN)
-
-
-def configure_sso(aws, lifetime_seconds=3600):
-    aws.write_file(
-        "config",
-        "[default]\nsso_session = team\nsso_account_id = 123456789012\nsso_role_name = pailfs\n"
-        f"[sso-session team]\nsso_region = us-east-1\nsso_start_url = {aws.provider.endpoint}\n",
-    )
-    expiry = format_time(time.time() + lifetime_seconds)
-    token = json.dumps({"accessToken": IDENTITY_TOKEN, "expiresAt": expiry})
-    aws.write_file(f"sso/cache/{hashlib.sha1(b'team').hexdigest()}.json", token)
-
-
-def configure_process(aws):
-    script_path = aws.write_file(
-        "process.py",
-        f"""import http.client
-connection = http.client.HTTPConnection("127.0.0.1", {aws.provider.server_port})
-connection.request("GET", "/process", headers={{"authorization": "{IDENTITY_TOKEN}"}})
-print(connection.getresponse().read().decode())""",
-    )
-    command = shlex.join([sys.executable, str(script_path)])
-    aws.write_file("config", f"[default]\ncredential_process = {command}\n")
-
-
-def configure_container(aws):
-    aws.set_variables(
-        AWS_CONTAINER_CREDENTIALS_FULL_URI=f"{aws.provider.endpoint}/container",
-        AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE=aws.write_file("container", IDENTITY_TOKEN),
-    )
-
-
-def configure_instance_role(aws):
-    """Enables the provider. AWS_EC2_METADATA_SERVICE_ENDPOINT is the loopback mock."""
-    aws.set_variables(AWS_EC2_METADATA_DISABLED="false")
-
-
-@pytest.mark.parametrize(
-    "configure",
-    [
-        configure_assumed_role,
-        configure_web_identity,
-        configure_sso,
-        configure_process,
-        configure_container,
-        configure_instance_role,
-    ],
-)
+@pytest.mark.parametrize("configure", PROVIDER_CONFIGURATORS)
 def test_provider_is_refreshed_before_expiry(aws, configure):
     configure(aws)
     aws.tokens.lifetime_seconds = 16
@@ -237,14 +166,18 @@ def test_session_token_with_a_line_break(aws):
     aws.set_variables(
         AWS_ACCESS_KEY_ID=ACCESS_KEY,
         AWS_SECRET_ACCESS_KEY=SECRET_KEY,
-        AWS_SESSION_TOKEN="password-9c1\nrest",
+        AWS_SESSION_TOKEN=f"{SOURCE_SECRET_KEY}\nrest",
     )
     aws.expect_error("invalid credentials")
 
 
 @pytest.mark.parametrize(
     "endpoint",
-    ["http://user:password-9c1@127.0.0.1:0", "user:password-9c1@127.0.0.1:0", "127.0.0.1:0"],
+    [
+        f"http://user:{SOURCE_SECRET_KEY}@127.0.0.1:0",
+        f"user:{SOURCE_SECRET_KEY}@127.0.0.1:0",
+        "127.0.0.1:0",
+    ],
 )
 def test_invalid_endpoint(aws, endpoint):
     aws.set_variables(AWS_ENDPOINT_URL=endpoint)
@@ -253,5 +186,5 @@ def test_invalid_endpoint(aws, endpoint):
 
 def test_password_in_a_provider_endpoint_is_not_quoted(aws):
     configure_web_identity(aws)
-    aws.set_variables(AWS_ENDPOINT_URL_STS="http://user:password-9c1@127.0.0.1:0")
+    aws.set_variables(AWS_ENDPOINT_URL_STS=f"http://user:{SOURCE_SECRET_KEY}@127.0.0.1:0")
     aws.expect_error("cannot load the credentials")

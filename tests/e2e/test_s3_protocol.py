@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from e2e.aws_mocks import MockServer, build_s3_error, forward_request
 from e2e.support import wait_until, write_file
+from testkit.aws_mocks import MockServer, build_s3_error, forward_request
 from testkit.mount import Mount, run_pailfs
 from testkit.store import Store
 

@@ -89,8 +89,7 @@ class Cluster:
                 options=list(options_by_name.values()),
                 **mount_arguments,
             )
-            pid = 1 if mount_arguments.get("is_pid_isolated") else mount.process.pid
-            record.update(mountpoint=str(mountpoint), mount_pid=pid)
+            record.update(mountpoint=str(mountpoint), mount_pid=mount.pid)
         self.mounts.append(mount)
         return self.cleanup.enter_context(mount)
 

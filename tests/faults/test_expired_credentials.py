@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from e2e.aws_mocks import MockServer, TokenService
+from testkit.aws_mocks import MockServer, TokenService
 
 EXPIRED_SECONDS = 6
 
