@@ -137,7 +137,24 @@ the first open would tell them earlier, but would also refuse `cp` and databases
 
 A review found two more cases. The documented systemd unit runs as its own user, and cannot read a client's
 `/proc` entry either, so its recipe has the option. And only libraries with `duckdb` in their path were searched,
-which misses one that links DuckDB statically; all are searched now. No test has such a library.
+which misses one that links DuckDB statically; all are searched now. A test loads 2.0.0 from `libanalytics.so`.
 
-`fsync_mode='NONE'` stays unchecked. The only request left to check is the close, which also comes from an
-exiting process, whose mappings are already gone: a killed 2.0.1 client would fail the mount.
+### A client that never syncs
+
+`fsync_mode='NONE'` was unchecked at first. I had taken the close for the only request left to check, and
+it also comes from an exiting process, whose mappings are already gone: a killed 2.0.1 client would fail the mount.
+
+2.0.0 and 2.0.1 have the setting; 1.4.0, 1.4.5, 1.5.0 and 1.5.6 do not. With 2.0.0 the loss reproduced
+on a mount in 3 of 3 cases: an automatic checkpoint after a small commit or a bulk insert, published by a sync
+of an unrelated file, and one published by DuckDB itself after `SET fsync_mode = 'STANDARD'`. That sync was
+checked, and passed: the checkpoint had unlinked the WAL, which looks like a WAL that was never replayed.
+
+| Option | Result |
+|---|---|
+| Identify the client at the replaying open, and refuse each publication | Not built. The verdict must outlive the handle, and close, directory sync and unmount each need a check |
+| Refuse the replaying open | Not built. The mount does not know yet whether DuckDB will discard the WAL, and a client that only reads is harmless |
+| Refuse the first write to the database or its WAL | **Chosen.** Nothing is written, so no publication needs a check and no marker exists |
+
+The kernel does not let a thread exit while the mount holds its write request, even after `SIGKILL`, so
+`/proc` shows its mappings, as at a sync. The search still runs once for each recovery: concurrent first writes
+share it, and the first sync reuses it. 1.x is still refused at its first sync, the only request that identifies it.

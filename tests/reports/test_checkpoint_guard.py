@@ -4,12 +4,20 @@ https://github.com/duckdb/duckdb/pull/23848
 """
 
 import os
+import shutil
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from e2e.support import write_file
-from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
+from reports.sql_client import (
+    DATABASE_NAME,
+    DUCKDB_1_5,
+    DUCKDB_2_0_0,
+    QueryError,
+    get_package_directory,
+)
 
 WAL_NAME = f"{DATABASE_NAME}.wal"
 CREATE_TABLES = """
@@ -24,6 +32,8 @@ NO_INDEX = f"{CREATE_TABLES}; CHECKPOINT; {INSERT_ROW}"
 # The catalog then spans several metadata slots before the entry of the index.
 LARGE_CATALOG = "; ".join(f"CREATE VIEW view_{n} AS SELECT '{'x' * 3000}'" for n in range(9))
 AUTOMATIC_CHECKPOINT = "SET checkpoint_threshold = '1KB'; INSERT INTO other FROM range(1000)"
+# The first write of this commit is a whole block, which the mount can acknowledge before it copies.
+BULK_INSERT = "SET checkpoint_threshold = '1KB'; INSERT INTO other FROM range(1_000_000)"
 LOOKUP = "SELECT id FROM items WHERE code = 100_000"
 
 
@@ -76,6 +86,62 @@ def test_takeover_by_an_affected_release_loses_no_index_entry(
     _, writer = start_writer("repaired", packages=packages)
     writer.run_query(f"{AUTOMATIC_CHECKPOINT}; CHECKPOINT")
     assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        AUTOMATIC_CHECKPOINT,
+        BULK_INSERT,
+        f"{AUTOMATIC_CHECKPOINT}; SET fsync_mode = 'STANDARD'; INSERT INTO other VALUES (1)",
+    ],
+    ids=["commit", "bulk_insert", "later_sync"],
+)
+def test_duckdb_2_0_0_without_syncs_loses_no_index_entry(start_writer, inspect_bucket, query):
+    crash_after_query(start_writer("old", packages=DUCKDB_2_0_0)[1], INDEX_IN_CHECKPOINT)
+    mount, writer = start_writer("new", packages=DUCKDB_2_0_0, fsync_mode="NONE")
+    sizes = {path: path.stat().st_size for path in mount.latest.iterdir()}
+    with suppress(QueryError):
+        writer.run_query(query)
+    writer.terminate_abruptly()
+    with suppress(OSError):
+        write_file(mount.latest / "unrelated", b"Its sync publishes all closed files.")
+    assert inspect_bucket(lambda reader: reader.run_query(LOOKUP)) == [(100_000,)]
+    assert "the client is DuckDB 2.0.0" in mount.get_status()["error"]
+    assert {path: path.stat().st_size for path in sizes} == sizes
+
+
+@pytest.mark.parametrize(
+    ("packages", "setup_query"),
+    [(DUCKDB_2_0_0, NO_INDEX), (None, INDEX_IN_CHECKPOINT)],
+    ids=["2.0.0_without_index", "default_duckdb"],
+)
+def test_unmount_publishes_the_safe_checkpoint_of_a_killed_client_without_syncs(
+    start_writer, inspect_bucket, packages, setup_query
+):
+    crash_after_query(start_writer("old", packages=packages)[1], setup_query)
+    mount, writer = start_writer("new", packages=packages, fsync_mode="NONE")
+    crash_after_query(writer, AUTOMATIC_CHECKPOINT)
+    mount.unmount()
+    query = f"SELECT ({LOOKUP}), count(*) FROM other"
+    assert inspect_bucket(lambda reader: reader.run_query(query)) == [(100_000, 1000)]
+
+
+def test_library_with_another_file_name_is_recognized(start_writer, tmp_path):
+    """/proc shows the target of a link, as if DuckDB 2.0.0 were linked into `libanalytics.so`."""
+    package_directory = tmp_path / "packages"
+    package_directory.mkdir()
+    for path in get_package_directory(DUCKDB_2_0_0).iterdir():
+        target = shutil.copy(path, tmp_path / "libanalytics.so") if path.suffix == ".so" else path
+        (package_directory / path.name).symlink_to(target)
+    crash_after_query(start_writer("old", packages=DUCKDB_2_0_0)[1], INDEX_IN_CHECKPOINT)
+    mount, writer = start_writer("new", packages=package_directory)
+    mappings = Path(f"/proc/{writer.pid}/maps").read_text()
+    assert "libanalytics.so" in mappings
+    assert "_duckdb" not in mappings
+    with pytest.raises(QueryError):
+        writer.run_query(AUTOMATIC_CHECKPOINT)
+    assert "the client is DuckDB 2.0.0" in mount.get_status()["error"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")

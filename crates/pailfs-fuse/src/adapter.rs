@@ -305,7 +305,7 @@ impl Filesystem for Adapter {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -319,6 +319,7 @@ impl Filesystem for Adapter {
         let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::SYNC);
         let length = data.len() as u32;
         if !is_synchronous
+            && !self.get_mount().replays.is_release_unchecked(handle)
             && let Ok(Handle::Writable(file)) = self.get_mount().get_handle(handle)
             && let Some(slot) = file.try_reserve_write(offset, data.len())
         {
@@ -328,10 +329,11 @@ impl Filesystem for Adapter {
             slot.fill(Bytes::copy_from_slice(data));
             return self.busy_poller.wait_for_next_write();
         }
-        let data = Bytes::copy_from_slice(data);
+        let (data, thread_id) = (Bytes::copy_from_slice(data), request.pid());
         self.run_request(|mount| async move {
             let result = async {
                 let file = mount.get_handle(handle)?;
+                mount.check_write(handle, thread_id).await?;
                 file.write_at(offset, data).await?;
                 if is_synchronous {
                     file.sync().await?;

@@ -1,9 +1,10 @@
 //! Stops DuckDB 1.4 to 2.0.0 before it can write a checkpoint that loses index entries.
 //!
 //! Those releases buffer a replayed WAL's changes to a `CREATE INDEX` index, and can write the
-//! next checkpoint without them. Every checkpoint syncs before it writes its header, so the first
-//! sync after a replay decides. A refusal fails the writer, because the WAL may already end in a
-//! checkpoint marker that must not be published. See journal/duckdb-versions.md.
+//! next checkpoint without them. 2.0.0 can be configured never to sync, so it is refused at its
+//! first write after a replay. 1.x is recognized only by its first sync, which precedes the header
+//! of every checkpoint. A refusal fails the writer, because the WAL may then end in a checkpoint
+//! marker that must not be published. See journal/duckdb-versions.md.
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use pailfs_engine::Error;
 use pailfs_vfs::WritableDirectory;
 use pailfs_vfs::duckdb::{WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_database_header};
 
-use crate::duckdb_release::identify_affected_release;
+use crate::duckdb_release::is_duckdb_2_0_0;
 use crate::error::FuseResult;
 use crate::wal_replay::WriteHandle;
 use crate::{Mount, Role};
@@ -22,23 +23,46 @@ use crate::{Mount, Role};
 const WAL_SEARCH_BYTES: usize = 1 << 20;
 
 impl Mount {
-    /// Fails the writer if a DuckDB that may be affected syncs after a replay that can involve an
-    /// index.
+    /// Fails the writer if DuckDB 2.0.0, or a client of an unknown release, writes after a replay
+    /// that can involve an index. The kernel keeps `thread_id` alive until the request is answered.
+    pub(crate) async fn check_write(&self, number: FileHandle, thread_id: u32) -> FuseResult<()> {
+        let Some((_, database)) = self.replays.find_replay(number) else { return Ok(()) };
+        let check = || self.refuse_if_affected(&database, self.describe_unsafe_client(thread_id));
+        database.release_check.get_or_try_init(check).await.copied()
+    }
+
+    /// Like [`Self::check_write`], and also refuses DuckDB 1.x. It calls only `fsync`, and 2.0 only
+    /// `fdatasync`.
     pub(crate) async fn check_sync(
         &self,
         number: FileHandle,
         is_data_only: bool,
         thread_id: u32,
     ) -> FuseResult<()> {
-        let (Role::Writer(directory), Some((database_number, mut database))) =
-            (self.get_role(), self.replays.find_replay(number))
-        else {
+        let Some((database_number, database)) = self.replays.find_replay(number) else {
             return Ok(());
         };
+        if is_data_only {
+            self.check_write(number, thread_id).await?;
+        } else {
+            self.refuse_if_affected(&database, async { Some(describe_release("1.x")) }).await?;
+        }
+        self.replays.clear_replay(database_number);
+        Ok(())
+    }
+
+    /// Fails the writer if `describe_client` has a result and the replay can involve an index.
+    async fn refuse_if_affected(
+        &self,
+        database: &WriteHandle,
+        describe_client: impl Future<Output = Option<String>>,
+    ) -> FuseResult<()> {
+        let Role::Writer(directory) = self.get_role() else { return Ok(()) };
+        let mut database = database.clone();
         // DuckDB unlinks a WAL that the last checkpoint covers, and does not replay it.
         database.replayed_wals.retain(|wal| directory.find_name(wal.id).is_some());
         if !database.replayed_wals.is_empty()
-            && let Some(description) = self.describe_unsafe_client(is_data_only, thread_id).await
+            && let Some(description) = describe_client.await
             && find_secondary_index(directory, &database).await != Some(false)
         {
             let error = Error::InvalidArgument(format!(
@@ -49,17 +73,13 @@ impl Mount {
             ));
             return Err(pailfs_vfs::Error::from(directory.get_writer().fail(error)).into());
         }
-        self.replays.clear_replay(database_number);
         Ok(())
     }
 
-    /// Returns the client's release and the remedy, unless it is known to keep index entries.
-    async fn describe_unsafe_client(&self, is_data_only: bool, thread_id: u32) -> Option<String> {
-        match identify_affected_release(is_data_only, thread_id).await {
-            Ok(release) => Some(format!(
-                "the client is DuckDB {}; mount again, and run CHECKPOINT with DuckDB 2.0.1 or later",
-                release?
-            )),
+    /// Returns the client's release and the remedy, if it is or may be DuckDB 2.0.0.
+    async fn describe_unsafe_client(&self, thread_id: u32) -> Option<String> {
+        match is_duckdb_2_0_0(thread_id).await {
+            Ok(is_affected) => is_affected.then(|| describe_release("2.0.0")),
             Err(_) if self.config.allow_unidentified_duckdb => None,
             Err(error) => Some(format!(
                 "the client's release cannot be read from /proc/{thread_id}: {error}; mount again \
@@ -68,6 +88,12 @@ impl Mount {
             )),
         }
     }
+}
+
+fn describe_release(release: &str) -> String {
+    format!(
+        "the client is DuckDB {release}; mount again, and run CHECKPOINT with DuckDB 2.0.1 or later"
+    )
 }
 
 /// Whether the catalog or a replayed WAL has a `CREATE INDEX` index, or `None` if that is unknown.

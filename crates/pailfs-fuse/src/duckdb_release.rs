@@ -12,21 +12,13 @@ use tokio::task::spawn_blocking;
 const DUCKDB_2_0_0_SOURCE_ID: &[u8] = b"d54cbbe3df\0";
 const SEARCH_BUFFER_BYTES: usize = 1 << 20;
 
-/// Returns the release that sends a sync, if it can lose index entries. DuckDB 1.x calls only
-/// `fsync`, and 2.0 only `fdatasync`. Fails if the release is unknown.
-pub(crate) async fn identify_affected_release(
-    is_data_only: bool,
-    thread_id: u32,
-) -> io::Result<Option<&'static str>> {
-    if !is_data_only {
-        return Ok(Some("1.x"));
-    }
-    Ok(spawn_blocking(move || is_duckdb_2_0_0(thread_id)).await??.then_some("2.0.0"))
-}
-
 /// 2.0.0 and 2.0.1 send the same requests, so only the code that the client has loaded differs.
 /// Fails if `/proc` does not show that code, or if DuckDB's library has been replaced since.
-fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
+pub(crate) async fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
+    spawn_blocking(move || search_loaded_code(thread_id, DUCKDB_2_0_0_SOURCE_ID)).await?
+}
+
+fn search_loaded_code(thread_id: u32, source_id: &[u8]) -> io::Result<bool> {
     let process = Path::new("/proc").join(thread_id.to_string());
     let mappings = fs::read(process.join("maps"))?;
     let mappings = String::from_utf8_lossy(&mappings);
@@ -35,10 +27,10 @@ fn is_duckdb_2_0_0(thread_id: u32) -> io::Result<bool> {
         .lines()
         .filter_map(|line| Some(line.split_once(" r-xp ")?.1.split_once('/')?.1))
         .collect();
-    let mut result = contains_bytes(&process.join("exe"), DUCKDB_2_0_0_SOURCE_ID);
+    let mut result = contains_bytes(&process.join("exe"), source_id);
     for library in libraries {
         let is_duckdb = library.rsplit('/').next().is_some_and(|name| name.contains("duckdb"));
-        match contains_bytes(&process.join("root").join(library), DUCKDB_2_0_0_SOURCE_ID) {
+        match contains_bytes(&process.join("root").join(library), source_id) {
             Ok(true) => return Ok(true),
             Err(error) if is_duckdb && matches!(result, Ok(false)) => result = Err(error),
             _ => {}

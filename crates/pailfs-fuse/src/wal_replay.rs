@@ -3,12 +3,14 @@
 //! DuckDB opens the database for writing, and then its WAL for reading, on one thread.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use fuser::FileHandle;
 use pailfs_engine::FileId;
 use pailfs_vfs::FileRecord;
 use pailfs_vfs::duckdb::is_wal_of;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 /// Who opens a file, and how.
 #[derive(Clone, Copy)]
@@ -27,6 +29,8 @@ pub(crate) struct WriteHandle {
     /// The WALs that the opener has read since [`ReplayTracker::clear_replay`], with their sizes at
     /// that time.
     pub replayed_wals: Vec<FileRecord>,
+    /// Set once the client may write after the replay of `replayed_wals`.
+    pub release_check: Arc<OnceCell<()>>,
 }
 
 #[derive(Default)]
@@ -48,6 +52,7 @@ impl ReplayTracker {
                 file_name,
                 opener_thread_id: opener.thread_id,
                 replayed_wals: Vec::new(),
+                release_check: Arc::default(),
             };
             handles.insert(number, handle);
         } else if record.size > 0 {
@@ -56,6 +61,7 @@ impl ReplayTracker {
                     && is_wal_of(&file_name, &handle.file_name)
                 {
                     handle.replayed_wals.push(record);
+                    handle.release_check = Arc::default();
                     is_replay = true;
                 }
             }
@@ -76,6 +82,11 @@ impl ReplayTracker {
                 && (other_number == number || is_wal_of(written_name, &other.file_name))
         })?;
         Some((number, database.clone()))
+    }
+
+    /// Whether a write to `number` follows a replay whose client has not been accepted yet.
+    pub fn is_release_unchecked(&self, number: FileHandle) -> bool {
+        self.find_replay(number).is_some_and(|(_, database)| !database.release_check.initialized())
     }
 
     pub fn clear_replay(&self, database_number: FileHandle) {
