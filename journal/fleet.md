@@ -209,8 +209,10 @@ Found by reading, each now with a test. A reader held its slot while it waited o
 afterwards. An unusable slot directory failed every advance, and is now ignored. The run on one machine
 predates both changes, and met neither case.
 
-A child that is forked during an advance keeps that slot locked if its parent is then killed. That costs
-one slot, and was left.
+A child that was forked during an advance kept that slot locked if its parent was then killed. The same
+held for the lock under which a shared mount starts, which has no timeout. A child now closes the descriptors of
+all of the package's locks. POSIX record locks are not inherited, but do not exclude the readers of one
+process from each other, and cannot lock a directory exclusively.
 
 ## Open
 

@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .errors import MountError
-from .forking import register_finalizer
+from .forking import FORK_LOCK, register_finalizer, register_for_fork
 
 
 def create_private_directory(path: Path) -> Path:
@@ -26,30 +26,41 @@ def is_private(path: Path) -> bool:
     return status.st_uid == os.geteuid() and status.st_mode & 0o077 == 0
 
 
-def _acquire_lock(path: Path, operation: int) -> int:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, operation)
-    except BaseException:
-        os.close(descriptor)
-        raise
-    return descriptor
+class _FileLock:
+    """A `flock` that ends with its process: a forked child does not keep the descriptor."""
 
+    def __init__(self, path: Path, operation: int) -> None:
+        with FORK_LOCK:
+            self._descriptor: int | None = os.open(path, os.O_RDONLY)
+            register_for_fork(self)
+        try:
+            fcntl.flock(self._descriptor, operation)
+        except BaseException:
+            self.release()
+            raise
 
-def _release_lock(descriptor: int) -> None:
-    # Closing is not sufficient, since a forked child shares the lock.
-    fcntl.flock(descriptor, fcntl.LOCK_UN)
-    os.close(descriptor)
+    def release(self) -> None:
+        """Unlocks explicitly, since a child shares the lock until its fork handlers have run."""
+        if (descriptor := self._descriptor) is not None:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            self._descriptor = None
+            os.close(descriptor)
+
+    def reset_after_fork(self) -> None:
+        """Closes the child's descriptor, which leaves the parent's lock in effect."""
+        descriptor, self._descriptor = self._descriptor, None
+        if descriptor is not None:
+            os.close(descriptor)
 
 
 @contextmanager
 def lock_path(path: Path, operation: int = fcntl.LOCK_EX) -> Iterator[None]:
     """Holds a `flock` on an existing file or directory."""
-    descriptor = _acquire_lock(path, operation)
+    lock = _FileLock(path, operation)
     try:
         yield
     finally:
-        _release_lock(descriptor)
+        lock.release()
 
 
 class TemporaryDirectory:
@@ -63,14 +74,14 @@ class TemporaryDirectory:
         with lock_path(create_private_directory(parent)):
             siblings = list(parent.iterdir())
             path = Path(tempfile.mkdtemp(dir=parent, prefix=""))
-            descriptor = _acquire_lock(path, fcntl.LOCK_EX)
+            lock = _FileLock(path, fcntl.LOCK_EX)
 
         def remove_if_unlocked(directory: Path) -> None:
             with suppress(OSError), lock_path(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
                 remove(directory)
 
         def release() -> None:
-            _release_lock(descriptor)
+            lock.release()
             remove_if_unlocked(path)
 
         self.path = path

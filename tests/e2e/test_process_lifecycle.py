@@ -1,5 +1,6 @@
 """Mounts that the Python package starts: sharing, exit, recovery and fork."""
 
+import fcntl
 import os
 import select
 import signal
@@ -17,6 +18,7 @@ from e2e.support import (
     list_open_snapshots,
     wait_until,
 )
+from pailfs.directories import lock_path
 from pailfs.overlap import CHECK_INTERVAL_SECONDS
 from zinfandel.process import is_running
 
@@ -191,6 +193,36 @@ def test_child_cannot_use_or_close_the_parents_connections(start_python, open_re
     assert process.read_line() == "0 True 1 1"
     assert process.wait(60) == 0
     assert count_rows(open_reader()) == 2
+
+
+def test_child_that_is_forked_during_an_advance_holds_no_slot(writer, start_python, tmp_path):
+    slot_path = tmp_path / "slot"
+    process = start_python(f"""
+        import pathlib, threading
+        pailfs.open_slots.list_slot_paths = lambda: [pathlib.Path({str(slot_path)!r})]
+        is_advancing = threading.Event()
+
+        def block_advance(connection):
+            if os.path.exists({str(slot_path)!r}):
+                is_advancing.set()
+                threading.Event().wait()
+
+        reader = pailfs.open_reader(url, prepare_instance=block_advance)
+        print("ready")
+        is_advancing.wait()
+        if os.fork() == 0:
+            print(os.getpid())
+        sys.stdin.read()
+    """)
+    assert process.read_line() == "ready"
+    writer.execute("INSERT INTO items VALUES (1)")
+    child_pid = process.read_line()
+    with pytest.raises(BlockingIOError), lock_path(slot_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        pass
+    process.kill()
+    process.wait()
+    with lock_path(slot_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        assert is_running(child_pid)
 
 
 def test_child_holds_no_mount_or_snapshot_of_its_parent(start_python):
