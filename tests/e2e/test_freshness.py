@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
@@ -18,6 +19,7 @@ from e2e.support import (
     wait_until,
 )
 from pailfs.directories import lock_path
+from pailfs.errors import SnapshotReleasedError
 from pailfs.freshness import OUTAGE_MIN_DURATION_SECONDS
 from pailfs.snapshot import open_snapshot
 
@@ -224,6 +226,22 @@ def test_open_of_a_snapshot_that_was_released_during_a_pause(writer, open_reader
 
     monkeypatch.setattr("pailfs.opener.open_snapshot", open_after_release)
     assert count_rows(open_reader()) == 2
+
+
+@pytest.mark.parametrize(
+    ("error", "raised_type", "attempt_count"),
+    [(SnapshotReleasedError, SnapshotReleasedError, 3), (OSError, pailfs.MountError, 1)],
+)
+def test_only_a_transient_failure_of_an_open_is_retried_and_at_most_twice(
+    writer, open_reader, monkeypatch, error, raised_type, attempt_count
+):
+    # Without a speculative open, each call belongs to one attempt.
+    monkeypatch.setattr("pailfs.opener.SnapshotOpener.start_speculation", Mock())
+    failing_open = Mock(side_effect=error("injected failure"))
+    monkeypatch.setattr("pailfs.opener.open_snapshot", failing_open)
+    with pytest.raises(raised_type, match="injected failure"):
+        open_reader()
+    assert failing_open.call_count == attempt_count
 
 
 def test_advance_without_a_usable_slot_directory(writer, open_reader, monkeypatch, tmp_path):
