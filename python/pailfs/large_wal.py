@@ -29,19 +29,26 @@ def count_version_wal_bytes(mount: Mount, version: int) -> int:
 
 def has_large_wal(mount: Mount, version: int, open_wal_bytes: int) -> bool:
     """Returns whether the WAL of `version` exceeds `open_wal_bytes` by more than the limit."""
-    return count_version_wal_bytes(mount, version) - open_wal_bytes > MAX_WAL_GROWTH_BYTES
+    return _exceeds_growth_limit(count_version_wal_bytes(mount, version) - open_wal_bytes)
 
 
 def wait_for_checkpoint(
     mount: Mount, version: int, open_wal_bytes: int, is_cancelled: Callable[[], bool]
-) -> int:
-    """Returns the version to open: `version`, or a later one if `version` has a large new WAL."""
+) -> tuple[int, int]:
+    """Returns the version to open and the size of its WAL.
+
+    That is `version`, or a later one if `version` has a large new WAL.
+    """
     started_at = time.monotonic()
-    while not is_cancelled():
-        growth = count_version_wal_bytes(mount, version) - open_wal_bytes
-        waited_seconds = time.monotonic() - started_at
-        if growth <= MAX_WAL_GROWTH_BYTES or waited_seconds > growth / REPLAY_BYTES_PER_SECOND:
-            break
+    while True:
+        wal_bytes = count_version_wal_bytes(mount, version)
+        growth_bytes = wal_bytes - open_wal_bytes
+        is_timed_out = time.monotonic() - started_at > growth_bytes / REPLAY_BYTES_PER_SECOND
+        if not _exceeds_growth_limit(growth_bytes) or is_timed_out or is_cancelled():
+            return version, wal_bytes
         time.sleep(CHECK_INTERVAL_SECONDS)
         version = mount.read_freshness()["version"]
-    return version
+
+
+def _exceeds_growth_limit(growth_bytes: int) -> bool:
+    return growth_bytes > MAX_WAL_GROWTH_BYTES

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 
-from .large_wal import count_version_wal_bytes, has_large_wal, wait_for_checkpoint
+from .large_wal import has_large_wal, wait_for_checkpoint
 from .mount import Mount
 from .open_slots import wait_for_slot
 from .options import Options
@@ -41,11 +41,12 @@ class SnapshotOpener:
             return version
         # No slot is held meanwhile, or all readers would time out and then open at once.
         version = mount.read_freshness()["version"]
-        version = wait_for_checkpoint(mount, version, current.wal_bytes, is_cancelled)
-        wal_bytes = count_version_wal_bytes(mount, version)
+        version, wal_bytes = wait_for_checkpoint(mount, version, current.wal_bytes, is_cancelled)
         wait_for_slot(cleanup, is_cancelled)
         newest_version: int = mount.read_freshness()["version"]
-        return version if has_large_wal(mount, newest_version, wal_bytes) else newest_version
+        if newest_version == version or has_large_wal(mount, newest_version, wal_bytes):
+            return version
+        return newest_version
 
     def open_version(self, mount: Mount, version: int, *, is_background: bool) -> Snapshot:
         """Returns the snapshot of `version`, or an older one whose open overlapped the last."""

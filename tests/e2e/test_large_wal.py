@@ -3,13 +3,15 @@
 import fcntl
 import os
 import time
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
+from unittest.mock import Mock, call
 
 import pytest
 
 from e2e.support import count_rows, wait_until
 from pailfs.directories import lock_path
 from pailfs.large_wal import wait_for_checkpoint
+from pailfs.opener import SnapshotOpener
 
 MEBIBYTE = 2**20
 
@@ -39,7 +41,23 @@ class ScriptedMount:
 )
 def test_selects_the_version_to_open(tmp_path, open_size, wal_sizes, expected_version):
     mount = ScriptedMount(tmp_path, wal_sizes)
-    assert wait_for_checkpoint(mount, 0, open_size * MEBIBYTE, lambda: False) == expected_version
+    result = wait_for_checkpoint(mount, 0, open_size * MEBIBYTE, lambda: False)
+    assert result == (expected_version, wal_sizes[expected_version] * MEBIBYTE)
+
+
+@pytest.mark.parametrize(
+    ("wal_sizes", "expected_version", "listed_versions"),
+    [([0, 1], 1, [1]), ([0, 1, 2], 2, [1, 2]), ([0, 1, 4000], 1, [1, 2])],
+)
+def test_choice_of_a_successor_lists_each_version_once(
+    tmp_path, monkeypatch, wal_sizes, expected_version, listed_versions
+):
+    monkeypatch.setattr("pailfs.opener.wait_for_slot", Mock())
+    mount = Mock(wraps=ScriptedMount(tmp_path, wal_sizes))
+    opener = SnapshotOpener(Mock(), None, Mock())
+    version = opener.wait_for_successor(mount, Mock(wal_bytes=0), ExitStack(), lambda: False)
+    assert version == expected_version
+    assert mount.access_snapshot.call_args_list == list(map(call, listed_versions))
 
 
 def test_large_wal_is_replayed_if_no_checkpoint_follows(writer, open_reader):
