@@ -1,15 +1,15 @@
 //! Reading chunks: from the cache, or by one shared and coalesced request.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pailfs_store::Priority;
+use pailfs_store::{Priority, SharedPriority};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::format::{ChunkRef, ContentHash, Location, decode_chunk};
+use crate::format::{ChunkRef, ContentHash, Location, ObjectId, decode_chunk};
 use crate::{Result, Volume};
 
 /// A gap of this size takes under a millisecond to transfer, which is cheaper than a request.
@@ -20,12 +20,16 @@ const MAX_REQUEST_BYTES: u64 = 2 << 20;
 /// The download of one chunk. Everyone who needs the same content waits for it.
 struct Download {
     chunk: ChunkRef,
+    /// The priority of the request that reads the chunk. Set before another caller can join.
+    priority: OnceLock<SharedPriority>,
     result: SetOnce<Result<Bytes>>,
 }
 
 /// The downloads in progress.
 pub(crate) struct Downloads {
     in_progress: Mutex<HashMap<ContentHash, Arc<Download>>>,
+    /// The table cache lets concurrent loads of a table share one request, which has this priority.
+    table_priorities: Mutex<HashMap<ObjectId, SharedPriority>>,
     /// Bounds the bytes of content between the request and the disk cache.
     buffer: Semaphore,
     /// The part of `buffer` that background requests can hold or wait for.
@@ -37,9 +41,19 @@ impl Downloads {
         let create_semaphore = |bytes: u64| Semaphore::new(bytes.max(MAX_REQUEST_BYTES) as usize);
         Self {
             in_progress: Mutex::default(),
+            table_priorities: Mutex::default(),
             buffer: create_semaphore(buffer_bytes),
             background_share: create_semaphore(buffer_bytes * 2 / 3),
         }
+    }
+
+    /// Returns the priority that all current loads of the table `id` share, at least `priority`.
+    pub fn join_table_load(&self, id: ObjectId, priority: Priority) -> SharedPriority {
+        let mut priorities = self.table_priorities.lock();
+        priorities.retain(|_, shared| shared.is_shared());
+        let shared = priorities.entry(id).or_insert_with(|| priority.into());
+        shared.add_waiter(priority);
+        shared.clone()
     }
 }
 
@@ -67,7 +81,7 @@ impl Volume {
     pub(crate) async fn download_chunks(
         &self,
         chunks: &[ChunkRef],
-        priority: Priority,
+        priority: impl Into<SharedPriority>,
     ) -> Vec<Result<Bytes>> {
         let (first, last) = (chunks[0].location, chunks[chunks.len() - 1].location);
         let start = first.get_range().start;
@@ -98,7 +112,8 @@ impl Volume {
         try_join_all(chunks.iter().zip(downloads).map(wait_for_chunk)).await
     }
 
-    /// Returns a download for each of `chunks`, starting those that are not in progress.
+    /// Returns a download for each of `chunks`, starting those that are not in progress and raising
+    /// the others to `priority`.
     fn start_downloads(
         self: &Arc<Self>,
         chunks: &[ChunkRef],
@@ -108,11 +123,13 @@ impl Volume {
         let mut in_progress = self.downloads.in_progress.lock();
         let join_or_start = |&chunk: &ChunkRef| {
             if let Some(download) = in_progress.get(&chunk.hash) {
+                download.priority.get().inspect(|shared| shared.add_waiter(priority));
                 return download.clone();
             }
             // A download can have ended since the caller looked in the cache.
             let cached = self.cache.get_from_memory(chunk.hash).map(Ok);
-            let download = Arc::new(Download { chunk, result: SetOnce::new_with(cached) });
+            let result = SetOnce::new_with(cached);
+            let download = Arc::new(Download { chunk, priority: OnceLock::new(), result });
             if !download.result.initialized() {
                 in_progress.insert(chunk.hash, download.clone());
                 started.push(download.clone());
@@ -120,9 +137,12 @@ impl Volume {
             download
         };
         let downloads = chunks.iter().map(join_or_start).collect();
-        drop(in_progress);
         started.sort_by_key(|download| download.chunk.location);
         for request in group_into_requests(&started, |download| download.chunk.location) {
+            let priority = SharedPriority::from(priority);
+            for download in request {
+                download.priority.get_or_init(|| priority.clone());
+            }
             // A task of its own, so that cancelling the first caller does not affect the others.
             let task = self.clone().run_request(request.to_vec(), priority);
             self.store.get_platform().spawn_task(Box::pin(task));
@@ -130,14 +150,13 @@ impl Volume {
         downloads
     }
 
-    async fn run_request(self: Arc<Self>, downloads: Vec<Arc<Download>>, priority: Priority) {
+    async fn run_request(self: Arc<Self>, downloads: Vec<Arc<Download>>, priority: SharedPriority) {
         let chunks: Vec<ChunkRef> = downloads.iter().map(|download| download.chunk).collect();
         let length: u64 = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
         let length = length.min(MAX_REQUEST_BYTES) as u32;
-        let _background_permit = match priority {
-            Priority::Background => self.downloads.background_share.acquire_many(length).await.ok(),
-            _ => None,
-        };
+        let _background_permit = priority
+            .run_while_background(self.downloads.background_share.acquire_many(length))
+            .await;
         let _permit = self.downloads.buffer.acquire_many(length).await;
         let results = self.download_chunks(&chunks, priority).await;
         for (download, result) in downloads.iter().zip(&results) {

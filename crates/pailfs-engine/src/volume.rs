@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_store::{ETag, Object, Priority, RetryPolicy, Store, StoreError};
+use pailfs_store::{ETag, Object, RetryPolicy, SharedPriority, Store, StoreError};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -112,7 +112,7 @@ impl Volume {
     }
 
     /// Returns a store handle that waits through outages up to the sync timeout.
-    pub(crate) fn get_persistent_store(&self, priority: Priority) -> Store {
+    pub(crate) fn get_persistent_store(&self, priority: impl Into<SharedPriority>) -> Store {
         let policy = RetryPolicy::persist_for(self.options.sync_timeout);
         self.store.with_priority(priority).with_retry_policy(policy)
     }
@@ -161,7 +161,7 @@ impl Volume {
         &self,
         id: ObjectId,
         range: Range<u64>,
-        priority: Priority,
+        priority: impl Into<SharedPriority>,
     ) -> Result<Bytes> {
         let key = id.format_key(self.get_id());
         match self.get_persistent_store(priority).get_range(&key, range).await {

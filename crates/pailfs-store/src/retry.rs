@@ -8,8 +8,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::Health;
-use crate::limiter::Limiter;
-use crate::{Platform, Result, StoreError};
+use crate::limiter::{Limiter, Permit};
+use crate::{Platform, Priority, Result, SharedPriority, StoreError};
 
 const MAX_READS: usize = 512;
 const MAX_WRITES: usize = 128;
@@ -29,18 +29,6 @@ const MAX_LATENCY_SAMPLE_BYTES: u64 = 512 << 10;
 
 /// A timer that fires later than this shows that the process was paused.
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
-
-/// Which requests yield to which.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Priority {
-    /// Polls, lease renewals and commits: never queued, hedged repeatedly, and with short backoff.
-    Control,
-    /// Data that a caller is waiting for.
-    Foreground,
-    /// Prefetch and maintenance: has a lower limit and a queue of its own, so that no foreground
-    /// request waits behind it.
-    Background,
-}
 
 /// How long a call keeps trying.
 #[derive(Debug, Clone, Copy)]
@@ -73,8 +61,8 @@ const MIN_THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What the retry loop must know about a call.
 #[derive(Clone, Copy)]
-pub(crate) struct Call {
-    pub priority: Priority,
+pub(crate) struct Call<'a> {
+    pub priority: &'a SharedPriority,
     pub policy: RetryPolicy,
     /// S3 limits reads and writes separately.
     pub is_write: bool,
@@ -104,7 +92,7 @@ impl Executor {
     }
 
     /// Repeats `send` until the store gives a definite answer or the policy's timeout passes.
-    pub async fn execute<T, F>(&self, call: Call, send: impl Fn() -> F) -> Result<T>
+    pub async fn execute<T, F>(&self, call: Call<'_>, send: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -121,7 +109,7 @@ impl Executor {
             };
             // A pause of this process must not use up the call's timeout.
             // A control request is never queued, so only a pause makes it outlast its timeout.
-            let was_paused = call.priority == Priority::Control
+            let was_paused = call.priority.get_current() == Priority::Control
                 && started_at.elapsed() > attempt_timeout + MAX_TIMER_DELAY;
             if !was_paused {
                 elapsed += started_at.elapsed().min(attempt_timeout);
@@ -138,7 +126,7 @@ impl Executor {
                 attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
             }
             tracing::debug!(%error, attempt_index, "retrying a request");
-            let backoff = self.choose_backoff(call.priority, attempt_index);
+            let backoff = self.choose_backoff(call.priority.get_current(), attempt_index);
             sleep(backoff).await;
             elapsed += backoff;
             attempt_index += 1;
@@ -151,22 +139,29 @@ impl Executor {
         Duration::from_millis(1 + self.platform.generate_random() % limit_ms)
     }
 
+    /// Waits in the queue of the call's current priority. A control request needs no permit.
+    async fn admit_attempt(&self, call: Call<'_>) -> (&Limiter, Option<Permit<'_>>) {
+        if let Some(permit) = call.priority.run_while_background(self.background.acquire()).await {
+            return (&self.background, Some(permit));
+        }
+        let limiter = if call.is_write { &self.writes } else { &self.reads };
+        match call.priority.get_current() {
+            Priority::Control => (limiter, None),
+            _ => (limiter, Some(limiter.acquire().await)),
+        }
+    }
+
     async fn run_attempt<T, F>(
         &self,
-        call: Call,
+        call: Call<'_>,
         limit: Duration,
         send: &impl Fn() -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let limiter = match call.priority {
-            Priority::Background => &self.background,
-            _ if call.is_write => &self.writes,
-            _ => &self.reads,
-        };
-        let is_data = call.priority != Priority::Control;
-        let _permit = if is_data { Some(limiter.acquire().await) } else { None };
+        let is_data = call.priority.get_current() != Priority::Control;
+        let (limiter, _permit) = self.admit_attempt(call).await;
         let (started_at, answer_count) = (self.platform.get_time(), self.health.count_answers());
         let congestion_delay = CONGESTION_DELAY + self.health.get_latency() * 4;
         let reply = timeout(limit, self.send_hedged(call, limiter, send)).await;
@@ -206,7 +201,7 @@ impl Executor {
     /// request is not cancelled, since on a slow store it is the one that completes first.
     async fn send_hedged<T, F>(
         &self,
-        call: Call,
+        call: Call<'_>,
         limiter: &Limiter,
         send: &impl Fn() -> F,
     ) -> Result<T>
@@ -216,7 +211,7 @@ impl Executor {
         self.health.update_metrics(|metrics| metrics.requests += 1);
         let mut delay = (self.health.get_latency() * 5 / 2).max(MIN_HEDGE_DELAY)
             + Duration::from_secs_f64(call.expected_bytes as f64 / HEDGE_BYTES_PER_SECOND);
-        let is_control = call.priority == Priority::Control;
+        let is_control = call.priority.get_current() == Priority::Control;
         // A caller that wants one attempt overlaps its own calls.
         let mut may_hedge = call.may_hedge && !call.policy.timeout.is_zero();
         let mut requests = FuturesUnordered::from_iter([send()]);
@@ -250,7 +245,7 @@ mod tests {
     use super::*;
     use crate::SystemPlatform;
 
-    fn describe_read(priority: Priority) -> Call {
+    fn describe_read(priority: &SharedPriority) -> Call<'_> {
         let policy = RetryPolicy { timeout: Duration::ZERO, ..RetryPolicy::FAIL_FAST };
         Call { priority, policy, is_write: false, may_hedge: false, expected_bytes: 0 }
     }
@@ -259,12 +254,13 @@ mod tests {
     async fn a_foreground_read_does_not_queue_behind_background_reads_after_congestion() {
         let executor = Executor::new(Arc::new(SystemPlatform::default()));
         executor.reads.record_overload(Duration::ZERO, Duration::ZERO);
+        let [background, foreground] = [Priority::Background, Priority::Foreground].map(Into::into);
         let start_background_read =
-            |_| executor.execute(describe_read(Priority::Background), pending::<Result<()>>);
+            |_| executor.execute(describe_read(&background), pending::<Result<()>>);
         let background_reads = join_all((0..MAX_READS).map(start_background_read));
         let mut background_reads = Box::pin(tokio::task::unconstrained(background_reads));
         assert!(poll!(&mut background_reads).is_pending());
-        let read = executor.execute(describe_read(Priority::Foreground), || ready(Ok(())));
+        let read = executor.execute(describe_read(&foreground), || ready(Ok(())));
         assert!(matches!(read.now_or_never(), Some(Ok(()))));
     }
 }

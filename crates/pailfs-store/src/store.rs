@@ -10,7 +10,7 @@ use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Priority, Result,
-    RetryPolicy, StoreError, StoreMetrics,
+    RetryPolicy, SharedPriority, StoreError, StoreMetrics,
 };
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -22,7 +22,7 @@ const PAGE_BYTES: u64 = 1 << 20;
 pub struct Store {
     backend: Arc<dyn Backend>,
     executor: Arc<Executor>,
-    priority: Priority,
+    priority: SharedPriority,
     policy: RetryPolicy,
     /// Whether `policy` applies only after the store has answered a request.
     is_policy_deferred: bool,
@@ -35,7 +35,7 @@ impl Store {
         Self {
             backend,
             executor: Arc::new(Executor::new(platform)),
-            priority: Priority::Control,
+            priority: Priority::Control.into(),
             policy: RetryPolicy::FAIL_FAST,
             is_policy_deferred: false,
             probe_deletes: Arc::default(),
@@ -43,8 +43,8 @@ impl Store {
     }
 
     /// Returns a handle whose requests have `priority`.
-    pub fn with_priority(&self, priority: Priority) -> Self {
-        Self { priority, ..self.clone() }
+    pub fn with_priority(&self, priority: impl Into<SharedPriority>) -> Self {
+        Self { priority: priority.into(), ..self.clone() }
     }
 
     /// Returns a handle whose requests follow `policy`.
@@ -98,10 +98,10 @@ impl Store {
         self.executor.health.get_last_error()
     }
 
-    fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call {
+    fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call<'_> {
         let fails_fast = self.is_policy_deferred && self.executor.health.count_answers() == 0;
         let policy = if fails_fast { RetryPolicy::FAIL_FAST } else { self.policy };
-        Call { priority: self.priority, policy, is_write, may_hedge: true, expected_bytes }
+        Call { priority: &self.priority, policy, is_write, may_hedge: true, expected_bytes }
     }
 
     async fn read(
@@ -110,7 +110,7 @@ impl Store {
         range: Option<Range<u64>>,
         etag: Option<&ETag>,
     ) -> Result<Object> {
-        tracing::trace!(key, ?range, priority = ?self.priority, "GET");
+        tracing::trace!(key, ?range, priority = ?self.priority.get_current(), "GET");
         let call = self.describe_call(false, range.as_ref().map_or(0, |r| r.end - r.start));
         let object =
             self.executor.execute(call, || self.backend.get(key, range.clone(), etag)).await?;
@@ -153,7 +153,7 @@ impl Store {
     /// be the result of an earlier attempt of the same call.
     pub async fn write(&self, key: &str, body: &Bytes, condition: &Condition) -> Result<ETag> {
         let size = body.len() as u64;
-        tracing::trace!(key, size, priority = ?self.priority, "PUT");
+        tracing::trace!(key, size, priority = ?self.priority.get_current(), "PUT");
         let call = self.describe_call(true, size);
         let send = || self.backend.put(key, body.clone(), condition);
         let etag = self.executor.execute(call, send).await?;

@@ -7,7 +7,7 @@ mod scan;
 use std::sync::Arc;
 
 pub(crate) use build::{LayerBuilder, StoredLayer};
-use pailfs_store::Priority;
+use pailfs_store::{Priority, SharedPriority};
 pub(crate) use scan::Scan;
 
 use crate::format::{ContentHash, Envelope, Layer, Table, TableRef};
@@ -21,7 +21,7 @@ impl Volume {
     pub(crate) async fn download_table<K>(
         &self,
         table: &TableRef<K>,
-        priority: Priority,
+        priority: impl Into<SharedPriority>,
     ) -> Result<Arc<Table>> {
         let key = table.object_id.format_key(self.get_id());
         let body = self.read_object(table.object_id, 0..u64::from(table.size), priority).await?;
@@ -38,6 +38,7 @@ impl Volume {
         table: &TableRef<K>,
         priority: Priority,
     ) -> Result<Arc<Table>> {
+        let priority = self.downloads.join_table_load(table.object_id, priority);
         self.tables
             .get_or_insert_async(&table.object_id, self.download_table(table, priority))
             .await

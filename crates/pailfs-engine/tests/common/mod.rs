@@ -1,0 +1,106 @@
+//! A store in memory, on Tokio's paused clock.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pailfs_engine::{Options, Volume};
+use pailfs_store::{
+    Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, Store, StoreError,
+    SystemPlatform,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// Uses Tokio's paused clock, since the given instant.
+struct TokioPlatform(Instant);
+
+impl Platform for TokioPlatform {
+    fn get_time(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn generate_random(&self) -> u64 {
+        SystemPlatform::default().generate_random()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+/// Stores whole objects, lists none, and deletes only leases.
+#[derive(Default)]
+pub struct MemoryBackend {
+    pub objects: Arc<Mutex<HashMap<String, Object>>>,
+    /// How long a PUT is in flight, by the first segment of its key. It lands even if its sender
+    /// is cancelled.
+    pub put_delays: Mutex<HashMap<&'static str, Duration>>,
+    pub get_delay: Mutex<Duration>,
+    pub is_throttling_gets: AtomicBool,
+}
+
+impl MemoryBackend {
+    pub fn connect_with_options(self: &Arc<Self>, options: Options) -> Arc<Volume> {
+        let store = Store::new(self.clone(), Arc::new(TokioPlatform(Instant::now())));
+        Volume::new(store, options, None, "host".into())
+    }
+}
+
+#[async_trait]
+impl Backend for MemoryBackend {
+    async fn get(&self, key: &str, range: Option<Range<u64>>, _: Option<&ETag>) -> Result<Object> {
+        let delay = *self.get_delay.lock();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        if self.is_throttling_gets.load(Relaxed) {
+            return Err(StoreError::Throttled(key.into()));
+        }
+        let object = self.objects.lock().get(key).cloned();
+        let mut object = object.ok_or_else(|| StoreError::NotFound(key.into()))?;
+        if let Some(range) = range {
+            object.body = object.body.slice(range.start as usize..range.end as usize);
+        }
+        Ok(object)
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        let (objects, key, condition) = (self.objects.clone(), key.to_owned(), condition.clone());
+        let delay =
+            key.split('/').next().and_then(|name| self.put_delays.lock().get(name).copied());
+        let request = tokio::spawn(async move {
+            sleep(delay.unwrap_or_default()).await;
+            let mut objects = objects.lock();
+            let current_etag = objects.get(&key).map(|object| object.etag.clone());
+            let satisfied_condition = current_etag.map_or(Condition::IfAbsent, Condition::IfMatch);
+            if ![Condition::Always, satisfied_condition].contains(&condition) {
+                return Err(StoreError::PreconditionFailed(key));
+            }
+            let (etag, modified_at) =
+                (ETag(format!("{:x}", xxh3_128(&body))), SystemTime::UNIX_EPOCH);
+            objects.insert(key, Object { body, etag: etag.clone(), modified_at });
+            Ok(etag)
+        });
+        request.await.expect("the request does not panic")
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        if !keys.iter().all(|key| key.starts_with("leases/")) {
+            return Err(StoreError::Rejected("access denied".into()));
+        }
+        self.objects.lock().retain(|key, _| !keys.contains(key));
+        Ok(())
+    }
+
+    async fn list(&self, _: &str, _: Option<&ListCursor>) -> Result<ListPage> {
+        Ok(ListPage { objects: Vec::new(), next: None })
+    }
+}
