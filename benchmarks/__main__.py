@@ -43,6 +43,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "scan": scan.measure_scan,
     "cold-start": cold_start.measure_cold_start,
     "transfer": transfer.measure_transfer,
+    "transfer-memory": transfer.measure_transfer_memory,
     "uuid-ingest": dashboard.measure_uuid_ingest,
     "latency-tail": tail.measure_latency_tail,
     "engine-shape": engine_shape.measure_engine_shape,

@@ -1,4 +1,4 @@
-"""`pailfs import`, `export` and `verify`, against parallel PUTs and GETs of the same size.
+"""`pailfs import`, `export`, `verify` and `restore`, against parallel PUTs and GETs.
 
 The file is random and new, behind a DuckDB header. The exported file must equal it. An export
 cannot be faster than the local file system, so a direct write of the same size is timed too.
@@ -19,14 +19,18 @@ from benchmarks.context import HEADER_BYTES, MEBIBYTE, Context
 from benchmarks.report import Report
 from benchmarks.sync import run_peer
 from testkit.mount import get_pailfs_binary
+from zinfandel.ingest import quote_string
 
 _PART_BYTES = 8 * MEBIBYTE
 _PART_COUNT = 512
 _WRITE_THREAD_COUNT = 8
+# The blocks of a 2 TiB database, in DuckDB's smallest block size.
+_BLOCK_COUNT = 8 * 2**20
+_SMALL_BLOCK_BYTES = 16 * 1024
 
 
 def measure_transfer(context: Context, report: Report) -> None:
-    """Import, export and verify 4 GiB, against parallel PUTs and GETs of 8 MiB."""
+    """Import, export, verify and restore 4 GiB, against parallel PUTs and GETs of 8 MiB."""
     part_count = context.options.scale_size(_PART_COUNT)
     report.parameters["file_bytes"] = part_count * _PART_BYTES
     source = context.directory / "source.duckdb"
@@ -35,6 +39,7 @@ def measure_transfer(context: Context, report: Report) -> None:
     for _ in range(context.options.repeat_count):
         _generate_file(source, part_count)
         _measure_command(context, report, "import", source, url)
+        _measure_restore(context, report, url, source.name)
         _measure_command(context, report, "export", url, exported.parent)
         _measure_command(context, report, "verify", url)
         if not filecmp.cmp(source, exported, shallow=False):
@@ -45,10 +50,43 @@ def measure_transfer(context: Context, report: Report) -> None:
         for metric, method in (("import", "put"), ("export", "get")):
             [duration], _ = run_peer(context, "raw", method, _PART_BYTES, part_count, 1)
             report.add_sample(metric, "raw store", duration, "s")
-        for key in context.store.list_objects():
-            context.store.delete_object(key)
+        _empty_bucket(context)
     report.add_ratio_target("import", "raw store", 2)
     report.add_ratio_target("export", "raw store", 2)
+
+
+def measure_transfer_memory(context: Context, report: Report) -> None:
+    """Import, restore and verify the block count of 2 TiB, zero-filled, within 128 MiB."""
+    block_count = context.options.scale_size(_BLOCK_COUNT)
+    report.parameters["block_count"] = block_count
+    source, url = context.directory / "source.duckdb", context.store.get_url()
+    with duckdb.connect() as connection:
+        path_literal = quote_string(str(source))
+        connection.execute(f"ATTACH {path_literal} (BLOCK_SIZE {_SMALL_BLOCK_BYTES})")
+    os.truncate(source, HEADER_BYTES + block_count * _SMALL_BLOCK_BYTES)
+    for _ in range(context.options.repeat_count):
+        _measure_command(context, report, "import", source, url, "--memory-limit=128MiB")
+        _measure_restore(context, report, url, source.name, "--memory-limit=128MiB")
+        _measure_command(context, report, "verify", url, "--memory-limit=128MiB")
+        _empty_bucket(context)
+
+
+def _measure_restore(
+    context: Context, report: Report, url: str, file_name: str, *options: str
+) -> None:
+    """Delete the file `file_name`, and measure the restore of all its blocks."""
+    command: list[str | Path] = [get_pailfs_binary(), "snapshot", "create", url, "imported"]
+    environment = os.environ | context.store.get_environment()
+    subprocess.run(command, env=environment, stdout=subprocess.DEVNULL, check=True)
+    with context.start_mount(url, "writer", writer=True) as mount:
+        (mount.latest / file_name).unlink()
+        mount.unmount()
+    _measure_command(context, report, "restore", url, "imported", *options)
+
+
+def _empty_bucket(context: Context) -> None:
+    for key in context.store.list_objects():
+        context.store.delete_object(key)
 
 
 def _generate_file(path: Path, part_count: int) -> None:

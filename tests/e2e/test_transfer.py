@@ -295,26 +295,6 @@ def test_progress_is_drawn_on_a_terminal(url, source):
     assert b"/25.01 MiB" in output
 
 
-def test_import_hides_its_intermediate_commits(store, url, cleanup, tmp_path):
-    # With this limit, import commits after 2,048 chunks of 16 KiB: 32 MiB, or 4 log objects.
-    options = ["--memory-limit=16MiB"]
-    source = tmp_path / "x.duckdb"
-    source.write_bytes(generate_database_bytes(3_000, chunk_bytes=16_384))
-    with store.add_rule("black_hole", method="PUT", key_contains="manifest", skip=2) as rule:
-        process = start_command(cleanup, "import", source, url, *options)
-        rule.wait_until_triggered()
-        process.kill()
-        process.wait()
-    status = get_status(url)
-    assert status["files"] == {}
-    assert json.loads(run_successfully("verify", url, "--json"))["chunk_count"] == 2_049
-
-    run_successfully("import", source, url, "--fence-writer", *options)
-    assert export_files(url, tmp_path / "out") == {"x.duckdb": source.read_bytes()}
-    assert json.loads(run_successfully("verify", url, "--json"))["chunk_count"] == 3_001
-    assert store.get_usage().stored_bytes < 1.1 * source.stat().st_size
-
-
 def test_paths_expand_a_tilde_and_reject_a_url(url, source, tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.chdir(tmp_path)

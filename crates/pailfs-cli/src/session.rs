@@ -9,7 +9,6 @@ use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Error, Reader, Snapshot, SnapshotName, Volume, Writer};
-use pailfs_vfs::WritableDirectory;
 use tokio::time::timeout;
 
 use crate::termination::TerminationSignals;
@@ -88,7 +87,7 @@ pub async fn run_with_writer<T>(
     volume: &Arc<Volume>,
     arguments: &WriterArguments,
     check_manifest: impl Fn(&Manifest) -> pailfs_engine::Result<()>,
-    work: impl AsyncFnOnce(&Arc<WritableDirectory>) -> Result<T>,
+    work: impl AsyncFnOnce(&Writer) -> Result<T>,
 ) -> Result<T> {
     let open = async {
         let opened = if arguments.fence_writer {
@@ -102,10 +101,9 @@ pub async fn run_with_writer<T>(
         if let Err(error @ Error::WriterRunning(_)) = &opened {
             bail!("{error}; stop that writer, or pass --fence-writer to fence it");
         }
-        Ok(WritableDirectory::new(opened?)?)
+        Ok(opened?)
     };
-    let close = async |directory: &Arc<WritableDirectory>, has_succeeded: bool| {
-        let writer = directory.get_writer();
+    let close = async |writer: &Writer, has_succeeded: bool| {
         // The lease is stored concurrently with `work`, which may have ended first.
         drop(writer.wait_for_lease().await);
         if !has_succeeded {

@@ -62,17 +62,35 @@ impl Snapshot {
         &self,
         entries: impl Stream<Item = Result<ChunkEntry>>,
     ) -> impl Stream<Item = Result<Vec<DownloadedChunk>>> {
-        let volume = self.get_volume();
-        let batch_count = (volume.options.memory_limit / 2 / BATCH_BYTES).max(1);
-        // A task for each batch, so that decompression and hashing use all cores.
-        let start_download = move |batch| {
+        self.start_batches(entries).try_buffer_unordered(self.count_batches_in(2))
+    }
+
+    /// Like [`Snapshot::download_entries`], but in the order of `entries`, which are sorted by key.
+    /// It has a quarter of the memory limit in flight, which leaves room for uploads.
+    pub fn download_in_order(
+        &self,
+        entries: impl Stream<Item = Result<ChunkEntry>>,
+    ) -> impl Stream<Item = Result<(ChunkKey, Bytes)>> {
+        let batches = self.start_batches(entries).try_buffered(self.count_batches_in(4));
+        let attach_key = |((key, _), content): DownloadedChunk| Ok((key, content?));
+        batches.map_ok(move |batch| stream::iter(batch).map(attach_key)).try_flatten()
+    }
+
+    /// Returns how many batches fit in the memory limit divided by `divisor`.
+    fn count_batches_in(&self, divisor: u64) -> usize {
+        (self.get_volume().options.memory_limit / divisor / BATCH_BYTES).max(1) as usize
+    }
+
+    /// Starts a task for each batch that is polled, so that decompression and hashing use all cores.
+    fn start_batches(
+        &self,
+        entries: impl Stream<Item = Result<ChunkEntry>>,
+    ) -> impl Stream<Item = Result<impl Future<Output = Result<Vec<DownloadedChunk>>>>> {
+        split_into_batches(entries).map_ok(move |batch| {
             let (task, handle) = self.clone().download_batch(batch).remote_handle();
-            volume.store.get_platform().spawn_task(Box::pin(task));
+            self.get_volume().store.get_platform().spawn_task(Box::pin(task));
             handle.map(Ok)
-        };
-        split_into_batches(entries)
-            .map_ok(start_download)
-            .try_buffer_unordered(batch_count as usize)
+        })
     }
 
     async fn download_batch(self, mut entries: Vec<ChunkEntry>) -> Vec<DownloadedChunk> {

@@ -42,4 +42,4 @@ pub use snapshot::Snapshot;
 pub use tasks::TaskError;
 pub use verify::{Damage, Verification};
 pub use volume::Volume;
-pub use writer::{Batch, ChunkSlot, StagedChunk, Writer};
+pub use writer::{Batch, ChunkSlot, SortedBatch, StagedChunk, Writer};

@@ -8,9 +8,9 @@ use std::time::Duration;
 pub struct Options {
     /// Bounds caches and buffers together.
     pub memory_limit: u64,
-    /// For a writer that writes each chunk once and reads none. The memory of the chunk cache goes
-    /// to the uploads.
-    pub is_bulk_load: bool,
+    /// For a process that reads or writes each chunk once. The memory of the chunk cache goes to
+    /// the uploads.
+    pub is_bulk_transfer: bool,
     /// How long a sync, a write or a read waits for the store.
     pub sync_timeout: Duration,
     /// How long a snapshot stays readable after it is superseded or its reader is cut off.
@@ -33,7 +33,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             memory_limit: 1 << 30,
-            is_bulk_load: false,
+            is_bulk_transfer: false,
             sync_timeout: Duration::from_secs(5 * 60),
             lease_duration: Duration::from_secs(30 * 60),
             maintenance_interval: Duration::from_secs(60),
@@ -52,7 +52,7 @@ impl Options {
 
     /// A disk cache is read through the kernel's page cache, which leaves little for this one.
     pub(crate) fn get_chunk_cache_bytes(&self, has_disk_cache: bool) -> u64 {
-        if self.is_bulk_load {
+        if self.is_bulk_transfer {
             return 0;
         }
         self.memory_limit / if has_disk_cache { 8 } else { 4 }
@@ -63,7 +63,7 @@ impl Options {
     }
 
     pub(crate) fn get_upload_buffer_bytes(&self) -> u64 {
-        self.memory_limit * if self.is_bulk_load { 5 } else { 3 } / 8
+        self.memory_limit * if self.is_bulk_transfer { 5 } else { 3 } / 8
     }
 
     /// A download is in memory twice, as the reply and as its chunks.

@@ -99,7 +99,7 @@ async fn renewal_in_flight_does_not_restore_a_released_lease() {
 #[tokio::test(start_paused = true)]
 async fn renewal_during_the_last_flush_does_not_restore_the_lease() {
     let backend = Arc::<MemoryBackend>::default();
-    let options = Options { is_bulk_load: true, ..Options::default() };
+    let options = Options { is_bulk_transfer: true, ..Options::default() };
     let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
     backend.put_delays.lock().insert("leases", Duration::from_secs(1));
     // The first PUT ends after 1 s, so the first renewal is in flight from 61 s to 62 s.

@@ -44,7 +44,7 @@ impl Settings {
         let choose_seconds = |values: &[u64]| Duration::from_secs(random.choose_value(values));
         let options = Options {
             memory_limit: random.choose_value(&[0, 8 << 10, 64 << 10, 16 << 20]),
-            is_bulk_load: false,
+            is_bulk_transfer: false,
             sync_timeout: choose_seconds(&[20, 300]),
             lease_duration: choose_seconds(&[12, 15, 21]),
             maintenance_interval: choose_seconds(&[2, 4, 6]),

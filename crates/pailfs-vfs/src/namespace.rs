@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use pailfs_engine::format::{Manifest, decode_value, encode_value};
@@ -33,7 +34,24 @@ pub struct FileRecord {
     pub modified_at: u32,
 }
 
+fn read_wall_clock() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32
+}
+
 impl FileRecord {
+    /// Returns an empty file that has the id `next_file_id`, which is incremented.
+    pub(crate) fn allocate(next_file_id: &mut u64) -> Self {
+        let id = FileId(*next_file_id);
+        *next_file_id += 1;
+        Self { id, revision: 0, size: 0, grid: Grid::default(), modified_at: read_wall_clock() }
+    }
+
+    /// Marks the file as modified now.
+    pub(crate) fn raise_revision(&mut self) {
+        self.revision += 1;
+        self.modified_at = read_wall_clock();
+    }
+
     /// Returns the key of the chunk at `index`.
     pub fn get_chunk_key(&self, index: u64) -> ChunkKey {
         ChunkKey { file_id: self.id, index }
@@ -91,6 +109,22 @@ impl Namespace {
             return Err(pailfs_engine::Error::corrupt("manifest", "it has an invalid file record"));
         }
         Ok(namespace)
+    }
+
+    /// Returns a namespace without files, and the truncations that delete all chunks of this one.
+    pub(crate) fn delete_all_files(&self) -> (Self, BTreeMap<FileId, u64>) {
+        let truncations = self.list_file_ids().map(|file_id| (file_id, 0)).collect();
+        (Self { next_file_id: self.next_file_id, ..Self::default() }, truncations)
+    }
+
+    /// Returns the files that can have chunks, including the unlinked ones.
+    pub(crate) fn list_file_ids(&self) -> impl Iterator<Item = FileId> {
+        self.files.values().map(|record| record.id).chain(self.unlinked_files.iter().copied())
+    }
+
+    /// Whether all files and their contents are equal, since each change raises a revision.
+    pub(crate) fn has_same_files(&self, other: &Self) -> bool {
+        self.files == other.files && self.unlinked_files == other.unlinked_files
     }
 
     pub(crate) fn encode(&self) -> Bytes {

@@ -4,11 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use pailfs_engine::Options;
 use pailfs_vfs::transfer::ImportSource;
 
 use super::transfer_arguments::TransferArguments;
-use crate::connection::connect_with_options;
 use crate::local_path::create_path_parser;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::{WriterArguments, run_with_writer};
@@ -28,13 +26,11 @@ pub struct Arguments {
 
 pub async fn run_import(Arguments { file, url, writer, transfer }: Arguments) -> Result<()> {
     let source = ImportSource::open(&file)?;
-    let options = Options { is_bulk_load: true, ..transfer.build_options()? };
-    let volume = connect_with_options(&url, options).await?;
-    let summary =
-        run_with_writer(&volume, &writer, ImportSource::check_target, async |directory| {
-            source.import_files(directory, &TransferBar::new("importing")).await?;
-            summarize_files(&directory.get_writer().get_snapshot())
-        });
+    let volume = transfer.connect_volume(&url).await?;
+    let summary = run_with_writer(&volume, &writer, ImportSource::check_target, async |writer| {
+        source.import_files(writer, &TransferBar::new("importing")).await?;
+        summarize_files(&writer.get_snapshot())
+    });
     let summary = summary.await.with_context(|| format!("cannot import into {url}"))?;
     print_text(format_args!("imported {summary} into {url}\n"))
 }

@@ -28,10 +28,9 @@ pub async fn run_restore(Arguments { url, name, writer, transfer }: Arguments) -
     let restore = async {
         let source = RestoreSource::open(volume.open_named_snapshot(&name).await?).await?;
         let check_manifest = |manifest: &_| Namespace::decode(manifest).map(drop);
-        run_with_writer(&volume, &writer, check_manifest, async |directory| {
-            let copied_bytes =
-                source.restore_files(directory, &TransferBar::new("restoring")).await?;
-            Ok((summarize_files(&directory.get_writer().get_snapshot())?, ByteSize(copied_bytes)))
+        run_with_writer(&volume, &writer, check_manifest, async |writer| {
+            let copied_bytes = source.restore_files(writer, &TransferBar::new("restoring")).await?;
+            Ok((summarize_files(&writer.get_snapshot())?, ByteSize(copied_bytes)))
         })
         .await
     };

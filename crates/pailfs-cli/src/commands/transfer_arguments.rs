@@ -18,11 +18,9 @@ pub struct TransferArguments {
 }
 
 impl TransferArguments {
-    pub fn build_options(&self) -> Result<Options> {
-        Ok(Options { memory_limit: check_memory_limit(self.memory_limit)?, ..Options::default() })
-    }
-
     pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
-        connect_with_options(url, self.build_options()?).await
+        let memory_limit = check_memory_limit(self.memory_limit)?;
+        let options = Options { memory_limit, is_bulk_transfer: true, ..Options::default() };
+        connect_with_options(url, options).await
     }
 }

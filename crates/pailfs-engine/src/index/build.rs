@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pailfs_store::Store;
+use pailfs_store::{Priority, Store};
 
 use crate::format::{ContentHash, Entry, Envelope, Key, Layer, ObjectKind, Table, TableRef, Value};
-use crate::writer::{ObjectAllocator, ObjectPin};
+use crate::writer::{ObjectAllocator, ObjectPin, WriterState};
 use crate::{Result, Version, Volume};
 
 /// How many tables are uploaded in one round trip.
@@ -23,7 +23,7 @@ pub(crate) struct StoredLayer<K, V> {
 
 pub(crate) struct LayerBuilder<'a, K, V> {
     volume: &'a Volume,
-    store: &'a Store,
+    store: Store,
     allocator: &'a Arc<ObjectAllocator>,
     result: StoredLayer<K, V>,
     pending_uploads: Vec<(String, Bytes)>,
@@ -31,15 +31,21 @@ pub(crate) struct LayerBuilder<'a, K, V> {
 
 impl<'a, K: Key, V: Value> LayerBuilder<'a, K, V> {
     pub fn new(
-        volume: &'a Volume,
-        store: &'a Store,
-        allocator: &'a Arc<ObjectAllocator>,
+        state: &'a WriterState,
+        priority: Priority,
         deleted_ranges: Vec<RangeInclusive<K>>,
     ) -> Self {
         let layer =
             Layer { version: Version(0), deleted_ranges, entries: Vec::new(), tables: Vec::new() };
         let result = StoredLayer { layer, pins: Vec::new() };
-        Self { volume, store, allocator, result, pending_uploads: Vec::new() }
+        let WriterState { volume, allocator, .. } = state;
+        Self {
+            volume,
+            store: state.get_store(priority),
+            allocator,
+            result,
+            pending_uploads: Vec::new(),
+        }
     }
 
     /// Appends `entry`, whose key is greater than all before it.

@@ -89,9 +89,7 @@ impl MergePlan {
             entries: changes,
             tables: Vec::new(),
         }));
-        let store = state.get_store(Priority::Background);
-        let mut builder =
-            LayerBuilder::new(&state.volume, &store, &state.allocator, deleted_ranges);
+        let mut builder = LayerBuilder::new(state, Priority::Background, deleted_ranges);
         let mut scan = Scan::new(&state.volume, &layers, None);
         while let Some(entry) = scan.read_next().await? {
             if entry.1.is_some() || !older_layers.is_empty() {

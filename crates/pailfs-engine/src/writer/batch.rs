@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::future::try_join;
 use pailfs_store::Priority;
 
-use super::{Edit, StagedChunk, Uploader, WriterState};
+use super::{Edit, LogObject, StagedChunk, Writer};
+use crate::format::{ChunkRef, ObjectId};
 use crate::index::LayerBuilder;
 use crate::{ChunkKey, FileId, Result};
 
@@ -23,59 +24,79 @@ pub struct Batch {
     pub metadata: Bytes,
 }
 
-/// Log objects that fit the inline limit are copied into the manifest while their upload runs, so a
-/// small sync takes one round trip. For others, this waits for the upload.
-pub(super) async fn prepare_edit(
-    state: &Arc<WriterState>,
-    uploader: &Uploader,
-    batch: Batch,
-) -> Result<Edit> {
-    let mut entries = Vec::with_capacity(batch.chunks.len());
-    let mut objects = BTreeMap::new();
-    for (key, staged) in batch.chunks {
+impl Batch {
+    pub(super) async fn prepare_edit(self, writer: &Writer) -> Result<Edit> {
+        let mut builder = EditBuilder::new(writer, self.truncations);
+        for (key, staged) in self.chunks {
+            builder.append_entry(key, Some(staged)).await?;
+        }
+        builder.finish(self.metadata).await
+    }
+}
+
+/// Builds the two layers of one commit. Full tables of the chunk layer are stored as it grows.
+pub(super) struct EditBuilder<'a> {
+    writer: &'a Writer,
+    chunk_layer: LayerBuilder<'a, ChunkKey, ChunkRef>,
+    /// The objects that `chunk_layer` refers to, which stay pinned until it is published.
+    objects: BTreeMap<ObjectId, Arc<LogObject>>,
+}
+
+impl<'a> EditBuilder<'a> {
+    pub fn new(writer: &'a Writer, truncations: BTreeMap<FileId, u64>) -> Self {
+        let to_range = |(file_id, index)| ChunkKey { file_id, index }.get_range_to_file_end();
+        let deleted_ranges = truncations.into_iter().map(to_range).collect();
+        let chunk_layer = LayerBuilder::new(&writer.state, Priority::Foreground, deleted_ranges);
+        Self { writer, chunk_layer, objects: BTreeMap::new() }
+    }
+
+    /// Sets `key`, which is greater than all keys before it, to `staged`. `None` deletes the key.
+    pub async fn append_entry(&mut self, key: ChunkKey, staged: Option<StagedChunk>) -> Result<()> {
+        let Some(staged) = staged else { return self.chunk_layer.append_entry((key, None)).await };
         let (chunk, object) = staged.wait_for_location().await;
-        entries.push((key, Some(*chunk)));
-        objects.entry(object.get_id()).or_insert_with(|| object.clone());
+        self.objects.entry(object.get_id()).or_insert_with(|| object.clone());
+        self.chunk_layer.append_entry((key, Some(*chunk))).await
     }
-    let (mut records, mut unstored) = (Vec::new(), Vec::new());
-    for object in objects.values() {
-        let (record, body) = uploader.seal_object(object);
-        // An object that already has a record is stored, or inline in the manifest.
-        if object.claim_record() {
-            records.push((object.get_id(), Some(record)));
-            unstored.extend(body.map(|body| (object.clone(), body)));
+
+    /// Log objects that fit the inline limit are copied into the manifest while their upload runs,
+    /// so a small sync takes one round trip. For others, this waits for the upload.
+    pub async fn finish(self, metadata: Bytes) -> Result<Edit> {
+        let Self { writer: Writer { state, uploader, .. }, chunk_layer, objects } = self;
+        let (mut records, mut unstored) = (Vec::new(), Vec::new());
+        for object in objects.values() {
+            let (record, body) = uploader.seal_object(object);
+            // An object that already has a record is stored, or inline in the manifest.
+            if object.claim_record() {
+                records.push((object.get_id(), Some(record)));
+                unstored.extend(body.map(|body| (object.clone(), body)));
+            }
         }
-    }
 
-    let (volume, store) = (&*state.volume, state.get_store(Priority::Foreground));
-    let to_range = |(file_id, index)| ChunkKey { file_id, index }.get_range_to_file_end();
-    let deleted_ranges = batch.truncations.into_iter().map(to_range).collect();
-    let (chunk_layer, object_layer) = try_join(
-        LayerBuilder::new(volume, &store, &state.allocator, deleted_ranges).finish(entries),
-        LayerBuilder::new(volume, &store, &state.allocator, Vec::new()).finish(records),
-    )
-    .await?;
+        let object_layer = LayerBuilder::new(state, Priority::Foreground, Vec::new());
+        let (chunk_layer, object_layer) =
+            try_join(chunk_layer.finish(Vec::new()), object_layer.finish(records)).await?;
 
-    unstored.retain(|(object, _)| !object.stored.initialized());
-    let snapshot = state.get_snapshot();
-    let carried = snapshot.get_manifest().inline_objects.values();
-    let inline_bytes: usize =
-        carried.chain(unstored.iter().map(|(_, body)| body)).map(Bytes::len).sum();
-    if inline_bytes as u64 > volume.options.max_inline_bytes {
-        for (object, _) in std::mem::take(&mut unstored) {
-            object.stored.wait().await;
+        unstored.retain(|(object, _)| !object.stored.initialized());
+        let snapshot = state.get_snapshot();
+        let carried = snapshot.get_manifest().inline_objects.values();
+        let inline_bytes: usize =
+            carried.chain(unstored.iter().map(|(_, body)| body)).map(Bytes::len).sum();
+        if inline_bytes as u64 > state.volume.options.max_inline_bytes {
+            for (object, _) in std::mem::take(&mut unstored) {
+                object.stored.wait().await;
+            }
         }
-    }
 
-    let mut edit = Edit::new(move |manifest| {
-        let (chunks, objects) = (&mut manifest.chunks, &mut manifest.objects);
-        chunks.insert_layer(chunks.layers.len(), chunk_layer.layer, manifest.version);
-        objects.insert_layer(objects.layers.len(), object_layer.layer, manifest.version);
-        manifest.metadata = batch.metadata;
-        manifest.sync_version = manifest.version;
-    });
-    edit.inline_objects = unstored;
-    edit.log_objects = objects.into_values().collect();
-    edit.table_pins = chunk_layer.pins.into_iter().chain(object_layer.pins).collect();
-    Ok(edit)
+        let mut edit = Edit::new(move |manifest| {
+            let (chunks, objects) = (&mut manifest.chunks, &mut manifest.objects);
+            chunks.insert_layer(chunks.layers.len(), chunk_layer.layer, manifest.version);
+            objects.insert_layer(objects.layers.len(), object_layer.layer, manifest.version);
+            manifest.metadata = metadata;
+            manifest.sync_version = manifest.version;
+        });
+        edit.inline_objects = unstored;
+        edit.log_objects = objects.into_values().collect();
+        edit.table_pins = chunk_layer.pins.into_iter().chain(object_layer.pins).collect();
+        Ok(edit)
+    }
 }

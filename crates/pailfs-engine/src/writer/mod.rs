@@ -14,6 +14,7 @@ mod committer;
 mod idle_check;
 mod log_object;
 mod monitor;
+mod sorted_batch;
 mod takeover;
 mod uploader;
 
@@ -28,6 +29,7 @@ use futures::future::join;
 pub(crate) use log_object::LogObject;
 use pailfs_store::{Condition, ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
+pub use sorted_batch::SortedBatch;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 pub(crate) use uploader::Uploader;
@@ -121,6 +123,11 @@ impl WriterState {
         });
         result.map_err(|error| self.fail(error))
     }
+
+    /// Waits for `operation` up to the sync timeout, unless the writer fails first.
+    async fn run_request<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        self.run_with_timeout(self.run_until_failure(operation)).await
+    }
 }
 
 fn validate_chunk_length(length: usize) -> Result<()> {
@@ -200,9 +207,7 @@ impl Writer {
     /// Starts to upload `content`, for a later batch. Waits while the upload buffer is full.
     pub async fn stage_chunk(&self, key: ChunkKey, content: Bytes) -> Result<StagedChunk> {
         validate_chunk_length(content.len())?;
-        self.state
-            .run_with_timeout(self.state.run_until_failure(self.uploader.stage_chunk(key, content)))
-            .await
+        self.state.run_request(self.uploader.stage_chunk(key, content)).await
     }
 
     /// Like [`Writer::stage_chunk`], for `length` bytes that the caller supplies afterwards.
@@ -214,14 +219,16 @@ impl Writer {
 
     /// Publishes `batch` atomically, and returns its version once it is durable.
     pub async fn commit(&self, batch: Batch) -> Result<Version> {
+        self.publish_edit(batch.prepare_edit(self)).await
+    }
+
+    async fn publish_edit(&self, prepare: impl Future<Output = Result<Edit>>) -> Result<Version> {
         let state = &self.state;
         let commit = async {
             if self.is_flush_overdue() {
                 state.run_until_failure(self.maintenance.run_flush()).await?;
             }
-            let edit =
-                state.run_until_failure(batch::prepare_edit(state, &self.uploader, batch)).await?;
-            state.publish(edit).await
+            state.publish(state.run_until_failure(prepare).await?).await
         };
         state.run_with_timeout(commit).await
     }
@@ -236,8 +243,7 @@ impl Writer {
 
     /// A sync with nothing to write: succeeds only if no newer writer had opened when it started.
     pub async fn confirm_ownership(&self) -> Result<()> {
-        let state = &self.state;
-        state.run_with_timeout(state.run_until_failure(state.check_ownership())).await
+        self.state.run_request(self.state.check_ownership()).await
     }
 
     /// Runs one round of flush, compaction and collection now.
@@ -249,7 +255,7 @@ impl Writer {
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
         // The first writer inherits no garbage, and a bulk load creates none.
-        if !(self.state.volume.options.is_bulk_load && self.state.allocator.epoch == Epoch(1)) {
+        if !(self.state.volume.options.is_bulk_transfer && self.state.allocator.epoch == Epoch(1)) {
             return self.close_after(self.maintenance.run_round(Duration::ZERO)).await;
         }
         // A renewal that follows the release would store the lease again.

@@ -55,10 +55,7 @@ impl AccessRecorder {
     pub fn record_checkpoint(&mut self, is_database: bool, lists: Option<BlockLists>) {
         self.is_database = is_database;
         self.is_header_changed = false;
-        self.written_by_last_checkpoint = std::mem::take(&mut self.written_since_checkpoint);
-        if self.written_by_last_checkpoint.len() > MAX_WRITTEN_COUNT {
-            self.written_by_last_checkpoint.clear();
-        }
+        self.written_by_last_checkpoint = self.take_written();
         // DuckDB keeps unchanged index blocks in memory, and will not read them again although a
         // replay needs them. They stay in the record, unless they are so many that a scan read them.
         self.read.retain(|index| {
@@ -72,6 +69,17 @@ impl AccessRecorder {
             .flat_map(|lists| &lists.metadata)
             .map(|block| block.saturating_add(1))
             .collect();
+    }
+
+    /// Returns the indexes written since the last checkpoint, or none if they are too many.
+    fn take_written(&mut self) -> BTreeSet<u64> {
+        let written = std::mem::take(&mut self.written_since_checkpoint);
+        if written.len() > MAX_WRITTEN_COUNT { BTreeSet::new() } else { written }
+    }
+
+    /// Returns `hints`, with the recorded writes as those of the last checkpoint.
+    pub fn update_written_hint(mut self, hints: &PrefetchHints) -> PrefetchHints {
+        PrefetchHints { written: ChunkList::new(&self.take_written()), ..hints.clone() }
     }
 
     /// Returns the hints, which only a database file has.

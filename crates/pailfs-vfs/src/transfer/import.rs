@@ -10,20 +10,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
+use pailfs_engine::{SortedBatch, Writer};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
-use crate::duckdb::{HEADER_BYTES, WAL_SUFFIXES, is_database_header};
-use crate::namespace::validate_name;
-use crate::{Grid, Namespace, WritableDirectory, WritableFile};
+use crate::duckdb::{HEADER_BYTES, WAL_SUFFIXES, is_database_header, read_block_lists};
+use crate::namespace::{MAX_FILE_BYTES, validate_name};
+use crate::prefetch::AccessRecorder;
+use crate::{Error, FileRecord, Grid, Namespace, PrefetchHints};
 
 /// A multiple of every chunk size.
 const READ_BATCH_BYTES: u64 = 4 << 20;
 const CONCURRENT_READS: usize = 8;
-/// One uncommitted chunk is allowed for this many bytes of the memory limit. Its index entry takes
-/// about 300 bytes.
-const MEMORY_BYTES_PER_UNCOMMITTED_CHUNK: u64 = 8 << 10;
 
 /// A local database that DuckDB cannot open for writing while this value exists.
 pub struct ImportSource {
@@ -73,18 +72,25 @@ impl ImportSource {
         }
     }
 
-    /// Copies all files into `directory`, and publishes them as one version.
+    /// Copies all files into the empty volume of `writer`, and publishes them as one version.
     pub async fn import_files(
         &self,
-        directory: &Arc<WritableDirectory>,
+        writer: &Writer,
         progress: &impl Progress,
     ) -> TransferResult<()> {
         progress.set_total_bytes(self.files.iter().map(|file| file.metadata.len()).sum());
+        let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
+        let (mut namespace, truncations) = published.delete_all_files();
+        let mut batch = SortedBatch::new(writer, truncations);
         for file in &self.files {
-            file.copy_content(directory, progress).await?;
+            let empty_record = FileRecord::allocate(&mut namespace.next_file_id);
+            let (record, hints) = file.copy_content(empty_record, &mut batch, progress).await?;
+            namespace.files.insert(file.name.clone(), record);
+            namespace.hints.extend(hints.map(|hints| (record.id, hints)));
         }
         self.files.iter().try_for_each(SourceFile::check_unmodified)?;
-        Ok(directory.sync_all_files().await?)
+        batch.commit(namespace.encode()).await?;
+        Ok(())
     }
 }
 
@@ -106,6 +112,9 @@ impl SourceFile {
             result => result.map_err(io::Error::from).map_err(describe_io_error("lock", &path))?,
         }
         let metadata = file.metadata().map_err(describe_io_error("inspect", &path))?;
+        if metadata.len() > MAX_FILE_BYTES {
+            return Err(Error::FileTooLarge.into());
+        }
         Ok(Self { name, path, file: Arc::new(file), metadata })
     }
 
@@ -124,71 +133,56 @@ impl SourceFile {
         Ok(())
     }
 
+    /// Appends all chunks to `batch`. Returns the file's record, which gets the id of
+    /// `empty_record`, and its prefetch hints.
     async fn copy_content(
         &self,
-        directory: &Arc<WritableDirectory>,
+        empty_record: FileRecord,
+        batch: &mut SortedBatch<'_>,
         progress: &impl Progress,
-    ) -> TransferResult<()> {
-        let (target, header) = (directory.create_file(&self.name)?, self.read_header()?);
-        let (header_bytes, size) = (header.len() as u64, self.metadata.len());
+    ) -> TransferResult<(FileRecord, Option<PrefetchHints>)> {
+        let (header, size) = (self.read_header()?, self.metadata.len());
         // An encrypted header hides the block size, but it divides the size of the rest.
         let size_divisor =
-            1 << ((size - header_bytes) | u64::from(MAX_CHUNK_BYTES)).trailing_zeros();
-        let chunk_bytes = Grid::choose(&self.name, &header, size_divisor).chunk_bytes.into();
-        target.write_at(0, header).await?;
-        progress.add_completed_bytes(header_bytes);
+            1 << ((size - header.len() as u64) | u64::from(MAX_CHUNK_BYTES)).trailing_zeros();
+        let grid = Grid::choose(&self.name, &header, size_divisor);
+        let (record, chunk_count) =
+            (FileRecord { size, grid, ..empty_record }, grid.count_chunks(size));
 
-        // Each chunk is read into an allocation of its own, which the upload uses without a copy.
-        let read_batch = |batch| {
-            let file = self.file.clone();
-            run_blocking(move || {
-                let read_chunk = |range: Range<u64>| Ok((range.start, read_range(&file, range)?));
-                split_range(batch, chunk_bytes).map(read_chunk).collect::<io::Result<Vec<_>>>()
-            })
-        };
-        let mut batches = stream::iter(split_range(header_bytes..size, READ_BATCH_BYTES))
-            .map(read_batch)
+        let batch_length = READ_BATCH_BYTES / u64::from(grid.chunk_bytes);
+        let mut reads = stream::iter((0..chunk_count).step_by(batch_length as usize))
+            .map(|first| self.read_chunks(record, first..chunk_count.min(first + batch_length)))
             .buffered(CONCURRENT_READS);
-        let memory_limit =
-            directory.get_writer().get_snapshot().get_volume().get_options().memory_limit;
-        let commit_interval = memory_limit.div_ceil(MEMORY_BYTES_PER_UNCOMMITTED_CHUNK);
-        let mut chunk_count = 0_u64;
-        while let Some(batch) = batches.next().await {
-            for (offset, content) in batch.map_err(describe_io_error("read", &self.path))? {
+        let mut recorder = AccessRecorder::default();
+        while let Some(chunks) = reads.next().await {
+            for (index, content) in chunks.map_err(describe_io_error("read", &self.path))? {
                 let byte_count = content.len() as u64;
-                target.write_at(offset, content).await?;
+                batch.append_chunk(record.get_chunk_key(index), Some(content)).await?;
+                recorder.record_write(index);
                 progress.add_completed_bytes(byte_count);
-                chunk_count += 1;
-                if chunk_count.is_multiple_of(commit_interval) {
-                    target.flush().await?;
-                    directory.commit_without_names().await?;
-                }
             }
         }
-        self.record_hints(&target).await;
-        Ok(())
-    }
 
-    /// Derives the prefetch hints from the local file. The sync would read the same blocks from the
-    /// bucket, one at a time.
-    async fn record_hints(&self, target: &WritableFile) {
-        let record = target.get_record();
-        let read_chunk = |index| {
-            let file = self.file.clone();
-            let range = (index < record.grid.count_chunks(record.size))
-                .then(|| record.get_chunk_range(index));
-            async move {
-                let range = range?;
-                run_blocking(move || read_range(&file, range)).await.ok()
-            }
+        let read_block = async |block: u64| {
+            let index = block.checked_add(1).filter(|&index| index < chunk_count)?;
+            Some(self.read_chunks(record, index..index + 1).await.ok()?.pop()?.1)
         };
-        target.record_checkpoint(read_chunk).await;
+        let lists = read_block_lists(&header, grid.chunk_bytes.into(), read_block).await;
+        recorder.record_checkpoint(is_database_header(&header), lists);
+        Ok((record, recorder.build_hints()))
     }
-}
 
-fn split_range(range: Range<u64>, part_bytes: u64) -> impl Iterator<Item = Range<u64>> {
-    let end = range.end;
-    range.step_by(part_bytes as usize).map(move |start| start..end.min(start + part_bytes))
+    /// Starts to read each chunk into an allocation of its own, which the upload does not copy.
+    fn read_chunks(
+        &self,
+        record: FileRecord,
+        indexes: Range<u64>,
+    ) -> impl Future<Output = io::Result<Vec<(u64, Bytes)>>> {
+        let file = self.file.clone();
+        let read_chunk =
+            move |index| Ok((index, read_range(&file, record.get_chunk_range(index))?));
+        run_blocking(move || indexes.map(read_chunk).collect())
+    }
 }
 
 fn read_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {

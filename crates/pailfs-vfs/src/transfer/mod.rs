@@ -1,10 +1,11 @@
 //! Operations on all files of a volume: import, export, restore and verify.
 //!
-//! Each can be cancelled by dropping its future. Import and restore publish with one sync at their
+//! Each can be cancelled by dropping its future. Import and restore publish with one commit at their
 //! end, so a reader sees all of their changes or none.
 
 mod export;
 mod import;
+mod join;
 mod output_file;
 mod restore;
 mod verify;

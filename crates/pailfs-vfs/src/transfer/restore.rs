@@ -1,20 +1,20 @@
 //! Making the files of a volume equal to those of an earlier snapshot.
 //!
-//! The snapshot's objects may be retired, so its chunks are copied and never referenced. All
-//! changes are ordinary writes, which raise the revision of a file: its id and revision keep
-//! identifying its content.
+//! The snapshot's objects may be retired, so its chunks are copied and never referenced. A file
+//! that changes gets a higher revision, so its id and revision keep identifying its content.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::pin::pin;
-use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt};
 use pailfs_engine::format::{ChunkRef, ObjectId};
-use pailfs_engine::{ChunkEntry, Snapshot};
+use pailfs_engine::{ChunkKey, Error, Result, Snapshot, SortedBatch, Writer};
 
 use super::Progress;
-use crate::{FileRecord, Namespace, Result, WritableDirectory, WritableFile};
+use super::join::join_by_index;
+use crate::prefetch::AccessRecorder;
+use crate::{FileRecord, Namespace};
 
 /// A snapshot whose log objects all existed when this value was created.
 pub struct RestoreSource {
@@ -23,15 +23,14 @@ pub struct RestoreSource {
     stored_logs: BTreeSet<ObjectId>,
 }
 
-/// The changes that make `target` equal to `source`.
+/// How a file becomes equal to `source`. The changes are scanned again when they are applied.
 struct FilePlan {
     source: FileRecord,
-    target: WritableFile,
-    /// The size to which `target` is truncated first.
-    retained_size: u64,
-    copied_chunks: Vec<ChunkEntry>,
-    /// Chunks that `target` has where `source` has a hole.
-    zeroed_indexes: Vec<u64>,
+    /// The file in the new version.
+    target: FileRecord,
+    copied_bytes: u64,
+    /// How many chunks the current file has where `source` has a hole.
+    hole_count: usize,
 }
 
 impl RestoreSource {
@@ -46,7 +45,7 @@ impl RestoreSource {
                 if !source.is_stored(&source.snapshot, &chunk) {
                     let volume_id = source.snapshot.get_manifest().volume_id;
                     let key = chunk.location.object_id.format_key(volume_id);
-                    Err(pailfs_engine::Error::report_missing_object(&key))?;
+                    return Err(Error::report_missing_object(&key));
                 }
             }
         }
@@ -60,127 +59,110 @@ impl RestoreSource {
     }
 
     /// Publishes the snapshot's files as one version. Returns the number of bytes copied.
-    pub async fn restore_files(
-        &self,
-        directory: &Arc<WritableDirectory>,
-        progress: &impl Progress,
-    ) -> Result<u64> {
-        self.restore_names(directory)?;
-        let current = directory.get_writer().get_snapshot();
-        let mut plans = Vec::new();
+    pub async fn restore_files(&self, writer: &Writer, progress: &impl Progress) -> Result<u64> {
+        let current = writer.get_snapshot();
+        let published = Namespace::decode(current.get_manifest())?;
+        let (mut restored, mut truncations) = published.delete_all_files();
+        let mut plans = BTreeMap::new();
         for (name, &source) in &self.namespace.files {
-            let target = match directory.find_file(name) {
-                Ok(record) => directory.open_file(record.id)?,
-                Err(_) => directory.create_file(name)?,
-            };
-            plans.push(self.plan_file(source, target, &current).await?);
+            let base = self.find_base(&published, name);
+            let base = base.unwrap_or_else(|| FileRecord::allocate(&mut restored.next_file_id));
+            let plan = self.plan_file(source, base, &current).await?;
+            truncations.remove(&base.id);
+            if source.size < base.size {
+                truncations.insert(base.id, source.grid.count_chunks(source.size));
+            }
+            restored.files.insert(name.clone(), plan.target);
+            plans.insert(base.id, plan);
         }
-        let copied_chunks = plans.iter().flat_map(|plan| &plan.copied_chunks);
-        let copied_bytes = copied_chunks.map(|(_, chunk)| u64::from(chunk.length)).sum();
+        if restored.has_same_files(&published) {
+            return writer.confirm_ownership().await.map(|()| 0);
+        }
+
+        let copied_bytes = plans.values().map(|plan| plan.copied_bytes).sum();
         progress.set_total_bytes(copied_bytes);
-        for plan in plans {
-            plan.apply(&self.snapshot, progress).await?;
+        let mut batch = SortedBatch::new(writer, truncations);
+        for (file_id, plan) in plans {
+            let recorder = self.copy_file(&plan, &current, &mut batch, progress).await?;
+            let hints = self.namespace.hints.get(&plan.source.id);
+            restored
+                .hints
+                .extend(hints.map(|hints| (file_id, recorder.update_written_hint(hints))));
         }
-        directory.sync_all_files().await?;
+        batch.commit(restored.encode()).await?;
         Ok(copied_bytes)
     }
 
-    /// Leaves only files whose chunks are comparable with those of the snapshot's file of the same
-    /// name. A file that has been renamed since gets its old name back.
-    fn restore_names(&self, directory: &WritableDirectory) -> Result<()> {
-        let files = &self.namespace.files;
-        for (name, record) in directory.list_files() {
-            if !files.contains_key(&name)
-                && let Some((old_name, _)) = files.iter().find(|(_, old)| old.id == record.id)
-            {
-                directory.rename_file(&name, old_name)?;
-            }
-        }
-        for (name, record) in directory.list_files() {
-            if files.get(&name).is_none_or(|source| source.grid != record.grid) {
-                directory.unlink_file(&name)?;
-            }
-        }
-        Ok(())
+    /// Returns the file of `published` whose equal chunks the snapshot's file `name` can keep: the
+    /// same file if it now has a name that the snapshot lacks, or else the one called `name`.
+    fn find_base(&self, published: &Namespace, name: &str) -> Option<FileRecord> {
+        let (files, source) = (&self.namespace.files, self.namespace.files[name]);
+        let mut renamed = published.files.iter().filter(|(name, _)| !files.contains_key(*name));
+        let renamed = renamed.find_map(|(_, record)| (record.id == source.id).then_some(record));
+        renamed.or(published.files.get(name)).filter(|base| base.grid == source.grid).copied()
     }
 
-    /// Merges the chunk indexes of both files. `current` is the snapshot that holds `target`.
     async fn plan_file(
         &self,
         source: FileRecord,
-        target: WritableFile,
+        base: FileRecord,
         current: &Snapshot,
     ) -> Result<FilePlan> {
-        let record = target.get_record();
-        // A change of size rewrites the last common chunk, so everything from there on is copied.
-        let (retained_count, retained_size) = if record.size == source.size {
-            (u64::MAX, record.size)
-        } else {
-            let index = source.grid.find_index(record.size.min(source.size));
-            (index, source.grid.get_chunk_range(index).start)
+        let target = FileRecord { size: source.size, grid: source.grid, ..base };
+        let mut plan = FilePlan { source, target, copied_bytes: 0, hole_count: 0 };
+        let mut changes = pin!(self.scan_changes(source, target, current));
+        while let Some((_, chunk)) = changes.try_next().await? {
+            match chunk {
+                Some(chunk) => plan.copied_bytes += u64::from(chunk.length),
+                None => plan.hole_count += 1,
+            }
+        }
+        if target != base || plan.copied_bytes > 0 || plan.hole_count > 0 {
+            plan.target.raise_revision();
+        }
+        Ok(plan)
+    }
+
+    /// Returns the entries that `target`, which `current` holds, needs to equal `source`, in the
+    /// order of their keys. `None` stands for a hole.
+    fn scan_changes(
+        &self,
+        source: FileRecord,
+        target: FileRecord,
+        current: &Snapshot,
+    ) -> impl Stream<Item = Result<(ChunkKey, Option<ChunkRef>)>> {
+        let chunk_count = source.grid.count_chunks(source.size);
+        let find_change = move |(index, expected, actual): (_, Option<ChunkRef>, _)| {
+            let is_equal = expected.zip(actual).is_some_and(|(expected, actual): (_, ChunkRef)| {
+                expected.hash == actual.hash && self.is_stored(current, &actual)
+            });
+            ready(Ok((!is_equal).then_some((target.get_chunk_key(index), expected))))
         };
-        let (mut copied_chunks, mut zeroed_indexes) = (Vec::new(), Vec::new());
-        let mut source_entries = pin!(self.snapshot.scan_file(source.id));
-        let mut current_entries = pin!(current.scan_file(record.id));
-        let mut current_entry = current_entries.try_next().await?;
-        loop {
-            let source_entry = source_entries.try_next().await?;
-            let source_index = source_entry.map_or(u64::MAX, |(key, _)| key.index);
-            let mut is_equal = false;
-            while let Some((key, chunk)) = current_entry
-                && key.index <= source_index
-                && key.index < retained_count
-            {
-                match source_entry.filter(|_| key.index == source_index) {
-                    Some((_, expected)) => {
-                        is_equal = chunk.hash == expected.hash && self.is_stored(current, &chunk);
-                    }
-                    None => zeroed_indexes.push(key.index),
-                }
-                current_entry = current_entries.try_next().await?;
-            }
-            let Some(entry) = source_entry else { break };
-            if !is_equal {
-                copied_chunks.push(entry);
-            }
-        }
-        Ok(FilePlan { source, target, retained_size, copied_chunks, zeroed_indexes })
-    }
-}
-
-impl FilePlan {
-    async fn apply(self, snapshot: &Snapshot, progress: &impl Progress) -> Result<()> {
-        self.resize_target(self.retained_size).await?;
-        for &index in &self.zeroed_indexes {
-            self.write_chunk(index, Bytes::new()).await?;
-        }
-        // The header comes first, because it determines the grid of a new file.
-        let header_count = self.copied_chunks.partition_point(|(key, _)| key.index == 0);
-        for entries in <[_; 2]>::from(self.copied_chunks.split_at(header_count)) {
-            let entries = stream::iter(entries.iter().copied().map(Ok));
-            let mut batches = pin!(snapshot.download_entries(entries));
-            while let Some(batch) = batches.try_next().await? {
-                for ((key, chunk), content) in batch {
-                    self.write_chunk(key.index, content?).await?;
-                    progress.add_completed_bytes(chunk.length.into());
-                }
-            }
-        }
-        self.resize_target(self.source.size).await
+        join_by_index(self.snapshot.scan_file(source.id), current.scan_file(target.id))
+            .try_take_while(move |(index, ..)| ready(Ok(*index < chunk_count)))
+            .try_filter_map(find_change)
     }
 
-    async fn resize_target(&self, size: u64) -> Result<()> {
-        if self.target.get_record().size != size {
-            self.target.set_size(size).await?;
+    /// Appends the changes of `plan` to `batch`, and returns the record of its writes.
+    async fn copy_file(
+        &self,
+        plan: &FilePlan,
+        current: &Snapshot,
+        batch: &mut SortedBatch<'_>,
+        progress: &impl Progress,
+    ) -> Result<AccessRecorder> {
+        let scan_changes = || self.scan_changes(plan.source, plan.target, current);
+        let copies = scan_changes().try_filter_map(|(key, chunk)| ready(Ok(Some(key).zip(chunk))));
+        let contents = self.snapshot.download_in_order(copies);
+        let holes = scan_changes().try_filter(|(_, chunk)| ready(chunk.is_none()));
+        let mut changes = pin!(join_by_index(contents, holes.take(plan.hole_count)));
+        let mut recorder = AccessRecorder::default();
+        while let Some((index, content, _)) = changes.try_next().await? {
+            let byte_count = content.as_ref().map_or(0, |content| content.len() as u64);
+            batch.append_chunk(plan.target.get_chunk_key(index), content).await?;
+            recorder.record_write(index);
+            progress.add_completed_bytes(byte_count);
         }
-        Ok(())
-    }
-
-    /// Overwrites the whole chunk at `index` with `content`, followed by zeros.
-    async fn write_chunk(&self, index: u64, content: Bytes) -> Result<()> {
-        let range = self.source.get_chunk_range(index);
-        let mut content = Vec::from(content);
-        content.resize((range.end - range.start) as usize, 0);
-        self.target.write_at(range.start, content.into()).await
+        Ok(recorder)
     }
 }

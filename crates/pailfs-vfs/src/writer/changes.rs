@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pailfs_engine::StagedChunk;
 
-use super::file::read_wall_clock;
 use crate::FileRecord;
 use crate::prefetch::AccessRecorder;
 
@@ -79,12 +78,6 @@ impl FileState {
         self.partial_chunk.take_if(|partial| partial.0 == index);
         self.open_changes.chunks.insert(index, chunk);
         self.recorder.record_write(index);
-    }
-
-    /// Marks the file as modified now.
-    pub fn raise_revision(&mut self) {
-        self.record.revision += 1;
-        self.record.modified_at = read_wall_clock();
     }
 
     /// Hands the changes so far to the next sync. The partial chunk must be staged.

@@ -1,7 +1,7 @@
 //! Reads and writes of one open file.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -28,10 +28,6 @@ pub struct WritableFile {
     directory: Arc<WritableDirectory>,
     id: FileId,
     write_lock: Arc<tokio::sync::Mutex<()>>,
-}
-
-pub(super) fn read_wall_clock() -> u32 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32
 }
 
 impl WritableFile {
@@ -123,7 +119,7 @@ impl WritableFile {
         let writer = &self.directory.writer;
         writer.check_failure()?;
         change.await.map_err(|error| writer.fail(error))?;
-        self.with_state(FileState::raise_revision);
+        self.with_state(|file| file.record.raise_revision());
         Ok(())
     }
 
@@ -144,7 +140,7 @@ impl WritableFile {
         self.with_state(|file| {
             file.insert_chunk(index, slot.get_chunk());
             file.record.size = size.max(end);
-            file.raise_revision();
+            file.record.raise_revision();
         });
         Some(slot)
     }
@@ -266,18 +262,15 @@ impl WritableFile {
         self.stage_partial_chunk().await?;
         if self.with_state(|file| file.recorder.is_header_changed()) {
             // The blocks of a new header are normally still cached.
-            let read_chunk = |index| self.read_chunk(index).map(|content| content.ok());
-            timeout(HINT_TIMEOUT, self.record_checkpoint(read_chunk)).await.unwrap_or(());
+            timeout(HINT_TIMEOUT, self.record_checkpoint()).await.unwrap_or(());
         }
         self.with_state(FileState::close_changes);
         Ok(())
     }
 
-    /// Updates the prefetch hints from a new header. `read_chunk` returns the chunk at an index.
-    pub(crate) async fn record_checkpoint<F: Future<Output = Option<Bytes>>>(
-        &self,
-        read_chunk: impl Fn(u64) -> F,
-    ) {
+    /// Updates the prefetch hints from a new header.
+    async fn record_checkpoint(&self) {
+        let read_chunk = |index| self.read_chunk(index).map(|content| content.ok());
         let Some(header) = read_chunk(0).await else { return };
         let block_bytes = self.get_record().grid.chunk_bytes.into();
         let lists = read_block_lists(&header, block_bytes, |block| read_chunk(block + 1)).await;

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::namespace::validate_name;
 use crate::prefetch::{AccessRecorder, Prefetcher};
-use crate::{Error, FileRecord, Grid, MAX_FILE_COUNT, Namespace, Result};
+use crate::{Error, FileRecord, MAX_FILE_COUNT, Namespace, Result};
 
 /// The files of a volume, as its writer sees them.
 pub struct WritableDirectory {
@@ -63,13 +63,11 @@ impl DirectoryState {
         }
         let linked_ids: BTreeSet<&FileId> = self.names.values().collect();
         self.files.retain(|file_id, file| linked_ids.contains(file_id) || file.is_open());
-        let published_ids =
-            published.files.values().map(|record| &record.id).chain(&published.unlinked_files);
-        for file_id in published_ids.filter(|file_id| !linked_ids.contains(file_id)) {
-            if self.files.contains_key(file_id) {
-                namespace.unlinked_files.push(*file_id);
+        for file_id in published.list_file_ids().filter(|file_id| !linked_ids.contains(file_id)) {
+            if self.files.contains_key(&file_id) {
+                namespace.unlinked_files.push(file_id);
             } else {
-                batch.truncations.insert(*file_id, 0);
+                batch.truncations.insert(file_id, 0);
             }
         }
         batch.metadata = namespace.encode();
@@ -158,16 +156,8 @@ impl WritableDirectory {
         if state.names.len() >= MAX_FILE_COUNT {
             return Err(Error::TooManyFiles);
         }
-        let id = FileId(state.next_file_id);
-        state.next_file_id += 1;
-        let modified_at = file::read_wall_clock();
-        let file = FileState::new(FileRecord {
-            id,
-            revision: 0,
-            size: 0,
-            grid: Grid::default(),
-            modified_at,
-        });
+        let file = FileState::new(FileRecord::allocate(&mut state.next_file_id));
+        let id = file.record.id;
         let handle = WritableFile::new(self.clone(), id, file.write_lock.clone());
         state.files.insert(id, file);
         state.names.insert(name.to_owned(), id);
@@ -196,35 +186,9 @@ impl WritableDirectory {
         let mut published = self.published.lock().await;
         self.writer.check_failure()?;
         let (batch, namespace) = self.state.lock().start_commit(&published);
-        // Every change of a file raises its revision, so equal records mean an empty batch.
-        if namespace.files == published.files
-            && namespace.unlinked_files == published.unlinked_files
-        {
+        if namespace.has_same_files(&published) {
             return Ok(self.writer.confirm_ownership().await?);
         }
-        self.commit_batch(batch, namespace, &mut published).await
-    }
-
-    /// Moves the writes that preceded a close from memory into the index, and publishes all files
-    /// as unlinked: readers see none, and the next writer deletes them. A sync then publishes their
-    /// names. For a volume that has no published file.
-    pub(crate) async fn commit_without_names(&self) -> Result<()> {
-        let mut published = self.published.lock().await;
-        assert!(published.files.is_empty(), "the commit would unlink a published file");
-        let (mut batch, mut namespace) = self.state.lock().start_commit(&published);
-        let files = std::mem::take(&mut namespace.files);
-        namespace.unlinked_files.extend(files.values().map(|record| record.id));
-        namespace.hints.clear();
-        batch.metadata = namespace.encode();
-        self.commit_batch(batch, namespace, &mut published).await
-    }
-
-    async fn commit_batch(
-        &self,
-        batch: Batch,
-        namespace: Namespace,
-        published: &mut Namespace,
-    ) -> Result<()> {
         // If this future is dropped, it is unknown whether the batch was published.
         let abandoned = AbandonGuard(&self.writer);
         let result = self.writer.commit(batch).await;
