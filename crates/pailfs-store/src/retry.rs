@@ -64,6 +64,8 @@ const MIN_THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Call<'a> {
     pub priority: &'a SharedPriority,
     pub policy: RetryPolicy,
+    /// Whether `policy` applies only after the store has answered this call or another.
+    pub is_policy_deferred: bool,
     /// S3 limits reads and writes separately.
     pub is_write: bool,
     /// False where a duplicate would only compete with the original.
@@ -98,7 +100,7 @@ impl Executor {
     {
         let transfer_time =
             Duration::from_secs_f64(call.expected_bytes as f64 / MIN_BYTES_PER_SECOND);
-        let mut attempt_timeout = call.policy.reply_timeout + transfer_time;
+        let mut attempt_timeout = self.get_policy(call).reply_timeout + transfer_time;
         let mut elapsed = Duration::ZERO;
         let mut attempt_index = 0;
         loop {
@@ -114,10 +116,11 @@ impl Executor {
             if !was_paused {
                 elapsed += started_at.elapsed().min(attempt_timeout);
             }
+            let policy = self.get_policy(call);
             let call_timeout = match error {
-                StoreError::Rejected(_) if !call.policy.retry_rejections => return Err(error),
-                StoreError::Throttled(_) => call.policy.timeout.max(MIN_THROTTLING_TIMEOUT),
-                _ => call.policy.timeout,
+                StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
+                StoreError::Throttled(_) => policy.timeout.max(MIN_THROTTLING_TIMEOUT),
+                _ => policy.timeout,
             };
             if elapsed >= call_timeout {
                 return Err(error);
@@ -131,6 +134,12 @@ impl Executor {
             elapsed += backoff;
             attempt_index += 1;
         }
+    }
+
+    /// The result can change during a call, when a concurrent one gets the store's first answer.
+    fn get_policy(&self, call: Call<'_>) -> RetryPolicy {
+        let fails_fast = call.is_policy_deferred && self.health.count_answers() == 0;
+        if fails_fast { RetryPolicy::FAIL_FAST } else { call.policy }
     }
 
     fn choose_backoff(&self, priority: Priority, attempt_index: u32) -> Duration {
@@ -239,7 +248,7 @@ impl Executor {
 mod tests {
     use std::future::{pending, ready};
 
-    use futures::future::join_all;
+    use futures::future::{join, join_all};
     use futures::{FutureExt, poll};
 
     use super::*;
@@ -247,7 +256,14 @@ mod tests {
 
     fn describe_read(priority: &SharedPriority) -> Call<'_> {
         let policy = RetryPolicy { timeout: Duration::ZERO, ..RetryPolicy::FAIL_FAST };
-        Call { priority, policy, is_write: false, may_hedge: false, expected_bytes: 0 }
+        Call {
+            priority,
+            policy,
+            is_policy_deferred: false,
+            is_write: false,
+            may_hedge: false,
+            expected_bytes: 0,
+        }
     }
 
     #[tokio::test]
@@ -262,5 +278,21 @@ mod tests {
         assert!(poll!(&mut background_reads).is_pending());
         let read = executor.execute(describe_read(&foreground), || ready(Ok(())));
         assert!(matches!(read.now_or_never(), Some(Ok(()))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deferred_policy_applies_once_a_concurrent_call_is_answered() {
+        let executor = Executor::new(Arc::new(SystemPlatform::default()));
+        let (priority, timeout) = (Priority::Control.into(), Duration::from_secs(30));
+        let policy = RetryPolicy::persist_for(timeout);
+        let call = Call { policy, is_policy_deferred: true, ..describe_read(&priority) };
+        let measure_failure = async || {
+            let (started_at, error) = (Instant::now(), StoreError::Unreachable("reset".into()));
+            executor.execute(call, || ready(Err::<(), _>(error.clone()))).await.unwrap_err();
+            started_at.elapsed()
+        };
+        assert!(measure_failure().await < RetryPolicy::FAIL_FAST.timeout * 2);
+        let (elapsed, _) = join(measure_failure(), executor.execute(call, || ready(Ok(())))).await;
+        assert!(elapsed >= timeout, "the call failed after {elapsed:?}");
     }
 }

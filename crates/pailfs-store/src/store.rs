@@ -99,9 +99,8 @@ impl Store {
     }
 
     fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call<'_> {
-        let fails_fast = self.is_policy_deferred && self.executor.health.count_answers() == 0;
-        let policy = if fails_fast { RetryPolicy::FAIL_FAST } else { self.policy };
-        Call { priority: &self.priority, policy, is_write, may_hedge: true, expected_bytes }
+        let Self { ref priority, policy, is_policy_deferred, .. } = *self;
+        Call { priority, policy, is_policy_deferred, is_write, may_hedge: true, expected_bytes }
     }
 
     async fn read(
