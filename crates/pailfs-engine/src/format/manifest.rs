@@ -100,6 +100,15 @@ pub struct Usage {
     pub retired_bytes: u64,
 }
 
+impl Usage {
+    pub(crate) fn add_record(&mut self, record: &ObjectRecord) {
+        self.live_bytes += u64::from(record.live_bytes);
+        let total =
+            if record.retired.is_some() { &mut self.retired_bytes } else { &mut self.log_bytes };
+        *total += u64::from(record.size);
+    }
+}
+
 impl Envelope for Manifest {
     const MAGIC: &[u8; 8] = b"pailfsMF";
 
@@ -116,6 +125,10 @@ impl Envelope for Manifest {
 }
 
 impl Manifest {
+    pub(crate) fn has_empty_indexes(&self) -> bool {
+        self.chunks.layers.is_empty() && self.objects.layers.is_empty()
+    }
+
     /// Returns a copy with the next version.
     pub fn create_successor(&self) -> Self {
         Self { version: Version(self.version.0 + 1), ..self.clone() }

@@ -146,15 +146,7 @@ impl Maintenance {
         let unchanged =
             known.iter().filter(|(id, _)| !records.contains_key(id)).map(|(_, record)| record);
         let mut usage = Usage { chunk_count, ..Usage::default() };
-        for record in unchanged.chain(records.values().flatten()) {
-            usage.live_bytes += u64::from(record.live_bytes);
-            let total = if record.retired.is_some() {
-                &mut usage.retired_bytes
-            } else {
-                &mut usage.log_bytes
-            };
-            *total += u64::from(record.size);
-        }
+        unchanged.chain(records.values().flatten()).for_each(|record| usage.add_record(record));
         let mut retired_inline_objects: Vec<ObjectId> =
             manifest.inline_objects.keys().copied().collect();
         retired_inline_objects

@@ -14,7 +14,7 @@ const LOOKUP_BATCH_SIZE: usize = 256;
 
 /// The change in references from the flushed layers to the whole index.
 #[derive(Default)]
-pub(super) struct ReferenceChanges {
+pub(crate) struct ReferenceChanges {
     pub live_bytes: BTreeMap<ObjectId, i64>,
     pub chunk_count: i64,
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
+pub(crate) use liveness::ReferenceChanges;
 use pailfs_store::{ListCursor, Priority};
 use tokio::sync::Mutex;
 use tokio::time::sleep;

@@ -8,8 +8,9 @@ use futures::future::try_join;
 use pailfs_store::Priority;
 
 use super::{Edit, LogObject, StagedChunk, Writer};
-use crate::format::{ChunkRef, ObjectId};
+use crate::format::{ChunkRef, ObjectId, Usage};
 use crate::index::LayerBuilder;
+use crate::maintenance::ReferenceChanges;
 use crate::{ChunkKey, FileId, Result};
 
 /// Changes that are published together or not at all. Batches must be committed one at a time.
@@ -40,6 +41,7 @@ pub(super) struct EditBuilder<'a> {
     chunk_layer: LayerBuilder<'a, ChunkKey, ChunkRef>,
     /// The objects that `chunk_layer` refers to, which stay pinned until it is published.
     objects: BTreeMap<ObjectId, Arc<LogObject>>,
+    references: ReferenceChanges,
 }
 
 impl<'a> EditBuilder<'a> {
@@ -47,7 +49,12 @@ impl<'a> EditBuilder<'a> {
         let to_range = |(file_id, index)| ChunkKey { file_id, index }.get_range_to_file_end();
         let deleted_ranges = truncations.into_iter().map(to_range).collect();
         let chunk_layer = LayerBuilder::new(&writer.state, Priority::Foreground, deleted_ranges);
-        Self { writer, chunk_layer, objects: BTreeMap::new() }
+        Self {
+            writer,
+            chunk_layer,
+            objects: BTreeMap::new(),
+            references: ReferenceChanges::default(),
+        }
     }
 
     /// Sets `key`, which is greater than all keys before it, to `staged`. `None` deletes the key.
@@ -55,18 +62,32 @@ impl<'a> EditBuilder<'a> {
         let Some(staged) = staged else { return self.chunk_layer.append_entry((key, None)).await };
         let (chunk, object) = staged.wait_for_location().await;
         self.objects.entry(object.get_id()).or_insert_with(|| object.clone());
+        self.references.add_reference(chunk);
         self.chunk_layer.append_entry((key, Some(*chunk))).await
     }
 
     /// Log objects that fit the inline limit are copied into the manifest while their upload runs,
     /// so a small sync takes one round trip. For others, this waits for the upload.
+    ///
+    /// A commit into empty indexes hides no entry, so it is published as flushed, and the tables of
+    /// an import are not written twice. A flush of empty indexes publishes nothing meanwhile.
     pub async fn finish(self, metadata: Bytes) -> Result<Edit> {
-        let Self { writer: Writer { state, uploader, .. }, chunk_layer, objects } = self;
+        let Self { writer: Writer { state, uploader, .. }, chunk_layer, objects, references } =
+            self;
+        let mut flushed_usage = state
+            .get_snapshot()
+            .get_manifest()
+            .has_empty_indexes()
+            .then(|| Usage { chunk_count: references.chunk_count as u64, ..Usage::default() });
         let (mut records, mut unstored) = (Vec::new(), Vec::new());
         for object in objects.values() {
-            let (record, body) = uploader.seal_object(object);
+            let (mut record, body) = uploader.seal_object(object);
             // An object that already has a record is stored, or inline in the manifest.
             if object.claim_record() {
+                if let Some(usage) = &mut flushed_usage {
+                    record.live_bytes = references.live_bytes[&object.get_id()] as u32;
+                    usage.add_record(&record);
+                }
                 records.push((object.get_id(), Some(record)));
                 unstored.extend(body.map(|body| (object.clone(), body)));
             }
@@ -91,6 +112,11 @@ impl<'a> EditBuilder<'a> {
             let (chunks, objects) = (&mut manifest.chunks, &mut manifest.objects);
             chunks.insert_layer(chunks.layers.len(), chunk_layer.layer, manifest.version);
             objects.insert_layer(objects.layers.len(), object_layer.layer, manifest.version);
+            if let Some(usage) = flushed_usage {
+                (chunks.flushed_count, objects.flushed_count) =
+                    (chunks.layers.len(), objects.layers.len());
+                manifest.usage = usage;
+            }
             manifest.metadata = metadata;
             manifest.sync_version = manifest.version;
         });
