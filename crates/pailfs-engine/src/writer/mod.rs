@@ -67,8 +67,6 @@ pub(crate) struct WriterState {
     pub flush_needed: Notify,
     /// Cancelled after `failure` is set.
     pub shutdown: CancellationToken,
-    /// Ends the renewals of `lease`. A child of `shutdown`.
-    lease_shutdown: CancellationToken,
     failure: OnceLock<Error>,
     /// The last manifest that this writer has published.
     head: Mutex<(Snapshot, ETag)>,
@@ -164,7 +162,6 @@ impl Writer {
         tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
         let (opened_version, version_pins) = (manifest.version, Arc::default());
         let (edits, requests) = mpsc::unbounded_channel();
-        let shutdown = CancellationToken::new();
         let state = Arc::new(WriterState {
             volume: volume.clone(),
             allocator: ObjectAllocator::new(manifest.epoch, manifest.writer_id),
@@ -172,8 +169,7 @@ impl Writer {
             head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
             version_pins,
             flush_needed: Notify::new(),
-            lease_shutdown: shutdown.child_token(),
-            shutdown,
+            shutdown: CancellationToken::new(),
             failure: OnceLock::new(),
             edits,
             paused_until: Mutex::new(None),
@@ -254,21 +250,12 @@ impl Writer {
     /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
-        // The first writer inherits no garbage, and a bulk load creates none.
-        if !(self.state.volume.options.is_bulk_transfer && self.state.allocator.epoch == Epoch(1)) {
-            return self.close_after(self.maintenance.run_round(Duration::ZERO)).await;
-        }
-        // A renewal that follows the release would store the lease again.
-        self.state.lease_shutdown.cancel();
-        // A flush reads only the current tables, which no other process retires.
-        join(self.state.lease.release(), self.close_after(self.maintenance.run_flush())).await;
-    }
-
-    async fn close_after(&self, maintenance: impl Future<Output = Result<()>>) {
-        if self.check_failure().is_ok() {
+        // The first writer inherits no garbage, and its one bulk commit is published as flushed.
+        let is_first_load =
+            self.state.volume.options.is_bulk_transfer && self.state.allocator.epoch == Epoch(1);
+        if !is_first_load && self.check_failure().is_ok() {
             // The maintenance records its own errors, and the next writer repeats what is left.
-            let maintenance = self.state.run_until_failure(maintenance);
-            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, maintenance).await);
+            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
         }
         self.state.fail(Error::Closed);
         drop(

@@ -88,12 +88,12 @@ async fn watch_ownership(state: Arc<WriterState>) {
 /// manifest, because only this writer retires objects.
 async fn renew_periodically(state: Arc<WriterState>) {
     // The first PUT outlives a shutdown, because the release needs its outcome.
-    if !state.lease_shutdown.is_cancelled() {
+    if !state.shutdown.is_cancelled() {
         state.lease.renew().await;
     }
     let renew = async || {
         sleep(state.volume.options.get_lease_renewal_interval()).await;
         state.lease.renew().await;
     };
-    while state.lease_shutdown.run_until_cancelled(renew()).await.is_some() {}
+    while state.shutdown.run_until_cancelled(renew()).await.is_some() {}
 }
