@@ -1,6 +1,5 @@
 """`pailfs import` and `pailfs export`."""
 
-import json
 import os
 import pty
 import signal
