@@ -1,24 +1,18 @@
 """A volume of each format version opens, with every byte intact."""
 
 import json
-from pathlib import Path
 
 import duckdb
 import pytest
 
 from e2e.commands import run_successfully
 from golden.generate import compute_digests
-
-GOLDEN_DIRECTORY = Path(__file__).parents[1] / "golden"
+from golden.upload import upload_golden_volume
 
 
 @pytest.fixture(params=["format-1"])
 def expected_digests(request, store):
-    """Uploads a golden volume, and returns the digests of its files."""
-    objects = GOLDEN_DIRECTORY / request.param / "objects"
-    for path in filter(Path.is_file, objects.rglob("*")):
-        store.put_object(f"volume/{path.relative_to(objects)}", path.read_bytes())
-    return json.loads((objects.parent / "sha256.json").read_text())
+    return upload_golden_volume(store, request.param)
 
 
 def test_reader_returns_every_byte(expected_digests, start_mount, url):

@@ -108,11 +108,11 @@ class Cluster:
         self.processes.append(process)
         return self.cleanup.enter_context(process)
 
-    def start_writer(self, name, *arguments, mount=None, environment=None):
+    def start_writer(self, name, *arguments, mount=None, **process_options):
         """Starts a writer that audits its indexes and constraints first; by default, a takeover."""
         mount = mount or self.start_mount(name, writer=True)
         arguments = ["--audit", *SMALL_WORKLOAD, *STEADY_INGEST, *arguments]
-        return Ingest(mount, self.start_process(name, "write", mount, arguments, environment))
+        return Ingest(mount, self.start_process(name, "write", mount, arguments, **process_options))
 
     def start_stepped_writer(self, name, operation, mount, *arguments):
         """Starts `stepped_writer`, and waits until it has stopped itself before `operation`."""
@@ -161,13 +161,16 @@ class Cluster:
         assert result.returncode == 1, result
         return result.stderr
 
+    def start_command(self, client, *arguments):
+        """Starts a `pailfs` command as the store client `client`, and returns its process."""
+        environment = [f"{k}={v}" for k, v in self.store.get_environment(client).items()]
+        return start_program(self.cleanup, "env", *environment, get_pailfs_binary(), *arguments)
+
     def kill_command_during_upload(self, *arguments):
         """Sends SIGKILL to a `pailfs` command that has stored a log object but has no reply."""
-        environment = [f"{k}={v}" for k, v in self.store.get_environment("killed").items()]
         filters = {"client": "killed", "method": "PUT", "key_contains": "logs/"}
         with self.store.add_rule("delay_response", **filters) as rule:
-            command = ["env", *environment, get_pailfs_binary(), *arguments]
-            process = start_program(self.cleanup, *command)
+            process = self.start_command("killed", *arguments)
             rule.wait_until_triggered()
             time.sleep(1)  # A premature commit would arrive in this interval.
             process.kill()

@@ -39,6 +39,10 @@ def replace_objects(store, bodies):
             store.put_object(key, body)
 
 
+def get_states(mounts):
+    return {mount.get_status()["state"] for mount in mounts}
+
+
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_damaged_data_fails_requests_until_it_is_restored(cluster, damage):
     """Every object that is a quarter the size of the largest or more is damaged."""
@@ -98,6 +102,33 @@ def test_damaged_manifest_stops_the_writer_and_loses_nothing(cluster, damage):
     assert keys <= cluster.list_data_objects().keys()
     cluster.store.put_object(MANIFEST_KEY, manifest)
     cluster.check_promises()
+
+
+@pytest.mark.parametrize("cluster", ["emulator"], indirect=True)
+def test_manifest_that_is_damaged_during_ingest_stops_the_mounts_for_good(cluster):
+    """The writer's next manifest write is held while the manifest is copied and damaged."""
+    failed_mounts = []
+    for damage in ("flipped", "missing", "rolled_back"):
+        ingest = cluster.start_writer(damage, "--commit-interval=0.2")
+        name, old_manifest = f"{damage}-reader", cluster.store.get_object(MANIFEST_KEY)
+        reader_mount = cluster.start_mount(name)
+        reader = cluster.start_reader(name, "--rate=5", mount=reader_mount)
+        cluster.wait_for_progress(ingest, [reader], commit_count=1)
+        cluster.start_fault("unreachable", name)
+        filters = {"client": damage, "method": "PUT", "key_contains": "manifest"}
+        with cluster.store.add_rule("pause", **filters) as rule:
+            rule.wait_until_triggered()
+            manifest = cluster.store.get_object(MANIFEST_KEY)
+            body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
+            replace_objects(cluster.store, {MANIFEST_KEY: body})
+        assert ingest.process.process.wait(60) == 1
+        failed_mounts.extend(
+            [ingest.mount] if damage == "flipped" else [ingest.mount, reader_mount]
+        )
+        wait_until(lambda: get_states(failed_mounts) == {"failed"})
+        cluster.store.put_object(MANIFEST_KEY, manifest)
+    cluster.check_promises()
+    assert get_states(failed_mounts) == {"failed"}
 
 
 def test_missing_manifest_without_a_running_writer_loses_nothing(cluster):

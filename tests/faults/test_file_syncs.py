@@ -37,9 +37,11 @@ def read_generations(path):
     return generations
 
 
-def test_concurrent_syncs_publish_whole_writes_and_survive_sigkill(cluster):
-    """Threads overwrite their records continuously, while two others sync the file."""
-    writer = cluster.start_mount("writer", writer=True)
+def check_concurrent_syncs_and_kill_mount(cluster, writer):
+    """Threads overwrite their records continuously, while two others sync the file.
+
+    `writer` is a mount of the store client `writer`.
+    """
     written, synced = [0] * RECORD_COUNT, []
 
     def write_until_error(index):
@@ -80,7 +82,11 @@ def test_concurrent_syncs_publish_whole_writes_and_survive_sigkill(cluster):
         os.close(descriptor)
     for future in futures:
         future.result()
-    check_snapshot(cluster.start_mount("final-reader"))
+    check_snapshot(cluster.start_mount("final-inspector"))
+
+
+def test_concurrent_syncs_publish_whole_writes_and_survive_sigkill(cluster):
+    check_concurrent_syncs_and_kill_mount(cluster, cluster.start_mount("writer", writer=True))
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ import pytest
 
 from faults.block_file import BLOCK_BYTES
 from faults.cluster import SMALL_WORKLOAD, STEADY_INGEST, Ingest, build_import_environment
+from faults.test_file_syncs import check_concurrent_syncs_and_kill_mount
 from reports.sql_client import DUCKDB_1_5, DUCKDB_2_0_0, get_package_directory
 from zinfandel.history import select_successes
 
@@ -53,6 +54,17 @@ def test_python_writers_are_killed_fenced_and_closed(cluster):
     cluster.check_promises()
 
 
+def check_old_duckdb_is_refused(cluster, environment, *arguments):
+    mount = cluster.start_mount("refused", writer=True)
+    version = mount.get_status()["version"]
+    refused = cluster.start_writer("refused", *arguments, mount=mount, environment=environment)
+    assert refused.process.process.wait(60) != 0
+    assert not select_successes(refused.process.read_records(), "commit")
+    assert mount.get_status()["state"] == "failed"
+    assert "can lose index entries" in mount.get_status()["error"]
+    assert cluster.get_volume_status()["version"] == version
+
+
 @pytest.mark.parametrize("packages", [DUCKDB_1_5, DUCKDB_2_0_0])
 def test_old_duckdb_is_refused_after_a_wal_replay_and_loses_nothing(cluster, packages):
     """The workload has a CREATE INDEX index. The readers have the supported version."""
@@ -63,19 +75,24 @@ def test_old_duckdb_is_refused_after_a_wal_replay_and_loses_nothing(cluster, pac
     cluster.wait_for_progress(ingest, readers)
     ingest.mount.kill()
 
-    mount = cluster.start_mount("refused", writer=True)
-    version = mount.get_status()["version"]
-    refused = cluster.start_writer("refused", mount=mount, environment=environment)
-    assert refused.process.process.wait(60) != 0
-    assert not select_successes(refused.process.read_records(), "commit")
-    assert mount.get_status()["state"] == "failed"
-    assert "can lose index entries" in mount.get_status()["error"]
-    assert cluster.get_volume_status()["version"] == version
+    check_old_duckdb_is_refused(cluster, environment)
 
     # This writer only audits the indexes and closes the database, which checkpoints it.
     cluster.start_writer("repair", "--commits=0").process.wait_for_success()
     ingest = cluster.start_writer("resumed", FAST_INGEST, environment=environment)
     cluster.wait_for_progress(ingest, readers, commit_count=4)
+    cluster.check_promises()
+
+
+def test_crash_during_concurrent_syncs_and_recovery_by_a_client_that_never_syncs(cluster):
+    """The writes of 512 KiB run beside the ingest, whose syncs and WAL share their versions."""
+    arguments = ("--commit-interval=0.3", "--checkpoint-every=0", "--set=checkpoint_threshold=1GB")
+    ingest = cluster.start_writer("writer", *arguments)
+    readers = cluster.start_readers()
+    check_concurrent_syncs_and_kill_mount(cluster, ingest.mount)
+    environment = build_import_environment(get_package_directory(DUCKDB_2_0_0))
+    check_old_duckdb_is_refused(cluster, environment, "--set=fsync_mode=NONE")
+    cluster.wait_for_progress(cluster.start_writer("successor"), readers, commit_count=1)
     cluster.check_promises()
 
 

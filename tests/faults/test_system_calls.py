@@ -1,0 +1,81 @@
+"""System calls beside the ingest: signals, refused access, and files that are never published."""
+
+import errno
+import os
+import signal
+import subprocess
+
+import pytest
+
+from e2e.commands import start_program
+from e2e.support import wait_until, write_file
+from faults.block_file import BLOCK_BYTES, BlockFile
+from faults.cluster import TESTS_DIRECTORY, build_import_environment
+
+OTHER_UID = 65534
+KILL_TIMEOUT_SECONDS = 20
+
+
+def check_waiting_reads_can_be_killed(cluster, ingest):
+    with cluster.store.add_rule("pause", client="blocked", key_contains="logs/"):
+        mount = cluster.start_mount("blocked")
+        command = ("dd", f"if={mount.latest}/archive.bin", "of=/dev/null", f"bs={BLOCK_BYTES}")
+        processes = {
+            signal_number: start_program(cluster.cleanup, *command)
+            for signal_number in (signal.SIGTERM, signal.SIGKILL)
+        }
+        cluster.wait_for_progress(ingest)
+        for signal_number, process in processes.items():
+            assert process.poll() is None, "the read did not wait"
+            process.send_signal(signal_number)
+            assert process.wait(KILL_TIMEOUT_SECONDS) == -signal_number
+
+
+def check_refused_access(writer_mount, reader_mount):
+    for path in (reader_mount.latest / "archive.bin", reader_mount.latest / "new"):
+        with pytest.raises(OSError, match=os.strerror(errno.EROFS)):
+            path.write_bytes(b"refused")
+    for mount in (writer_mount, reader_mount):
+        # The child enters the directory before it changes its user.
+        options = {"cwd": mount.mountpoint, "user": OTHER_UID, "env": {"LC_ALL": "C"}}
+        result = subprocess.run(["cat", "latest/archive.bin"], capture_output=True, **options)
+        assert b"Permission denied" in result.stderr
+        assert mount.cache_directory.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the user id")
+def test_signals_fail_no_call_and_refused_calls_change_nothing(cluster):
+    cluster.mount_options += ("--memory-limit=16MiB", "--cache-size=0")
+    mount = cluster.start_mount("ingest", writer=True)
+    archive = BlockFile(mount.latest / "archive.bin", block_count=64)
+    (mount.latest / "spill.tmp").mkdir()
+    write_file(mount.latest / "spill.tmp/block", b"local")
+    reader_mount = cluster.start_mount("sql")
+    environment = build_import_environment(TESTS_DIRECTORY)
+    environment["READER_ARCHIVE"] = str(reader_mount.mountpoint / "refresh/archive.bin")
+    ingest = cluster.start_writer(
+        "ingest",
+        "--commit-interval=0",
+        mount=mount,
+        environment=environment,
+        module="faults.signaled_writer",
+    )
+    reader = cluster.start_reader("sql", mount=reader_mount)
+    check_waiting_reads_can_be_killed(cluster, ingest)
+    check_refused_access(mount, reader_mount)
+    cluster.wait_for_progress(ingest, [reader])
+    cluster.stop_processes(ingest.process)
+
+    # Only the unmount publishes these changes.
+    (mount.latest / "archive.bin").rename(mount.latest / "renamed.bin")
+    (mount.latest / "closed").write_bytes(b"unsynced")
+    published = reader_mount.mountpoint / "refresh"
+    assert {path.name for path in published.glob("[!z]*")} == {"archive.bin"}
+    wait_until(lambda: mount.get_status()["open_files"] == 0)
+    mount.unmount()
+    is_equal = {path.name: path.read_bytes() for path in published.glob("[!z]*")} == {
+        "renamed.bin": archive.content,
+        "closed": b"unsynced",
+    }
+    assert is_equal
+    cluster.check_promises()
