@@ -58,7 +58,8 @@ def get_duration(record: Record, start_field: str = "started_at") -> float:
 def list_writer_samples(recording: Recording) -> list[Record]:
     """Return the samples of the mounts that owned the volume."""
     samples = recording.list_records("mount_sample")
-    return [item for item in samples if item["role"] == "writer" and item["state"] == "ok"]
+    owner_states = ("ok", "unreachable")
+    return [item for item in samples if item["role"] == "writer" and item["state"] in owner_states]
 
 
 def _find_maximum(values: Iterable[float]) -> float:

@@ -31,12 +31,17 @@ class Options:
     def __init__(
         self,
         url: str,
-        database: str | None,
+        database: str | os.PathLike[str] | None,
         cache_directory: str | os.PathLike[str] | None,
         config: Mapping[str, SettingValue] | None,
         mount_options: Sequence[str],
     ) -> None:
         _check_duckdb_version()
+        if not isinstance(url, str):
+            raise TypeError(
+                f"url must be a str of the form s3://bucket/prefix, not {type(url).__name__}"
+            )
+        database = None if database is None else os.fspath(database)
         if re.match(r"[^/]*//[^/]*[:@]", url):
             raise MountError(
                 "url must have the form s3://bucket/prefix, with no credentials or port"
@@ -45,13 +50,15 @@ class Options:
             raise ValueError(f"database must be a file name with no directory, not {database!r}")
         if isinstance(mount_options, str):
             raise TypeError("mount_options must be a sequence of arguments, not one string")
+        self.mount_options = list(map(str, mount_options))
+        if "--writer" in self.mount_options:
+            raise ValueError("mount_options must not contain --writer: use open_writer")
         if cache_directory is None:
             cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "pailfs")
         self.url = re.sub(r"(?<=[^:/])/+$", "", url.strip()).replace("S3://", "s3://", 1)
         self.database = database
         self.cache_directory = Path(cache_directory).expanduser().resolve()
         self.config = {name.lower(): value for name, value in (config or {}).items()}
-        self.mount_options = list(mount_options)
         self.environment = dict(os.environ)
 
     def compute_mount_key(self) -> str:

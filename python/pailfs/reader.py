@@ -116,7 +116,7 @@ class Reader:
 def open_reader(
     url: str,
     *,
-    database: str | None = None,
+    database: str | os.PathLike[str] | None = None,
     cache_directory: str | os.PathLike[str] | None = None,
     config: Mapping[str, SettingValue] | None = None,
     mount_options: Sequence[str] = (),

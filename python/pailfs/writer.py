@@ -63,7 +63,7 @@ class Writer(WriterCursor):
 def open_writer(
     url: str,
     *,
-    database: str | None = None,
+    database: str | os.PathLike[str] | None = None,
     cache_directory: str | os.PathLike[str] | None = None,
     config: Mapping[str, SettingValue] | None = None,
     mount_options: Sequence[str] = (),

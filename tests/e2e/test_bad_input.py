@@ -9,7 +9,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import flip_bits, list_log_keys
+from e2e.commands import flip_bits, list_log_keys, run_expecting_error
 from e2e.support import (
     count_rows,
     find_mount_processes,
@@ -58,9 +58,22 @@ def test_malformed_url(expect_refusal, role):
         expect_refusal("s3://bucket/prefix", *role, url=url)
 
 
+def test_mistyped_url_error_names_the_cause(url):
+    assert "quotation mark" in run_expecting_error("verify", f'"{url}"')
+    assert "invalid volume URL" in run_expecting_error("status", Path(url))
+
+
+def test_export_to_a_database_file_name(url, volume, tmp_path):
+    output_path = tmp_path / "copy.duckdb"
+    assert "takes a directory" in run_expecting_error("export", url, output_path)
+    assert not output_path.exists()
+    output_path.mkdir()
+    assert run_pailfs("export", url, output_path).returncode == 0
+
+
 @pytest.mark.parametrize("option", ["--cache-size", "--memory-limit"])
 def test_malformed_size(expect_refusal, option):
-    for size in ("many", "-1GiB", "12 apples", ""):
+    for size in ("many", "-1GiB", "12 apples", "", "20"):
         expect_refusal(option, "--writer", f"{option}={size}")
 
 
@@ -90,7 +103,7 @@ def test_unreachable_endpoint(expect_refusal, role):
     with socket.socket() as unlistened:
         unlistened.bind(("127.0.0.1", 0))
         endpoint = f"http://127.0.0.1:{unlistened.getsockname()[1]}"
-        expect_refusal("unreachable", *role, AWS_ENDPOINT_URL=endpoint)
+        expect_refusal(f"unreachable.*{endpoint}", *role, AWS_ENDPOINT_URL=endpoint)
 
 
 def test_reader_on_a_volume_that_does_not_exist(expect_refusal, url):
@@ -199,6 +212,20 @@ def test_python_reports_the_cause(store, url, tmp_path, open_volume):
     with pytest.raises(pailfs.MountError, match="cache_directory"):
         open_volume(url, cache_directory=tmp_path / "file")
     assert store.list_objects() == {}
+
+
+def test_python_path_arguments(url, open_writer, open_reader):
+    open_writer(database=Path("a.duckdb")).execute("CREATE TABLE items AS FROM range(3)")
+    options = ["--cache-size", 0]
+    assert count_rows(open_reader(database=Path("a.duckdb"), mount_options=options)) == 3
+    with pytest.raises(TypeError, match="url must be a str"):
+        pailfs.open_reader(Path(url))
+
+
+def test_writer_option_of_a_reader_does_not_fence_the_writer(writer, open_reader):
+    with pytest.raises(ValueError, match="use open_writer"):
+        open_reader(mount_options=["--writer"])
+    writer.execute("INSERT INTO items VALUES (1)")
 
 
 def test_credentials_appear_in_no_output(

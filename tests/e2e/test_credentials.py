@@ -141,6 +141,11 @@ def test_unknown_profile(aws):
     aws.expect_error("misspelled")
 
 
+def test_unknown_profile_without_configuration_files(aws):
+    aws.set_variables(AWS_PROFILE="misspelled")
+    aws.expect_error('invalid AWS_PROFILE "misspelled"')
+
+
 def test_malformed_profile(aws):
     aws.write_file("credentials", f"[default]\naws_secret_access_key {SECRET_KEY}\n")
     aws.expect_error("credentials on line 2")

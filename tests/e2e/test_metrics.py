@@ -10,7 +10,7 @@ import urllib.error
 
 import pytest
 
-from e2e.commands import get_status, run_expecting_error, run_successfully
+from e2e.commands import get_status, run_expecting_error, run_program, run_successfully
 from e2e.support import wait_until, write_file
 from testkit.mount import get_pailfs_binary
 from testkit.store_processes import HTTP_OPENER
@@ -78,8 +78,7 @@ def test_health_fails_after_a_failed_sync(store, start_mount):
     assert (status_code, health["state"]) == (503, "failed")
 
 
-@pytest.mark.usefixtures("writer_mount")
-def test_health_and_status_answer_during_an_outage(store, start_mount):
+def test_health_and_status_answer_during_an_outage(store, writer_mount, start_mount):
     reader = start_mount("reader", options=METRICS_OPTIONS)
     assert get_health(reader)[0] == 200
     with store.add_rule("black_hole"):
@@ -91,7 +90,10 @@ def test_health_and_status_answer_during_an_outage(store, start_mount):
         assert lease["host"].endswith(f"pid {reader.process.pid}")
         assert lease["age_seconds"] >= 14
         assert not status["task_errors"]["poll"]["recovered"]
-    wait_until(lambda: get_health(reader)[0] == 200)
+        assert "unreachable" in wait_until(lambda: get_health(reader)[1]["error"])
+        wait_until(lambda: get_health(writer_mount)[0] == 503)
+        assert get_health(writer_mount)[1]["state"] == "unreachable"
+    wait_until(lambda: get_health(reader)[0] == get_health(writer_mount)[0] == 200)
 
 
 def test_health_reports_a_failing_disk_cache(writer_mount, start_mount):
@@ -140,10 +142,48 @@ def test_status_of_a_writer_and_of_the_url_list_all_leases(url, start_mount):
 @pytest.mark.usefixtures("writer_mount")
 def test_status_has_the_cache_hit_rate(start_mount):
     reader = start_mount("reader")
+    assert "hit rate" not in run_successfully("status", reader.mountpoint)
     (reader.latest / "data").read_bytes()
     cache = get_status(reader.mountpoint)["cache"]
     hit_count = cache["memory_hits"] + cache["disk_hits"]
     assert cache["hit_rate"] == pytest.approx(hit_count / (hit_count + cache["misses"]))
+
+
+def test_status_of_the_url_reports_that_no_writer_is_running(url, writer_mount):
+    assert "no writer is running" not in run_successfully("status", url)
+    run_successfully("umount", writer_mount.mountpoint)
+    wait_until(lambda: "no writer is running" in run_successfully("status", url))
+
+
+def test_status_without_a_target_lists_live_and_dead_mounts(url, tmp_path):
+    script = """
+        cd "$2"
+        "$0" status >empty.txt
+        "$0" mount "$1" 'live é' --writer
+        trap '"$0" unmount "live é"' EXIT
+        "$0" mount "$1" dead --foreground &
+        until [ -e dead/latest ]; do sleep 0.05; done
+        kill -KILL $! && wait
+        "$0" status >status.txt
+        "$0" status --json
+    """
+    # The mounts of concurrent tests have another user id.
+    command = ["unshare", "--map-user=54321", "--map-group=54321", "--keep-caps", "--mount"]
+    command += ["sh", "-ec", script, get_pailfs_binary(), url, tmp_path]
+    statuses = json.loads(run_program(*command))
+    assert statuses.keys() == {f"{tmp_path}/live é", f"{tmp_path}/dead"}
+    assert statuses[f"{tmp_path}/live é"]["state"] == "ok"
+    assert "has died" in statuses[f"{tmp_path}/dead"]["error"]
+    assert f"{tmp_path}/live é\nmount " in (tmp_path / "status.txt").read_text()
+    assert "no pailfs mount" in (tmp_path / "empty.txt").read_text()
+
+
+def test_closed_standard_error_keeps_the_exit_code(url):
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    result = subprocess.run([get_pailfs_binary(), "status", url], stderr=write_end)
+    os.close(write_end)
+    assert result.returncode == 1
 
 
 def test_status_of_a_paused_mount_times_out(writer_mount):

@@ -6,11 +6,13 @@ mod daemon;
 mod local_path;
 mod logging;
 mod metrics;
+mod mount_table;
 mod output;
 mod session;
 mod status;
 mod termination;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -39,8 +41,9 @@ enum Command {
     /// Mount a volume; its files are under MOUNTPOINT/latest
     Mount(mount::Arguments),
     /// End a mount; a writer publishes all files first
+    #[command(alias = "umount")]
     Unmount(unmount::Arguments),
-    /// Show the state of a volume or of a mount
+    /// Show the state of a volume, of a mount, or of all mounts of this user
     Status(commands::status::Arguments),
     /// Copy a local DuckDB database, with its WAL, into a new or empty volume
     Import(import::Arguments),
@@ -91,7 +94,8 @@ fn main() -> ExitCode {
     match run_in_runtime(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // `eprintln` panics if standard error is a closed pipe.
+            drop(writeln!(io::stderr(), "error: {error:#}"));
             ExitCode::FAILURE
         }
     }

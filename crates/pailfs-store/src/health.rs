@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::StoreError;
 
@@ -37,6 +38,7 @@ pub(crate) struct Health(Mutex<State>);
 struct State {
     metrics: StoreMetrics,
     answer_count: u64,
+    answered_at: Option<Instant>,
     consecutive_failures: u32,
     is_throttling: bool,
     last_error: Option<String>,
@@ -67,6 +69,7 @@ impl Health {
         }
         state.metrics.throttled_requests += u64::from(state.is_throttling);
         state.answer_count += 1;
+        state.answered_at = Some(Instant::now());
         state.consecutive_failures = 0;
         if !was_reachable {
             tracing::info!("the store is reachable again");
@@ -75,6 +78,11 @@ impl Health {
 
     pub fn count_answers(&self) -> u64 {
         self.0.lock().answer_count
+    }
+
+    pub fn get_outage_duration(&self) -> Option<Duration> {
+        let state = self.0.lock();
+        state.answered_at.filter(|_| state.consecutive_failures > 0).map(|time| time.elapsed())
     }
 
     pub fn is_throttling(&self) -> bool {

@@ -88,6 +88,11 @@ impl Store {
         self.executor.health.is_reachable()
     }
 
+    /// Returns the time since the store's last answer, if the most recent request has failed.
+    pub fn get_outage_duration(&self) -> Option<Duration> {
+        self.executor.health.get_outage_duration()
+    }
+
     /// Returns whether the most recent request was throttled.
     pub fn is_throttling(&self) -> bool {
         self.executor.health.is_throttling()

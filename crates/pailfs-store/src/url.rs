@@ -37,6 +37,9 @@ impl FromStr for VolumeUrl {
         };
         let location = match text.trim().split_once("://") {
             Some((scheme, location)) if scheme.eq_ignore_ascii_case("s3") => location,
+            _ if text.trim().starts_with(['"', '\'']) => {
+                return Err(invalid("it starts with a quotation mark"));
+            }
             _ => return Err(invalid("the scheme is not s3://")),
         };
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));

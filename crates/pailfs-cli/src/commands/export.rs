@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pailfs_engine::SnapshotName;
 use pailfs_vfs::transfer::export_files;
@@ -27,6 +27,12 @@ pub struct Arguments {
 }
 
 pub async fn run_export(Arguments { url, directory, snapshot, transfer }: Arguments) -> Result<()> {
+    let extension = directory.extension().and_then(|extension| extension.to_str());
+    ensure!(
+        directory.is_dir() || !matches!(extension, Some("duckdb" | "ddb" | "db")),
+        "{directory:?} is the name of a database file, but export takes a directory, in which \
+         the files keep their names"
+    );
     let volume = transfer.connect_volume(&url).await?;
     let summary = run_with_snapshot(&volume, snapshot.as_ref(), async |snapshot| {
         export_files(snapshot, &directory, &TransferBar::new("exporting")).await?;

@@ -14,6 +14,8 @@ use crate::logging::LogFormat;
 use crate::metrics::parse_address;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
+/// A smaller size is most likely a number whose unit is missing.
+const MIN_CACHE_SIZE: ByteSize = ByteSize::kib(256);
 const MAX_SIZE: ByteSize = ByteSize::pib(1);
 
 #[derive(Args)]
@@ -98,6 +100,11 @@ impl Arguments {
         ensure!(
             self.lease_duration >= Duration::from_secs(3),
             "--lease-duration must be at least 3s"
+        );
+        ensure!(
+            self.cache_size.as_u64() == 0 || self.cache_size >= MIN_CACHE_SIZE,
+            "--cache-size is {}, and must be 0 or at least {MIN_CACHE_SIZE}",
+            self.cache_size
         );
         Ok(Options {
             memory_limit: check_memory_limit(self.memory_limit)?,

@@ -1,5 +1,6 @@
 //! `pailfs status`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -7,27 +8,30 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use pailfs_engine::Options;
 use pailfs_fuse::{MountpointState, STATUS_FILE_NAME, inspect_mountpoint};
+use serde_json::json;
 
 use crate::connection::{connect_volume, parse_url};
 use crate::local_path::resolve_path;
+use crate::mount_table::list_own_mountpoints;
 use crate::output::{format_json, print_text};
-use crate::status::{BucketStatus, MountStatus};
+use crate::status::{BucketStatus, MountStatus, write_row};
 
 /// A mount answers from memory, so one that takes longer is paused.
 const MOUNT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Arguments {
-    /// A volume (s3://bucket/prefix) or a mountpoint
+    /// A volume (s3://bucket/prefix) or a mountpoint [default: all mounts of this user]
     #[arg(value_name = "URL|MOUNTPOINT")]
-    target: String,
+    target: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
 pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
-    let text = if target.contains("://") {
+    let Some(target) = target else { return print_all_mounts(json).await };
+    let text = if target.contains("://") || target.starts_with("s3:") {
         let url = parse_url(&target)?;
         let volume = connect_volume(&url, Options::default(), None).await?;
         let status = BucketStatus::collect(&volume, &url.to_string()).await;
@@ -38,6 +42,31 @@ pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
         if json { format_json(&status) } else { status.to_string() }
     };
     print_text(text)
+}
+
+/// Includes the mounts of the Python package, whose mountpoints have random names.
+async fn print_all_mounts(as_json: bool) -> Result<()> {
+    let (mut text, mut entries) = (String::new(), BTreeMap::new());
+    for mountpoint in list_own_mountpoints()? {
+        let name = mountpoint.to_string_lossy().into_owned();
+        write_row(&mut text, "mountpoint", name.escape_debug())?;
+        let entry = match read_mount_status(&mountpoint).await {
+            Ok(status) => {
+                text += &status.to_string();
+                json!(status)
+            }
+            Err(error) => {
+                write_row(&mut text, "state", format_args!("unknown: {error:#}"))?;
+                json!({"state": "unknown", "error": format!("{error:#}")})
+            }
+        };
+        entries.insert(name, entry);
+        text.push('\n');
+    }
+    if as_json {
+        return print_text(format_json(&entries));
+    }
+    print_text(text.strip_suffix('\n').unwrap_or("this user has no pailfs mount\n"))
 }
 
 async fn read_mount_status(mountpoint: &Path) -> Result<MountStatus> {

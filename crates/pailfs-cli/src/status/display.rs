@@ -1,6 +1,6 @@
 //! The status as text for people.
 
-use std::fmt::{Display, Formatter, Result};
+use std::fmt::{Display, Formatter, Result, Write};
 
 use bytesize::ByteSize;
 use pailfs_engine::LeaseSummary;
@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{BucketStatus, MountState, MountStatus, VolumeStatus};
 
-fn write_row(output: &mut Formatter<'_>, label: &str, value: impl Display) -> Result {
+pub fn write_row(output: &mut impl Write, label: &str, value: impl Display) -> Result {
     writeln!(output, "{label:<12} {value}")
 }
 
@@ -57,6 +57,9 @@ fn write_lease(output: &mut Formatter<'_>, lease: &LeaseSummary) -> Result {
 impl Display for BucketStatus {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         self.volume.fmt(output)?;
+        if !self.leases.iter().any(|lease| lease.is_writer && !lease.expired) {
+            write_row(output, "lease", "no writer is running")?;
+        }
         self.leases.iter().try_for_each(|lease| write_lease(output, lease))
     }
 }
@@ -89,12 +92,10 @@ impl Display for MountStatus {
             write_row(output, "lease list", format_args!("read {seconds} s ago"))?;
         }
         let read_count = self.cache.counts.count_reads();
-        let hit_percent = 100.0 * self.cache.hit_rate.unwrap_or(0.0);
-        write_row(
-            output,
-            "cache",
-            format_args!("{hit_percent:.1}% hit rate in {read_count} chunk reads"),
-        )?;
+        let hit_rate = self.cache.hit_rate.map_or("no chunk reads yet".to_owned(), |rate| {
+            format!("{:.1}% hit rate in {read_count} chunk reads", 100.0 * rate)
+        });
+        write_row(output, "cache", hit_rate)?;
         let store = &self.store;
         let (downloaded, uploaded) =
             (ByteSize(store.downloaded_bytes), ByteSize(store.uploaded_bytes));

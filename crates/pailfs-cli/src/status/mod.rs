@@ -3,7 +3,7 @@
 mod display;
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use pailfs_engine::format::Manifest;
@@ -13,8 +13,12 @@ use pailfs_store::StoreMetrics;
 use pailfs_vfs::{FileRecord, Namespace};
 use serde::{Deserialize, Serialize};
 
+pub use self::display::write_row;
+
 /// The promised bound on a reader's staleness.
 const MAX_STALENESS_SECONDS: f64 = 15.0;
+/// A shorter outage does not change the state of a writer.
+const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(15);
 
 /// What one manifest says.
 #[derive(Serialize, Deserialize)]
@@ -82,12 +86,15 @@ pub enum MountState {
     Ok,
     /// A reader that has not confirmed its snapshot within the freshness bound.
     Stale,
+    /// A writer whose requests fail, so that its syncs wait. It recovers with the store.
+    Unreachable,
     Fenced,
     Failed,
 }
 
 impl MountState {
-    pub const ALL: [Self; 4] = [Self::Ok, Self::Stale, Self::Fenced, Self::Failed];
+    pub const ALL: [Self; 5] =
+        [Self::Ok, Self::Stale, Self::Unreachable, Self::Fenced, Self::Failed];
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,22 +150,27 @@ impl MountStatus {
                 ("reader", snapshots.get_latest_snapshot(), error, staleness)
             }
         };
+        let volume = mount.get_volume();
+        let store = volume.get_store();
+        let is_unreachable = matches!(mount.get_role(), Role::Writer(_))
+            && store.get_outage_duration().is_some_and(|duration| duration > MAX_OUTAGE_DURATION);
         let (state, fenced_by_epoch) = match &error {
             Some(Error::Fenced(epoch)) => (MountState::Fenced, Some(*epoch)),
             Some(_) => (MountState::Failed, None),
             None if staleness_seconds.is_some_and(|seconds| seconds > MAX_STALENESS_SECONDS) => {
                 (MountState::Stale, None)
             }
+            None if is_unreachable => (MountState::Unreachable, None),
             None => (MountState::Ok, None),
         };
-        let volume = mount.get_volume();
+        let store_error = store.get_last_error().filter(|_| state != MountState::Ok);
         let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
         Self {
             role: role.to_owned(),
             pid: std::process::id(),
             state,
-            error: error.map(|error| error.to_string()),
+            error: error.map(|error| error.to_string()).or(store_error),
             fenced_by_epoch,
             staleness_seconds,
             last_read_error: task_errors.remove("read").map(|error| error.message),
@@ -167,7 +179,7 @@ impl MountStatus {
             leases,
             lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),
             cache: CacheStatus::new(volume.get_cache_metrics()),
-            store: volume.get_store().get_metrics(),
+            store: store.get_metrics(),
             task_errors,
         }
     }

@@ -11,6 +11,7 @@ use object_store::RetryError;
 use crate::{StoreError, VolumeUrl};
 
 pub(super) fn classify_error(
+    endpoint: &str,
     url: &VolumeUrl,
     key: &str,
     error: &(dyn Error + 'static),
@@ -30,7 +31,7 @@ pub(super) fn classify_error(
     if cause.starts_with("Received redirect") {
         return classify_status(url, key, 301, "PermanentRedirect");
     }
-    StoreError::Unreachable(format!("request for {url}/{key} failed: {cause}"))
+    StoreError::Unreachable(format!("request for {url}/{key} to {endpoint} failed: {cause}"))
 }
 
 /// `object_store` exposes the error of one key of a bulk delete only as a message.

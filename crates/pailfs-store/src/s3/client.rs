@@ -18,8 +18,8 @@ pub(super) struct Client {
     pub objects: AmazonS3,
     /// Signs its requests. For those that bypass `object_store`.
     pub http: HttpClient,
-    /// The path-style URL of the bucket, without a trailing slash.
-    pub bucket_url: String,
+    /// The URL of the store, without a trailing slash.
+    pub endpoint: String,
 }
 
 #[derive(Debug)]
@@ -54,6 +54,9 @@ pub(super) async fn build_client(url: &VolumeUrl) -> Result<Client> {
     if settings.sends_checksum {
         builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
     }
-    let bucket_url = format!("{}/{}", settings.endpoint, url.bucket);
-    Ok(Client { objects: builder.build().map_err(convert_error)?, http, bucket_url })
+    Ok(Client {
+        objects: builder.build().map_err(convert_error)?,
+        http,
+        endpoint: settings.endpoint,
+    })
 }

@@ -42,12 +42,16 @@ pub(super) async fn list_page(
         .append_pair("prefix", &format!("{}{prefix}", url.prefix))
         .finish();
     let mut request = HttpRequest::new(HttpRequestBody::empty());
-    *request.uri_mut() = format!("{}?{query}", client.bucket_url)
+    *request.uri_mut() = format!("{}/{}?{query}", client.endpoint, url.bucket)
         .parse()
-        .map_err(|error| classify_error(url, prefix, &error))?;
+        .map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?;
     let reply = client.http.execute(request).await;
-    let (parts, body) = reply.map_err(|error| classify_error(url, prefix, &error))?.into_parts();
-    let body = body.bytes().await.map_err(|error| classify_error(url, prefix, &error))?;
+    let (parts, body) =
+        reply.map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?.into_parts();
+    let body = body
+        .bytes()
+        .await
+        .map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?;
     let body = String::from_utf8_lossy(&body);
     if !parts.status.is_success() {
         return Err(classify_status(url, prefix, parts.status.as_u16(), parse_error_code(&body)));

@@ -40,7 +40,7 @@ impl S3Backend {
     }
 
     fn classify(&self, key: &str) -> impl Fn(object_store::Error) -> StoreError {
-        move |error| classify::classify_error(&self.url, key, &error)
+        move |error| classify::classify_error(&self.client.endpoint, &self.url, key, &error)
     }
 }
 

@@ -27,10 +27,18 @@ impl Settings {
     pub async fn load() -> Result<Self> {
         // The SDK ignores a malformed file, and the endpoint that it configures.
         let (files, variables, paths) = Default::default();
-        aws_config::profile::load(&files, &variables, &paths, None).await.map_err(|error| {
+        let profiles = aws_config::profile::load(&files, &variables, &paths, None).await;
+        let profiles = profiles.map_err(|error| {
             let cause = describe_error(&error);
             StoreError::InvalidConfiguration(format!("invalid AWS configuration: {cause}"))
         })?;
+        // It also ignores an unknown profile, and continues with other credentials on Amazon S3.
+        let name = profiles.selected_profile();
+        if !matches!(name, "" | "default") && profiles.get_profile(name).is_none() {
+            return Err(StoreError::InvalidConfiguration(format!(
+                "invalid AWS_PROFILE {name:?}: the AWS configuration files have no such profile"
+            )));
+        }
         let regions = RegionProviderChain::first_try(EnvironmentVariableRegionProvider::new())
             .or_else(ProfileFileRegionProvider::new());
         let region = parse_region(regions.region().await.as_ref().map_or("", Region::as_ref))?;
