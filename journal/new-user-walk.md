@@ -19,7 +19,7 @@ One run each, on a shared machine with 32 cores. They show the order of magnitud
 | `mount` as a writer, as a reader | 0.21 s, 0.06 s |
 | First commit with the DuckDB command line; first scan from Python | 0.45 s; 0.57 s |
 | `status`, `snapshot create`, `gc`, `unmount` | Under 0.1 s |
-| `restore` | 2.3 s |
+| `restore` with little or nothing to copy | 0.3 s; 2.3 s within 2 s of another writer's commit, while it waits for a lease to appear |
 | Error for a wrong bucket, key, URL, size or path | Under 0.15 s |
 | Error for an endpoint that refuses connections | 4.3 s |
 | Ctrl-C in `import`, `export`, `verify` | Under 0.15 s; 5 s while the store is paused |
@@ -50,6 +50,8 @@ result or named the cause. These did not:
 | A quoted URL (from an environment file) gave "the scheme is not s3://"; `status s3:/b/p` gave "check the order of the arguments" | Both name the cause |
 | An error with a closed standard error (`2>&1 \| head`) panicked, with exit code 101 | Exit code 1 |
 | A `Path` as `database` or in `mount_options` raised an unrelated `TypeError` | Accepted. As `url`, the error names the parameter |
+| An endpoint that includes the bucket's name gave `object leases/ does not exist` | A listing names the cause. A command that first reads the manifest still reports a missing volume |
+| The JSON log had the mountpoint as typed, in a second pair of quotes | The absolute path, also on `unmounted` |
 | `umount` was no command; the wheel had no description | An alias; the README is the description |
 
 ## Options that were rejected
@@ -64,6 +66,5 @@ result or named the cause. These did not:
 
 - `import` accepts a truncated database, because it reads only the header. The manual says so.
 - The Python package cannot open an encrypted database. The manual says so.
-- An endpoint that includes the bucket's name gives `object leases/ does not exist` in `status`.
 - After Ctrl-C in a long query, one Python process did not return for minutes. Plain DuckDB on a local file
   also did not return within the 4 s that it was given, so the cause is probably not in pailfs.

@@ -106,6 +106,11 @@ def test_unreachable_endpoint(expect_refusal, role):
         expect_refusal(f"unreachable.*{endpoint}", *role, AWS_ENDPOINT_URL=endpoint)
 
 
+def test_endpoint_that_includes_the_bucket_name(store, expect_refusal):
+    endpoint = f"{store.get_environment()['AWS_ENDPOINT_URL']}/test-bucket"
+    expect_refusal("must not include the bucket name", "--writer", AWS_ENDPOINT_URL=endpoint)
+
+
 def test_reader_on_a_volume_that_does_not_exist(expect_refusal, url):
     expect_refusal(f"no volume.*{url}|{url}.*(no volume|does not exist)")
 

@@ -62,6 +62,11 @@ def test_metrics_match_the_status_and_escape_label_values(writer_mount):
     assert send_request(writer_mount, "/other")[0] == 404
 
 
+def test_json_log_has_the_mountpoint_as_plain_text(writer_mount):
+    line = wait_until(lambda: re.search(r'.*"message":"mounted".*', writer_mount.read_log()))[0]
+    assert json.loads(line)["mountpoint"] == str(writer_mount.mountpoint)
+
+
 def test_health_fails_when_fenced(writer_mount, start_mount):
     assert get_health(writer_mount)[0] == 200
     start_mount("successor", writer=True)

@@ -49,6 +49,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         disk_cache.with_context(|| format!("cannot open the cache in {cache_directory:?}"))?;
     let volume = connect_volume(&url, options, Some(disk_cache)).await?;
     let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
+    let mountpoint = absolute(&arguments.mountpoint)?.to_string_lossy().into_owned();
     let pending_mount = PendingMount::attach(&arguments.mountpoint, arguments.allow_other)?;
     let role = tokio::select! {
         role = open_role(&volume, &arguments) => role.with_context(|| format!("cannot open {url}"))?,
@@ -70,7 +71,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         let (mount, url) = (mount.clone(), url.to_string());
         metrics::start_server(listener, move || MountStatus::collect(&mount, &url));
     }
-    tracing::info!(%url, mountpoint = ?arguments.mountpoint, writer = arguments.writer, "mounted");
+    tracing::info!(%url, mountpoint, writer = arguments.writer, "mounted");
     if arguments.foreground {
         sd_notify::notify(&[NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")?;
     } else if let Some(log_file) = log_file {
@@ -86,7 +87,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     };
     let result = mount.shut_down(publish_files).await;
     drop(attachment);
-    tracing::info!(%url, "unmounted");
+    tracing::info!(%url, mountpoint, "unmounted");
     result.map_err(|message| anyhow!(message))
 }
 

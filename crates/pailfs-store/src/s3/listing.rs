@@ -54,7 +54,14 @@ pub(super) async fn list_page(
         .map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?;
     let body = String::from_utf8_lossy(&body);
     if !parts.status.is_success() {
-        return Err(classify_status(url, prefix, parts.status.as_u16(), parse_error_code(&body)));
+        return Err(match parse_error_code(&body) {
+            "NoSuchKey" => StoreError::Rejected(format!(
+                "the store took a listing for the read of an object: the endpoint {} must not \
+                 include the bucket name",
+                client.endpoint
+            )),
+            code => classify_status(url, prefix, parts.status.as_u16(), code),
+        });
     }
     parse_page(url, &body).map_err(|cause| {
         StoreError::Unreachable(format!("invalid listing of {url}/{prefix}: {cause}"))
