@@ -52,6 +52,7 @@ result or named the cause. These did not:
 | A `Path` as `database` or in `mount_options` raised an unrelated `TypeError` | Accepted. As `url`, the error names the parameter |
 | An endpoint that includes the bucket's name gave `object leases/ does not exist` | A listing names the cause. A command that first reads the manifest still reports a missing volume |
 | The JSON log had the mountpoint as typed, in a second pair of quotes | The absolute path, also on `unmounted` |
+| A wrong setting was printed twice, as a warning and as the error. A successful `restore` once warned that the store was unreachable, after MinIO reset the probe's connections | The warning needs an earlier answer, and 1 s without another |
 | `umount` was no command; the wheel had no description | An alias; the README is the description |
 
 ## Options that were rejected

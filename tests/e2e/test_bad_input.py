@@ -106,6 +106,11 @@ def test_unreachable_endpoint(expect_refusal, role):
         expect_refusal(f"unreachable.*{endpoint}", *role, AWS_ENDPOINT_URL=endpoint)
 
 
+def test_wrong_setting_is_reported_once(store):
+    [line] = run_expecting_error("snapshot", "list", "s3://no-such-bucket/volume").splitlines()
+    assert line.startswith("error: ")
+
+
 def test_endpoint_that_includes_the_bucket_name(store, expect_refusal):
     endpoint = f"{store.get_environment()['AWS_ENDPOINT_URL']}/test-bucket"
     expect_refusal("must not include the bucket name", "--writer", AWS_ENDPOINT_URL=endpoint)

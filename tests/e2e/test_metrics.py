@@ -101,6 +101,15 @@ def test_health_and_status_answer_during_an_outage(store, writer_mount, start_mo
     wait_until(lambda: get_health(reader)[0] == get_health(writer_mount)[0] == 200)
 
 
+@pytest.mark.usefixtures("writer_mount")
+def test_outage_is_logged_once(store, start_mount):
+    reader = start_mount("reader")
+    with store.add_rule("reset"):
+        wait_until(lambda: "requests are failing" in reader.read_log())
+    wait_until(lambda: "reachable again" in reader.read_log())
+    assert reader.read_log().count("requests are failing") == 1
+
+
 def test_health_reports_a_failing_disk_cache(writer_mount, start_mount):
     # Python ignores SIGXFSZ, and the mount must inherit that to get an error from a write.
     with pytest.MonkeyPatch.context() as patch:

@@ -35,7 +35,7 @@ async fn stores_tables_early_and_publishes_writes_and_deletes_at_once() {
     batch.commit(Bytes::new()).await.unwrap();
     assert_eq!(writer.get_snapshot().get_manifest().usage.chunk_count, CHUNK_COUNT);
 
-    let is_kept = |key: &ChunkKey| key.index % 3 == 0 && key.index < 2400;
+    let is_kept = |key: &ChunkKey| key.index.is_multiple_of(3) && key.index < 2400;
     let mut batch = SortedBatch::new(&writer, BTreeMap::from([(FileId(0), 2400)]));
     for key in list_keys().into_iter().filter(|key| !is_kept(key) && key.index < 2400) {
         batch.append_chunk(key, None).await.unwrap();

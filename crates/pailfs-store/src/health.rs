@@ -1,5 +1,6 @@
 //! What recent requests say about the store: reachability, latency and counters.
 
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,6 +12,8 @@ use crate::StoreError;
 /// One failure proves nothing: a request that was in flight while this process was paused times
 /// out although the store is reachable.
 const FAILURES_UNTIL_UNREACHABLE: u32 = 2;
+/// A shorter outage is not logged. Neither is one before the first answer, which the caller reports.
+const MIN_LOGGED_OUTAGE: Duration = Duration::from_secs(1);
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
 const LATENCY_SMOOTHING: u32 = 16;
 
@@ -40,6 +43,7 @@ struct State {
     answer_count: u64,
     answered_at: Option<Instant>,
     consecutive_failures: u32,
+    is_outage_logged: bool,
     is_throttling: bool,
     last_error: Option<String>,
     latency: Option<Duration>,
@@ -56,13 +60,14 @@ impl Health {
 
     pub fn record_outcome(&self, error: Option<&StoreError>) {
         let mut state = self.0.lock();
-        let was_reachable = state.consecutive_failures < FAILURES_UNTIL_UNREACHABLE;
         state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
         state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
             state.consecutive_failures = state.consecutive_failures.saturating_add(1);
-            if state.consecutive_failures == FAILURES_UNTIL_UNREACHABLE {
+            let is_outage = state.consecutive_failures >= FAILURES_UNTIL_UNREACHABLE
+                && state.answered_at.is_some_and(|time| time.elapsed() >= MIN_LOGGED_OUTAGE);
+            if is_outage && !replace(&mut state.is_outage_logged, true) {
                 tracing::warn!(%error, "store requests are failing");
             }
             return;
@@ -71,7 +76,7 @@ impl Health {
         state.answer_count += 1;
         state.answered_at = Some(Instant::now());
         state.consecutive_failures = 0;
-        if !was_reachable {
+        if take(&mut state.is_outage_logged) {
             tracing::info!("the store is reachable again");
         }
     }
