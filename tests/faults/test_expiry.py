@@ -55,6 +55,7 @@ def test_fenced_mount_and_abandoned_snapshots_expire_while_a_successor_ingests(c
         superseded_at = read_clock()
 
         sleep_until(fenced_at + FENCE_NOTICE_SECONDS)
+        assert old_mount.get_status()["state"] == "fenced"
         with pytest.raises(OSError, match=EIO_MESSAGE):
             (old_mount.latest / "unsynced").write_bytes(b"fenced")
         assert run_pailfs("unmount", old_mount.mountpoint).returncode == 1

@@ -5,6 +5,8 @@ from contextlib import ExitStack
 
 import pytest
 
+from e2e.test_metrics import METRICS_OPTIONS
+from faults.test_health import get_health_state
 from zinfandel.history import select_successes
 
 FAULT_SECONDS = 20
@@ -27,7 +29,9 @@ def test_throttling_fails_no_request_and_keeps_readers_fresh(cluster):
 
 def test_commit_waits_for_a_60_second_outage_and_succeeds(cluster):
     """The store hangs, then resets connections, then returns 500, for 20 s each."""
-    mount = cluster.start_mount("ingest", "--maintenance-interval=1h", writer=True)
+    mount = cluster.start_mount(
+        "ingest", "--maintenance-interval=1h", *METRICS_OPTIONS, writer=True
+    )
     ingest = cluster.start_stepped_writer("ingest", "commit", mount)
     readers = cluster.start_readers()
     rule = cluster.store.add_rule("black_hole", method="PUT", key_contains="manifest")
@@ -38,9 +42,11 @@ def test_commit_waits_for_a_60_second_outage_and_succeeds(cluster):
             previous_rule, rule = rule, cluster.store.add_rule(action)
             previous_rule.release_requests()
             time.sleep(OUTAGE_SECONDS / 3)
+            assert get_health_state(mount) == (503, "unreachable"), action
         rule.release_requests()
     commit = select_successes(ingest.process.wait_for_success(), "commit")[-1]
     assert commit["ended_at"] - commit["commit_sent_at"] > OUTAGE_SECONDS
+    assert get_health_state(mount) == (200, "ok")
     cluster.wait_for_progress(cluster.start_writer("restarted", mount=mount), readers)
     cluster.check_promises()
 
