@@ -40,6 +40,8 @@ def test_fenced_mount_and_abandoned_snapshots_expire_while_a_successor_ingests(c
     unlinked = BlockFile(mount.latest / "unlinked.bin", BLOCK_COUNT)
     unlinked_stream = cluster.cleanup.enter_context(unlinked.path.open("rb"))
     unlinked.path.unlink()
+    # This snapshot must not protect the archive, which is written after it.
+    cluster.run_command("snapshot", "create", cluster.url, "earlier")
     earlier_keys = cluster.list_data_objects().keys()
     archive = BlockFile(mount.latest / "archive.bin", BLOCK_COUNT)
     sizes = cluster.list_data_objects()

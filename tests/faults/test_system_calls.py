@@ -4,6 +4,7 @@ import errno
 import os
 import signal
 import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -43,6 +44,26 @@ def check_refused_access(writer_mount, reader_mount):
         assert mount.cache_directory.stat().st_mode & 0o777 == 0o700
 
 
+def check_sigterm_publishes_only_without_open_files(cluster, reader, published_path):
+    mount = cluster.start_mount("idle", writer=True)
+    (mount.latest / published_path.name).write_bytes(b"before SIGTERM")
+    wait_until(lambda: mount.get_status()["open_files"] == 0)
+    mount.process.terminate()
+    assert mount.process.wait(60) == 0
+    assert published_path.read_bytes() == b"before SIGTERM"
+
+    ingest = cluster.start_writer("busy", "--commit-interval=0")
+    descriptor = os.open(ingest.mount.latest / published_path.name, os.O_WRONLY)
+    os.write(descriptor, b"discarded")
+    cluster.wait_for_progress(ingest, [reader], commit_count=1)
+    ingest.mount.process.terminate()
+    assert ingest.mount.process.wait(60) == 0
+    assert ingest.process.process.wait(60) == 1
+    with suppress(OSError):
+        os.close(descriptor)
+    assert published_path.read_bytes() == b"before SIGTERM"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the user id")
 def test_signals_fail_no_call_and_refused_calls_change_nothing(cluster):
     cluster.mount_options += ("--memory-limit=16MiB", "--cache-size=0")
@@ -78,4 +99,5 @@ def test_signals_fail_no_call_and_refused_calls_change_nothing(cluster):
         "closed": b"unsynced",
     }
     assert is_equal
+    check_sigterm_publishes_only_without_open_files(cluster, reader, published / "closed")
     cluster.check_promises()
