@@ -196,8 +196,9 @@ was changed. 60 caches of 512 MiB would have needed 22 GiB more than the machine
 
 The third checkpoint of the writer merged the load's last row groups. It missed 12 blocks a second, while
 its mount downloaded 140 MB/s, over 7 GB in all. The probable cause is that of bottleneck 6: the blocks are too
-far apart for a stream, and read-around fetches a region of 64 MiB as the reads leave it. That was not traced. Later
-checkpoints took at most 15 s. Following such a stride would still download 30 to 50 times what is read, so it was left.
+far apart for a stream, and read-around fetches a region of 64 MiB as the reads leave it. Later
+checkpoints took at most 15 s. Following such a stride would still download 30 to 50 times what is read, so it was left
+at first. [A trace](prefetch.md#11-a-checkpoint-that-merges-bulk-loaded-row-groups) then confirmed the cause, and the writer now follows it.
 
 This commit is the p99 without readers, which makes the ratio of 0.06 meaningless. The ratio without
 checkpoints, 1.17, is the one to read.

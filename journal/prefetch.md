@@ -280,3 +280,29 @@ Neither gained anything, and both were removed. At 128 MiB the dashboards' own d
 no hint covers. The cache must hold about 10 s of a scan's downloads; the default holds minutes. A
 probationary queue in the disk cache would remove that limit, at the price of a second miss for any
 working set above a quarter of the cache. It was not built.
+
+## 11. A checkpoint that merges bulk-loaded row groups
+
+One such checkpoint took 56 s on the fleet ([fleet.md](fleet.md)). To reproduce it: 4.15 million shipments with 1 KiB
+documents, loaded in one transaction on 32 threads, then imported, then commits of 5,000 rows on a writer with an empty
+cache. The sixth commit checkpoints, and DuckDB rewrites the last three row groups.
+
+The trace shows one chain of serial reads. The 481 document blocks of one row group are spread over 4 GB of the file,
+30 blocks apart at the median and 63 at the 99th percentile, because all threads allocated blocks in turn. 203 of the 480
+gaps exceed the 32 chunks that continue a stream, so read-ahead did not start. Read-around fetched nearly every region of
+those 4 GB, but each only after four misses in it, when about half of its reads were over.
+
+The bytes were already being downloaded, so the fix is to download them earlier: a writer's stream continues across 128 chunks.
+
+| Largest gap in a stream | That commit | Downloaded |
+|---|---|---|
+| 32, as on a reader | 33.4, 33.7, 33.9 s | 4,160 MB |
+| **128**, alternating with those runs | 11.4, 13.1, 13.4 s | 4,160 MB |
+| 64, 128 and 256, one earlier run each | 11.1, 11.2 and 11.2 s | 4,160 MB |
+
+64 is enough for this load, and 128 should cover one on 64 threads. Readers keep 32, so dashboards and scans are unchanged.
+The writer's other reads did not change in one `--quick` run of each: the first commit of `cold-start` took 1.36 and 1.34 s with 97
+requests both times, and `uuid-ingest` had a commit p99 of 840 and 825 ms.
+
+The download is still 11 times the 3 row groups, so a slow link gains nothing. Avoiding that needs the list of the row group's
+blocks, which only a parser of DuckDB's column metadata has. It was not built.

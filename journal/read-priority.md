@@ -31,3 +31,6 @@ wait behind the rest of its batch. The request can cover up to 2 MiB of neighbou
 | Is in flight | 90 ms | 90 ms | 512 |
 
 A request that is in its backoff after a throttled attempt still completes that backoff, as a client's own request would.
+
+`dashboard --quick --cold-cache` has no throttling, so it only shows that nothing is lost. Side by side on an overloaded
+machine, one run: request p99 70 ms before and 58 ms after, against 101 and 95 ms on a local copy, with 12.6 and 12.5 MB downloaded.

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 import pytest
 
+from e2e.support import wait_until
+
 BLOCK_SIZE = 256 * 1024
 HEADER_SIZE = 12288
 DATA_REQUESTS = {"client": "reader", "key_contains": "logs"}
@@ -58,3 +60,19 @@ def test_concurrent_misses_on_one_block_make_one_request(store, check_block):
         list(executor.map(read_together, range(64)))
     # The second request is the hedge that the raised latency causes.
     assert 1 <= store.count_requests(**DATA_REQUESTS) <= 2
+
+
+def test_writer_reads_ahead_across_the_blocks_of_other_row_groups(start_mount):
+    """A checkpoint reads a row group like this. The stride is too large for read-around."""
+    blocks = {HEADER_SIZE + index * 100 * BLOCK_SIZE: os.urandom(BLOCK_SIZE) for index in range(41)}
+    loader = start_mount("loader", writer=True)
+    with (loader.latest / "data").open("wb", 0) as file:
+        for offset, block in blocks.items():
+            os.pwrite(file.fileno(), block, offset)
+    loader.unmount()
+    mount = start_mount("writer", writer=True)
+    with (mount.latest / "data").open("rb", 0) as file:
+        for offset, block in list(blocks.items())[:-1]:
+            assert os.pread(file.fileno(), BLOCK_SIZE, offset) == block
+    total_bytes = len(blocks) * BLOCK_SIZE
+    wait_until(lambda: mount.get_status()["store"]["downloaded_bytes"] >= total_bytes, timeout=30)

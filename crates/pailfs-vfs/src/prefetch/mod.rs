@@ -129,7 +129,9 @@ impl Prefetcher {
             let waiting_count = self.volume.count_waiting_reads();
             let (indexes, time) = (first.index..last.index + 1, self.volume.get_time());
             let is_miss = first_poll.is_pending() && waiting_count > 0;
-            let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
+            let is_writer = self.is_writer;
+            let access =
+                Read { file_id: file.id, indexes, is_miss, is_writer, waiting_count, time };
             self.record_read(snapshot, *file, &access);
         }
         match first_poll {

@@ -14,7 +14,10 @@ use pailfs_engine::FileId;
 const MAX_STREAM_COUNT: usize = 64;
 const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read this many chunks from the end of a stream continues it. Scans skip other columns.
-const MAX_GAP: u64 = 32;
+const READER_MAX_GAP: u64 = 32;
+/// A checkpoint reads the row groups that it merges serially, and a load on N threads leaves a row
+/// group's blocks about N apart. Read-around would fetch the blocks between them too, but late.
+const WRITER_MAX_GAP: u64 = 128;
 /// A few reads near each other are common in an index, so shorter streams get no read-ahead.
 const MIN_STREAM_LENGTH: u64 = 8;
 /// A run this long without a gap is no column, and gets read-ahead beside parallel clients too.
@@ -32,6 +35,7 @@ pub(super) struct Read {
     pub file_id: FileId,
     pub indexes: Range<u64>,
     pub is_miss: bool,
+    pub is_writer: bool,
     /// How many reads of all clients are waiting for the store.
     pub waiting_count: usize,
     pub time: Duration,
@@ -79,8 +83,9 @@ impl ReadAhead {
         let prefetched_count =
             indexes.clone().filter(|&index| self.unread.remove(&(*file_id, index))).count();
         let is_uncached = read.is_miss || prefetched_count > 0;
+        let max_gap = if read.is_writer { WRITER_MAX_GAP } else { READER_MAX_GAP };
         let is_near = |stream: &Stream| {
-            stream.file_id == *file_id && stream.end.abs_diff(indexes.start) <= MAX_GAP
+            stream.file_id == *file_id && stream.end.abs_diff(indexes.start) <= max_gap
         };
         let mut stream = match self
             .streams
@@ -143,6 +148,7 @@ mod tests {
                 file_id: FileId(1),
                 indexes: index..index + 1,
                 is_miss: is_uncached(&index) && !prefetched.contains(&index),
+                is_writer: false,
                 waiting_count,
                 time: Duration::from_millis(step),
             };
@@ -178,6 +184,7 @@ mod tests {
                 file_id: FileId(1),
                 indexes: start + step * 10..start + step * 10 + 1,
                 is_miss: true,
+                is_writer: false,
                 waiting_count: 1,
                 time: Duration::ZERO,
             };
