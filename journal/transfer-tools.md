@@ -118,8 +118,8 @@ unlinked file, so the format and the protocol are unchanged. Peak RSS for zero-f
 The remaining growth is probably the flush, which holds a decoded table for each layer that it merges. This input adds
 400 layers a minute, and a real file at 2.5 GB/s adds 5.
 
-Restore still takes 280 bytes for each copied block. It changes published files in place, so it has nowhere to commit
-them unseen; a new file id would make it copy the equal blocks too.
+Restore still took 280 bytes for each copied block. It changes published files in place, so it had nowhere to commit
+them unseen. [sorted-batch.md](sorted-batch.md) replaced this design in both commands.
 
 ## `cp` from a mount
 
@@ -138,7 +138,7 @@ A killed writer looks alive for 40 minutes. A shorter limit would fence a writer
 ## Restore
 
 Referencing the snapshot's objects would copy nothing, but they may be retired, and a collector may already have
-decided to delete them once the snapshot is deleted. Restore therefore writes through the file layer, which also keeps
+decided to delete them once the snapshot is deleted. Restore therefore copies chunks, and raises the revision of each changed file, which keeps
 a file's id and revision identifying its content in the readers' page caches. It merges the two chunk indexes and
 copies the chunks whose hashes differ. Files are matched by name and grid rather than by id: equal hashes are equal
 content under any id, and an earlier restore can have given the file a new id. One listing of `logs/` finds a
