@@ -63,3 +63,11 @@ By the count of requests, the flush was one to two round trips, which is all of 
 **Half of raw throughput is still missed at this size**, at 40 to 45%. The 0.4 s that are missing could only come from
 uploading while the store is still being probed. That would leave a manifest and up to 640 MiB in a store that is
 then refused, to save a fixed 0.3 s of a command that runs once, and was not built.
+
+## A deadlock, found by review
+
+The first version (`38fc572`) downloaded the changed chunks from one scan, found the holes with a second, and joined the
+two. A buffered stream stops polling its source when it has a result, so the first scan could be suspended while it held
+the cache's placeholder for a table, and the second would wait for that table forever. It needed a hole, more than 8
+tables, and an index larger than the table cache, and no test or benchmark had all three. Holes now pass through the
+one download stream. The deadlock was not reproduced; the new test covers many uncached tables, but has one batch in flight.

@@ -1,5 +1,6 @@
 """`pailfs import` and `pailfs export`."""
 
+import json
 import os
 import pty
 import signal
@@ -292,6 +293,23 @@ def test_progress_is_drawn_on_a_terminal(url, source):
     assert process.returncode == 0
     assert b"importing [" in output
     assert b"/25.01 MiB" in output
+
+
+def test_import_after_a_killed_import_leaves_none_of_its_objects(store, url, cleanup, tmp_path):
+    source = tmp_path / "x.duckdb"
+    source.write_bytes(generate_database_bytes(3_000, chunk_bytes=16_384))
+    with store.add_rule("black_hole", method="PUT", key_contains="manifest", skip=1) as rule:
+        process = start_command(cleanup, "import", source, url, "--memory-limit=16MiB")
+        rule.wait_until_triggered()
+        process.kill()
+        process.wait()
+    assert get_status(url)["files"] == {}
+    assert store.get_usage().stored_bytes > source.stat().st_size
+
+    run_successfully("import", source, url, "--fence-writer", "--memory-limit=16MiB")
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": source.read_bytes()}
+    assert json.loads(run_successfully("verify", url, "--json"))["chunk_count"] == 3_001
+    assert store.get_usage().stored_bytes < 1.1 * source.stat().st_size
 
 
 def test_paths_expand_a_tilde_and_reject_a_url(url, source, tmp_path, monkeypatch):

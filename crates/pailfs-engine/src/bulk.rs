@@ -1,18 +1,20 @@
 //! Reading many chunks once: in parallel, in bounded memory, and without the caches.
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{RemoteHandle, join_all};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use pailfs_store::Priority;
 
 use crate::fetch::group_into_requests;
-use crate::format::{ChunkRef, ObjectId};
+use crate::format::{ChunkRef, Entry, ObjectId};
 use crate::index::Scan;
 use crate::keys::LOG_PREFIX;
 use crate::{ChunkKey, FileId, Result, Snapshot};
 
 /// The content size of the chunks that one task downloads.
 const BATCH_BYTES: u64 = 4 << 20;
+/// A hole counts as this size, which bounds the number of entries in a batch.
+const HOLE_BYTES: u32 = 1 << 10;
 
 /// A live entry of the chunk index.
 pub type ChunkEntry = (ChunkKey, ChunkRef);
@@ -33,15 +35,17 @@ pub(crate) fn stream_live_entries(
     })
 }
 
-fn split_into_batches(
-    entries: impl Stream<Item = Result<ChunkEntry>>,
-) -> impl Stream<Item = Result<Vec<ChunkEntry>>> {
-    stream::try_unfold(Box::pin(entries.fuse()), |mut entries| async move {
+/// Groups `entries` into batches of [`BATCH_BYTES`], given the size of each by `count_bytes`.
+fn split_into_batches<T>(
+    entries: impl Stream<Item = Result<T>>,
+    count_bytes: fn(&T) -> u32,
+) -> impl Stream<Item = Result<Vec<T>>> {
+    stream::try_unfold(Box::pin(entries.fuse()), move |mut entries| async move {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while batch_bytes < BATCH_BYTES
             && let Some(entry) = entries.try_next().await?
         {
-            batch_bytes += u64::from(entry.1.length);
+            batch_bytes += u64::from(count_bytes(&entry));
             batch.push(entry);
         }
         Ok((!batch.is_empty()).then_some((batch, entries)))
@@ -58,22 +62,29 @@ impl Snapshot {
 
     /// Downloads and verifies `entries`, with half of the memory limit in flight. Batches are
     /// returned in the order in which they complete.
+    ///
+    /// `entries` is polled only with the result, so a scan in it can be suspended while it loads
+    /// tables. The caller must not wait for another read of those tables.
     pub fn download_entries(
         &self,
         entries: impl Stream<Item = Result<ChunkEntry>>,
     ) -> impl Stream<Item = Result<Vec<DownloadedChunk>>> {
-        self.start_batches(entries).try_buffer_unordered(self.count_batches_in(2))
+        split_into_batches(entries, |(_, chunk)| chunk.length)
+            .map_ok(|batch| self.spawn_download(self.clone().download_batch(batch)).map(Ok))
+            .try_buffer_unordered(self.count_batches_in(2))
     }
 
-    /// Like [`Snapshot::download_entries`], but in the order of `entries`, which are sorted by key.
-    /// It has a quarter of the memory limit in flight, which leaves room for uploads.
+    /// Like [`Snapshot::download_entries`], but in the order of `entries`, which are sorted by key
+    /// and can be holes. It has a quarter of the memory limit in flight, to leave room for uploads.
     pub fn download_in_order(
         &self,
-        entries: impl Stream<Item = Result<ChunkEntry>>,
-    ) -> impl Stream<Item = Result<(ChunkKey, Bytes)>> {
-        let batches = self.start_batches(entries).try_buffered(self.count_batches_in(4));
-        let attach_key = |((key, _), content): DownloadedChunk| Ok((key, content?));
-        batches.map_ok(move |batch| stream::iter(batch).map(attach_key)).try_flatten()
+        entries: impl Stream<Item = Result<Entry<ChunkKey, ChunkRef>>>,
+    ) -> impl Stream<Item = Result<Entry<ChunkKey, Bytes>>> {
+        split_into_batches(entries, |(_, chunk)| chunk.map_or(HOLE_BYTES, |chunk| chunk.length))
+            .map_ok(|batch| self.spawn_download(self.clone().download_sparse_batch(batch)))
+            .try_buffered(self.count_batches_in(4))
+            .map_ok(|batch| stream::iter(batch).map(Ok))
+            .try_flatten()
     }
 
     /// Returns how many batches fit in the memory limit divided by `divisor`.
@@ -81,18 +92,29 @@ impl Snapshot {
         (self.get_volume().options.memory_limit / divisor / BATCH_BYTES).max(1) as usize
     }
 
-    /// Starts a task for each batch that is polled, so that decompression and hashing use all cores.
-    fn start_batches(
+    /// Runs `download` on a task of its own, so that decompression and hashing use all cores.
+    fn spawn_download<T: Send + 'static>(
         &self,
-        entries: impl Stream<Item = Result<ChunkEntry>>,
-    ) -> impl Stream<Item = Result<impl Future<Output = Result<Vec<DownloadedChunk>>>>> {
-        split_into_batches(entries).map_ok(move |batch| {
-            let (task, handle) = self.clone().download_batch(batch).remote_handle();
-            self.get_volume().store.get_platform().spawn_task(Box::pin(task));
-            handle.map(Ok)
-        })
+        download: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, handle) = download.remote_handle();
+        self.get_volume().store.get_platform().spawn_task(Box::pin(task));
+        handle
     }
 
+    async fn download_sparse_batch(
+        self,
+        entries: Vec<Entry<ChunkKey, ChunkRef>>,
+    ) -> Result<Vec<Entry<ChunkKey, Bytes>>> {
+        let chunks = entries.iter().filter_map(|&(key, chunk)| Some((key, chunk?))).collect();
+        let mut contents = self.download_batch(chunks).await.into_iter().map(|chunk| chunk.1);
+        let attach_content = |(key, chunk): (_, Option<_>)| {
+            Ok((key, chunk.and_then(|_| contents.next()).transpose()?))
+        };
+        entries.into_iter().map(attach_content).collect()
+    }
+
+    /// Returns `entries` with their contents, sorted by key.
     async fn download_batch(self, mut entries: Vec<ChunkEntry>) -> Vec<DownloadedChunk> {
         entries.sort_by_key(|(_, chunk)| chunk.location);
         let chunks: Vec<ChunkRef> = entries.iter().map(|(_, chunk)| *chunk).collect();

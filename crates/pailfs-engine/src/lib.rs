@@ -26,7 +26,7 @@ mod verify;
 mod volume;
 mod writer;
 
-pub use bulk::{ChunkEntry, DownloadedChunk};
+pub use bulk::DownloadedChunk;
 pub use cache::CacheMetrics;
 pub use collector::CollectionReport;
 pub use error::{Error, Result};

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pailfs_engine::{Options, Volume};
 use pailfs_store::{
-    Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, Store, StoreError,
-    SystemPlatform,
+    Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Result, Store,
+    StoreError, SystemPlatform,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -36,7 +36,7 @@ impl Platform for TokioPlatform {
     }
 }
 
-/// Stores whole objects, lists none, and deletes only leases.
+/// Stores whole objects, lists only logs, and deletes only leases.
 #[derive(Default)]
 pub struct MemoryBackend {
     pub objects: Arc<Mutex<HashMap<String, Object>>>,
@@ -100,7 +100,14 @@ impl Backend for MemoryBackend {
         Ok(())
     }
 
-    async fn list(&self, _: &str, _: Option<&ListCursor>) -> Result<ListPage> {
-        Ok(ListPage { objects: Vec::new(), next: None })
+    async fn list(&self, prefix: &str, _: Option<&ListCursor>) -> Result<ListPage> {
+        let objects = self.objects.lock();
+        let logs = objects.iter().filter(|(key, _)| prefix == "logs/" && key.starts_with(prefix));
+        let describe_object = |(key, object): (&String, &Object)| ObjectInfo {
+            key: key.clone(),
+            size: object.body.len() as u64,
+            modified_at: object.modified_at,
+        };
+        Ok(ListPage { objects: logs.map(describe_object).collect(), next: None })
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::pin::pin;
 
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, TryStreamExt};
 use pailfs_engine::format::{ChunkRef, ObjectId};
 use pailfs_engine::{ChunkKey, Error, Result, Snapshot, SortedBatch, Writer};
 
@@ -29,8 +29,6 @@ struct FilePlan {
     /// The file in the new version.
     target: FileRecord,
     copied_bytes: u64,
-    /// How many chunks the current file has where `source` has a hole.
-    hole_count: usize,
 }
 
 impl RestoreSource {
@@ -109,15 +107,14 @@ impl RestoreSource {
         current: &Snapshot,
     ) -> Result<FilePlan> {
         let target = FileRecord { size: source.size, grid: source.grid, ..base };
-        let mut plan = FilePlan { source, target, copied_bytes: 0, hole_count: 0 };
+        let mut plan = FilePlan { source, target, copied_bytes: 0 };
+        let mut is_changed = target != base;
         let mut changes = pin!(self.scan_changes(source, target, current));
         while let Some((_, chunk)) = changes.try_next().await? {
-            match chunk {
-                Some(chunk) => plan.copied_bytes += u64::from(chunk.length),
-                None => plan.hole_count += 1,
-            }
+            plan.copied_bytes += chunk.map_or(0, |chunk| u64::from(chunk.length));
+            is_changed = true;
         }
-        if target != base || plan.copied_bytes > 0 || plan.hole_count > 0 {
+        if is_changed {
             plan.target.raise_revision();
         }
         Ok(plan)
@@ -151,16 +148,13 @@ impl RestoreSource {
         batch: &mut SortedBatch<'_>,
         progress: &impl Progress,
     ) -> Result<AccessRecorder> {
-        let scan_changes = || self.scan_changes(plan.source, plan.target, current);
-        let copies = scan_changes().try_filter_map(|(key, chunk)| ready(Ok(Some(key).zip(chunk))));
-        let contents = self.snapshot.download_in_order(copies);
-        let holes = scan_changes().try_filter(|(_, chunk)| ready(chunk.is_none()));
-        let mut changes = pin!(join_by_index(contents, holes.take(plan.hole_count)));
+        let changes = self.scan_changes(plan.source, plan.target, current);
+        let mut changes = pin!(self.snapshot.download_in_order(changes));
         let mut recorder = AccessRecorder::default();
-        while let Some((index, content, _)) = changes.try_next().await? {
+        while let Some((key, content)) = changes.try_next().await? {
             let byte_count = content.as_ref().map_or(0, |content| content.len() as u64);
-            batch.append_chunk(plan.target.get_chunk_key(index), content).await?;
-            recorder.record_write(index);
+            batch.append_chunk(key, content).await?;
+            recorder.record_write(key.index);
             progress.add_completed_bytes(byte_count);
         }
         Ok(recorder)

@@ -1,0 +1,68 @@
+//! A restore whose indexes have many tables, none of which stays in the cache.
+
+#[path = "../../pailfs-engine/tests/common/mod.rs"]
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::MemoryBackend;
+use pailfs_engine::{Options, Writer};
+use pailfs_vfs::transfer::{Progress, RestoreSource};
+use pailfs_vfs::{Grid, WritableDirectory, WritableFile};
+
+const CHUNK_COUNT: u64 = 300;
+
+struct NoProgress;
+
+impl Progress for NoProgress {
+    fn set_total_bytes(&self, _: u64) {}
+    fn add_completed_bytes(&self, _: u64) {}
+}
+
+async fn fill_chunk(file: &WritableFile, index: u64, value: u8) -> pailfs_vfs::Result<()> {
+    let range = Grid::default().get_chunk_range(index);
+    file.write_at(range.start, vec![value; (range.end - range.start) as usize].into()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn restores_changes_and_holes_across_many_tables() {
+    let backend = Arc::<MemoryBackend>::default();
+    let options = Options {
+        memory_limit: 0,
+        table_entry_count: 4,
+        max_inline_entries: 0,
+        ..Options::default()
+    };
+    let connect_volume = || backend.connect_with_options(options.clone());
+    let directory = WritableDirectory::open(&connect_volume()).await.unwrap();
+    let file = directory.create_file("data").unwrap();
+    for index in (0..CHUNK_COUNT).filter(|index| index % 7 != 3) {
+        fill_chunk(&file, index, index as u8 | 1).await.unwrap();
+    }
+    file.sync().await.unwrap();
+    let snapshot = directory.get_writer().get_snapshot();
+    let expected = file.read_at(0, usize::MAX).await.unwrap().concat();
+    for index in (0..CHUNK_COUNT + 20).step_by(2) {
+        fill_chunk(&file, index, 2).await.unwrap();
+    }
+    file.sync().await.unwrap();
+
+    *backend.get_delay.lock() = Duration::from_millis(100);
+    let source = RestoreSource::open(snapshot.clone()).await.unwrap();
+    let writer = Writer::open(&connect_volume()).await.unwrap();
+    let copied_bytes = source.restore_files(&writer, &NoProgress).await.unwrap();
+    assert!(copied_bytes < expected.len() as u64 / 2, "equal chunks were copied");
+    let version = writer.get_snapshot().get_manifest().sync_version;
+    let source = RestoreSource::open(snapshot).await.unwrap();
+    assert_eq!(source.restore_files(&writer, &NoProgress).await.unwrap(), 0);
+    assert_eq!(writer.get_snapshot().get_manifest().sync_version, version);
+
+    let directory = WritableDirectory::open(&connect_volume()).await.unwrap();
+    let file = directory.open_file(file.get_record().id).unwrap();
+    assert!(file.read_at(0, usize::MAX).await.unwrap().concat() == expected);
+    // The chunks past the restored end must not reappear.
+    file.set_size(2 * expected.len() as u64).await.unwrap();
+    let extension = file.read_at(expected.len() as u64, usize::MAX).await.unwrap().concat();
+    assert!(extension == vec![0; expected.len()]);
+}
