@@ -7,6 +7,7 @@ import resource
 import socket
 import subprocess
 import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -99,6 +100,17 @@ def test_health_and_status_answer_during_an_outage(store, writer_mount, start_mo
         wait_until(lambda: get_health(writer_mount)[0] == 503)
         assert get_health(writer_mount)[1]["state"] == "unreachable"
     wait_until(lambda: get_health(reader)[0] == get_health(writer_mount)[0] == 200)
+
+
+def test_health_fails_while_only_writes_are_refused(store, writer_mount):
+    with ThreadPoolExecutor() as pool, store.add_rule("error", method="PUT", status=403):
+        write = pool.submit(write_file, writer_mount.latest / "data", b"content")
+        wait_until(lambda: get_health(writer_mount)[0] == 503)
+        health = get_health(writer_mount)[1]
+        assert health["state"] == "unreachable"
+        assert "denied" in health["error"]
+    write.result()
+    assert get_health(writer_mount)[0] == 200
 
 
 @pytest.mark.usefixtures("writer_mount")

@@ -47,6 +47,14 @@ struct State {
     is_throttling: bool,
     last_error: Option<String>,
     latency: Option<Duration>,
+    write_failures: Option<WriteFailures>,
+}
+
+/// The failed or throttled writes since the last one that the store processed.
+struct WriteFailures {
+    first_at: Instant,
+    last_at: Instant,
+    last_error: String,
 }
 
 impl Health {
@@ -58,10 +66,16 @@ impl Health {
         self.0.lock().metrics.clone()
     }
 
-    pub fn record_outcome(&self, error: Option<&StoreError>) {
+    pub fn record_outcome(&self, is_write: bool, error: Option<&StoreError>) {
         let mut state = self.0.lock();
         state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
         state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
+        if is_write {
+            let last_at = Instant::now();
+            let first_at = state.write_failures.as_ref().map_or(last_at, |writes| writes.first_at);
+            let create_failures = |last_error| WriteFailures { first_at, last_at, last_error };
+            state.write_failures = state.last_error.clone().map(create_failures);
+        }
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
             state.consecutive_failures = state.consecutive_failures.saturating_add(1);
@@ -85,9 +99,15 @@ impl Health {
         self.0.lock().answer_count
     }
 
-    pub fn get_outage_duration(&self) -> Option<Duration> {
+    pub fn find_outage(&self, min_duration: Duration) -> Option<String> {
         let state = self.0.lock();
-        state.answered_at.filter(|_| state.consecutive_failures > 0).map(|time| time.elapsed())
+        if state.consecutive_failures > 0 && state.answered_at?.elapsed() > min_duration {
+            return state.last_error.clone();
+        }
+        // Reads can succeed meanwhile. Failures that are no longer retried prove nothing.
+        let WriteFailures { first_at, last_at, last_error } = state.write_failures.as_ref()?;
+        (*last_at - *first_at > min_duration && last_at.elapsed() < min_duration)
+            .then(|| last_error.clone())
     }
 
     pub fn is_throttling(&self) -> bool {

@@ -186,7 +186,7 @@ impl Executor {
                 StoreError::Unreachable(cause)
             })
         });
-        self.health.record_outcome(result.as_ref().err());
+        self.health.record_outcome(call.is_write, result.as_ref().err());
         let record_overload = || {
             limiter.record_overload(started_at, now);
             // Background requests share the link and the store's request budget with all others.

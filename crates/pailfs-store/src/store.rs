@@ -88,9 +88,9 @@ impl Store {
         self.executor.health.is_reachable()
     }
 
-    /// Returns the time since the store's last answer, if the most recent request has failed.
-    pub fn get_outage_duration(&self) -> Option<Duration> {
-        self.executor.health.get_outage_duration()
+    /// Returns the last error if all requests, or all writes, have been failing for `min_duration`.
+    pub fn find_outage(&self, min_duration: Duration) -> Option<String> {
+        self.executor.health.find_outage(min_duration)
     }
 
     /// Returns whether the most recent request was throttled.

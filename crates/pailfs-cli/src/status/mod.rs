@@ -152,18 +152,18 @@ impl MountStatus {
         };
         let volume = mount.get_volume();
         let store = volume.get_store();
-        let is_unreachable = matches!(mount.get_role(), Role::Writer(_))
-            && store.get_outage_duration().is_some_and(|duration| duration > MAX_OUTAGE_DURATION);
+        let is_writer = matches!(mount.get_role(), Role::Writer(_));
+        let outage = store.find_outage(MAX_OUTAGE_DURATION).filter(|_| is_writer);
         let (state, fenced_by_epoch) = match &error {
             Some(Error::Fenced(epoch)) => (MountState::Fenced, Some(*epoch)),
             Some(_) => (MountState::Failed, None),
             None if staleness_seconds.is_some_and(|seconds| seconds > MAX_STALENESS_SECONDS) => {
                 (MountState::Stale, None)
             }
-            None if is_unreachable => (MountState::Unreachable, None),
+            None if outage.is_some() => (MountState::Unreachable, None),
             None => (MountState::Ok, None),
         };
-        let store_error = store.get_last_error().filter(|_| state != MountState::Ok);
+        let store_error = outage.or(store.get_last_error()).filter(|_| state != MountState::Ok);
         let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
         Self {
