@@ -11,7 +11,7 @@ from pathlib import Path
 from .mount import Mount
 
 MAX_WAL_GROWTH_BYTES = 128 * 2**20
-# A WAL is waited out for about as long as its replay takes, which at most doubles that time.
+# The wait for a checkpoint lasts about as long as the replay, which at most doubles that time.
 REPLAY_BYTES_PER_SECOND = 25 * 2**20
 CHECK_INTERVAL_SECONDS = 0.2
 

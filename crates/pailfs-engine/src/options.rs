@@ -13,7 +13,7 @@ pub struct Options {
     pub is_bulk_transfer: bool,
     /// How long a sync, a write or a read waits for the store.
     pub sync_timeout: Duration,
-    /// How long a snapshot stays readable after it is superseded or its reader is cut off.
+    /// How long a snapshot stays readable after it is superseded or the store is unreachable.
     pub lease_duration: Duration,
     /// The interval of compaction and garbage collection in a writer.
     pub maintenance_interval: Duration,

@@ -25,8 +25,12 @@ const WAL_SEARCH_BYTES: usize = 1 << 20;
 impl Mount {
     /// Fails the writer if DuckDB 2.0.0, or a client of an unknown release, writes after a replay
     /// that can involve an index. The kernel keeps `thread_id` alive until the request is answered.
-    pub(crate) async fn check_write(&self, number: FileHandle, thread_id: u32) -> FuseResult<()> {
-        let Some((_, database)) = self.replays.find_replay(number) else { return Ok(()) };
+    pub(crate) async fn check_write(
+        &self,
+        handle_id: FileHandle,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let Some((_, database)) = self.replays.find_replay(handle_id) else { return Ok(()) };
         let check = || self.refuse_if_affected(&database, self.describe_unsafe_client(thread_id));
         database.release_check.get_or_try_init(check).await.copied()
     }
@@ -35,19 +39,19 @@ impl Mount {
     /// `fdatasync`.
     pub(crate) async fn check_sync(
         &self,
-        number: FileHandle,
+        handle_id: FileHandle,
         is_data_only: bool,
         thread_id: u32,
     ) -> FuseResult<()> {
-        let Some((database_number, database)) = self.replays.find_replay(number) else {
+        let Some((database_handle_id, database)) = self.replays.find_replay(handle_id) else {
             return Ok(());
         };
         if is_data_only {
-            self.check_write(number, thread_id).await?;
+            self.check_write(handle_id, thread_id).await?;
         } else {
             self.refuse_if_affected(&database, async { Some(describe_release("1.x")) }).await?;
         }
-        self.replays.clear_replay(database_number);
+        self.replays.clear_replay(database_handle_id);
         Ok(())
     }
 

@@ -40,7 +40,7 @@ impl ReplayTracker {
     /// Returns whether this open is a replay, of a WAL that no handle can write to.
     pub fn record_open(
         &self,
-        number: FileHandle,
+        handle_id: FileHandle,
         file_name: String,
         record: FileRecord,
         opener: Opener,
@@ -54,7 +54,7 @@ impl ReplayTracker {
                 replayed_wals: Vec::new(),
                 release_check: Arc::default(),
             };
-            handles.insert(number, handle);
+            handles.insert(handle_id, handle);
         } else if record.size > 0 {
             for handle in handles.values_mut() {
                 if handle.opener_thread_id == opener.thread_id
@@ -69,27 +69,28 @@ impl ReplayTracker {
         is_replay && handles.values().all(|handle| handle.file_id != record.id)
     }
 
-    pub fn record_release(&self, number: FileHandle) {
-        self.0.lock().remove(&number);
+    pub fn record_release(&self, handle_id: FileHandle) {
+        self.0.lock().remove(&handle_id);
     }
 
-    /// Returns the handle of the database that `number` writes to, if it has replayed a WAL.
-    pub fn find_replay(&self, number: FileHandle) -> Option<(FileHandle, WriteHandle)> {
+    /// Returns the handle of the database that `handle_id` writes to, if it has replayed a WAL.
+    pub fn find_replay(&self, handle_id: FileHandle) -> Option<(FileHandle, WriteHandle)> {
         let handles = self.0.lock();
-        let written_name = &handles.get(&number)?.file_name;
-        let (&number, database) = handles.iter().find(|&(&other_number, other)| {
+        let written_name = &handles.get(&handle_id)?.file_name;
+        let (&handle_id, database) = handles.iter().find(|&(&other_handle_id, other)| {
             !other.replayed_wals.is_empty()
-                && (other_number == number || is_wal_of(written_name, &other.file_name))
+                && (other_handle_id == handle_id || is_wal_of(written_name, &other.file_name))
         })?;
-        Some((number, database.clone()))
+        Some((handle_id, database.clone()))
     }
 
-    /// Whether a write to `number` follows a replay whose client has not been accepted yet.
-    pub fn is_release_unchecked(&self, number: FileHandle) -> bool {
-        self.find_replay(number).is_some_and(|(_, database)| !database.release_check.initialized())
+    /// Whether a write to `handle_id` follows a replay whose client has not been accepted yet.
+    pub fn is_release_unchecked(&self, handle_id: FileHandle) -> bool {
+        self.find_replay(handle_id)
+            .is_some_and(|(_, database)| !database.release_check.initialized())
     }
 
-    pub fn clear_replay(&self, database_number: FileHandle) {
-        self.0.lock().entry(database_number).and_modify(|handle| handle.replayed_wals.clear());
+    pub fn clear_replay(&self, database_handle_id: FileHandle) {
+        self.0.lock().entry(database_handle_id).and_modify(|handle| handle.replayed_wals.clear());
     }
 }

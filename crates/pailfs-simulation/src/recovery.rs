@@ -69,14 +69,14 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
     session.check_files(list_written_ranges).await
 }
 
-async fn take_over_busy_writer(world: &Arc<World>, mut incumbent: Session) -> Result<Session> {
+async fn take_over_busy_writer(world: &Arc<World>, mut current_writer: Session) -> Result<Session> {
     let node = world.start_node(0.0);
     let open = async {
         let opened = timeout(TAKEOVER_TIMEOUT, Session::open(&node)).await;
         opened.expect("progress: a takeover from a busy writer ends within TAKEOVER_TIMEOUT")
     };
-    let (Err(error), session) = join(commit_continuously(&mut incumbent), open).await;
-    check_writer_error(&incumbent, &error);
+    let (Err(error), session) = join(commit_continuously(&mut current_writer), open).await;
+    check_writer_error(&current_writer, &error);
     world.count_event("takeover from a busy writer");
     session
 }

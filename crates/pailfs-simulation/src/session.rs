@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pailfs_engine::{Epoch, Writer};
+use pailfs_engine::Epoch;
 use pailfs_vfs::{Error, Result, WritableDirectory, WritableFile};
 
 use crate::model::{Content, Files, check_listing};
@@ -76,14 +76,14 @@ pub(crate) struct Session {
 impl Session {
     /// Opens a writer, which must see the last sync that landed before its takeover.
     pub async fn open(node: &Node) -> Result<Self> {
-        let writer = Writer::open(&node.volume).await?;
-        let snapshot = writer.get_snapshot();
+        let directory = WritableDirectory::open(&node.volume).await?;
+        let snapshot = directory.get_writer().get_snapshot();
         let manifest = snapshot.get_manifest();
         let published = node.get_world().checker.lock().get_files(manifest.version);
         let create_model = |c: &Content| FileModel { current: c.clone(), flushed: c.clone() };
         let session = Self {
             node: node.clone(),
-            directory: WritableDirectory::new(writer)?,
+            directory,
             epoch: manifest.epoch,
             names: published.keys().cloned().zip(0..).collect(),
             handles: Vec::new(),

@@ -46,7 +46,7 @@ pub struct Arguments {
     /// How long a sync, a write or a read waits for the store before it fails
     #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_duration)]
     sync_timeout: Duration,
-    /// How long a snapshot stays readable after it is superseded or this mount is cut off
+    /// How long a snapshot stays readable after it is superseded or the store is unreachable
     #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_duration)]
     lease_duration: Duration,
     /// How often a writer compacts and collects garbage

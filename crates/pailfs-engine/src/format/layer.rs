@@ -84,7 +84,7 @@ impl<K: Key, V> Layer<K, V> {
 pub struct Index<K, V> {
     /// The layers, oldest first. A sync appends one; only a flush replaces any.
     pub layers: Vec<Arc<Layer<K, V>>>,
-    /// How many of the oldest layers a flush has produced.
+    /// How many of the oldest layers are flushed: the liveness records count their references.
     pub flushed_count: usize,
 }
 
@@ -95,7 +95,7 @@ impl<K, V> Default for Index<K, V> {
 }
 
 impl<K: Key, V> Index<K, V> {
-    /// Returns the layers that a flush has produced.
+    /// Returns the layers whose references the liveness records count.
     pub fn get_flushed_layers(&self) -> &[Arc<Layer<K, V>>] {
         &self.layers[..self.flushed_count]
     }

@@ -14,7 +14,7 @@ use crate::{Error, Result};
 
 /// How often a writer that has committed since the last check looks for a takeover notice.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
-/// Bounds what a notice can cost the incumbent, for example if its sender has crashed.
+/// Bounds what a notice can cost the current writer, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 /// How often a writer that publishes nothing checks whether it has been fenced.
 const OWNERSHIP_INTERVAL: Duration = Duration::from_secs(5);
@@ -60,7 +60,7 @@ async fn watch_notices(state: Arc<WriterState>) {
                 sleep(pause).await;
                 last_notice = Some(notice);
             }
-            // A newcomer that is still waiting writes a new notice.
+            // A new writer that is still waiting writes a new notice.
             state.volume.record_outcome(
                 "takeover",
                 &state.volume.store.delete(&[TAKEOVER_KEY.into()]).await,

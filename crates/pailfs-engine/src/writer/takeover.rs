@@ -1,8 +1,8 @@
 //! Opening a writer: raising the epoch in the manifest.
 //!
-//! A newcomer needs two round trips to replace the manifest and a busy incumbent one, so the
-//! newcomer could lose forever. After a lost race it therefore writes a notice, on which the
-//! incumbent pauses once. Safety never depends on the notice.
+//! A new writer needs two round trips to replace the manifest and the current writer one, so the
+//! new one could lose every race. After a lost race it therefore writes a notice, on which the
+//! current writer pauses once. Safety never depends on the notice.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use crate::format::{Envelope, Manifest, TakeoverNotice, VolumeId, WriterId};
 use crate::keys::{MANIFEST_KEY, TAKEOVER_KEY, is_random_key};
 use crate::{Error, Result, Volume};
 
-/// The pause that a notice asks for, in multiples of the newcomer's last attempt. An attempt that
-/// began before the pause can fail, and the next one must fit in whole.
+/// The pause that a notice asks for, in multiples of the new writer's last attempt. An attempt
+/// that began before the pause can fail, and the next one must fit in whole.
 const ATTEMPTS_PER_PAUSE: u32 = 3;
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 
@@ -41,9 +41,9 @@ pub(super) async fn acquire_epoch(
     loop {
         let sent_at = volume.get_time();
         let manifest = current.create_takeover(writer_id, &volume.host);
-        let rival: Option<Object> =
+        let competing: Option<Object> =
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
-                PutOutcome::Superseded(rival) => rival,
+                PutOutcome::Superseded(competing) => competing,
                 PutOutcome::Applied(etag) => {
                     if notice_count > 0 {
                         // A notice that stays behind names an old epoch, and is ignored.
@@ -55,12 +55,12 @@ pub(super) async fn acquire_epoch(
                     return Ok((volume.accept_manifest(manifest)?, etag));
                 }
             };
-        let (rival, etag) = volume.decode_manifest(rival)?;
-        if rival.find_last_version(writer_id).is_some() {
+        let (competing, etag) = volume.decode_manifest(competing)?;
+        if competing.find_last_version(writer_id).is_some() {
             // The write landed, its reply was lost, and a newer writer has opened since.
-            return Err(Error::Fenced(rival.epoch));
+            return Err(Error::Fenced(competing.epoch));
         }
-        check_manifest(&rival)?;
+        check_manifest(&competing)?;
         let timeout = volume.options.sync_timeout;
         if started_at.elapsed() > timeout {
             return Err(Error::WriteTimeout {
@@ -70,13 +70,13 @@ pub(super) async fn acquire_epoch(
         }
         let pause = ((volume.get_time() - sent_at) * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);
         let nonce = writer_id.0.wrapping_add(notice_count);
-        let notice = TakeoverNotice { epoch: rival.epoch, nonce, pause };
+        let notice = TakeoverNotice { epoch: competing.epoch, nonce, pause };
         let notice_store = volume.store.clone();
         volume.spawn_task(&notices, async move {
             drop(notice_store.put(TAKEOVER_KEY, notice.encode()).await)
         });
         notice_count += 1;
-        (current, condition) = (rival, Condition::IfMatch(etag));
+        (current, condition) = (competing, Condition::IfMatch(etag));
     }
 }
 

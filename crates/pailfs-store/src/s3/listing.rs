@@ -56,7 +56,7 @@ pub(super) async fn list_page(
     if !parts.status.is_success() {
         return Err(match parse_error_code(&body) {
             "NoSuchKey" => StoreError::Rejected(format!(
-                "the store took a listing for the read of an object: the endpoint {} must not \
+                "the store interpreted ListObjectsV2 as GetObject: the endpoint {} must not \
                  include the bucket name",
                 client.endpoint
             )),

@@ -69,7 +69,9 @@ impl Prefetcher {
     }
 
     pub fn new_for_writer(volume: &Arc<Volume>) -> Self {
-        Self { is_writer: true, ..Self::new(volume) }
+        let prefetcher = Self { is_writer: true, ..Self::new(volume) };
+        prefetcher.shared.state.lock().read_ahead = ReadAhead::new_for_writer();
+        prefetcher
     }
 
     /// Starts on the first `manifest` of a process, while it is still taking its lease or epoch.
@@ -129,9 +131,7 @@ impl Prefetcher {
             let waiting_count = self.volume.count_waiting_reads();
             let (indexes, time) = (first.index..last.index + 1, self.volume.get_time());
             let is_miss = first_poll.is_pending() && waiting_count > 0;
-            let is_writer = self.is_writer;
-            let access =
-                Read { file_id: file.id, indexes, is_miss, is_writer, waiting_count, time };
+            let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
             self.record_read(snapshot, *file, &access);
         }
         match first_poll {

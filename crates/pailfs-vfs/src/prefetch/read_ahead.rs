@@ -35,7 +35,6 @@ pub(super) struct Read {
     pub file_id: FileId,
     pub indexes: Range<u64>,
     pub is_miss: bool,
-    pub is_writer: bool,
     /// How many reads of all clients are waiting for the store.
     pub waiting_count: usize,
     pub time: Duration,
@@ -54,6 +53,7 @@ struct Stream {
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
+    is_writer: bool,
     /// The most recently used is first.
     streams: VecDeque<Stream>,
     parallel_until: Duration,
@@ -62,6 +62,10 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
+    pub fn new_for_writer() -> Self {
+        Self { is_writer: true, ..Self::default() }
+    }
+
     /// Notes that `indexes`, from a range that [`Self::record_read`] returned, were not cached.
     pub fn record_downloads(&mut self, file_id: FileId, indexes: &[u64]) {
         if self.unread.len() > MAX_UNREAD_COUNT {
@@ -83,7 +87,7 @@ impl ReadAhead {
         let prefetched_count =
             indexes.clone().filter(|&index| self.unread.remove(&(*file_id, index))).count();
         let is_uncached = read.is_miss || prefetched_count > 0;
-        let max_gap = if read.is_writer { WRITER_MAX_GAP } else { READER_MAX_GAP };
+        let max_gap = if self.is_writer { WRITER_MAX_GAP } else { READER_MAX_GAP };
         let is_near = |stream: &Stream| {
             stream.file_id == *file_id && stream.end.abs_diff(indexes.start) <= max_gap
         };
@@ -148,7 +152,6 @@ mod tests {
                 file_id: FileId(1),
                 indexes: index..index + 1,
                 is_miss: is_uncached(&index) && !prefetched.contains(&index),
-                is_writer: false,
                 waiting_count,
                 time: Duration::from_millis(step),
             };
@@ -184,7 +187,6 @@ mod tests {
                 file_id: FileId(1),
                 indexes: start + step * 10..start + step * 10 + 1,
                 is_miss: true,
-                is_writer: false,
                 waiting_count: 1,
                 time: Duration::ZERO,
             };

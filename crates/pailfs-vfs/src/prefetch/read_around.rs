@@ -58,7 +58,6 @@ mod tests {
                 file_id: FileId(1),
                 indexes: index..index + 1,
                 is_miss: true,
-                is_writer: false,
                 waiting_count,
                 time: interval * step,
             }

@@ -82,16 +82,6 @@ impl WritableDirectory {
         let writer =
             Writer::open_if(volume, |manifest| prefetcher.prefetch_first_manifest(manifest))
                 .await?;
-        Self::with_prefetcher(writer, prefetcher)
-    }
-
-    /// Shows the files that `writer` found when it opened.
-    pub fn new(writer: Writer) -> Result<Arc<Self>> {
-        let prefetcher = Prefetcher::new_for_writer(writer.get_snapshot().get_volume());
-        Self::with_prefetcher(writer, prefetcher)
-    }
-
-    fn with_prefetcher(writer: Writer, prefetcher: Prefetcher) -> Result<Arc<Self>> {
         let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
         let create_state = |record: &FileRecord| {
             let recorder =
@@ -127,7 +117,7 @@ impl WritableDirectory {
         self.list_files().into_iter().find(|(_, file)| file.id == file_id).map(|(name, _)| name)
     }
 
-    /// Returns the file called `name`.
+    /// Returns the file called `name`, for a front end that does not keep file ids.
     pub fn find_file(&self, name: &str) -> Result<FileRecord> {
         let state = self.state.lock();
         Ok(state.files[&state.find_id(name)?].record)
