@@ -1,5 +1,6 @@
 //! The `pailfs` command.
 
+mod allocator;
 mod commands;
 mod connection;
 mod daemon;
@@ -17,9 +18,6 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{export, gc, import, mount, restore, snapshot, unmount, verify};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// More threads than this add memory and no throughput.
 const MAX_WORKER_THREADS: usize = 16;
@@ -90,6 +88,7 @@ fn run_in_runtime(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_buffer_arena();
     termination::install_panic_handler();
     match run_in_runtime(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
