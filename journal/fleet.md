@@ -153,6 +153,7 @@ Private memory after 70 to 80 s, side by side, with 2 readers on 2 GB:
 That build synced 8,000 blocks in 1.56 and 1.60 s, against 1.43, 1.47 and 1.53 s, alternately. Its
 effect on reads was not timed. The excess is bounded by the thread count, and small beside the default
 limit of 1 GiB, so the faster build stays. 60 mounts on one machine should each get 4 CPUs.
+[allocator.md](allocator.md) later reversed this decision.
 
 ## 9. The fifth attempt on one machine completed
 
