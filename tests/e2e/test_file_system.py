@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -137,3 +138,13 @@ def test_spill_directory_is_local(store, start_mount, read_only):
             connection.execute("CREATE TABLE items (id INTEGER)")
         assert "x.duckdb.tmp" not in [path.name for path in start_mount("other").latest.iterdir()]
     assert store.get_usage().stored_bytes < 2_000_000
+
+
+def test_a_cached_header_does_not_retain_the_rest_of_its_write(start_mount):
+    limit_mib, allowance_mib = 64, 128
+    mount = start_mount("writer", writer=True, options=[f"--memory-limit={limit_mib}MiB"])
+    for _ in range(300):
+        (mount.latest / "file").write_bytes(os.urandom(64) + bytes(2**20))
+    process_status = Path(f"/proc/{mount.pid}/status").read_text()
+    peak_rss_mib = int(re.search(r"VmHWM:\s*(\d+) kB", process_status)[1]) // 1024
+    assert peak_rss_mib <= limit_mib + allowance_mib

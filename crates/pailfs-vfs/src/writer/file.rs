@@ -152,7 +152,9 @@ impl WritableFile {
         let write = async {
             // The header comes first, because it determines the grid of the rest.
             let header_end = u64::from(self.get_record().grid.header_bytes).clamp(offset, end);
-            self.write_range(offset, data.split_to((header_end - offset) as usize)).await?;
+            // Copied, since a cached slice would keep all of `data` allocated.
+            let header = Bytes::copy_from_slice(&data.split_to((header_end - offset) as usize));
+            self.write_range(offset, header).await?;
             if !data.is_empty() {
                 self.prepare_growth(data.len() as u64).await?;
             }
