@@ -8,7 +8,7 @@ killed. [fleet.md](fleet.md), section 8, had seen the same and accepted it as bo
 
 ## Cause
 
-A counting allocator showed a peak of 27 to 31 MiB of live data in that writer, so the engine keeps its limit.
+A counting allocator showed a peak of 27 to 31 MiB of live data in that writer, so the excess was in the allocator.
 The mount has 38 threads, of which 16 serve FUSE and 16 are runtime workers. A chunk or a log object
 is allocated by whichever thread runs, and freed by another. An allocator with a heap for each thread
 retains each thread's peak, and the RSS climbs towards the sum of those peaks.
@@ -75,14 +75,14 @@ Alternating runs on a shared machine at a load average of 20 to 30, with all fou
 | `restore` (s) | 5.33 / 5.11 / 5.13 | 5.94 / 5.09 / 5.25 |
 | Its peak RSS (MiB) | 1,028 / 1,228 / 1,174 | 822 / 877 / 892 |
 
-Three rows looked worse, and were timed again by themselves:
+Three results looked worse, and were timed again by themselves:
 
 | | Before | After |
 |---|---|---|
 | `verify` of 1 GiB, median and range of 7 (s) | 1.28 (1.12-1.34) | 1.28 (1.19-1.50) |
 | `export` of 1 GiB (s) | 1.82 (1.52-2.12) | 1.76 (1.64-1.93) |
 | Its system time (s) | 4.6 (3.1-6.3) | 5.2 (3.7-6.4) |
-COMMITROW
+| `commit` at a fixed 50 ms, transaction p50 (ms) | 99 / 100 / 97 | 95 / 99 / 97 |
 
 ## The allowance
 
@@ -104,4 +104,16 @@ the table cache, which these runs did not fill, so the documentation lists that 
 |---|---|---|
 | Limit 32 MiB, 200 rewrites of 96 MiB, with the ingest | 96 / 104 / 108 / 111 / 114 | 47 / 55 / 58 / 60 / 61 |
 | Limit 16 MiB, 500 rewrites of 24 MiB, with the ingest | 75 / 81 / 87 / 88 / 90 | 44 / 45 / 48 / 52 / 54 |
-LEAKROW
+
+Both runs still rise slowly, as the database does; in a repeat of the second with the counting allocator, the live heap
+at the end was 8 MiB. Without the ingest, the writer's live heap at rest changed by 1 MiB between rewrite 118 and rewrite 1,040.
+No run was longer than six minutes.
+
+## A second cause: cached slices
+
+That last run had a plateau, but at 119 MiB of live data, with a limit of 16 MiB. A write that started at offset 0
+and went past the 12 KiB header put a slice of its buffer into the chunk cache. The cache counted 12 KiB, and the slice
+kept the whole request of 1 MiB allocated. The earlier runs had missed it because they wrote the same header each time,
+and DuckDB writes its headers separately. `cp` of many files could have exceeded the cache's share 85 times.
+
+The header is now copied. The peak RSS after about 450 rewrites fell from 185 to 72 MiB, and was 73 MiB after 650.
