@@ -325,3 +325,100 @@ rows overlapped on 32 cores, at a load average of up to 53. No test failed, and 
 - The full scale includes the two 30-minute holds (32 minutes), the three crashes of a 2 GB checkpoint, and the
   two frozen writers. The 2 GB tests were not run on MinIO.
 - `pailfs-simulation --seed-count 20000` passed all seeds, in 40 s.
+
+## The fifth list of promises
+
+The list was drawn up from the brief, the README and `docs/`, without reading the implementation, and then
+compared with the fourth. It counts statements about data, freshness, fencing, access and resources. Argument
+syntax, output formats and size limits are left to `tests/e2e/`.
+
+It has all 50 promises of the fourth list, and 20 more. The table has every row that differs, so the two tables
+together are the current list. **Each of the 70 has a test in which the Zinfandel ingest commits, readers query
+and the checker is applied.**
+
+| | Promise | Test under the workload |
+|---|---|---|
+| 7 | A write of 512 KiB is never published in part | `writer_restarts` |
+| 8 | SIGTERM publishes all unsynced changes or none, and loses no commit | `system_calls`, `writer_restarts` |
+| 17 | A deleted, damaged or rolled-back manifest stops the mount for good | `damaged_objects`, in mid-commit |
+| 24 | `Cursor.staleness`, `max_staleness` and `min_version` are never wrong | `python_connections` |
+| 28 | An idle mount reports that it is fenced, and rejects writes, within 10 s | `expiry` |
+| 31 | A writer refuses a store without atomic conditions | `refused_commands` |
+| 34 | A dead or never closed snapshot stops protecting objects | `expiry` |
+| 36 | A named snapshot never advances, and protects only its own objects | `restore_under_load`, `expiry` |
+| 44 | A forked child cannot use or close a `Writer` or a `Cursor` | `python_connections` |
+| 45 | `export` overwrites nothing, and names no incomplete file | `refused_commands` |
+| 46 | `import` refuses a file that is open for writing, or is not a database | `refused_commands` |
+| 47 | No call fails with `EINTR`, and a waiting read can be killed | `system_calls` |
+| 48 | Each credential provider is refreshed before expiry | `credential_providers` |
+| 49 | Format version 1 stays readable | `stored_format` |
+| 50 | `--memory-limit` bounds a mount's memory | `resource_limits` |
+| 51 | It also bounds that of `import`, `export`, `verify` and `restore` | `resource_limits` |
+| 52 | `--cache-size` bounds the disk cache | `resource_limits` |
+| 53 | `restore` publishes nothing if an object is missing or nothing differs, and removes later files | `resource_limits` |
+| 54 | Commands wait through an outage that begins after their first request | `refused_commands` |
+| 55 | An interrupted command releases its lease; an interrupted snapshot is listed as incomplete | `refused_commands` |
+| 56 | `import` keeps DuckDB from writing its source | `refused_commands` |
+| 57 | `mount` refuses a live mount, a directory with files and a nested volume, and fences no one then | `refused_commands` |
+| 58 | `status` needs no write access, answers in an outage, and does not hang on a paused mount | `refused_commands` |
+| 59 | A writer reports `unreachable` during an outage, and recovers | `store_faults` |
+| 60 | DuckDB 2.0.0 is refused after a WAL replay even if it never syncs | `writer_restarts` |
+| 61 | A `close` publishes nothing, and `unmount` publishes every unsynced change | `system_calls` |
+| 62 | A reader mount refuses writes; a mount and its cache are private to their user | `system_calls` |
+| 63 | Spill files are never published | `system_calls` |
+| 64 | An unlinked file stays readable while it is open, through collection | `expiry` |
+| 65 | A superseded snapshot is released 10 s after its last file is closed | `expiry` |
+| 66 | Collection never touches a key of another form | `stored_format` |
+| 67 | A mount keeps its credentials while the provider is down, and logs no secret | `credential_providers` |
+| 68 | A writer's mount ends with its process, and a child keeps no mount or lock of its parent | `python_connections` |
+| 69 | A relation stays valid while its reader advances; a `Reader` on a named snapshot never advances | `python_connections` |
+| 70 | `prepare_instance` runs before any request reaches an instance | `python_connections` |
+
+The nine new tests take about 245 s together. Most of a short test is the start of the workload and the final
+audit, so each test checks several promises. No earlier test was replaced. The bodies of two became functions that a
+new test also calls, and the test of the 60 s outage gained a metrics endpoint and the assertions of promise 59.
+
+**Promise 31 uses a proxy.** The emulator's `--conditions` applies to every client, so it would also break
+the running writer's assumption. The proxy ignores a failed condition, always or only in a race, for the new writer alone.
+
+### Product faults found
+
+1. **Commands failed in an outage that began at their second request.** `import`, `restore`, `snapshot list` and
+   `snapshot delete` gave up after 4.4 s. `snapshot create` waited for the store to return, and then failed with the old
+   error. The end-to-end test had begun its outage at the third request. Fixed in `fe97d86`.
+2. **`--memory-limit` did not bound a writer under the ingest, and the manual stated no bound.** With a limit of 32 MiB
+   and ten rewrites of a 192 MiB file, the peak RSS rose from 203 to 424 MiB. Without the ingest it rose from 105
+   to 178 MiB. Maintenance and the disk cache made no difference.
+
+### Controls
+
+Each of 46 changes to a new test was run once, and made it fail on the intended assertion.
+
+| Promises | Changes |
+|---|---|
+| 7, 60 | A record written in two calls; DuckDB 2.0.1 in place of 2.0.0 |
+| 8, 36 | SIGKILL in place of SIGTERM; the file closed before SIGTERM; the snapshot created after the archive |
+| 17 | No damage; an older manifest put back afterwards |
+| 24, 69, 70 | No `min_version`; no `max_staleness`; half the reported staleness; a new relation; no `snapshot`; no hook |
+| 28, 34, 64, 65 | The old mount cut off; a 30-minute lease for the killed mount, and for the holder; a truncated file; a file left open |
+| 31, 57 | No proxy; a free mountpoint |
+| 44, 68 | A `Reader` in place of the two; a lock that the parent holds; a child that opens `keepalive` |
+| 45, 46, 56 | Another name for the existing file, before and during the export; no interruption; a reader's file as the source; a finished import |
+| 47 | A read of a pipe; a process that waits in a sync |
+| 48, 67 | A provider that is down past the expiry; a token appended to a log |
+| 49, 66 | One changed byte; a foreign object with a key of the known form |
+| 50 to 53 | A limit of 1 GiB; twice the cache size; a transient error in place of missing objects |
+| 54, 55, 58, 59 | An outage of 36 s; SIGKILL in place of SIGINT; a finished snapshot; no pause; an outage of 5 s |
+| 61 to 63 | SIGKILL in place of `unmount`; a write on the writer; `--allow-other`; a file outside `*.tmp` |
+
+The controls change the test, since the product was not read. They show that each assertion can fail, not that it
+would detect every faulty implementation.
+
+### Errors in the new tests
+
+- The outage of promise 54 first lasted 30 s, which is the moment at which a command gives up. It now lasts 26 s.
+  That version still failed, which is how fault 1 was found.
+- The read of promise 47 did not wait, because the mount had prefetched its block. The rule now precedes the mount.
+- The test of promise 55 expected another format of a lease's host.
+- The test of promise 34 passed, but took 73 s: the mount of a Python reader has the default lease, and so
+  released its first version a minute later. It now has a SQL reader only.
