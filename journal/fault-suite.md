@@ -352,8 +352,8 @@ and the checker is applied.**
 | 47 | No call fails with `EINTR`, and a waiting read can be killed | `system_calls` |
 | 48 | Each credential provider is refreshed before expiry | `credential_providers` |
 | 49 | Format version 1 stays readable | `stored_format` |
-| 50 | `--memory-limit` bounds a mount's memory | `resource_limits` |
-| 51 | It also bounds that of `import`, `export`, `verify` and `restore` | `resource_limits` |
+| 50 | A mount's peak RSS is at most `--memory-limit` plus 128 MiB | `resource_limits` |
+| 51 | So is that of `import`, `export`, `verify` and `restore` | `resource_limits` |
 | 52 | `--cache-size` bounds the disk cache | `resource_limits` |
 | 53 | `restore` publishes nothing if an object is missing or nothing differs, and removes later files | `resource_limits` |
 | 54 | Commands wait through an outage that begins after their first request | `refused_commands` |
@@ -361,7 +361,7 @@ and the checker is applied.**
 | 56 | `import` keeps DuckDB from writing its source | `refused_commands` |
 | 57 | `mount` refuses a live mount, a directory with files and a nested volume, and fences no one then | `refused_commands` |
 | 58 | `status` needs no write access, answers in an outage, and does not hang on a paused mount | `refused_commands` |
-| 59 | A writer reports `unreachable` during an outage, and recovers | `store_faults` |
+| 59 | A writer reports `unreachable` during an outage or while its writes are refused, and recovers | `store_faults`, `credential_providers` |
 | 60 | DuckDB 2.0.0 is refused after a WAL replay even if it never syncs | `writer_restarts` |
 | 61 | A `close` publishes nothing, and `unmount` publishes every unsynced change | `system_calls` |
 | 62 | A reader mount refuses writes; a mount and its cache are private to their user | `system_calls` |
@@ -374,7 +374,7 @@ and the checker is applied.**
 | 69 | A relation stays valid while its reader advances; a `Reader` on a named snapshot never advances | `python_connections` |
 | 70 | `prepare_instance` runs before any request reaches an instance | `python_connections` |
 
-The nine new tests take about 245 s together. Most of a short test is the start of the workload and the final
+The nine new tests take about 260 s together. Most of a short test is the start of the workload and the final
 audit, so each test checks several promises. No earlier test was replaced. The bodies of two became functions that a
 new test also calls, and the test of the 60 s outage gained a metrics endpoint and the assertions of promise 59.
 
@@ -388,11 +388,12 @@ the running writer's assumption. The proxy ignores a failed condition, always or
    error. The end-to-end test had begun its outage at the third request. Fixed in `fe97d86`.
 2. **`--memory-limit` did not bound a writer under the ingest, and the manual stated no bound.** With a limit of 32 MiB
    and ten rewrites of a 192 MiB file, the peak RSS rose from 203 to 424 MiB. Without the ingest it rose from 105
-   to 178 MiB. Maintenance and the disk cache made no difference.
+   to 178 MiB. Maintenance and the disk cache made no difference. With the fix (`38a15a5`), the peaks in
+   `resource_limits` fell from 124-242 MiB to 45-102 MiB, against a bound of 160 MiB.
 
 ### Controls
 
-Each of 46 changes to a new test was run once, and made it fail on the intended assertion.
+Each of 47 changes to a new test was run once, and made it fail on the intended assertion.
 
 | Promises | Changes |
 |---|---|
@@ -408,7 +409,7 @@ Each of 46 changes to a new test was run once, and made it fail on the intended 
 | 48, 67 | A provider that is down past the expiry; a token appended to a log |
 | 49, 66 | One changed byte; a foreign object with a key of the known form |
 | 50 to 53 | A limit of 1 GiB; twice the cache size; a transient error in place of missing objects |
-| 54, 55, 58, 59 | An outage of 36 s; SIGKILL in place of SIGINT; a finished snapshot; no pause; an outage of 5 s |
+| 54, 55, 58, 59 | An outage of 36 s; SIGKILL in place of SIGINT; a finished snapshot; no pause; an outage of 5 s; only some writes refused |
 | 61 to 63 | SIGKILL in place of `unmount`; a write on the writer; `--allow-other`; a file outside `*.tmp` |
 
 The controls change the test, since the product was not read. They show that each assertion can fail, not that it
@@ -419,6 +420,8 @@ would detect every faulty implementation.
 - The outage of promise 54 first lasted 30 s, which is the moment at which a command gives up. It now lasts 26 s.
   That version still failed, which is how fault 1 was found.
 - The read of promise 47 did not wait, because the mount had prefetched its block. The rule now precedes the mount.
+- The test of promise 57 looked for `mount` in the error, which the mountpoint's name also contains. A review found
+  that. It now expects `is in use`.
 - The test of promise 55 expected another format of a lease's host.
 - The test of promise 34 passed, but took 73 s: the mount of a Python reader has the default lease, and so
   released its first version a minute later. It now has a SQL reader only.

@@ -4,6 +4,9 @@ import os
 
 import pytest
 
+# A failed assertion in a support module shows its operands, as one in a test does.
+pytest.register_assert_rewrite("faults")
+
 
 @pytest.fixture(autouse=True)
 def isolate_environment(monkeypatch, tmp_path):

@@ -6,37 +6,14 @@ import re
 import resource
 import socket
 import subprocess
-import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from e2e.commands import get_status, run_expecting_error, run_program, run_successfully
+from e2e.metrics_client import METRICS_OPTIONS, find_metrics_address, get_health, send_request
 from e2e.support import wait_until, write_file
 from testkit.mount import get_pailfs_binary
-from testkit.store_processes import HTTP_OPENER
-
-METRICS_OPTIONS = ["--metrics-address=0", "--log-format=json"]
-
-
-def find_metrics_address(mount):
-    pattern = r'"address":"([^"]+)"'
-    return wait_until(lambda: re.search(pattern, mount.read_log()))[1]
-
-
-def send_request(mount, path):
-    """Returns the status code and the body."""
-    try:
-        response = HTTP_OPENER.open(f"http://{find_metrics_address(mount)}{path}", timeout=30)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, response.read().decode()
-
-
-def get_health(mount):
-    status_code, body = send_request(mount, "/health")
-    return status_code, json.loads(body)
 
 
 def get_metric(mount, name, label=""):

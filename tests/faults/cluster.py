@@ -1,5 +1,6 @@
 """Runs mounts and Zinfandel processes on one volume, and records every fault in the history."""
 
+import errno
 import itertools
 import json
 import os
@@ -22,6 +23,8 @@ SMALL_WORKLOAD = ("--batch-size=200", "--customers=500", "--document-bytes=512")
 STEADY_INGEST = ("--commit-interval=1", "--checkpoint-every=4")
 # Compaction and collection run constantly, with a lease that outlasts every test.
 FAST_MAINTENANCE = ("--maintenance-interval=2s",)
+EIO_MESSAGE = os.strerror(errno.EIO)
+FENCE_NOTICE_SECONDS = 10
 SPACE_FACTOR = 1.3
 SPACE_TIMEOUT_SECONDS = 300
 TESTS_DIRECTORY = Path(__file__).parents[1]

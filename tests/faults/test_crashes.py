@@ -21,7 +21,7 @@ WORKLOADS = {
 }
 
 
-def generate_steps(operation, victim):
+def generate_steps(operation, target_process):
     """Yields (rule action, key, skip count). `pause` holds a request; the other holds its reply."""
     if operation != "small_commit":
         yield "pause", "logs/", 0
@@ -30,7 +30,7 @@ def generate_steps(operation, victim):
     for index in itertools.count():
         yield "pause", "manifest", index
         # A surviving mount completes its request, so both actions would have the same result.
-        if victim != "duckdb":
+        if target_process != "duckdb":
             yield "delay_response", "manifest", index
 
 
@@ -42,34 +42,34 @@ def is_triggered_before_exit(rule, process):
     return False
 
 
-def kill_victim(ingest, victim, rule):
+def kill_target(ingest, target_process, rule):
     """Returns DuckDB's exit status: 0 if the held request was only a background upload."""
-    if victim != "mount":
+    if target_process != "mount":
         ingest.process.process.kill()
-    if victim == "duckdb":
+    if target_process == "duckdb":
         # A process cannot exit until the mount answers its pending request.
         rule.release_requests()
     else:
         ingest.mount.kill()
-    if victim == "mount":
+    if target_process == "mount":
         shutil.rmtree(ingest.mount.cache_directory / "chunks")
     return ingest.process.process.wait(60)
 
 
 @pytest.mark.timeout(3600 if IS_FULL_SCALE else 600)
-@pytest.mark.parametrize("victim", ["duckdb", "mount", "both"])
+@pytest.mark.parametrize("target_process", ["duckdb", "mount", "both"])
 @pytest.mark.parametrize("operation", WORKLOADS)
-def test_sigkill_at_each_step(cluster, operation, victim):
+def test_sigkill_at_each_step(cluster, operation, target_process):
     ingest = cluster.start_writer("writer-0", *WORKLOADS[operation], "--commits=3")
     ingest.process.wait_for_success()
     reader = cluster.start_reader("api", "--rate=1", LARGE_WORKLOAD_MIX)
     mount, client = ingest.mount, "writer-0"
     exit_statuses = []
-    for action, key, skip in generate_steps(operation, victim):
+    for action, key, skip in generate_steps(operation, target_process):
         name = f"writer-{len(exit_statuses) + 1}"
-        if victim != "duckdb" or not exit_statuses:
+        if target_process != "duckdb" or not exit_statuses:
             # A machine that lost both processes restarts with its old disk.
-            cache_directory = mount.cache_directory if victim == "both" else None
+            cache_directory = mount.cache_directory if target_process == "both" else None
             mount = cluster.start_mount(
                 name, "--maintenance-interval=1h", writer=True, cache_directory=cache_directory
             )
@@ -87,7 +87,7 @@ def test_sigkill_at_each_step(cluster, operation, victim):
             ingest.process.wait_for_success()
             assert key == "manifest" and skip > 0, "the operation ended before the planned crash"
             break
-        exit_statuses.append(kill_victim(ingest, victim, rule))
+        exit_statuses.append(kill_target(ingest, target_process, rule))
     uploaded_bytes = cluster.count_bytes("request", client=client) - previous_bytes
     print(f"{exit_statuses=}, {uploaded_bytes=}")
     assert any(exit_statuses)

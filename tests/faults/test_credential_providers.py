@@ -6,10 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from e2e.metrics_client import METRICS_OPTIONS, get_health_state
 from e2e.support import wait_until
 from testkit.aws_home import PROVIDER_CONFIGURATORS, AwsHome, configure_container
 
 LIFETIME_SECONDS = 16
+# The documented 15 s, and time for the next write and its retries.
+REPORT_TIMEOUT_SECONDS = 25
 
 
 def start_mount_with_provider(cluster, name, configure, lifetime_seconds, **mount_arguments):
@@ -22,7 +25,19 @@ def start_mount_with_provider(cluster, name, configure, lifetime_seconds, **moun
         AWS_SHARED_CREDENTIALS_FILE=aws.home / ".aws/credentials",
     )
     configure(aws)
-    return aws, cluster.start_mount(name, environment=aws.variables, **mount_arguments)
+    return aws, cluster.start_mount(
+        name, *METRICS_OPTIONS, environment=aws.variables, **mount_arguments
+    )
+
+
+def check_refused_writes_are_reported(cluster, ingest, readers):
+    """The writer's role loses its write access for a time, and its commit waits."""
+    with cluster.store.add_rule("error", client="ingest", method="PUT", status=403):
+        wait_until(
+            lambda: get_health_state(ingest.mount) == (503, "unreachable"), REPORT_TIMEOUT_SECONDS
+        )
+    cluster.wait_for_progress(ingest, readers, commit_count=1)
+    assert get_health_state(ingest.mount) == (200, "ok")
 
 
 # MinIO accepts only the session tokens that it issued.
@@ -55,4 +70,5 @@ def test_no_request_has_expired_credentials_and_no_log_has_a_secret(cluster):
         assert aws.tokens.refused_count == 0, mount.mountpoint.name
         assert len(aws.tokens.accepted_tokens) > 1, mount.mountpoint.name
         assert aws.find_secrets(mount.read_log() + json.dumps(mount.get_status())) == []
+    check_refused_writes_are_reported(cluster, ingest, readers)
     cluster.check_promises()

@@ -7,7 +7,7 @@ import pytest
 
 from e2e.support import wait_until
 from faults.block_file import BLOCK_BYTES, BlockFile
-from faults.test_file_syncs import EIO_MESSAGE, FENCE_NOTICE_SECONDS
+from faults.cluster import EIO_MESSAGE, FENCE_NOTICE_SECONDS
 from testkit.mount import run_pailfs
 from zinfandel.history import read_clock
 

@@ -1,13 +1,8 @@
 """What `/health` reports while the workload runs through an outage and a takeover."""
 
+from e2e.metrics_client import METRICS_OPTIONS, get_health_state
 from e2e.support import wait_until
-from e2e.test_metrics import METRICS_OPTIONS, get_health
 from testkit.mount import run_pailfs
-
-
-def get_health_state(mount):
-    status_code, health = get_health(mount)
-    return status_code, health["state"]
 
 
 def test_health_follows_an_outage_a_sync_timeout_and_a_takeover(cluster):

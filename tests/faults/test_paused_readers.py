@@ -23,15 +23,15 @@ def test_paused_reader_catches_up_before_it_answers(cluster):
     """Pauses the process, the mount or both, for both kinds of client. No error is permitted."""
     ingest = cluster.start_writer("ingest")
     readers, pids = [], []
-    for victim in ("process", "mount", "both"):
+    for target_process in ("process", "mount", "both"):
         for client in ("sql", "api"):
-            name = f"{client}-{victim}"
+            name = f"{client}-{target_process}"
             mount = cluster.start_mount(name) if client == "sql" else None
             reader = cluster.start_reader(name, "--rate=1", mount=mount)
             readers.append(reader)
-            if victim != "mount":
+            if target_process != "mount":
                 pids.append(reader.process.pid)
-            if victim != "process":
+            if target_process != "process":
                 pids.append(reader.wait_for_record("open")["mount_pid"])
     pause_processes(pids)
     cluster.wait_for_progress(ingest, readers)

@@ -18,7 +18,7 @@ from faults.cluster import (
     Ingest,
     build_import_environment,
 )
-from faults.test_reported_staleness import FAULT_SECONDS, MAX_STALENESS_SECONDS, pause_mount
+from faults.poll_faults import FAULT_SECONDS, MAX_STALENESS_SECONDS, pause_mount
 from zinfandel.dashboards import run_dashboard
 from zinfandel.history import read_clock, read_histories, select_successes
 from zinfandel.ingest import read_latest_commit, read_workload

@@ -11,8 +11,8 @@ import pytest
 from e2e.commands import read_directory
 from e2e.support import wait_until
 from faults.block_file import BlockFile
+from faults.exports import scan_export
 from faults.faulty_conditions import start_faulty_proxy
-from faults.test_commands_under_load import scan_export
 from testkit.mount import run_pailfs
 from zinfandel.workload import DATABASE_FILE_NAME
 
@@ -141,7 +141,7 @@ def check_refused_writer_mounts(cluster, ingest):
         return result.stderr
 
     mountpoint = cluster.directory / "refused.mount"
-    assert "mount" in run_refused_mount(cluster.url, ingest.mount.mountpoint)
+    assert "is in use" in run_refused_mount(cluster.url, ingest.mount.mountpoint)
     assert "not empty" in run_refused_mount(cluster.url, ingest.mount.cache_directory)
     assert "inside the volume" in run_refused_mount(f"{cluster.url}/nested", mountpoint)
     for mode in ("ignore", "non_atomic"):

@@ -1,29 +1,13 @@
 """The Python API under faults: `staleness`, `max_staleness` and `min_version` are never wrong."""
 
-import os
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pailfs
-from e2e.support import count_rows, get_mount_pid, wait_until
+from e2e.support import count_rows, wait_until
+from faults.poll_faults import FAULT_SECONDS, MAX_STALENESS_SECONDS, pause_mount
 from promises.checks import FRESHNESS_SECONDS
-
-FAULT_SECONDS = 6
-MAX_STALENESS_SECONDS = 2
-
-
-@contextmanager
-def pause_mount(reader):
-    with reader.cursor() as cursor:
-        pid = get_mount_pid(cursor)
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 class Clients:

@@ -13,8 +13,8 @@ from pathlib import Path
 from e2e.commands import generate_database_bytes
 from e2e.support import write_file
 from faults.block_file import BLOCK_BYTES
-from faults.test_commands_under_load import scan_export
-from faults.test_restore_under_load import check_branches
+from faults.exports import scan_export
+from faults.restore_branches import check_branches
 
 MIB = 2**20
 LIMIT_BYTES = 32 * MIB

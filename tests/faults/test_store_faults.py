@@ -5,8 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from e2e.test_metrics import METRICS_OPTIONS
-from faults.test_health import get_health_state
+from e2e.metrics_client import METRICS_OPTIONS, get_health_state
 from zinfandel.history import select_successes
 
 FAULT_SECONDS = 20

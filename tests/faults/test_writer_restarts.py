@@ -8,7 +8,7 @@ import pytest
 
 from faults.block_file import BLOCK_BYTES
 from faults.cluster import SMALL_WORKLOAD, STEADY_INGEST, Ingest, build_import_environment
-from faults.test_file_syncs import check_concurrent_syncs_and_kill_mount
+from faults.concurrent_syncs import check_concurrent_syncs_and_kill_mount
 from reports.sql_client import DUCKDB_1_5, DUCKDB_2_0_0, get_package_directory
 from zinfandel.history import select_successes
 
