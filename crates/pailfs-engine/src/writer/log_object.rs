@@ -46,12 +46,13 @@ impl LogObject {
         self.pin.object_id
     }
 
-    pub fn append_chunk(&self, chunk: EncodedChunk) -> ChunkRef {
+    /// Returns the reference to `chunk`, and the number of chunks in the object.
+    pub fn append_chunk(&self, chunk: EncodedChunk) -> (ChunkRef, usize) {
         let Content::Open(builder, permits) = &mut *self.content.lock() else {
             unreachable!("an object leaves the uploader before it is sealed")
         };
         permits.push(chunk.buffer_permit);
-        builder.append_chunk(chunk.key, chunk.hash, chunk.length, chunk.stored)
+        (builder.append_chunk(chunk.key, chunk.hash, chunk.length, chunk.stored), permits.len())
     }
 
     /// Starts the upload, if it has not started. Returns the object's initial liveness record,

@@ -19,6 +19,10 @@ use crate::format::{
 };
 use crate::{ChunkKey, Error, FileId, Result, Volume};
 
+/// An open object holds about 160 bytes for each chunk, beside the buffer. Only chunks that
+/// compress to almost nothing reach this count.
+const MAX_CHUNKS_PER_OBJECT: usize = 16 << 10;
+
 /// A chunk that is queued for upload or stored, and that a batch can publish.
 #[derive(Clone)]
 pub struct StagedChunk(Arc<SetOnce<(ChunkRef, Arc<LogObject>)>>);
@@ -179,9 +183,10 @@ impl Uploader {
         open_objects.retain(|_, (object, _)| Arc::strong_count(object) > 1);
         let create_object = || (LogObject::new(self.state.allocator.allocate(ObjectKind::Log)), 0);
         let (object, size) = open_objects.entry(file_id).or_insert_with(create_object);
-        let (chunk, object) = (object.append_chunk(chunk), object.clone());
+        let ((chunk, chunk_count), object) = (object.append_chunk(chunk), object.clone());
         *size += u64::from(chunk.location.length);
-        let is_full = *size >= self.state.volume.options.log_object_bytes;
+        let is_full = *size >= self.state.volume.options.log_object_bytes
+            || chunk_count >= MAX_CHUNKS_PER_OBJECT;
         // Open objects must leave room for the next chunk, since only uploads free the buffer.
         let open_bytes: u64 = open_objects.values().map(|(_, size)| size).sum();
         if is_full || open_bytes > self.buffer_bytes / 2 {
