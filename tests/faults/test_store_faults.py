@@ -60,7 +60,7 @@ def test_commit_waits_for_a_60_second_outage_and_succeeds(cluster):
 )
 def test_lost_and_late_replies_fail_no_request(cluster, actions):
     """The faults affect every kind of request of every client, and continue during a takeover."""
-    ingest = cluster.start_writer("ingest", "--commit-interval=0.2")
+    old = cluster.start_writer("ingest", "--commit-interval=0.2")
     readers = cluster.start_readers()
     with ExitStack() as stack:
         rules = [
@@ -68,11 +68,12 @@ def test_lost_and_late_replies_fail_no_request(cluster, actions):
             for action in actions
         ]
         time.sleep(FAULT_SECONDS)
-        cluster.wait_for_progress(ingest, readers)
+        cluster.wait_for_progress(old, readers)
         ingest = cluster.start_writer("successor", "--commit-interval=0.2")
         cluster.wait_for_progress(ingest, readers)
         for rule in rules:
             rule.wait_until_triggered()
+    old.expect_fenced()
     cluster.check_promises()
 
 
