@@ -78,8 +78,9 @@ class HistoryFollower:
         """Return the complete records that were appended since the previous call."""
         with self._path.open("rb") as stream:
             stream.seek(self._offset)
-            lines = [line for line in stream if line.endswith(b"\n")]
-        self._offset += sum(map(len, lines))
+            # Iterating over `stream` would split a line that is appended meanwhile in two.
+            *lines, incomplete_line = stream.read().split(b"\n")
+            self._offset = stream.tell() - len(incomplete_line)
         return [json.loads(line) for line in lines]
 
 
