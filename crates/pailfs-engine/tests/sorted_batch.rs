@@ -53,3 +53,17 @@ async fn stores_tables_early_and_publishes_writes_and_deletes_at_once() {
     let usage = snapshot.get_manifest().usage;
     assert_eq!((usage.chunk_count, usage.live_bytes), (800, live_bytes));
 }
+
+#[tokio::test(start_paused = true)]
+async fn tiny_chunks_fill_a_log_object_by_their_count() {
+    let backend = Arc::<MemoryBackend>::default();
+    let options = Options { max_inline_bytes: 0, ..Options::default() };
+    let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
+    let mut batch = SortedBatch::new(&writer, BTreeMap::new());
+    for index in 0..=16_384 {
+        let key = ChunkKey { file_id: FileId(0), index };
+        batch.append_chunk(key, Some("x".into())).await.unwrap();
+    }
+    batch.commit(Bytes::new()).await.unwrap();
+    assert_eq!(backend.objects.lock().keys().filter(|key| key.starts_with("logs/")).count(), 2);
+}

@@ -1,6 +1,7 @@
 //! What recent requests say about the store: reachability, latency and counters.
 
 use std::mem::{replace, take};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,14 +48,11 @@ struct State {
     is_throttling: bool,
     last_error: Option<String>,
     latency: Option<Duration>,
-    write_failures: Option<WriteFailures>,
-}
-
-/// The failed or throttled writes since the last one that the store processed.
-struct WriteFailures {
-    first_at: Instant,
-    last_at: Instant,
-    last_error: String,
+    /// When the store last processed a write.
+    written_at: Option<Instant>,
+    last_write_error: Option<String>,
+    /// The start of each write call that has failed and is still retrying.
+    retrying_writes: Vec<Weak<Instant>>,
 }
 
 impl Health {
@@ -71,10 +69,10 @@ impl Health {
         state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
         state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
         if is_write {
-            let last_at = Instant::now();
-            let first_at = state.write_failures.as_ref().map_or(last_at, |writes| writes.first_at);
-            let create_failures = |last_error| WriteFailures { first_at, last_at, last_error };
-            state.write_failures = state.last_error.clone().map(create_failures);
+            state.last_write_error = state.last_error.clone();
+            if state.last_write_error.is_none() {
+                state.written_at = Some(Instant::now());
+            }
         }
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
@@ -104,10 +102,18 @@ impl Health {
         if state.consecutive_failures > 0 && state.answered_at?.elapsed() > min_duration {
             return state.last_error.clone();
         }
-        // Reads can succeed meanwhile. Failures that are no longer retried prove nothing.
-        let WriteFailures { first_at, last_at, last_error } = state.write_failures.as_ref()?;
-        (*last_at - *first_at > min_duration && last_at.elapsed() < min_duration)
-            .then(|| last_error.clone())
+        // Reads can succeed meanwhile. A write that is no longer retried proves nothing.
+        let started_at = *state.retrying_writes.iter().filter_map(Weak::upgrade).min()?;
+        let failing_since = state.written_at.map_or(started_at, |time| time.max(started_at));
+        state.last_write_error.clone().filter(|_| failing_since.elapsed() > min_duration)
+    }
+
+    /// Counts a write call as retrying since `started_at`, until the result is dropped.
+    pub fn register_retrying_write(&self, started_at: Instant) -> Arc<Instant> {
+        let (registration, mut state) = (Arc::new(started_at), self.0.lock());
+        state.retrying_writes.retain(|write| write.strong_count() > 0);
+        state.retrying_writes.push(Arc::downgrade(&registration));
+        registration
     }
 
     pub fn is_throttling(&self) -> bool {

@@ -103,12 +103,17 @@ impl Executor {
         let mut attempt_timeout = self.get_policy(call).reply_timeout + transfer_time;
         let mut elapsed = Duration::ZERO;
         let mut attempt_index = 0;
+        let mut retrying_write = None;
         loop {
             let started_at = Instant::now();
             let error = match self.run_attempt(call, attempt_timeout, &send).await {
                 Err(error) if !error.is_definite() => error,
                 answer => return answer,
             };
+            if call.is_write {
+                retrying_write
+                    .get_or_insert_with(|| self.health.register_retrying_write(started_at));
+            }
             // A pause of this process must not use up the call's timeout.
             // A control request is never queued, so only a pause makes it outlast its timeout.
             let was_paused = call.priority.get_current() == Priority::Control
@@ -247,8 +252,9 @@ impl Executor {
 #[cfg(test)]
 mod tests {
     use std::future::{pending, ready};
+    use std::pin::pin;
 
-    use futures::future::{join, join_all};
+    use futures::future::{join, join_all, select};
     use futures::{FutureExt, poll};
 
     use super::*;
@@ -294,5 +300,25 @@ mod tests {
         assert!(measure_failure().await < RetryPolicy::FAIL_FAST.timeout * 2);
         let (elapsed, _) = join(measure_failure(), executor.execute(call, || ready(Ok(())))).await;
         assert!(elapsed >= timeout, "the call failed after {elapsed:?}");
+    }
+
+    /// The timeouts of the write's attempts double, so its failures are minutes apart.
+    #[tokio::test(start_paused = true)]
+    async fn an_unanswered_write_is_an_outage_until_it_is_abandoned() {
+        let executor = Executor::new(Arc::new(SystemPlatform::default()));
+        let (priority, min_duration) = (Priority::Control.into(), Duration::from_secs(15));
+        let read = describe_read(&priority);
+        let write =
+            Call { is_write: true, policy: RetryPolicy::persist_for(Duration::MAX), ..read };
+        let check_each_second = async {
+            for second in 0..300 {
+                executor.execute(read, || ready(Ok(()))).await.unwrap();
+                let outage = executor.health.find_outage(min_duration);
+                assert_eq!(outage.is_some(), second > 15, "second={second}");
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        select(pin!(executor.execute(write, pending::<Result<()>>)), pin!(check_each_second)).await;
+        assert_eq!(executor.health.find_outage(min_duration), None);
     }
 }
