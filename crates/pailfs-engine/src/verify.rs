@@ -18,7 +18,7 @@ use crate::index::Scan;
 use crate::{ChunkKey, Error, Result, Snapshot, Volume};
 
 const CONCURRENT_TABLE_READS: usize = 32;
-const CONCURRENT_LOG_INDEX_READS: usize = 256;
+const MAX_CONCURRENT_LOG_INDEX_READS: u64 = 256;
 
 /// What is wrong with one object.
 #[derive(Debug)]
@@ -106,6 +106,16 @@ impl Verification {
     }
 }
 
+/// Returns how many of the largest trailing index of a log object fit in a quarter of the memory
+/// limit. An object of very compressible chunks has an index of about 700 KB.
+fn count_concurrent_index_reads(volume: &Volume, catalog: &Catalog) -> usize {
+    let logs = catalog.records.values().filter(|record| record.live_bytes > 0);
+    let index_bytes = logs.map(|record| record.size.saturating_sub(record.data_bytes));
+    let max_index_bytes = u64::from(index_bytes.fold(1, u32::max));
+    (volume.options.memory_limit / 4 / max_index_bytes).clamp(1, MAX_CONCURRENT_LOG_INDEX_READS)
+        as usize
+}
+
 impl Snapshot {
     /// Checks all tables, all live chunks, and the liveness record and the index of each log object
     /// that has one. `report_progress` gets the content size of each checked chunk.
@@ -121,7 +131,7 @@ impl Snapshot {
             catalog.update(volume, manifest).await?;
             let mut checks = stream::iter(object_ids)
                 .map(|object_id| self.check_log_object(object_id, catalog.records.get(&object_id)))
-                .buffer_unordered(CONCURRENT_LOG_INDEX_READS);
+                .buffer_unordered(count_concurrent_index_reads(volume, &catalog));
             while let Some(result) = checks.next().await {
                 result.or_else(|error| verification.record_error(error, None))?;
             }
