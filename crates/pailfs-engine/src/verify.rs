@@ -109,7 +109,8 @@ impl Verification {
 /// Returns how many of the largest trailing index of a log object fit in a quarter of the memory
 /// limit. An object of very compressible chunks has an index of about 700 KB.
 fn count_concurrent_index_reads(volume: &Volume, catalog: &Catalog) -> usize {
-    let logs = catalog.records.values().filter(|record| record.live_bytes > 0);
+    // A table's record has no data. An object that is not flushed yet has no live bytes.
+    let logs = catalog.records.values().filter(|record| record.data_bytes > 0);
     let index_bytes = logs.map(|record| record.size.saturating_sub(record.data_bytes));
     let max_index_bytes = u64::from(index_bytes.fold(1, u32::max));
     (volume.options.memory_limit / 4 / max_index_bytes).clamp(1, MAX_CONCURRENT_LOG_INDEX_READS)
