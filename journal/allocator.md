@@ -84,6 +84,18 @@ Three results looked worse, and were timed again by themselves:
 | Its system time (s) | 4.6 (3.1-6.3) | 5.2 (3.7-6.4) |
 | `commit` at a fixed 50 ms, transaction p50 (ms) | 99 / 100 / 97 | 95 / 99 / 97 |
 
+On an idle machine, `103075d` against `26a1b38`, which also has the raised read priority and the streamed commit. Three
+alternating runs, with a dashboard of 60 s on 10 million rows:
+
+| | Before | After |
+|---|---|---|
+| Request p99 (ms) | 22.1 / 18.3 / 19.2 | 17.6 / 18.5 / 19.8 |
+| Slowest request (ms) | 36 / 29 / 28 | 53 / 26 / 53 |
+| Reader's peak RSS (MiB) | 316 / 335 / 353 | 248 / 247 / 250 |
+| `large-sync` (s) | 1.91 / 2.16 / 2.01 | 1.67 / 1.92 / 2.00 |
+| `import` of 4 GiB (s) | 2.86 / 3.60 / 2.84 | 2.76 / 2.63 / 2.73 |
+| `export` of 4 GiB (s) | 3.24 / 3.62 / 3.54 | 3.35 / 3.61 / 3.69 |
+
 ## The allowance
 
 Peak RSS in MiB. The writer's uploads were paused while 64 threads read another file through it.

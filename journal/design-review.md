@@ -70,3 +70,17 @@ No interleaving was found that breaks a promise. Each of these has a test that f
 
 Not changed, because it needs a measurement: throttling of any request lowers the background limit, and
 only background successes raise it again. A read that joins a queued prefetch then waits at that limit.
+[read-priority.md](read-priority.md) has the measurement, and the fix.
+
+## Review of the streamed commit, the allocator and the health state
+
+| Finding | Fix |
+|---|---|
+| Two scans in `restore` could deadlock | [One scan](sorted-batch.md#a-deadlock-found-by-review) |
+| A writer whose PUTs were refused stayed `ok`, because its ownership GET succeeded every 5 s | Writes have their own outage |
+| That fix counted failures of the last 15 s. The attempts of an unanswered PUT fail minutes apart, so the state alternated | An outage lasts while a failed write is still being retried |
+| A constructor without a product caller, a constant copied into each read, test modules used as libraries, and everyday words in names | Removed, moved or renamed |
+
+Not changed: a writer that was paused for over 15 s with a write in flight reports `unreachable` until its retry succeeds.
+A writer that honours a takeover notice learns that it is fenced only after the pause, of up to 8 s, so slow replies can
+push that past 10 s. Its syncs wait for the same pause, and then fail.

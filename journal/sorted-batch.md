@@ -43,7 +43,22 @@ zero-filled blocks of 16 KiB and `--memory-limit 128MiB`:
 | 1,048,576 | 22.2 s, 254 MiB | 7.7 s, 328 MiB | 35.5 s, 519 MiB | 75.3 s, 383 MiB |
 
 Import is faster there because it no longer stops for each commit. Zeros are the worst case for its memory: an open
-log object then has 400,000 chunks, in place of 32.
+log object then had 400,000 chunks, in place of 32.
+
+## The bound, on the block count of 2 TB
+
+With [one arena](allocator.md), the bound at this limit is 256 MiB, and zeros exceeded it in two more places. Peak RSS
+in MiB, one run each, of `scripts/benchmark transfer-memory`:
+
+| | Blocks | Import | Restore | Verify |
+|---|---|---|---|---|
+| One arena | 1,048,576 | 275 | 264 | 212 |
+| At most 16,384 chunks in a log object | 1,048,576 | 159 | 164 | 110 |
+| The same | 8,388,608 | 179 | 175 | 312 |
+| `verify` reads the objects' 700 KB indexes within a quarter of the limit, and not 256 at a time | 8,388,608 | 176 | 174 | 310 |
+
+The first version of the last change took the largest index from the objects with live bytes, and the objects of a
+restore have none until their flush. Only this benchmark checks it: a test would need several million blocks.
 
 ## No flush after an import
 
