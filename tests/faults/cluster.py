@@ -96,6 +96,10 @@ class Cluster:
         self.mounts.append(mount)
         return self.cleanup.enter_context(mount)
 
+    def get_mount(self, name):
+        [mount] = [item for item in self.mounts if item.mountpoint.name == f"{name}.mount"]
+        return mount
+
     def start_process(self, name, command, mount, arguments, environment=None, module="zinfandel"):
         """Starts a workload process: on `mount` with plain SQL, or else with the Python API."""
         if mount:

@@ -15,6 +15,8 @@ from zinfandel.history import read_clock
 FREEZE_SECONDS = 40
 TAKEOVER_SECONDS = 10
 LATE_UPLOAD_BYTES = 2000 * DATABASE_BLOCK_BYTES
+# Less than a full log object of 8 MiB, and more than an index table.
+DATA_OBJECT_BYTES = 4 * 2**20
 # PUTs of 8 MiB that cover LATE_UPLOAD_BYTES even if 8 of them are hedged duplicates.
 HELD_UPLOAD_COUNT = 80 if IS_FULL_SCALE else 15
 
@@ -64,6 +66,15 @@ def test_writer_frozen_in_mid_flush_uploads_only_orphans(cluster):
     print(f"{early_sizes=}, {len(list_orphan_sizes())=}, {sum(list_orphan_sizes())=}")
     cluster.store.release_all_rules()
     cluster.wait_for_progress(new, readers)
+    wait_until(
+        lambda: (
+            max(list_orphan_sizes(), default=0) < DATA_OBJECT_BYTES
+            and cluster.run_gc("--dry-run")["orphaned_objects"] == 0
+        )
+    )
+    # The rest are tables and small logs that `old` did publish, and the readers' leases protect.
+    cluster.stop_processes(*readers)
+    cluster.get_mount("sql").unmount()
     wait_until(lambda: not list_orphan_sizes())
     cluster.check_promises()
 
