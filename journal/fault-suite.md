@@ -340,7 +340,7 @@ and the checker is applied.**
 |---|---|---|
 | 7 | A write of 512 KiB is never published in part | `writer_restarts` |
 | 8 | SIGTERM publishes all unsynced changes or none, and loses no commit | `system_calls`, `writer_restarts` |
-| 17 | A deleted, damaged or rolled-back manifest stops the mount for good | `damaged_objects`, in mid-commit |
+| 17 | A deleted or rolled-back manifest stops a mount for good; a damaged one stops the writer, and a reader's state is then not asserted | `damaged_objects`, in mid-commit |
 | 24 | `Cursor.staleness`, `max_staleness` and `min_version` are never wrong | `python_connections` |
 | 28 | An idle mount reports that it is fenced, and rejects writes, within 10 s | `expiry` |
 | 31 | A writer refuses a store without atomic conditions | `refused_commands` |
@@ -357,7 +357,7 @@ and the checker is applied.**
 | 52 | `--cache-size` bounds the disk cache | `resource_limits` |
 | 53 | `restore` publishes nothing if an object is missing or nothing differs, and removes later files | `resource_limits` |
 | 54 | Commands wait through an outage that begins after their first request | `refused_commands` |
-| 55 | An interrupted command releases its lease; an interrupted snapshot is listed as incomplete | `refused_commands` |
+| 55 | An interrupted `export` releases its lease; an interrupted snapshot is listed as incomplete | `refused_commands` |
 | 56 | `import` keeps DuckDB from writing its source | `refused_commands` |
 | 57 | `mount` refuses a live mount, a directory with files and a nested volume, and fences no one then | `refused_commands` |
 | 58 | `status` needs no write access, answers in an outage, and does not hang on a paused mount | `refused_commands` |
@@ -375,7 +375,7 @@ and the checker is applied.**
 | 70 | `prepare_instance` runs before any request reaches an instance | `python_connections` |
 
 The nine new tests take about 260 s together. Most of a short test is the start of the workload and the final
-audit, so each test checks several promises. No earlier test was replaced. The bodies of two became functions that a
+audit, so each test checks several promises. No earlier test was replaced for this list. The bodies of two became functions that a
 new test also calls, and the test of the 60 s outage gained a metrics endpoint and the assertions of promise 59.
 
 **Promise 31 uses a proxy.** The emulator's `--conditions` applies to every client, so it would also break
@@ -425,3 +425,50 @@ would detect every faulty implementation.
 - The test of promise 55 expected another format of a lease's host.
 - The test of promise 34 passed, but took 73 s: the mount of a Python reader has the default lease, and so
   released its first version a minute later. It now has a SQL reader only.
+
+**Limits.** The outage of promise 54 lasts 26 of the documented 30 s. The test of promises 50 to 53 has 10 to 30 ms of
+latency and incompressible data, so it did not cover the memory for compressible blocks that `26a1b38` bounded.
+
+## The runs of the fifth list
+
+The whole check ran on commit `26a1b38`, and again on `e44db76`, after two more fixes. Each row ran once, and the rows
+overlapped on 32 cores, at a load average of up to 40. **One test failed in each run. Both tests were wrong, and were
+replaced.** No history had a violation.
+
+| Commit | Store | Scale | Tests | Result | Acknowledged commits | Answers | Failed requests |
+|---|---|---|---|---|---|---|---|
+| `26a1b38` | Emulator | Full | All 134, in four groups | **1 failed** | 4,016 | 9,131 | 169 |
+| | Emulator | Default | All 134, in 266 s | Passed | 3,407 | 6,198 | 213 |
+| | MinIO | Default | All 134, in 264 s | Passed | 3,356 | 6,325 | 186 |
+| | Emulator | Default | `test_mixed_faults.py`, seeds 35 to 66 | Passed | 3,512 | 5,802 | 0 |
+| `e44db76` | Emulator | Full | All 134, in four groups | **1 failed** | 3,963 | 8,910 | 177 |
+| | Emulator | Default | All 134, in 246 s | Passed | 3,443 | 6,126 | 185 |
+| | MinIO | Default | All 134, in 251 s | Passed | 3,362 | 6,205 | 191 |
+| | Emulator | Default | `test_mixed_faults.py`, seeds 67 to 98 | Passed | 3,651 | 5,667 | 0 |
+
+- The full scale includes the two 30-minute holds, the three crashes of a 2 GB checkpoint, and the two frozen writers.
+  It was not run on MinIO. The counts omit the negative controls.
+- Every failed request fell in a recorded fault. That includes those that `max_staleness` or `min_version` refused.
+- `pailfs-simulation --seed-count 20000` passed all seeds on both commits.
+- The two failed tests did not reach their final audit. Their histories were checked with `python -m promises`.
+
+**The first failure: `test_lost_and_late_replies_fail_no_request[late]`.** The takeover took 6.5 s, and the old writer found
+a takeover notice with a pause of 8 s just before its end. Its checkpoint failed as fenced 8.0 s after the takeover, within the
+bound of 10 s. The test never waited for the old writer: its audit found that process still running, and required exit
+code 0 of it. The replacement (`5c729f3`) first requires exit code 1 and the state `fenced`. It passed in the second run.
+
+**The second: `test_writer_frozen_in_mid_flush_uploads_only_orphans`, at full scale.** Of the old writer's 102 later objects,
+the sweep deleted 97, about 2 s after that writer woke, and some remained for over 60 s. The first guess was that the sweep
+missed objects that arrived after its listing. It does not: during 130 s, each planted orphan was gone within about 2 s.
+
+The test counted every later object of the old epoch as an orphan, also those that the old writer had published. At the
+default scale, with the keys printed, 17 orphans were swept at once. A table and a small log object remained until a
+reader's lease advanced, which happens each 60 s, and were then deleted as retired. For the failed run, whose bucket
+was not kept, the same cause is inferred from the sizes: the late uploads add up to 97 full log objects.
+
+The replacement (`ac6118e`) requires within the same 60 s, while the readers run, that no object of 4 MiB or more remains and
+that `gc --dry-run` finds no orphan. It then ends the readers, and requires that all the objects are gone within 60 s. It passed at the
+default scale, and failed when the deletes stayed held. It was not part of the two runs above.
+
+**A race in the history reader** (`b0ed189`) failed one control with `JSONDecodeError`. A line that was appended during
+a read could be split in two. A stress test reproduced it after 85 records, and not in 40,000 after the fix.
