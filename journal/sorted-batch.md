@@ -55,7 +55,8 @@ in MiB, one run each, of `scripts/benchmark transfer-memory`:
 | One arena | 1,048,576 | 275 | 264 | 212 |
 | At most 16,384 chunks in a log object | 1,048,576 | 159 | 164 | 110 |
 | The same | 8,388,608 | 179 | 175 | 312 |
-| `verify` reads the objects' 700 KB indexes within a quarter of the limit, and not 256 at a time | 8,388,608 | 176 | 174 | 310 |
+| `verify` reads the objects' 700 KB indexes within a quarter of the limit, and not 256 at a time: first version | 8,388,608 | 176 | 174 | 310 |
+| The same, corrected | 8,388,608 | 180 | 178 | 112 |
 
 The first version of the last change took the largest index from the objects with live bytes, and the objects of a
 restore have none until their flush. Only this benchmark checks it: a test would need several million blocks.
