@@ -472,3 +472,20 @@ default scale, and failed when the deletes stayed held. It was not part of the t
 
 **A race in the history reader** (`b0ed189`) failed one control with `JSONDecodeError`. A line that was appended during
 a read could be split in two. A stress test reproduced it after 85 records, and not in 40,000 after the fix.
+
+Both replacements had a separate review, which found each as strict as the test that it replaced.
+
+## The run after the last fix
+
+One more line of the product changed (`acb4749`, in `verify`), so the check ran again on that commit.
+
+| Store | Scale | Tests | Result |
+|---|---|---|---|
+| Emulator | Full | The two 30-minute holds, the three crashes of a 2 GB checkpoint, and the replaced test of orphans | Passed |
+| Emulator | Full | The other 128, with the binary copied under another name | **2 failed** |
+| Emulator | Full | The same 128, with the same binary named `pailfs` | Passed |
+| Emulator and MinIO | Default | All 134, in `.ci/run`, before the test of orphans was replaced | Passed |
+| MinIO | Default | The replaced test of orphans | Passed |
+
+The two failures were a set-up error: those tests find the mount's process by the command `pailfs mount`, and found none
+to kill. No test or limit changed. The simulation passed 20,000 seeds, and detected all 19 mutations.

@@ -69,3 +69,5 @@ result or named the cause. These did not:
 - The Python package cannot open an encrypted database. The manual says so.
 - After Ctrl-C in a long query, one Python process did not return for minutes. Plain DuckDB on a local file
   also did not return within the 4 s that it was given, so the cause is probably not in pailfs.
+
+The README's steps were repeated on the final product code (`acb4749`), from a new wheel and from a git URL, on MinIO. All passed.
