@@ -4,10 +4,11 @@ Each time runs from the call that opens the database, mount included, to the fir
 first acknowledged commit. The floor is the same work on a local file in the page cache.
 """
 
-from benchmarks.context import Context, check_history, read_peak_rss
+from benchmarks.context import Context, check_history
 from benchmarks.datasets import copy_zinfandel_database
 from benchmarks.report import Report
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, SHIPMENT_COUNT, WorkloadRunner
+from testkit.memory import read_peak_rss
 from zinfandel.history import select_successes
 
 _PENDING_COMMIT_COUNT = 20

@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import os
-import re
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -110,17 +109,6 @@ def open_context(name: str, options: Options) -> Iterator[Context]:
         Store(latency_ms=options.latency_ms, data_directories=[options.store_directory]) as store,
     ):
         yield Context(options, store, Path(scratch), output_directory)
-
-
-def parse_peak_rss(process_status: str) -> float:
-    """Return the peak resident set size in MiB, given the text of `/proc/PID/status`."""
-    [kibibytes] = re.findall(r"VmHWM:\s*(\d+) kB", process_status)
-    return int(kibibytes) / 1024
-
-
-def read_peak_rss(pid: int) -> float:
-    """Return the peak resident set size of a running process, in MiB."""
-    return parse_peak_rss(Path(f"/proc/{pid}/status").read_text())
 
 
 def read_cpu_seconds(pid: int) -> float:

@@ -11,10 +11,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks import local_replica
-from benchmarks.context import Context, check_history, compute_file_digests, read_peak_rss
+from benchmarks.context import Context, check_history, compute_file_digests
 from benchmarks.datasets import copy_zinfandel_database
 from benchmarks.report import Report
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, SHIPMENT_COUNT, WorkloadRunner
+from testkit.memory import read_peak_rss
 from zinfandel import summary
 from zinfandel.history import Record, read_clock, select_successes
 from zinfandel.process import WorkloadProcess

@@ -15,7 +15,7 @@ import time
 
 import duckdb
 
-from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_peak_rss
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
 from benchmarks.report import Report
 from benchmarks.synthetic_runner import (
     report_commits,
@@ -26,6 +26,7 @@ from benchmarks.synthetic_runner import (
 )
 from benchmarks.synthetic_schema import Schema, prepare_synthetic_database
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS
+from testkit.memory import read_peak_rss
 from zinfandel.history import read_clock, select_successes
 from zinfandel.process import WorkloadProcess
 

@@ -14,8 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from benchmarks.context import BLOCK_BYTES, HEADER_BYTES, Context, parse_peak_rss, read_peak_rss
+from benchmarks.context import BLOCK_BYTES, HEADER_BYTES, Context
 from benchmarks.report import Report
+from testkit.memory import parse_peak_rss, read_peak_rss
 
 _DRIVER = Path(__file__).parents[1] / "target/release/pailfs-shape"
 _LARGE_CHUNK_COUNT = 8_400_000

@@ -1,9 +1,10 @@
 """Copies TPC-H `orders` and `lineitem` from a local database, and checkpoints: about 1 GB."""
 
 from benchmarks import datasets, sql_process
-from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_peak_rss
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
 from benchmarks.report import Report
 from benchmarks.sql_process import open_sql_process, run_sql
+from testkit.memory import read_peak_rss
 from zinfandel.ingest import quote_string
 
 _CHECKSUM_STATEMENTS = [

@@ -10,10 +10,11 @@ import shutil
 from pathlib import Path
 
 from benchmarks import datasets, sql_process
-from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_peak_rss
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
 from benchmarks.fuse_floor import FUSE_FLOOR_SUBJECT, mount_fuse_floor
 from benchmarks.report import Report
 from benchmarks.sql_process import DUCKLAKE_VERSION, HTTPFS_VERSION, SqlResult, run_sql
+from testkit.memory import read_peak_rss
 
 _OLD_VERSION = "1.5.5"
 # DuckDB versions and thread counts. In 1.5 a thread has one read in flight, so fewer are slower.

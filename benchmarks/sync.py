@@ -19,12 +19,11 @@ from benchmarks.context import (
     MEBIBYTE,
     Context,
     compute_file_digests,
-    parse_peak_rss,
     read_cpu_seconds,
-    read_peak_rss,
 )
 from benchmarks.fuse_floor import FUSE_FLOOR_SUBJECT, mount_fuse_floor
 from benchmarks.report import Report
+from testkit.memory import parse_peak_rss, read_peak_rss
 
 SMALL_SYNC_BYTES = 200_000
 _SMALL_SYNC_COUNT = 200

@@ -4,7 +4,6 @@ import errno
 import json
 import os
 import random
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +12,7 @@ import duckdb
 import pytest
 
 from e2e.support import is_mounted, wait_until, write_file
+from testkit.memory import read_peak_rss
 from testkit.mount import run_pailfs
 
 DUCKDB_CLI = Path(sys.executable).with_name("duckdb")
@@ -145,6 +145,4 @@ def test_a_cached_header_does_not_retain_the_rest_of_its_write(start_mount):
     mount = start_mount("writer", writer=True, options=[f"--memory-limit={limit_mib}MiB"])
     for _ in range(300):
         (mount.latest / "file").write_bytes(os.urandom(64) + bytes(2**20))
-    process_status = Path(f"/proc/{mount.pid}/status").read_text()
-    peak_rss_mib = int(re.search(r"VmHWM:\s*(\d+) kB", process_status)[1]) // 1024
-    assert peak_rss_mib <= limit_mib + allowance_mib
+    assert read_peak_rss(mount.pid) <= limit_mib + allowance_mib

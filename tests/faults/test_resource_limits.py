@@ -4,17 +4,16 @@ The last transfer is a restore, so the history has two branches.
 """
 
 import os
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 
 from e2e.commands import generate_database_bytes
 from e2e.support import write_file
 from faults.block_file import BLOCK_BYTES
 from faults.exports import scan_export
 from faults.restore_branches import check_branches
+from testkit.memory import read_peak_rss
 
 MIB = 2**20
 LIMIT_BYTES = 32 * MIB
@@ -29,9 +28,8 @@ STALL_SECONDS = 2
 
 def get_peak_rss(pid):
     """Returns 0 for a process that has exited."""
-    with suppress(OSError):
-        if match := re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
-            return int(match[1]) * 1024
+    with suppress(OSError, ValueError):
+        return int(read_peak_rss(pid) * MIB)
     return 0
 
 

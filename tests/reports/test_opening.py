@@ -1,9 +1,7 @@
 """Reports about opening a database in a bucket, beside other processes, and after a change."""
 
-import re
 import shutil
 import time
-from pathlib import Path
 
 import duckdb
 import pytest
@@ -17,6 +15,7 @@ from reports.support import (
     read_without_page_cache,
     write_generations,
 )
+from testkit.memory import read_peak_rss
 
 MIB = 1 << 20
 
@@ -176,8 +175,7 @@ def test_connection_pool_sees_new_rows(start_writer, start_mount, open_reader, c
 
 
 def get_peak_memory(process):
-    status = Path(f"/proc/{process.pid}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
+    return int(read_peak_rss(process.pid) * 2**20)
 
 
 def test_cost_of_opening_is_not_proportional_to_size(store, start_mount, start_client):
