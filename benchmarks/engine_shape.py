@@ -1,6 +1,6 @@
 """The engine with the chunk and object count of 2 TB, against those of 1 GB.
 
-`pailfs-shape` builds each volume from 64-byte chunks, and times syncs, polls and rounds of
+`pailfs-index-scale` builds each volume from 64-byte chunks, and times syncs, polls and rounds of
 maintenance. A real reader mount then reads random chunks of the file, and each is checked.
 """
 
@@ -18,7 +18,7 @@ from benchmarks.context import BLOCK_BYTES, HEADER_BYTES, Context
 from benchmarks.report import Report
 from testkit.memory import parse_peak_rss, read_peak_rss
 
-_DRIVER = Path(__file__).parents[1] / "target/release/pailfs-shape"
+_DRIVER = Path(__file__).parents[1] / "target/release/pailfs-index-scale"
 _LARGE_CHUNK_COUNT = 8_400_000
 _SMALL_CHUNK_COUNT = 4_000
 _READ_COUNT = 4_000

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 FUSE_FLOOR_SUBJECT = "FUSE floor"
-_BINARY = Path(__file__).parents[1] / "target/release/pailfs-fuse-floor"
+_BINARY = Path(__file__).parents[1] / "target/release/pailfs-fuse-baseline"
 # As in a pailfs mount.
 _MAX_THREAD_COUNT = 16
 

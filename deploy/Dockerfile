@@ -5,6 +5,9 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+# Cargo reads the manifest of every workspace member.
+COPY benchmarks benchmarks
+COPY tools tools
 RUN cargo install --locked --path crates/pailfs-cli --root /output
 
 FROM debian:bookworm-slim

@@ -49,7 +49,7 @@ async fn connect_volume(url: &VolumeUrl) -> Result<Arc<Volume>> {
         ..Options::default()
     };
     let store = Store::new(backend, Arc::new(SystemPlatform::default()));
-    Ok(Volume::new(store, options, None, "pailfs-shape".into()))
+    Ok(Volume::new(store, options, None, "pailfs-index-scale".into()))
 }
 
 async fn write_chunk(file: &WritableFile, index: u64) -> Result<()> {
