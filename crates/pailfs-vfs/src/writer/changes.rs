@@ -1,6 +1,6 @@
 //! The unpublished changes of one file, in the stages through which they reach the manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -84,6 +84,16 @@ impl FileState {
     pub fn close_changes(&mut self) {
         self.closed_changes.append(std::mem::take(&mut self.open_changes));
         self.closed_record = self.record;
+    }
+
+    /// Returns the size of the chunks that are written and not published, each counted once.
+    pub fn count_unsynced_bytes(&self) -> u64 {
+        let stages = [&self.open_changes, &self.closed_changes, &self.committing_changes];
+        let staged = stages.into_iter().flat_map(|changes| changes.chunks.keys());
+        let indexes: BTreeSet<&u64> =
+            staged.chain(self.partial_chunk.as_ref().map(|(index, _)| index)).collect();
+        let ranges = indexes.into_iter().map(|&index| self.record.get_chunk_range(index));
+        ranges.map(|range| range.end - range.start).sum()
     }
 
     pub fn locate_chunk(&self, index: u64) -> ChunkSource {

@@ -112,6 +112,13 @@ impl WritableDirectory {
         state.names.iter().map(|(name, id)| (name.clone(), state.files[id].record)).collect()
     }
 
+    /// Returns how many bytes of the linked files a crash would lose. A chunk that is written in
+    /// part counts in full.
+    pub fn count_unsynced_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.names.values().map(|file_id| state.files[file_id].count_unsynced_bytes()).sum()
+    }
+
     /// Returns the name of `file_id`, or `None` if it is unlinked.
     pub fn find_name(&self, file_id: FileId) -> Option<String> {
         self.list_files().into_iter().find(|(_, file)| file.id == file_id).map(|(name, _)| name)
