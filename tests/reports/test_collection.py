@@ -162,8 +162,10 @@ def test_paused_reader_catches_up_or_reports_staleness(
         else:
             with store.add_rule("reset", client=name):
                 mount.resume()
-                mount.latest.readlink()
+                with pytest.raises(OSError, match="Input/output error"):
+                    mount.latest.readlink()
                 status = mount.get_status()
+            assert "has expired" in status["last_read_error"]
             assert status["state"] == "stale"
             assert status["staleness_seconds"] > FRESHNESS_BOUND_SECONDS
         assert read_generation(reader.open_database(mount.latest, read_only=True)) == 11

@@ -54,32 +54,73 @@ async fn run_session<S, T>(
         result = work(&session) => result,
         error = wait_for_signal() => Err(error),
     };
-    let close_timeout = if result.is_ok() { CLOSE_TIMEOUT } else { CLEANUP_TIMEOUT };
-    if timeout(close_timeout, close(&session, result.is_ok())).await.is_err() {
-        tracing::warn!("the lease was not released within {close_timeout:?}, and will expire");
-    }
+    release_lease(close(&session, result.is_ok()), result.is_ok()).await;
     result
 }
 
-/// Runs `work` on the named snapshot `name`, or on the newest version under a lease.
+/// Waits for `close`, for longer if the command `has_succeeded`.
+async fn release_lease(close: impl Future<Output = ()>, has_succeeded: bool) {
+    let close_timeout = if has_succeeded { CLOSE_TIMEOUT } else { CLEANUP_TIMEOUT };
+    if timeout(close_timeout, close).await.is_err() {
+        tracing::warn!("the lease was not released within {close_timeout:?}, and will expire");
+    }
+}
+
+/// Opens the named snapshot `name`, or the newest version, under a lease.
+async fn open_snapshot(
+    volume: &Arc<Volume>,
+    name: Option<&SnapshotName>,
+) -> Result<(Snapshot, Arc<Reader>)> {
+    let reader = match name {
+        Some(name) => Reader::open_named(volume, name).await?,
+        None => Reader::open(volume).await?,
+    };
+    Ok((reader.get_head().snapshot, Arc::new(reader)))
+}
+
+/// Reports the expiry of `snapshot` instead of the damage that its collected objects resemble.
+fn attribute_to_expiry(snapshot: &Snapshot, error: anyhow::Error) -> anyhow::Error {
+    snapshot.check_lease().map_or_else(anyhow::Error::from, |()| error)
+}
+
+/// Runs `work` on the named snapshot `name`, or on the newest version, under a lease.
 pub async fn run_with_snapshot<T>(
     volume: &Arc<Volume>,
     name: Option<&SnapshotName>,
     work: impl AsyncFnOnce(&Snapshot) -> Result<T>,
 ) -> Result<T> {
-    let open = async {
-        if let Some(name) = name {
-            return Ok((volume.open_named_snapshot(name).await?, None));
-        }
-        let reader = Reader::open(volume).await?;
-        Ok((reader.get_head().snapshot, Some(reader)))
-    };
-    let close = async |(_, reader): &(Snapshot, Option<Reader>), _| {
-        if let Some(reader) = reader {
-            reader.close().await;
-        }
-    };
-    run_session(open, async |(snapshot, _)| work(snapshot).await, close).await
+    run_session(
+        open_snapshot(volume, name),
+        async |(snapshot, _)| work(snapshot).await.map_err(|e| attribute_to_expiry(snapshot, e)),
+        async |(_, reader), _| reader.close().await,
+    )
+    .await
+}
+
+/// Runs `prepare` on the named snapshot `name`, and then `work` on its result, under one lease.
+/// `work` must handle signals itself, as [`run_with_writer`] does.
+pub async fn run_with_prepared_snapshot<P, T>(
+    volume: &Arc<Volume>,
+    name: &SnapshotName,
+    prepare: impl AsyncFnOnce(&Snapshot) -> Result<P>,
+    work: impl AsyncFnOnce(P) -> Result<T>,
+) -> Result<T> {
+    let (prepared, (snapshot, reader)) = run_session(
+        open_snapshot(volume, Some(name)),
+        async |session| {
+            let prepared = prepare(&session.0).await;
+            Ok((prepared.map_err(|e| attribute_to_expiry(&session.0, e))?, session.clone()))
+        },
+        async |(_, reader), has_succeeded| {
+            if !has_succeeded {
+                reader.close().await;
+            }
+        },
+    )
+    .await?;
+    let result = work(prepared).await.map_err(|error| attribute_to_expiry(&snapshot, error));
+    release_lease(reader.close(), result.is_ok()).await;
+    result
 }
 
 /// Runs `work` as the writer of a volume whose manifest `check_manifest` accepts.

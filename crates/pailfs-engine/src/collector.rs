@@ -1,13 +1,17 @@
 //! Garbage collection: deciding which objects no one can read any more.
 //!
 //! A round reads the store's time, **then** the manifest, **then** the leases, **then** the named
-//! snapshots. Each step covers what the next can miss:
+//! snapshots, **then** the leases that are new since, **then** the manifest again. Each step covers what the next can miss:
 //!
 //! 1. A lease that is renewed after the time was read looks younger, never older.
 //! 2. A lease that is written after the listing belongs to a reader that reads the manifest
 //!    later still, and so never needs what this round's manifest has retired.
 //! 3. `snapshot create` releases its lease only after the snapshot is stored, so a round that
 //!    misses the lease finds the snapshot.
+//! 4. A reader of a named snapshot stores its lease before it checks that the snapshot exists, so a
+//!    round that misses the deleted snapshot finds the lease.
+//! 5. The last manifest includes every version that was found, unless it was
+//!    [rolled back](crate::rollback). The round then deletes nothing.
 //!
 //! What is garbage stays garbage, so a round may be paused or fenced at any step, and may list the
 //! objects at any time.
@@ -22,7 +26,8 @@ use serde::Serialize;
 use crate::catalog::Catalog;
 use crate::format::{ObjectId, ObjectRecord};
 use crate::keys::is_random_key;
-use crate::{Epoch, Error, Result, Version, Volume};
+use crate::rollback::ManifestOrigin;
+use crate::{Error, Result, Version, Volume};
 
 /// A probe takes seconds. Deleting one early makes it fail, and loses nothing.
 const PROBE_LIFETIME: Duration = Duration::from_secs(60 * 60);
@@ -48,6 +53,7 @@ pub struct CollectionReport {
 pub(crate) struct Protection {
     /// This version and every later one may be in use.
     oldest_version: Version,
+    /// The versions of the named snapshots, and of the leases on them.
     named_versions: BTreeSet<Version>,
     pub expired_lease_keys: Vec<String>,
 }
@@ -65,7 +71,7 @@ impl Protection {
 /// The manifest that a round read after the store's time.
 pub(crate) struct RoundBasis {
     pub store_time: SystemTime,
-    pub epoch: Epoch,
+    pub origin: ManifestOrigin,
     /// The manifest's version, or an older one that the collecting process itself still uses.
     pub version: Version,
     /// A writer's own lease is replaced by `version`, which is more recent.
@@ -76,33 +82,45 @@ pub(crate) struct RoundBasis {
 
 impl RoundBasis {
     /// Returns the basis of a process that is not the writer.
-    fn new(store_time: SystemTime, epoch: Epoch, version: Version) -> Self {
-        Self { store_time, epoch, version, is_writer: false, own_lease_key: None }
+    fn new(store_time: SystemTime, origin: ManifestOrigin) -> Self {
+        Self { store_time, origin, version: origin.version, is_writer: false, own_lease_key: None }
     }
 }
 
 impl Volume {
-    /// Reads the leases, and then the named snapshots.
+    /// Makes the reads that follow the round's first manifest. Fails after a rollback.
     pub(crate) async fn read_protection(&self, basis: &RoundBasis) -> Result<Protection> {
-        let mut oldest_version = basis.version;
-        let mut expired_lease_keys = Vec::new();
-        let leases = self.read_leases_except(basis.own_lease_key.as_deref()).await?;
-        let summaries = leases.iter().map(|lease| lease.summarize(basis.store_time, basis.epoch));
+        let (store_time, epoch) = (basis.store_time, basis.origin.epoch);
+        let mut known_keys: BTreeSet<String> = basis.own_lease_key.iter().cloned().collect();
+        let mut leases = self.read_leases_except(&known_keys).await?;
+        let summaries = leases.iter().map(|lease| lease.summarize(store_time, epoch));
         self.known_leases.lock().listed =
             Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
+        let snapshots = self.list_named_snapshots().await?;
+        known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
+        leases.extend(self.read_leases_except(&known_keys).await?);
+        let (manifest, _) = self.read_manifest().await?;
+        manifest.check_descent(basis.origin)?;
+        manifest.check_references(&leases, &snapshots)?;
+
+        let mut protection = Protection {
+            oldest_version: basis.version,
+            named_versions: snapshots.iter().map(|named| named.version).collect(),
+            expired_lease_keys: Vec::new(),
+        };
         for lease in leases {
-            if lease.is_expired(basis.store_time, basis.epoch) {
-                expired_lease_keys.push(lease.key);
+            if lease.is_expired(store_time, epoch) {
+                protection.expired_lease_keys.push(lease.key);
                 continue;
             }
             let record = lease.record?;
-            if !(basis.is_writer && record.writer_epoch == Some(basis.epoch)) {
-                oldest_version = oldest_version.min(record.version);
+            if record.is_single_version() {
+                protection.named_versions.insert(record.version);
+            } else if !(basis.is_writer && record.writer_epoch == Some(epoch)) {
+                protection.oldest_version = protection.oldest_version.min(record.version);
             }
         }
-        let named_versions =
-            self.list_named_snapshots().await?.iter().map(|named| named.version).collect();
-        Ok(Protection { oldest_version, named_versions, expired_lease_keys })
+        Ok(protection)
     }
 
     /// Whether the listed `object` can never be published. `is_abandoned` says that of an object
@@ -137,13 +155,14 @@ impl Volume {
     async fn run_standalone_round(&self, dry_run: bool) -> Result<CollectionReport> {
         let read_in_order = async {
             let store_time = self.store.read_store_time().await?;
-            let (catalog, epoch) = self.read_catalog().await?;
-            let basis = RoundBasis::new(store_time, epoch, catalog.version);
+            let (catalog, origin) = self.read_catalog().await?;
+            let basis = RoundBasis::new(store_time, origin);
             let protection = self.read_protection(&basis).await?;
             Ok((basis, catalog, protection))
         };
         let (result, objects): (Result<_>, _) = join(read_in_order, self.store.list("")).await;
-        let (RoundBasis { store_time, epoch, .. }, catalog, protection) = result?;
+        let (RoundBasis { store_time, origin, .. }, catalog, protection) = result?;
+        let epoch = origin.epoch;
         let mut keys = protection.expired_lease_keys.clone();
         let mut report =
             CollectionReport { expired_leases: keys.len() as u64, ..Default::default() };
@@ -167,7 +186,7 @@ impl Volume {
         Ok(report)
     }
 
-    async fn read_catalog(&self) -> Result<(Catalog, Epoch)> {
+    async fn read_catalog(&self) -> Result<(Catalog, ManifestOrigin)> {
         let mut catalog = Catalog::default();
         let mut attempt_count = 0;
         loop {
@@ -175,7 +194,7 @@ impl Volume {
             attempt_count += 1;
             match catalog.update(self, &manifest).await {
                 Err(Error::Corrupt { .. }) if attempt_count < MAX_CATALOG_ATTEMPTS => {}
-                result => return result.map(|()| (catalog, manifest.epoch)),
+                result => return result.map(|()| (catalog, manifest.get_origin())),
             }
         }
     }

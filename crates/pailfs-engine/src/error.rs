@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use pailfs_store::StoreError;
 
-use crate::Epoch;
 use crate::format::FORMAT_VERSION;
+use crate::{Epoch, Version};
 
 /// The result of an engine operation.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -38,6 +38,18 @@ pub enum Error {
     /// The manifest is missing, or is not a successor of the one read before. Permanent.
     #[error("the volume was deleted or replaced while in use: {0}")]
     VolumeReplaced(String),
+    /// A lease or a named snapshot refers to a version that the manifest does not continue from.
+    #[error(
+        "the manifest was rolled back: {key} refers to version {version}, which is not in the history of the manifest's version {manifest_version}; put the newest manifest back, or delete {key} to give up the later versions"
+    )]
+    RolledBack {
+        /// The key of the lease or named snapshot.
+        key: String,
+        /// The version that it refers to.
+        version: Version,
+        /// The version of the manifest in the bucket.
+        manifest_version: Version,
+    },
     /// A new volume would share its prefix with other objects.
     #[error("cannot create a volume: the prefix is not empty and holds other data, such as {0:?}")]
     PrefixNotEmpty(String),
@@ -64,9 +76,16 @@ pub enum Error {
         /// What check failed.
         cause: String,
     },
-    /// The lease ran out during an operation that depends on it.
-    #[error("the lease expired before the operation completed")]
+    /// The lease that protected a snapshot has ended.
+    #[error(
+        "the snapshot has expired: its lease was not renewed in time, so its objects may have been collected"
+    )]
     LeaseExpired,
+    /// The store answers polls, but has not accepted a renewal of the lease, for this reason.
+    #[error(
+        "the lease cannot be renewed, and would expire within the lease duration of a snapshot that is opened now: {0}"
+    )]
+    LeaseNotRenewed(String),
     /// The caller's input is invalid.
     #[error("{0}")]
     InvalidArgument(String),

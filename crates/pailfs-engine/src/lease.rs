@@ -8,7 +8,10 @@
 //! - A holder stops relying on a lease (35 minutes after *sending* the last renewal, on its
 //!   monotonic clock) before a collector ignores it (40 minutes after it *landed*, on the store's
 //!   clock). It then takes a new id, because a delete of the old one may be in flight.
+//! - The lease of a named snapshot protects only its own version, so it can be held for any time
+//!   without stopping collection.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -29,13 +32,67 @@ const CONCURRENT_LEASE_READS: usize = 32;
 /// How long a release waits for the first PUT of a lease, which its DELETE must follow.
 const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Ends the `host` of a lease that protects only its own version. A collector that does not know
+/// the suffix protects every later version too.
+const SINGLE_VERSION_SUFFIX: &str = " (named snapshot)";
+
+/// What a lease is held for.
+#[derive(Clone, Copy)]
+pub(crate) enum LeaseHolder {
+    /// The writer of this epoch.
+    Writer(Epoch),
+    /// A reader that follows the manifest.
+    Reader,
+    /// A reader of one named snapshot.
+    NamedSnapshot,
+}
+
+/// The period in which one lease id is valid. Once it has ended, no renewal extends it.
+pub(crate) struct LeaseTerm {
+    id: u64,
+    volume: Arc<Volume>,
+    /// When the last successful renewal was sent.
+    renewed_at: Mutex<Duration>,
+}
+
+impl LeaseTerm {
+    /// Returns how much longer the lease can be relied on without a renewal.
+    pub fn get_remaining(&self) -> Duration {
+        self.compute_remaining(&self.renewed_at.lock())
+    }
+
+    fn compute_remaining(&self, renewed_at: &Duration) -> Duration {
+        let expires_at = *renewed_at + self.volume.options.get_lease_validity();
+        expires_at.saturating_sub(self.volume.get_time())
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.get_remaining().is_zero()
+    }
+
+    /// Whether a snapshot that is handed out now would be protected for the whole lease duration.
+    pub fn has_full_duration(&self) -> bool {
+        self.get_remaining() >= self.volume.options.lease_duration
+    }
+
+    /// Records a renewal that was sent at `sent_at`. Returns false if the term has ended, since
+    /// the renewal may then have landed after the lease expired.
+    fn record_renewal(&self, sent_at: Duration) -> bool {
+        let mut renewed_at = self.renewed_at.lock();
+        let is_valid = !self.compute_remaining(&renewed_at).is_zero();
+        if is_valid {
+            *renewed_at = sent_at;
+        }
+        is_valid
+    }
+}
+
 /// This process's lease on the versions in `pins`.
 pub(crate) struct Lease {
     volume: Arc<Volume>,
     pins: Arc<VersionPins>,
-    writer_epoch: Option<Epoch>,
-    /// The id, and when its last successful renewal was sent.
-    current: Mutex<Option<(u64, Duration)>>,
+    holder: LeaseHolder,
+    current: Mutex<Option<Arc<LeaseTerm>>>,
     /// The ETag of the last confirmed PUT. Locked for a whole write.
     last_etag: tokio::sync::Mutex<Option<ETag>>,
 }
@@ -63,32 +120,40 @@ async fn put_lease(
 }
 
 impl Lease {
-    pub fn new(volume: &Arc<Volume>, pins: &Arc<VersionPins>, writer_epoch: Option<Epoch>) -> Self {
+    pub fn new(volume: &Arc<Volume>, pins: &Arc<VersionPins>, holder: LeaseHolder) -> Self {
         Self {
             volume: volume.clone(),
             pins: pins.clone(),
-            writer_epoch,
+            holder,
             current: Mutex::new(None),
             last_etag: tokio::sync::Mutex::new(None),
         }
     }
 
-    /// Returns the id of the lease while it can be relied on. A manifest is protected if this
-    /// returns the same id before it is requested and after it has arrived.
-    pub fn get_valid_id(&self) -> Option<u64> {
-        let (id, sent_at) = (*self.current.lock())?;
-        (self.volume.get_time() - sent_at < self.volume.options.get_lease_validity()).then_some(id)
+    fn get_valid_term(&self) -> Option<Arc<LeaseTerm>> {
+        self.current.lock().clone().filter(|term| term.is_valid())
+    }
+
+    /// Returns the current term if it has the whole lease duration left. It protects a manifest
+    /// that is requested afterwards, and arrives while the term is valid.
+    pub fn get_full_term(&self) -> Option<Arc<LeaseTerm>> {
+        self.current.lock().clone().filter(|term| term.has_full_duration())
     }
 
     /// Returns the object key of the lease while it can be relied on.
     pub fn get_valid_key(&self) -> Option<String> {
-        self.get_valid_id().map(format_lease_key)
+        self.get_valid_term().map(|term| format_lease_key(term.id))
     }
 
-    /// Takes a new lease unless the current one is valid.
+    /// Whether a PUT of the lease is running.
+    pub fn is_writing(&self) -> bool {
+        self.last_etag.try_lock().is_err()
+    }
+
+    /// Renews the lease or takes a new one, unless it has the whole lease duration left.
     pub async fn acquire(&self, store: &Store) -> Result<()> {
         let mut last_etag = self.last_etag.lock().await;
-        if self.get_valid_id().is_none() {
+        if self.get_full_term().is_none() {
             self.write_record(store, &mut last_etag).await?;
         }
         Ok(())
@@ -99,7 +164,7 @@ impl Lease {
         let interval = self.volume.options.get_lease_renewal_interval();
         let mut last_etag = self.last_etag.lock().await;
         // A PUT right after `acquire` would be redundant.
-        let last_sent_at = self.current.lock().map(|(_, sent_at)| sent_at);
+        let last_sent_at = self.current.lock().as_ref().map(|term| *term.renewed_at.lock());
         if last_sent_at.is_some_and(|sent_at| self.volume.get_time() - sent_at < interval / 2) {
             return;
         }
@@ -111,32 +176,48 @@ impl Lease {
 
     async fn write_record(&self, store: &Store, last_etag: &mut Option<ETag>) -> Result<()> {
         let sent_at = self.volume.get_time();
-        let renewed_id = self.get_valid_id();
-        let id = renewed_id.unwrap_or_else(|| self.volume.generate_random());
+        let renewed_term = self.get_valid_term();
+        let id = renewed_term.as_ref().map_or_else(|| self.volume.generate_random(), |t| t.id);
+        let (writer_epoch, host_suffix) = match self.holder {
+            LeaseHolder::Writer(epoch) => (Some(epoch), ""),
+            LeaseHolder::Reader => (None, ""),
+            LeaseHolder::NamedSnapshot => (None, SINGLE_VERSION_SUFFIX),
+        };
         let record = LeaseRecord {
             version: self.pins.get_oldest_version(),
             duration: self.volume.options.lease_duration,
-            writer_epoch: self.writer_epoch,
-            host: self.volume.host.clone(),
+            writer_epoch,
+            host: format!("{}{host_suffix}", self.volume.host),
         };
-        let renewed_etag = renewed_id.and(last_etag.clone());
+        let renewed_etag = renewed_term.as_ref().and(last_etag.clone());
         *last_etag = Some(put_lease(store, id, record.encode(), renewed_etag).await?);
-        // A renewal that is confirmed too late may have landed after the lease expired.
-        if self.get_valid_id() == renewed_id {
-            *self.current.lock() = Some((id, sent_at));
-            self.volume.known_leases.lock().own = Some((record, sent_at));
+        match renewed_term {
+            Some(term) if !term.record_renewal(sent_at) => return Ok(()),
+            Some(_) => {}
+            None => {
+                let (volume, renewed_at) = (self.volume.clone(), Mutex::new(sent_at));
+                *self.current.lock() = Some(Arc::new(LeaseTerm { id, volume, renewed_at }));
+            }
         }
+        self.volume.known_leases.lock().own = Some((record, sent_at));
         Ok(())
     }
 
     /// Deletes the lease, whose renewals must have been cancelled. If that fails, it expires.
     pub async fn release(&self) {
-        if self.get_valid_id().is_none() {
+        if self.get_valid_term().is_none() {
             drop(timeout(FIRST_WRITE_TIMEOUT, self.last_etag.lock()).await);
         }
-        let Some((id, _)) = self.current.lock().take() else { return };
-        let outcome = self.volume.store.delete(&[format_lease_key(id)]).await;
+        let Some(term) = self.current.lock().take() else { return };
+        let outcome = self.volume.store.delete(&[format_lease_key(term.id)]).await;
         self.volume.record_outcome("lease", &outcome);
+    }
+}
+
+impl LeaseRecord {
+    /// Whether the holder uses only `version`, and no later one.
+    pub(crate) fn is_single_version(&self) -> bool {
+        self.host.ends_with(SINGLE_VERSION_SUFFIX)
     }
 }
 
@@ -167,16 +248,16 @@ impl LeaseInfo {
 impl Volume {
     /// Reads every lease. One that is listed and then gone has been released.
     pub async fn read_leases(&self) -> Result<Vec<LeaseInfo>> {
-        self.read_leases_except(None).await
+        self.read_leases_except(&BTreeSet::new()).await
     }
 
-    /// Like [`Volume::read_leases`], but omits the lease with `excluded_key`.
+    /// Like [`Volume::read_leases`], but omits the leases with `excluded_keys`.
     pub(crate) async fn read_leases_except(
         &self,
-        excluded_key: Option<&str>,
+        excluded_keys: &BTreeSet<String>,
     ) -> Result<Vec<LeaseInfo>> {
         let keys = self.store.list(LEASE_PREFIX).await?.into_iter().map(|object| object.key);
-        let keys = keys.filter(|key| Some(key.as_str()) != excluded_key);
+        let keys = keys.filter(|key| !excluded_keys.contains(key));
         let keys: Vec<String> = keys.filter(|key| is_random_key(key, LEASE_PREFIX)).collect();
         let reads =
             stream::iter(keys).map(|key| self.read_lease(key)).buffered(CONCURRENT_LEASE_READS);

@@ -20,6 +20,7 @@ mod maintenance;
 mod named_snapshot;
 mod options;
 mod reader;
+mod rollback;
 mod snapshot;
 mod tasks;
 mod verify;

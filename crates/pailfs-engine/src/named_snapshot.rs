@@ -12,16 +12,18 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use futures::future::{join, try_join_all};
-use pailfs_store::{Condition, ETag, PutOutcome};
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_store::{Condition, ETag, Object, PutOutcome, Store};
 
 use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
 use crate::format::{Envelope, Manifest, NamedSnapshotRecord};
 use crate::keys::SNAPSHOT_PREFIX;
-use crate::{Error, Reader, Result, Snapshot, Version, Volume};
+use crate::rollback::ManifestOrigin;
+use crate::{Error, Reader, Result, Version, Volume};
 
 const MAX_NAME_BYTES: usize = 200;
-const READ_BATCH_SIZE: usize = 32;
+const CONCURRENT_RECORD_READS: usize = 32;
 
 /// A valid name for a snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,11 +51,11 @@ impl fmt::Display for SnapshotName {
 }
 
 impl SnapshotName {
-    fn format_key(&self) -> String {
+    pub(crate) fn format_key(&self) -> String {
         format!("{SNAPSHOT_PREFIX}{self}")
     }
 
-    fn report_missing(&self) -> Error {
+    pub(crate) fn report_missing(&self) -> Error {
         Error::InvalidArgument(format!("snapshot {:?} does not exist", self.0))
     }
 }
@@ -71,6 +73,15 @@ pub struct NamedSnapshotInfo {
     pub sync_version: Version,
     /// False if its creation is running or was interrupted.
     pub is_confirmed: bool,
+    pub(crate) origin: ManifestOrigin,
+}
+
+/// Whether `body` is not a snapshot's record, not even one with a damaged magic number. A damaged
+/// record may be repaired, so its objects must not be collected.
+fn is_foreign_object(body: &[u8]) -> bool {
+    let magic = NamedSnapshotRecord::MAGIC;
+    let Some((prefix, rest)) = body.split_first_chunk() else { return true };
+    prefix != magic && NamedSnapshotRecord::decode("", &[magic, rest].concat()).is_err()
 }
 
 impl Volume {
@@ -78,11 +89,12 @@ impl Volume {
     pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
         let (reader, condition) = join(Reader::open(self), self.check_name_unused(name)).await;
         let reader = reader?;
-        let (lease_id, head) = (reader.get_lease_id(), reader.get_head());
-        let manifest = head.snapshot.get_manifest();
+        let snapshot = reader.get_head().snapshot;
+        let manifest = snapshot.get_manifest();
         let pending_etag =
             async { self.replace_record(name, Pending(manifest.clone()), condition?).await }.await;
-        let was_protected = lease_id.is_some() && reader.get_lease_id() == lease_id;
+        // This is the lease under which `manifest` was read. The reader may have a newer one.
+        let was_protected = snapshot.check_lease().is_ok();
         let confirm = async {
             let condition = Condition::IfMatch(pending_etag?);
             if !was_protected {
@@ -122,54 +134,64 @@ impl Volume {
         self.replace_record(name, Deleted, Condition::IfMatch(object.etag)).await.map(drop)
     }
 
-    /// Opens a named snapshot. It needs no lease, and is protected until it is deleted.
-    pub async fn open_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Snapshot> {
-        let (manifest, state) = join(self.read_manifest(), self.read_state(name)).await;
-        match manifest.and(state)? {
-            Confirmed(manifest) => {
-                Ok(Snapshot::new_unprotected(self, self.accept_manifest(manifest)?))
-            }
-            Pending(_) | Deleted => Err(name.report_missing()),
-        }
+    /// Returns the manifest and the ETag of the snapshot `name`, if it is confirmed.
+    pub(crate) async fn read_named_manifest(
+        &self,
+        store: &Store,
+        name: &SnapshotName,
+    ) -> Result<Option<(Manifest, ETag)>> {
+        let key = name.format_key();
+        let Some(object) = store.get(&key).await? else { return Ok(None) };
+        Ok(match NamedSnapshotRecord::decode(&key, &object.body)?.state {
+            Confirmed(manifest) => Some((manifest, object.etag)),
+            Pending(_) | Deleted => None,
+        })
     }
 
     /// Returns the named snapshots, sorted by name.
     pub async fn list_named_snapshots(&self) -> Result<Vec<NamedSnapshotInfo>> {
-        let tombstone_size =
-            NamedSnapshotRecord { nonce: [0; 8], state: Deleted }.encode().len() as u64;
-        let mut names: Vec<(SnapshotName, SystemTime)> = Vec::new();
-        for object in self.store.list(SNAPSHOT_PREFIX).await? {
-            let name = object.key.strip_prefix(SNAPSHOT_PREFIX).and_then(|name| name.parse().ok());
-            names.extend(
-                name.filter(|_| object.size != tombstone_size)
-                    .map(|name| (name, object.modified_at)),
-            );
-        }
-        names.sort();
-        let mut snapshots = Vec::new();
-        for batch in names.chunks(READ_BATCH_SIZE) {
-            let states = try_join_all(batch.iter().map(|(name, _)| self.read_state(name))).await?;
-            for ((name, created_at), state) in batch.iter().cloned().zip(states) {
-                let is_confirmed = matches!(state, Confirmed(_));
-                if let Pending(manifest) | Confirmed(manifest) = state {
-                    let Manifest { version, sync_version, .. } = self.accept_manifest(manifest)?;
-                    snapshots.push(NamedSnapshotInfo {
-                        name,
-                        created_at,
-                        version,
-                        sync_version,
-                        is_confirmed,
-                    });
-                }
-            }
-        }
-        Ok(snapshots)
+        self.read_named_snapshots().await?.into_iter().collect()
     }
 
-    async fn read_state(&self, name: &SnapshotName) -> Result<NamedSnapshotState> {
-        let key = name.format_key();
-        let Some(object) = self.store.get(&key).await? else { return Ok(Deleted) };
-        Ok(NamedSnapshotRecord::decode(&key, &object.body)?.state)
+    /// Returns each named snapshot, or why it cannot be decoded, sorted by name.
+    pub(crate) async fn read_named_snapshots(&self) -> Result<Vec<Result<NamedSnapshotInfo>>> {
+        let tombstone_size =
+            NamedSnapshotRecord { nonce: [0; 8], state: Deleted }.encode().len() as u64;
+        let mut names: Vec<SnapshotName> = Vec::new();
+        for object in self.store.list(SNAPSHOT_PREFIX).await? {
+            let name = object.key.strip_prefix(SNAPSHOT_PREFIX).and_then(|name| name.parse().ok());
+            names.extend(name.filter(|_| object.size != tombstone_size));
+        }
+        names.sort();
+        let read_snapshot = async |name: SnapshotName| {
+            let object = self.store.get(&name.format_key()).await?;
+            Ok::<_, Error>(object.and_then(|object| self.decode_info(name, &object).transpose()))
+        };
+        let reads = stream::iter(names).map(read_snapshot).buffered(CONCURRENT_RECORD_READS);
+        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns `None` for a tombstone, and for an object that pailfs has not written.
+    fn decode_info(
+        &self,
+        name: SnapshotName,
+        object: &Object,
+    ) -> Result<Option<NamedSnapshotInfo>> {
+        if is_foreign_object(&object.body) {
+            return Ok(None);
+        }
+        let state = NamedSnapshotRecord::decode(&name.format_key(), &object.body)?.state;
+        let is_confirmed = matches!(state, Confirmed(_));
+        let (Pending(manifest) | Confirmed(manifest)) = state else { return Ok(None) };
+        let manifest = self.accept_manifest(manifest)?;
+        Ok(Some(NamedSnapshotInfo {
+            name,
+            created_at: object.modified_at,
+            version: manifest.version,
+            sync_version: manifest.sync_version,
+            is_confirmed,
+            origin: manifest.get_origin(),
+        }))
     }
 
     async fn replace_record(

@@ -1,15 +1,20 @@
-//! The reader: follows the manifest under a lease.
+//! The reader: follows the manifest, or holds one named snapshot, under a lease.
 //!
 //! Invariants:
 //!
 //! - The head never moves backward, whatever order replies arrive in.
 //! - A poll confirms the head as of the time when it was *sent*, so a reply that was delayed, or
 //!   that a paused process handles late, never makes old data look fresh.
+//! - A poll confirms the head only if the lease has its whole duration left. The same holds for
+//!   handing the head out, except while the store is unreachable: then it is handed out until the
+//!   lease ends.
 //! - A reader writes nothing but its lease.
 
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use pailfs_store::{ETag, RetryPolicy, Store};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -17,9 +22,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::format::Manifest;
-use crate::lease::Lease;
+use crate::lease::{Lease, LeaseHolder, LeaseTerm};
 use crate::snapshot::VersionPins;
-use crate::{Error, Result, Snapshot, Volume};
+use crate::{Error, Result, Snapshot, SnapshotName, Volume};
 
 /// A reader that is not asked for its head for this many poll intervals is idle.
 const INTERVALS_UNTIL_IDLE: u32 = 30;
@@ -39,8 +44,19 @@ pub struct Head {
     /// The snapshot.
     pub snapshot: Snapshot,
     /// The snapshot includes every sync that completed before this [`Volume::get_time`].
+    /// It is [`Duration::MAX`] for a named snapshot, which never becomes stale.
     pub confirmed_at: Duration,
     etag: ETag,
+}
+
+impl Head {
+    fn has_lease_term(&self, term: &Arc<LeaseTerm>) -> bool {
+        self.snapshot.get_lease_term().is_some_and(|own_term| Arc::ptr_eq(own_term, term))
+    }
+
+    fn has_full_lease(&self) -> bool {
+        self.snapshot.get_lease_term().is_some_and(|term| term.has_full_duration())
+    }
 }
 
 /// Follows a volume. Dropping it stops polling, and leaves the lease to expire.
@@ -50,6 +66,8 @@ struct Poller {
     volume: Arc<Volume>,
     pins: Arc<VersionPins>,
     lease: Lease,
+    /// Set if the head is this named snapshot, and not the newest manifest.
+    snapshot_name: Option<SnapshotName>,
     head: watch::Sender<Head>,
     state: Mutex<PollState>,
     shutdown: CancellationToken,
@@ -62,6 +80,10 @@ struct PollState {
     last_activity_at: Duration,
     /// Why the last manifest that the store returned could not be used.
     manifest_error: Option<Error>,
+    /// The number of polls that the store has answered.
+    answered_count: u64,
+    /// When and why a poll last failed to renew the lease.
+    renewal_failure: Option<(Duration, Error)>,
 }
 
 impl Reader {
@@ -77,14 +99,37 @@ impl Reader {
     ) -> Result<Self> {
         let (manifest, etag) = volume.read_manifest().await?;
         check_manifest(&manifest)?;
+        Self::start(volume, None, manifest, etag).await
+    }
+
+    /// Reads the named snapshot `name`, takes a lease on it, and reads it again. It then stays
+    /// readable while the lease is renewed, even if it is deleted.
+    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Self> {
+        let (current, named) =
+            join(volume.read_manifest(), volume.read_named_manifest(&volume.store, name)).await;
+        let (manifest, etag) = current.and(named)?.ok_or_else(|| name.report_missing())?;
+        Self::start(volume, Some(name.clone()), volume.accept_manifest(manifest)?, etag).await
+    }
+
+    async fn start(
+        volume: &Arc<Volume>,
+        snapshot_name: Option<SnapshotName>,
+        manifest: Manifest,
+        etag: ETag,
+    ) -> Result<Self> {
+        let (holder, confirmed_at) = match snapshot_name {
+            Some(_) => (LeaseHolder::NamedSnapshot, Duration::MAX),
+            None => (LeaseHolder::Reader, Duration::ZERO),
+        };
         let pins = Arc::default();
         let snapshot = Snapshot::new(volume, manifest, &pins);
         let now = volume.get_time();
         let reader = Self(Arc::new(Poller {
             volume: volume.clone(),
-            lease: Lease::new(volume, &pins, None),
+            lease: Lease::new(volume, &pins, holder),
+            snapshot_name,
             pins,
-            head: watch::Sender::new(Head { snapshot, confirmed_at: Duration::ZERO, etag }),
+            head: watch::Sender::new(Head { snapshot, confirmed_at, etag }),
             state: Mutex::new(PollState {
                 last_started_at: now,
                 last_activity_at: now,
@@ -93,7 +138,19 @@ impl Reader {
             shutdown: CancellationToken::new(),
         }));
         let poller = &reader.0;
-        while !poller.poll_once(&volume.store, true).await? {}
+        loop {
+            poller.lease.acquire(&volume.store).await?;
+            match poller.poll_once(&volume.store).await {
+                Ok(true) => break,
+                Ok(false) => {}
+                // A DELETE would wait for the same outage.
+                Err(error @ Error::Store(_)) => return Err(error),
+                Err(error) => {
+                    reader.close().await;
+                    return Err(error);
+                }
+            }
+        }
         volume.spawn_task(&poller.shutdown, poller.clone().poll_periodically());
         volume.spawn_task(&poller.shutdown, poller.clone().renew_periodically());
         Ok(reader)
@@ -114,8 +171,13 @@ impl Reader {
         self.0.state.lock().manifest_error.clone()
     }
 
-    pub(crate) fn get_lease_id(&self) -> Option<u64> {
-        self.0.lease.get_valid_id()
+    /// Returns why the head lacks the whole lease duration, if the lease has ended or a renewal
+    /// has failed.
+    pub fn get_lease_error(&self) -> Option<Error> {
+        let head = self.get_head();
+        let failure = self.0.state.lock().renewal_failure.clone();
+        let renewal_error = failure.filter(|_| !head.has_full_lease()).map(|(_, error)| error);
+        head.snapshot.check_lease().err().or(renewal_error)
     }
 
     /// Keeps the reader polling at its full rate. Returns whether it was idle.
@@ -133,8 +195,9 @@ impl Reader {
         self.0.is_idle()
     }
 
-    /// Returns a head that includes every sync completed `max_staleness` before this call. Waits
-    /// through throttling. If the store is unreachable, returns the old head after a short wait.
+    /// Returns a head that includes every sync completed `max_staleness` before this call, and
+    /// that has the whole lease duration left. Waits through throttling. If the store is
+    /// unreachable, returns the old head after a short wait, or fails if its lease has ended.
     pub async fn wait_for_head(&self, max_staleness: Duration) -> Result<Head> {
         let Poller { volume, .. } = &*self.0;
         let arrived_at = volume.get_time();
@@ -142,16 +205,27 @@ impl Reader {
         let mut heads = self.subscribe();
         // Counted in timer intervals, since a pause of this process is no evidence of an outage.
         let (mut waited, mut waited_unreachable) = (Duration::ZERO, Duration::ZERO);
+        let mut answered_count = self.0.state.lock().answered_count;
         loop {
             let head = heads.borrow_and_update().clone();
-            let is_fresh = head.confirmed_at >= required_at;
+            let is_usable = head.confirmed_at >= required_at && head.has_full_lease();
             match self.get_manifest_error() {
                 Some(error @ Error::VolumeReplaced(_)) => return Err(error),
-                _ if is_fresh => return Ok(head),
+                _ if is_usable => return Ok(head),
                 Some(error) if waited > MIN_PROBE_TIMEOUT => return Err(error),
                 _ => {}
             }
-            if volume.store.is_reachable() {
+            let was_answered = {
+                let state = self.0.state.lock();
+                if let Some((failed_at, error)) = &state.renewal_failure
+                    && *failed_at > arrived_at
+                {
+                    return Err(error.clone());
+                }
+                replace(&mut answered_count, state.answered_count) != state.answered_count
+            };
+            // Failing renewals make the store count as unreachable, although it answers polls.
+            if was_answered || volume.store.is_reachable() {
                 waited_unreachable = Duration::ZERO;
                 self.0.start_poll(
                     (volume.get_time() - required_at).min(volume.options.poll_interval),
@@ -161,7 +235,7 @@ impl Reader {
             {
                 self.0.start_poll(PROBE_INTERVAL);
             } else {
-                return Ok(head);
+                return head.snapshot.check_lease().map(|()| head);
             }
             if waited > volume.options.sync_timeout {
                 let cause = volume.store.get_last_error().unwrap_or_default();
@@ -198,7 +272,10 @@ impl Poller {
         let interval = self.volume.options.poll_interval;
         for tick in 1_u64.. {
             sleep(interval).await;
-            if !self.is_idle() || tick % u64::from(INTERVALS_PER_IDLE_POLL) == 0 {
+            // A renewal follows a poll, and a short lease would end between two idle polls.
+            let is_due = tick % u64::from(INTERVALS_PER_IDLE_POLL) == 0
+                || self.lease.get_full_term().is_none();
+            if is_due || !self.is_idle() {
                 self.start_poll(interval * 3 / 2);
             }
         }
@@ -235,9 +312,9 @@ impl Poller {
 
     async fn run_poll(self: Arc<Self>) {
         let store = self.volume.store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
-        let mut outcome = self.poll_once(&store, false).await;
-        if let Ok(false) = outcome {
-            outcome = self.poll_once(&store, true).await;
+        let mut outcome = self.poll_once(&store).await;
+        if matches!(outcome, Ok(false)) && self.restore_lease().await {
+            outcome = self.poll_once(&store).await;
         }
         self.volume.record_outcome("poll", &outcome);
         let mut state = self.state.lock();
@@ -248,33 +325,75 @@ impl Poller {
         }
     }
 
+    /// Gives the lease its whole duration again, and returns whether that succeeded. Polls do not
+    /// queue behind a running PUT, which can take longer than their interval.
+    async fn restore_lease(&self) -> bool {
+        if self.lease.is_writing() {
+            return false;
+        }
+        let store = self.volume.store.with_retry_policy(RetryPolicy::FAIL_FAST);
+        let outcome = self.lease.acquire(&store).await;
+        self.volume.record_outcome("lease", &outcome);
+        let describe_failure =
+            |error: &Error| (self.volume.get_time(), Error::LeaseNotRenewed(error.to_string()));
+        self.state.lock().renewal_failure = outcome.as_ref().err().map(describe_failure);
+        outcome.is_ok()
+    }
+
     /// Reads the manifest and advances the head. Returns false if no lease covered the read.
-    async fn poll_once(&self, store: &Store, acquire_lease: bool) -> Result<bool> {
-        if acquire_lease {
-            self.lease.acquire(store).await?;
-        }
-        let (lease_id, known) = (self.lease.get_valid_id(), self.head.borrow().clone());
+    async fn poll_once(&self, store: &Store) -> Result<bool> {
         let sent_at = self.volume.get_time();
-        let reply = self.volume.poll_manifest(store, &known.etag).await?;
-        if let Some((manifest, _)) = &reply
-            && manifest.version < known.snapshot.get_manifest().version
-        {
-            return Err(Error::VolumeReplaced(
-                "its manifest has an older version than before".into(),
-            ));
-        }
-        if lease_id.is_none() || self.lease.get_valid_id() != lease_id {
-            return Ok(false);
-        }
+        let (term, known) = (self.lease.get_full_term(), self.head.borrow().clone());
+        let reply = match &self.snapshot_name {
+            None => self.read_newer_manifest(store, &known).await?,
+            Some(_) if term.as_ref().is_some_and(|term| known.has_lease_term(term)) => None,
+            Some(name) => self.check_named_snapshot(store, name, &known).await.map(|()| None)?,
+        };
+        self.state.lock().answered_count += 1;
+        let Some(term) = term.filter(|term| term.is_valid()) else { return Ok(false) };
         self.head.send_modify(|head| {
             head.confirmed_at = head.confirmed_at.max(sent_at);
-            if let Some((manifest, etag)) = reply
-                && manifest.version >= head.snapshot.get_manifest().version
-            {
-                head.snapshot = Snapshot::new(&self.volume, manifest, &self.pins);
-                head.etag = etag;
-            }
+            let current = head.snapshot.get_manifest();
+            let (manifest, etag) = match reply {
+                Some((manifest, etag)) if manifest.version >= current.version => (manifest, etag),
+                // The unchanged manifest has been confirmed under a new lease.
+                None if head.etag == known.etag && !head.has_lease_term(&term) => {
+                    (current.clone(), known.etag)
+                }
+                _ => return,
+            };
+            head.snapshot =
+                Snapshot::new_with_lease(&self.volume, manifest, &self.pins, Some(term));
+            head.etag = etag;
         });
         Ok(true)
+    }
+
+    /// Returns the store's manifest, or `None` if it is still that of `known`.
+    async fn read_newer_manifest(
+        &self,
+        store: &Store,
+        known: &Head,
+    ) -> Result<Option<(Manifest, ETag)>> {
+        let reply = self.volume.poll_manifest(store, &known.etag).await?;
+        if let Some((manifest, _)) = &reply {
+            manifest.check_descent(known.snapshot.get_manifest().get_origin())?;
+        }
+        Ok(reply)
+    }
+
+    /// Fails unless the snapshot `name`, or a valid lease, still protects the head `known`.
+    async fn check_named_snapshot(
+        &self,
+        store: &Store,
+        name: &SnapshotName,
+        known: &Head,
+    ) -> Result<()> {
+        let stored = self.volume.read_named_manifest(store, name).await?;
+        match known.snapshot.get_lease_term() {
+            _ if stored.is_some_and(|(_, etag)| etag == known.etag) => Ok(()),
+            Some(_) => known.snapshot.check_lease(),
+            None => Err(name.report_missing()),
+        }
     }
 }

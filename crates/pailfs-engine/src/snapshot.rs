@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -9,7 +10,8 @@ use pailfs_store::Priority;
 use parking_lot::Mutex;
 
 use crate::format::{ChunkRef, Manifest, decode_chunk};
-use crate::{ChunkKey, Result, Version, Volume};
+use crate::lease::LeaseTerm;
+use crate::{ChunkKey, Error, Result, Version, Volume};
 
 /// How many tables a preload reads at once.
 const PRELOAD_BATCH_SIZE: usize = 16;
@@ -33,6 +35,8 @@ struct PinnedManifest {
     volume: Arc<Volume>,
     manifest: Manifest,
     pins: Arc<VersionPins>,
+    /// The reader's lease under which `manifest` was read.
+    lease_term: Option<Arc<LeaseTerm>>,
 }
 
 impl Drop for PinnedManifest {
@@ -47,8 +51,19 @@ impl Drop for PinnedManifest {
 
 impl Snapshot {
     pub(crate) fn new(volume: &Arc<Volume>, manifest: Manifest, pins: &Arc<VersionPins>) -> Self {
+        Self::new_with_lease(volume, manifest, pins, None)
+    }
+
+    /// Creates a snapshot that expires with `lease_term`.
+    pub(crate) fn new_with_lease(
+        volume: &Arc<Volume>,
+        manifest: Manifest,
+        pins: &Arc<VersionPins>,
+        lease_term: Option<Arc<LeaseTerm>>,
+    ) -> Self {
         *pins.0.lock().entry(manifest.version).or_default() += 1;
-        Self(Arc::new(PinnedManifest { volume: volume.clone(), manifest, pins: pins.clone() }))
+        let (volume, pins) = (volume.clone(), pins.clone());
+        Self(Arc::new(PinnedManifest { volume, manifest, pins, lease_term }))
     }
 
     /// Creates a snapshot that no lease covers. Its reads fail if an object has been collected.
@@ -66,6 +81,24 @@ impl Snapshot {
         &self.0.volume
     }
 
+    pub(crate) fn get_lease_term(&self) -> Option<&Arc<LeaseTerm>> {
+        self.0.lease_term.as_ref()
+    }
+
+    /// Returns the time until the snapshot expires unless its lease is renewed, or `None` if it
+    /// does not come from a reader.
+    pub fn get_lease_remaining(&self) -> Option<Duration> {
+        self.get_lease_term().map(|term| term.get_remaining())
+    }
+
+    /// Fails with [`Error::LeaseExpired`] if the snapshot has expired, which is permanent.
+    pub fn check_lease(&self) -> Result<()> {
+        match self.get_lease_remaining() {
+            Some(Duration::ZERO) => Err(Error::LeaseExpired),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the index entry of each of `keys`, or `None` for a key that has no chunk.
     pub async fn find_chunks(
         &self,
@@ -80,6 +113,12 @@ impl Snapshot {
 
     /// Returns the content of each of `keys`. A key that has no chunk has no bytes.
     pub async fn read_chunks(&self, keys: &[ChunkKey]) -> Result<Vec<Bytes>> {
+        self.check_lease()?;
+        // An object that is missing after the lease has ended was collected, and is not damage.
+        self.load_chunks(keys).await.or_else(|error| self.check_lease().and(Err(error)))
+    }
+
+    async fn load_chunks(&self, keys: &[ChunkKey]) -> Result<Vec<Bytes>> {
         let volume = self.get_volume();
         let chunks = self.find_chunks(keys, Priority::Foreground).await?;
         let mut contents = vec![Bytes::new(); keys.len()];

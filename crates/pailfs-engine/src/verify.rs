@@ -137,6 +137,10 @@ impl Snapshot {
                 result.or_else(|error| verification.record_error(error, None))?;
             }
         }
+        if !verification.damaged_objects.is_empty() {
+            // The objects of an expired snapshot may have been collected.
+            self.check_lease()?;
+        }
         Ok(verification)
     }
 

@@ -29,7 +29,7 @@ pub enum Error {
     FileTooLarge,
     /// The snapshot is no longer retained.
     #[error(
-        "snapshot {0} has been released: it was unused, or superseded for longer than the lease duration"
+        "snapshot {0} has expired and has been released: it was unused, or superseded for longer than the lease duration, or its lease has ended"
     )]
     SnapshotReleased(Version),
     /// The chunk store failed.

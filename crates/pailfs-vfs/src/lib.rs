@@ -16,5 +16,5 @@ pub use error::{Error, Result};
 pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
 pub use prefetch::{ChunkList, PrefetchHints};
-pub use reader::{Freshness, SnapshotDirectory, SnapshotSet};
+pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
 pub use writer::{WritableDirectory, WritableFile};

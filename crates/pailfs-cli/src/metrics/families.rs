@@ -55,8 +55,29 @@ impl Families<'_> {
         let tasks =
             status.task_errors.iter().map(|(task, error)| (task, (!error.recovered).into()));
         self.add_labeled_gauge("task_failing", "1 if the task's last run failed", "task", tasks)?;
-        if let Some(seconds) = status.staleness_seconds {
-            self.add_gauge("staleness_seconds", "Time since the snapshot was confirmed", seconds)?;
+        for (name, help, value) in [
+            (
+                "staleness_seconds",
+                "Time since the snapshot was confirmed",
+                status.staleness_seconds,
+            ),
+            (
+                "lease_remaining_seconds",
+                "Time until the lease ends, unless it is renewed",
+                status.lease_remaining_seconds,
+            ),
+            (
+                "oldest_open_snapshot_age_seconds",
+                "Staleness of the oldest snapshot that has an open file",
+                status.oldest_open_snapshot_age_seconds,
+            ),
+            (
+                "unsynced_bytes",
+                "Written bytes that no sync has published",
+                status.unsynced_bytes.map(|byte_count| byte_count as f64),
+            ),
+        ] {
+            value.map_or(Ok(()), |value| self.add_gauge(name, help, value))?;
         }
         self.add_gauge("open_files", "Open data files", status.open_files as f64)
     }

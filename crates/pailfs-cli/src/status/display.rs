@@ -86,6 +86,12 @@ impl Display for MountStatus {
         if let Some(seconds) = self.staleness_seconds {
             write_row(output, "staleness", format_args!("{seconds:.1} s"))?;
         }
+        if let Some(byte_count) = self.unsynced_bytes {
+            write_row(output, "unsynced", ByteSize(byte_count))?;
+        }
+        if let Some(seconds) = self.oldest_open_snapshot_age_seconds {
+            write_row(output, "oldest open", format_args!("snapshot is {seconds:.1} s old"))?;
+        }
         self.volume.fmt(output)?;
         self.leases.iter().try_for_each(|lease| write_lease(output, lease))?;
         if let Some(seconds) = self.lease_listing_age_seconds {

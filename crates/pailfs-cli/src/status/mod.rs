@@ -10,7 +10,7 @@ use pailfs_engine::format::Manifest;
 use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Version, Volume};
 use pailfs_fuse::{Mount, Role};
 use pailfs_store::StoreMetrics;
-use pailfs_vfs::{FileRecord, Namespace};
+use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot};
 use serde::{Deserialize, Serialize};
 
 pub use self::display::write_row;
@@ -19,6 +19,8 @@ pub use self::display::write_row;
 const MAX_STALENESS_SECONDS: f64 = 15.0;
 /// A shorter outage does not change the state of a writer.
 const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(15);
+/// An open snapshot is reported from this fraction of the lease duration before its release.
+const RELEASE_WARNING_DIVISOR: u32 = 3;
 
 /// What one manifest says.
 #[derive(Serialize, Deserialize)]
@@ -84,6 +86,9 @@ impl BucketStatus {
 #[serde(rename_all = "lowercase")]
 pub enum MountState {
     Ok,
+    /// The mount needs an operator: its maintenance or its lease renewal keeps failing, or a client
+    /// is about to lose its snapshot.
+    Degraded,
     /// A reader that has not confirmed its snapshot within the freshness bound.
     Stale,
     /// A writer whose requests fail, so that its syncs wait. It recovers with the store.
@@ -93,8 +98,8 @@ pub enum MountState {
 }
 
 impl MountState {
-    pub const ALL: [Self; 5] =
-        [Self::Ok, Self::Stale, Self::Unreachable, Self::Fenced, Self::Failed];
+    pub const ALL: [Self; 6] =
+        [Self::Ok, Self::Degraded, Self::Stale, Self::Unreachable, Self::Fenced, Self::Failed];
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,8 +128,14 @@ pub struct MountStatus {
     pub fenced_by_epoch: Option<Epoch>,
     /// `None` for a writer.
     pub staleness_seconds: Option<f64>,
+    /// The time until a reader's lease ends, unless it is renewed.
+    pub lease_remaining_seconds: Option<f64>,
+    /// The staleness of the oldest snapshot that has an open file. `None` if there is none.
+    pub oldest_open_snapshot_age_seconds: Option<f64>,
     pub last_read_error: Option<String>,
     pub open_files: usize,
+    /// What a writer has accepted and not yet published. `None` for a reader.
+    pub unsynced_bytes: Option<u64>,
     #[serde(flatten)]
     pub volume: VolumeStatus,
     /// The mount's own lease. A writer adds those that its last round of collection read.
@@ -136,45 +147,80 @@ pub struct MountStatus {
     pub task_errors: BTreeMap<String, TaskError>,
 }
 
+/// Describes `snapshot` if it is about to be released while a client uses it.
+fn describe_imminent_release(snapshot: OpenSnapshot, lease_duration: Duration) -> Option<String> {
+    let remaining = snapshot.time_until_release?;
+    (remaining < lease_duration / RELEASE_WARNING_DIVISOR).then(|| {
+        format!(
+            "a client has snapshot {} open, which is {} s old and expires in {} s; it must reopen `latest`",
+            snapshot.version,
+            snapshot.age.as_secs(),
+            remaining.as_secs()
+        )
+    })
+}
+
 impl MountStatus {
     pub fn collect(mount: &Mount, url: &str) -> Self {
-        let (role, snapshot, error, staleness_seconds) = match mount.get_role() {
+        let (role, snapshot, error, snapshots) = match mount.get_role() {
             Role::Writer(directory) => {
                 let writer = directory.get_writer();
                 ("writer", writer.get_snapshot(), writer.check_failure().err(), None)
             }
             Role::Reader(snapshots) => {
                 let error = snapshots.get_reader().and_then(|reader| reader.get_manifest_error());
-                let staleness =
-                    snapshots.get_freshness().staleness_seconds.into_values().next_back();
-                ("reader", snapshots.get_latest_snapshot(), error, staleness)
+                ("reader", snapshots.get_latest_snapshot(), error, Some(snapshots))
             }
         };
         let volume = mount.get_volume();
         let store = volume.get_store();
-        let is_writer = matches!(mount.get_role(), Role::Writer(_));
-        let outage = store.find_outage(MAX_OUTAGE_DURATION).filter(|_| is_writer);
-        let (state, fenced_by_epoch) = match &error {
-            Some(Error::Fenced(epoch)) => (MountState::Fenced, Some(*epoch)),
-            Some(_) => (MountState::Failed, None),
-            None if staleness_seconds.is_some_and(|seconds| seconds > MAX_STALENESS_SECONDS) => {
-                (MountState::Stale, None)
+        let freshness = snapshots.map(|snapshots| snapshots.get_freshness());
+        let staleness_seconds =
+            freshness.as_ref().and_then(|f| f.staleness_seconds.values().next_back().copied());
+        let oldest_open = snapshots.and_then(|snapshots| snapshots.find_oldest_open_snapshot());
+        let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader()?.get_lease_error());
+        let lease_duration = volume.get_options().lease_duration;
+        let degradation = (lease_error.as_ref().map(ToString::to_string))
+            .or_else(|| volume.find_maintenance_failure())
+            .or_else(|| describe_imminent_release(oldest_open?, lease_duration));
+        let outage = store.find_outage(MAX_OUTAGE_DURATION).filter(|_| snapshots.is_none());
+        let is_stale = staleness_seconds.is_some_and(|seconds| seconds > MAX_STALENESS_SECONDS);
+        let (state, message) = match &error {
+            Some(error @ Error::Fenced(_)) => (MountState::Fenced, Some(error.to_string())),
+            Some(error) => (MountState::Failed, Some(error.to_string())),
+            None if is_stale => {
+                let message = match (lease_error, store.get_last_error()) {
+                    (Some(error @ Error::LeaseExpired), Some(cause)) => {
+                        Some(format!("{error} ({cause})"))
+                    }
+                    (error, cause) => error.map(|error| error.to_string()).or(cause),
+                };
+                (MountState::Stale, message)
             }
-            None if outage.is_some() => (MountState::Unreachable, None),
+            None if outage.is_some() => (MountState::Unreachable, outage),
+            None if degradation.is_some() => (MountState::Degraded, degradation),
             None => (MountState::Ok, None),
         };
-        let store_error = outage.or(store.get_last_error()).filter(|_| state != MountState::Ok);
         let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
         Self {
             role: role.to_owned(),
             pid: std::process::id(),
             state,
-            error: error.map(|error| error.to_string()).or(store_error),
-            fenced_by_epoch,
+            error: message,
+            fenced_by_epoch: match error {
+                Some(Error::Fenced(epoch)) => Some(epoch),
+                _ => None,
+            },
             staleness_seconds,
+            lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),
+            oldest_open_snapshot_age_seconds: oldest_open.map(|open| open.age.as_secs_f64()),
             last_read_error: task_errors.remove("read").map(|error| error.message),
             open_files: mount.count_open_files(),
+            unsynced_bytes: match mount.get_role() {
+                Role::Writer(directory) => Some(directory.count_unsynced_bytes()),
+                Role::Reader(_) => None,
+            },
             volume: VolumeStatus::new(url, snapshot.get_manifest(), mount.get_role().list_files()),
             leases,
             lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),

@@ -6,8 +6,9 @@ use std::time::SystemTime;
 use futures::future::join;
 
 use super::{Maintenance, RoundState};
-use crate::Result;
-use crate::collector::RoundBasis;
+use crate::collector::{Protection, RoundBasis};
+use crate::format::ObjectId;
+use crate::{Error, Result};
 
 /// A round lists this many pages without orphans, so its cost does not grow with the volume.
 const MAX_CLEAN_PAGES: usize = 2;
@@ -19,37 +20,44 @@ impl Maintenance {
         round: &mut RoundState,
         store_time: SystemTime,
     ) -> Result<()> {
-        let (collected, swept) =
-            join(self.delete_retired(store_time), self.sweep_orphans(round, store_time)).await;
+        // The sweep waits for these reads too, because they show a rollback of the manifest.
+        let (retired, protection) = self.find_deletable(store_time).await?;
+        let delete_retired = self.delete_retired(retired, protection.expired_lease_keys);
+        let (collected, swept) = join(delete_retired, self.sweep_orphans(round, store_time)).await;
         collected.and(swept)
     }
 
-    async fn delete_retired(&self, store_time: SystemTime) -> Result<()> {
+    /// Returns the retired objects that nothing protects.
+    async fn find_deletable(&self, store_time: SystemTime) -> Result<(Vec<ObjectId>, Protection)> {
         let (state, volume) = (&self.state, &self.state.volume);
-        let (mut retired, version) = {
+        let (retired, origin, version) = {
             let mut liveness = self.liveness.lock().await;
-            liveness.catalog.update(volume, state.get_snapshot().get_manifest()).await?;
-            (
-                liveness.catalog.list_retired(),
-                liveness.catalog.version.min(state.version_pins.get_oldest_version()),
-            )
+            let snapshot = state.get_snapshot();
+            liveness.catalog.update(volume, snapshot.get_manifest()).await?;
+            let origin = snapshot.get_manifest().get_origin();
+            drop(snapshot);
+            let version = origin.version.min(state.version_pins.get_oldest_version());
+            (liveness.catalog.list_retired(), origin, version)
         };
-        let (epoch, own_lease_key) = (state.allocator.epoch, state.lease.get_valid_key());
-        let basis = RoundBasis { store_time, epoch, version, is_writer: true, own_lease_key };
-        let protection = volume.read_protection(&basis).await?;
-        retired.retain(|(_, record)| protection.allows_deletion(record));
+        let own_lease_key = state.lease.get_valid_key();
+        let basis = RoundBasis { store_time, origin, version, is_writer: true, own_lease_key };
+        let protection = volume.read_protection(&basis).await.map_err(|error| match error {
+            Error::RolledBack { .. } => state.fail(error),
+            _ => error,
+        })?;
+        let deletable = retired.iter().filter(|(_, record)| protection.allows_deletion(record));
+        Ok((deletable.map(|(object_id, _)| *object_id).collect(), protection))
+    }
 
-        let mut keys = protection.expired_lease_keys;
-        keys.extend(retired.iter().map(|(object_id, _)| object_id.format_key(volume.get_id())));
+    async fn delete_retired(&self, retired: Vec<ObjectId>, lease_keys: Vec<String>) -> Result<()> {
+        let volume = &self.state.volume;
+        let mut keys = lease_keys;
+        keys.extend(retired.iter().map(|object_id| object_id.format_key(volume.get_id())));
         volume.store.delete(&keys).await?;
         if !retired.is_empty() {
             tracing::info!(object_count = retired.len(), "deleted retired objects");
         }
-        self.liveness
-            .lock()
-            .await
-            .deleted_objects
-            .extend(retired.iter().map(|(object_id, _)| *object_id));
+        self.liveness.lock().await.deleted_objects.extend(retired);
         Ok(())
     }
 

@@ -83,18 +83,19 @@ impl Maintenance {
         loop {
             self.state.flush_needed.notified().await;
             if self.state.needs_flush() {
-                let outcome = self.flush_index(Vec::new(), self.get_flush_delay()).await;
-                self.state.volume.record_outcome("flush", &outcome);
+                drop(self.run_recorded_flush(self.get_flush_delay()).await);
             }
         }
+    }
+
+    async fn run_recorded_flush(&self, flush_delay: Duration) -> Result<()> {
+        self.state.volume.run_recorded("flush", self.flush_index(Vec::new(), flush_delay)).await
     }
 
     /// Runs only the first step of a round, without delay.
     pub async fn run_flush(&self) -> Result<()> {
         self.state.expedite_edits();
-        let flushed = self.flush_index(Vec::new(), Duration::ZERO).await;
-        self.state.volume.record_outcome("flush", &flushed);
-        flushed
+        self.run_recorded_flush(Duration::ZERO).await
     }
 
     /// Runs each step even if another fails, and returns the first error. A flush waits up to
@@ -108,16 +109,14 @@ impl Maintenance {
         // An early time is safe, but it understates the age of leases by the flush's delay.
         let early_time = flush_delay.is_zero().then(|| volume.store.read_store_time());
         let (flushed, early_time) =
-            join(self.flush_index(Vec::new(), flush_delay), OptionFuture::from(early_time)).await;
-        volume.record_outcome("flush", &flushed);
-        let compacted = self.compact_objects(flush_delay).await;
-        volume.record_outcome("compaction", &compacted);
+            join(self.run_recorded_flush(flush_delay), OptionFuture::from(early_time)).await;
+        let compacted = volume.run_recorded("compaction", self.compact_objects(flush_delay)).await;
         let store_time = match early_time {
             Some(store_time) => store_time,
             None => volume.store.read_store_time().await,
         };
-        let collected = async { self.collect_garbage(&mut round, store_time?).await }.await;
-        volume.record_outcome("collection", &collected);
+        let collect = async { self.collect_garbage(&mut round, store_time?).await };
+        let collected = volume.run_recorded("collection", collect).await;
         flushed.and(compacted).and(collected)
     }
 }

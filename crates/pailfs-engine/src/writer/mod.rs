@@ -36,7 +36,7 @@ pub(crate) use uploader::Uploader;
 pub use uploader::{ChunkSlot, StagedChunk};
 
 use crate::format::{MAX_CHUNK_BYTES, Manifest};
-use crate::lease::Lease;
+use crate::lease::{Lease, LeaseHolder};
 use crate::maintenance::Maintenance;
 use crate::snapshot::VersionPins;
 use crate::{ChunkKey, Epoch, Error, Result, Snapshot, Version, Volume};
@@ -165,7 +165,7 @@ impl Writer {
         let state = Arc::new(WriterState {
             volume: volume.clone(),
             allocator: ObjectAllocator::new(manifest.epoch, manifest.writer_id),
-            lease: Lease::new(volume, &version_pins, Some(manifest.epoch)),
+            lease: Lease::new(volume, &version_pins, LeaseHolder::Writer(manifest.epoch)),
             head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
             version_pins,
             flush_needed: Notify::new(),

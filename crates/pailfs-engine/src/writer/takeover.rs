@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use pailfs_store::{
     Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, Store, StoreError,
 };
@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::format::{Envelope, Manifest, TakeoverNotice, VolumeId, WriterId};
 use crate::keys::{MANIFEST_KEY, TAKEOVER_KEY, is_random_key};
-use crate::{Error, Result, Volume};
+use crate::{Epoch, Error, Result, Volume};
 
 /// The pause that a notice asks for, in multiples of the new writer's last attempt. An attempt
 /// that began before the pause can fail, and the next one must fit in whole.
@@ -30,7 +30,10 @@ pub(super) async fn acquire_epoch(
     check_manifest: impl Fn(&Manifest) -> Result<()>,
 ) -> Result<(Manifest, ETag)> {
     check_manifest(&current)?;
-    volume.store.probe_conditional_writes().await?;
+    let (probed, checked) =
+        join(volume.store.probe_conditional_writes(), volume.check_rollback(&current)).await;
+    probed?;
+    checked?;
 
     let store = volume.get_persistent_store(Priority::Control);
     let writer_id = WriterId(volume.generate_random());
@@ -59,6 +62,9 @@ pub(super) async fn acquire_epoch(
         if competing.find_last_version(writer_id).is_some() {
             // The write landed, its reply was lost, and a newer writer has opened since.
             return Err(Error::Fenced(competing.epoch));
+        }
+        if current.epoch > Epoch(0) {
+            competing.check_descent(current.get_origin())?;
         }
         check_manifest(&competing)?;
         let timeout = volume.options.sync_timeout;

@@ -1,6 +1,7 @@
 //! The immutable files of one snapshot.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_engine::{ChunkKey, Snapshot, Version};
@@ -34,6 +35,11 @@ impl SnapshotDirectory {
         self.snapshot.read().clone().ok_or(Error::SnapshotReleased(self.version))
     }
 
+    /// Returns the time until the snapshot's lease ends unless it is renewed.
+    pub(super) fn get_lease_remaining(&self) -> Option<Duration> {
+        self.snapshot.read().as_ref()?.get_lease_remaining()
+    }
+
     /// Whether `file` is one of DuckDB's write-ahead logs.
     pub fn is_wal(&self, file: &FileRecord) -> bool {
         self.namespace.files.iter().any(|(name, other)| other.id == file.id && is_wal_name(name))
@@ -54,12 +60,14 @@ impl SnapshotDirectory {
         Ok(slice_spans(&spans, &read.await?))
     }
 
-    /// Reads through `candidate` from now on, if it is newer and has the same content.
+    /// Reads through `candidate` from now on, if it has the same content, and a newer manifest
+    /// or a lease that replaces an expired one.
     pub(super) fn rebase(&self, candidate: Snapshot) {
         let manifest = candidate.get_manifest();
         if let Some(snapshot) = &mut *self.snapshot.write()
             && manifest.sync_version == self.version
-            && manifest.version > snapshot.get_manifest().version
+            && (manifest.version > snapshot.get_manifest().version
+                || snapshot.check_lease().is_err() && candidate.check_lease().is_ok())
         {
             *snapshot = candidate;
         }

@@ -5,6 +5,8 @@
 //! - The latest version never decreases.
 //! - A snapshot's files never change. A manifest that only moves chunks gets no snapshot of its
 //!   own; the latest snapshot is rebased on it, which lets the lease advance.
+//! - A snapshot whose lease has ended cannot be opened or read. Only the latest one is readable
+//!   again afterwards, if a poll under a new lease confirms it.
 
 mod directory;
 
@@ -38,13 +40,26 @@ pub struct Freshness {
     pub reachable: bool,
     /// Each snapshot includes every sync that completed more than this many seconds ago.
     pub staleness_seconds: BTreeMap<Version, f64>,
+    /// The time until the lease of the latest snapshot ends, unless it is renewed. At 0, opens and
+    /// reads fail. `None` if no limit applies.
+    pub lease_remaining_seconds: Option<f64>,
+}
+
+/// A snapshot in which a client has an open file.
+#[derive(Debug, Clone, Copy)]
+pub struct OpenSnapshot {
+    /// The version of its sync.
+    pub version: Version,
+    /// The time since it was last confirmed to be the newest.
+    pub age: Duration,
+    /// The time until it is released although it is in use. `None` for the latest snapshot.
+    pub time_until_release: Option<Duration>,
 }
 
 /// The snapshots that one reader process retains.
 pub struct SnapshotSet {
     volume: Arc<Volume>,
-    /// `None` if the set shows one named snapshot, which never becomes stale.
-    reader: Option<Reader>,
+    reader: Reader,
     /// Never empty. The last entry is the latest snapshot.
     retained: Mutex<BTreeMap<Version, Retained>>,
     prefetcher: Arc<Prefetcher>,
@@ -59,6 +74,12 @@ struct Retained {
     last_used_at: Option<Duration>,
 }
 
+impl Retained {
+    fn is_open(&self) -> bool {
+        Arc::strong_count(&self.directory) > 1
+    }
+}
+
 impl SnapshotSet {
     /// Follows the volume's newest version.
     pub async fn open(volume: &Arc<Volume>) -> Result<Arc<Self>> {
@@ -66,8 +87,27 @@ impl SnapshotSet {
         let reader =
             Reader::open_if(volume, |manifest| prefetcher.prefetch_first_manifest(manifest))
                 .await?;
+        Self::start(volume, reader, prefetcher).await
+    }
+
+    /// Shows the named snapshot `name`, and nothing else, even if it is deleted afterwards.
+    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Arc<Self>> {
+        Self::start(volume, Reader::open_named(volume, name).await?, Prefetcher::new(volume)).await
+    }
+
+    async fn start(
+        volume: &Arc<Volume>,
+        reader: Reader,
+        prefetcher: Prefetcher,
+    ) -> Result<Arc<Self>> {
         let head = reader.get_head();
-        let set = Self::new(volume, Some(reader), prefetcher);
+        let set = Arc::new(Self {
+            volume: volume.clone(),
+            reader,
+            retained: Mutex::default(),
+            prefetcher: Arc::new(prefetcher),
+            shutdown: CancellationToken::new().drop_guard(),
+        });
         if let Err(error) = set.adopt_snapshot(head.snapshot, head.confirmed_at) {
             set.close().await;
             return Err(error);
@@ -76,33 +116,13 @@ impl SnapshotSet {
         Ok(set)
     }
 
-    /// Shows the named snapshot `name`, and nothing else.
-    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Arc<Self>> {
-        let set = Self::new(volume, None, Prefetcher::new(volume));
-        set.adopt_snapshot(volume.open_named_snapshot(name).await?, Duration::MAX)?
-            .start_prefetch();
-        Ok(set)
-    }
-
-    fn new(volume: &Arc<Volume>, reader: Option<Reader>, prefetcher: Prefetcher) -> Arc<Self> {
-        let shutdown = CancellationToken::new().drop_guard();
-        Arc::new(Self {
-            volume: volume.clone(),
-            reader,
-            retained: Mutex::default(),
-            prefetcher: Arc::new(prefetcher),
-            shutdown,
-        })
-    }
-
-    /// Returns the engine's reader, unless the set shows a named snapshot.
+    /// Returns the engine's reader. Every set has one.
     pub fn get_reader(&self) -> Option<&Reader> {
-        self.reader.as_ref()
+        Some(&self.reader)
     }
 
     async fn follow_head(set: Weak<Self>) {
-        let Some(mut heads) = set.upgrade().and_then(|set| Some(set.reader.as_ref()?.subscribe()))
-        else {
+        let Some(mut heads) = set.upgrade().map(|set| set.reader.subscribe()) else {
             return;
         };
         while let Some(set) = set.upgrade() {
@@ -111,7 +131,7 @@ impl SnapshotSet {
             set.volume.record_outcome("advance", &outcome);
             set.release_unused_snapshots();
             if let Ok(latest) = outcome
-                && set.reader.as_ref().is_some_and(|reader| !reader.is_idle())
+                && !set.reader.is_idle()
             {
                 latest.start_prefetch();
             }
@@ -159,15 +179,16 @@ impl SnapshotSet {
         let (now, max_age) =
             (self.volume.get_time(), self.volume.get_options().get_lease_validity());
         self.retained.lock().retain(|_, entry| {
-            if Arc::strong_count(&entry.directory) > 1 {
+            if entry.is_open() {
                 entry.last_used_at = Some(now);
             }
             let is_used = entry
                 .last_used_at
                 .is_some_and(|time| now.saturating_sub(time) < RELEASE_GRACE_PERIOD);
+            let is_leased = entry.directory.get_lease_remaining() != Some(Duration::ZERO);
             let is_retained = entry
                 .superseded_at
-                .is_none_or(|time| is_used && now.saturating_sub(time) < max_age);
+                .is_none_or(|time| is_used && is_leased && now.saturating_sub(time) < max_age);
             if !is_retained {
                 entry.directory.release();
             }
@@ -192,10 +213,11 @@ impl SnapshotSet {
         latest.expect("the latest snapshot is never released")
     }
 
-    /// Returns a snapshot within the freshness bound, waiting for a poll if necessary. While the
-    /// store is unreachable, returns the old one.
+    /// Returns a snapshot that is within the freshness bound and has the whole lease duration,
+    /// waiting for a poll if necessary. While the store is unreachable, returns the old one until
+    /// its lease ends.
     pub async fn wait_for_latest(&self) -> Result<Arc<SnapshotDirectory>> {
-        let was_idle = self.reader.as_ref().is_some_and(Reader::record_activity);
+        let was_idle = self.reader.record_activity();
         self.wait_for_snapshot(if was_idle {
             self.volume.get_options().poll_interval
         } else {
@@ -209,10 +231,8 @@ impl SnapshotSet {
         &self,
         max_staleness: Duration,
     ) -> Result<Arc<SnapshotDirectory>> {
-        if let Some(reader) = &self.reader {
-            let head = reader.wait_for_head(max_staleness).await?;
-            self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
-        }
+        let head = self.reader.wait_for_head(max_staleness).await?;
+        self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
         let latest = self.get_latest();
         latest.start_prefetch();
         Ok(latest)
@@ -225,6 +245,7 @@ impl SnapshotSet {
             return Err(Error::NotFound);
         }
         let entry = retained.get_mut(&version).ok_or(Error::SnapshotReleased(version))?;
+        entry.directory.get_snapshot()?.check_lease()?;
         entry.last_used_at = Some(self.volume.get_time());
         Ok(entry.directory.clone())
     }
@@ -241,14 +262,32 @@ impl SnapshotSet {
                 .iter()
                 .map(|(&version, entry)| (version, get_staleness(entry)))
                 .collect(),
+            lease_remaining_seconds: retained
+                .values()
+                .next_back()
+                .and_then(|latest| latest.directory.get_lease_remaining())
+                .map(|remaining| remaining.as_secs_f64()),
         }
+    }
+
+    /// Returns the oldest snapshot that has an open file. Never waits.
+    pub fn find_oldest_open_snapshot(&self) -> Option<OpenSnapshot> {
+        let retained = self.retained.lock();
+        let now = self.volume.get_time();
+        let max_age = self.volume.get_options().get_lease_validity();
+        let entry = retained.values().find(|entry| entry.is_open())?;
+        Some(OpenSnapshot {
+            version: entry.directory.version,
+            age: now.saturating_sub(entry.confirmed_at),
+            time_until_release: entry
+                .superseded_at
+                .map(|time| (time + max_age).saturating_sub(now)),
+        })
     }
 
     /// Stops following the volume, and releases the lease.
     pub async fn close(&self) {
         self.shutdown.token().cancel();
-        if let Some(reader) = &self.reader {
-            reader.close().await;
-        }
+        self.reader.close().await;
     }
 }

@@ -62,7 +62,8 @@ pub(crate) async fn read_snapshot(node: &Node) {
     let existed_throughout = etag.is_some() && etag == get_etag();
     match outcome {
         Ok(()) => world.count_event("named snapshot read"),
-        Err(Error::Engine(InvalidArgument(_) | Corrupt { .. })) if !existed_throughout => {}
+        Err(Error::Engine(InvalidArgument(_))) if !existed_throughout => {}
+        Err(Error::Engine(LeaseExpired)) if node.had_faults() => {}
         Err(error) => check_open_error(node, "reading a named snapshot", volume_existed, &error),
     }
 }

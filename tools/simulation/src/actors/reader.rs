@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pailfs_engine::Error::Corrupt;
+use pailfs_engine::Error::{LeaseExpired, LeaseNotRenewed};
 use pailfs_engine::Version;
 use pailfs_vfs::{Error, SnapshotDirectory, SnapshotSet};
 use parking_lot::Mutex;
@@ -48,6 +48,9 @@ async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: 
                 check_freshness(node, version, arrived_at);
                 let limit = random.choose_value(&[0, 0, 1, 1, 6]) * lease_duration / 4;
                 hold_snapshot(node, snapshots, directory, random.generate_duration(limit)).await;
+            }
+            Err(Error::Engine(LeaseExpired | LeaseNotRenewed(_))) if node.had_faults() => {
+                world.count_event("snapshot refused without a lease");
             }
             Err(error) => check_transient_error(node, "wait_for_latest", &error),
         }
@@ -103,7 +106,7 @@ async fn hold_snapshot(
         let is_protected = world.checker.lock().is_protected(&held, world.get_time());
         match outcome {
             Ok(()) => world.count_event("snapshot read"),
-            Err(Error::Engine(Corrupt { .. }) | Error::SnapshotReleased(_)) if !is_protected => {
+            Err(Error::Engine(LeaseExpired) | Error::SnapshotReleased(_)) if !is_protected => {
                 world.count_event("failed read of an expired snapshot");
             }
             Err(error) => check_transient_error(node, "reading a leased snapshot", &error),

@@ -1,0 +1,93 @@
+//! A machine is suspended for longer than its lease. Its clock advances, and its timers do not.
+
+mod common;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use common::MemoryBackend;
+use futures::future::{BoxFuture, join};
+use pailfs_engine::{Error, Options, Volume, Writer};
+use pailfs_store::{
+    Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, Store, SystemPlatform,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const SUSPENSION_DURATION: Duration = Duration::from_secs(41 * 60);
+
+/// The clock of the suspended machine, and its connection to the store.
+struct Machine {
+    backend: Arc<MemoryBackend>,
+    started_at: Instant,
+    suspended_duration: Mutex<Duration>,
+    snapshot_get_delay: Duration,
+}
+
+impl Platform for Machine {
+    fn get_time(&self) -> Duration {
+        self.started_at.elapsed() + *self.suspended_duration.lock()
+    }
+
+    fn generate_random(&self) -> u64 {
+        SystemPlatform::default().generate_random()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+#[async_trait]
+impl Backend for Machine {
+    async fn get(&self, key: &str, range: Option<Range<u64>>, _: Option<&ETag>) -> Result<Object> {
+        if key.starts_with("snapshots/") {
+            sleep(self.snapshot_get_delay).await;
+        }
+        self.backend.get(key, range, None).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        self.backend.put(key, body, condition).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.backend.delete(keys).await
+    }
+
+    async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
+        self.backend.list(prefix, cursor).await
+    }
+}
+
+/// The check of the name returns after the reader has a new lease, and before a poll under it.
+#[tokio::test(start_paused = true)]
+async fn snapshot_creation_does_not_pair_an_old_manifest_with_a_new_lease() {
+    let backend = Arc::<MemoryBackend>::default();
+    drop(Writer::open(&backend.connect_with_options(Options::default())).await.unwrap());
+    let machine = Arc::new(Machine {
+        backend: backend.clone(),
+        started_at: Instant::now(),
+        suspended_duration: Mutex::default(),
+        snapshot_get_delay: Duration::from_millis(1500),
+    });
+    let store = Store::new(machine.clone(), machine.clone());
+    let volume = Volume::new(store, Options::default(), None, "host".into());
+    let count_leases =
+        || backend.objects.lock().keys().filter(|k| k.starts_with("leases/")).count();
+    let suspend = async {
+        sleep(Duration::from_millis(100)).await;
+        let previous_count = count_leases();
+        *machine.suspended_duration.lock() = SUSPENSION_DURATION;
+        // The poll at 1 s is answered at 1.8 s and takes a lease. The next is answered at 2.6 s.
+        *backend.get_delay.lock() = Duration::from_millis(800);
+        sleep(Duration::from_millis(2000)).await;
+        assert_eq!(count_leases(), previous_count + 1, "the reader has taken a new lease");
+    };
+    let name = "daily".parse().unwrap();
+    let (created, ()) = join(volume.create_named_snapshot(&name), suspend).await;
+    assert!(matches!(created, Err(Error::LeaseExpired)), "{created:?}");
+}
