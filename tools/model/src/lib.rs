@@ -5,7 +5,8 @@
 //! | [`commit`] | Manifests form one chain; an old writer cannot extend it | Atomic conditional PUT |
 //! | [`flush`] | A liveness record covers every version that references its object | `commit` |
 //! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush` |
-//! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | The other three |
+//! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | The first three |
+//! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
@@ -14,6 +15,7 @@
 pub mod commit;
 pub mod flush;
 pub mod lease;
+pub mod rollback;
 pub mod sweep;
 
 use std::fmt::Debug;

@@ -99,8 +99,25 @@ mod sweep {
     }
 }
 
+mod rollback {
+    use pailfs_model::rollback::*;
+
+    use super::*;
+
+    const MODEL: RollbackModel = RollbackModel { manifest_count: 6, mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { RollbackModel;
+        detects_unchecked_sweep: MODEL, SweepNotChecked => NAMED_SNAPSHOT_IS_INTACT;
+        detects_versions_that_caught_up: MODEL, OnlyVersionsCompared => NAMED_SNAPSHOT_IS_INTACT;
+        detects_ignored_leases: MODEL, LeasesIgnored => ROLLED_BACK_MANIFEST_IS_NOT_EXTENDED;
+        detects_skipped_second_read: MODEL, SecondReadSkipped => REFUSAL_FOLLOWS_A_ROLLBACK;
+    }
+}
+
 mod lease {
-    use pailfs_model::lease::Read::{Leases, Manifest, Snapshots, Time};
+    use pailfs_model::lease::Read::{Leases, Manifest, NewLeases, Snapshots, Time};
     use pailfs_model::lease::*;
 
     use super::*;
@@ -114,6 +131,9 @@ mod lease {
     };
     const WRITER: LeaseModel = LeaseModel { role: Role::Writer, ..READER };
     const CREATOR: LeaseModel = LeaseModel { role: Role::SnapshotCreator, ..READER };
+    /// The third version shows that the lease protects no later one.
+    const NAMED_READER: LeaseModel =
+        LeaseModel { role: Role::NamedSnapshotReader, version_count: 3, ..READER };
     /// No lease lapses here. The `large` example combines both.
     const NAME_REUSE: LeaseModel =
         LeaseModel { role: Role::RetryingSnapshotCreator, max_time: 0, ..READER };
@@ -122,6 +142,7 @@ mod lease {
         reader_satisfies_properties: READER;
         writer_satisfies_properties: WRITER;
         snapshot_creator_satisfies_properties: CREATOR;
+        named_snapshot_reader_satisfies_properties: NAMED_READER;
         name_reuse_satisfies_properties: NAME_REUSE;
     }
 
@@ -133,6 +154,12 @@ mod lease {
         detects_exposure_after_lapse: READER, ExposedAfterLapse => LEASED_VERSION_IS_INTACT;
         detects_newest_version_renewal: READER, NewestVersionRenewed => LEASED_VERSION_IS_INTACT;
         detects_ignored_writer_lease: WRITER, CurrentWriterLeaseIgnored => LEASED_VERSION_IS_INTACT;
+        detects_hand_out_under_expiring_lease:
+            READER, RemainingDurationNotChecked => HANDED_OUT_VERSION_HAS_FULL_DURATION;
+        detects_skipped_second_read_of_snapshot:
+            NAMED_READER, SecondReadSkipped => LEASED_VERSION_IS_INTACT;
+        detects_old_manifest_under_new_lease:
+            CREATOR, NewestLeaseChecked => CONFIRMED_SNAPSHOT_IS_INTACT;
         detects_unchecked_snapshot_lease:
             CREATOR, SnapshotLeaseNotChecked => CONFIRMED_SNAPSHOT_IS_INTACT;
         detects_ignored_snapshots: CREATOR, SnapshotsIgnored => CONFIRMED_SNAPSHOT_IS_INTACT;
@@ -148,24 +175,30 @@ mod lease {
 
     #[test]
     fn detects_store_time_after_leases() {
-        let collector_order = [Manifest, Leases, Time, Snapshots];
+        let collector_order = &[Manifest, Leases, Time, Snapshots, NewLeases];
         assert_violated(LeaseModel { collector_order, ..READER }, LEASED_VERSION_IS_INTACT);
     }
 
     #[test]
     fn detects_leases_before_manifest() {
-        let collector_order = [Time, Leases, Manifest, Snapshots];
+        let collector_order = &[Time, Leases, Manifest, Snapshots];
         assert_violated(LeaseModel { collector_order, ..READER }, LEASED_VERSION_IS_INTACT);
+    }
+
+    #[test]
+    fn detects_skipped_second_listing_of_leases() {
+        let collector_order = &[Time, Manifest, Leases, Snapshots];
+        assert_violated(LeaseModel { collector_order, ..NAMED_READER }, LEASED_VERSION_IS_INTACT);
     }
 
     #[test]
     fn every_wrong_collector_order_damages_a_named_snapshot() {
         for collector_order in [
-            [Time, Manifest, Snapshots, Leases],
-            [Time, Leases, Manifest, Snapshots],
-            [Time, Leases, Snapshots, Manifest],
-            [Time, Snapshots, Manifest, Leases],
-            [Time, Snapshots, Leases, Manifest],
+            &[Time, Manifest, Snapshots, Leases, NewLeases],
+            &[Time, Leases, Manifest, Snapshots, NewLeases],
+            &[Time, Leases, Snapshots, Manifest, NewLeases],
+            &[Time, Snapshots, Manifest, Leases, NewLeases],
+            &[Time, Snapshots, Leases, Manifest, NewLeases],
         ] {
             let model = LeaseModel { collector_order, ..CREATOR };
             assert_violated(model, CONFIRMED_SNAPSHOT_IS_INTACT);

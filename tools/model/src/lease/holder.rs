@@ -2,15 +2,15 @@
 
 use super::snapshot::{Content, ETag};
 use super::{
-    EXPIRY_TICKS, LEASE_ID_COUNT, LeaseModel, MAX_VERSION_COUNT, Mutation, Network, Role, Store,
-    VALIDITY_TICKS,
+    DURATION_TICKS, EXPIRY_TICKS, LEASE_ID_COUNT, LeaseModel, MAX_VERSION_COUNT, Mutation, Network,
+    Role, Store, VALIDITY_TICKS,
 };
 use crate::{Mask, collect_mask, has_index, require, to_mask};
 
 /// One atomic step of the holder.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum HolderAction {
-    /// Reads the manifest, before the lease is written or as a poll.
+    /// Reads the manifest or the named snapshot, before the lease is written or as a poll.
     ReadManifest,
     /// Sends the first PUT of a lease id, or a renewal.
     SendLease,
@@ -20,10 +20,14 @@ pub enum HolderAction {
     AbandonRenewal,
     /// Receives the polled manifest and exposes it.
     Expose,
+    /// Gives the newest exposed version to a client.
+    HandOut,
     /// Releases the oldest of several exposed versions.
     ReleaseOldest,
     /// Abandons a lapsed lease and starts again under a new id.
     Restart,
+    /// Reads the record of the name, concurrently with the reads of the manifest.
+    CheckName,
     /// Sends the named snapshot as pending.
     SendSnapshot,
     /// Learns that it is stored, checks the lease, releases it, and sends a confirmation or a
@@ -67,8 +71,12 @@ pub(super) struct Holder {
     pub(super) exposed: Mask,
     /// The time before which each version must stay intact. Only the properties read it.
     protected_until: [u8; MAX_VERSION_COUNT],
-    /// The record that `snapshot create` read before it took its lease.
-    name_etag: ETag,
+    /// The time before which the lease of a version that was handed out must be valid.
+    promised_until: u8,
+    /// The record that `snapshot create` found under its name.
+    name_etag: Option<ETag>,
+    /// The version that `snapshot create` stores, and the lease id that it checks afterwards.
+    head: Option<(u8, u8)>,
     /// The record of the last `snapshot create` that succeeded.
     pub(super) acknowledged_etag: ETag,
 }
@@ -80,6 +88,11 @@ impl Holder {
         collect_mask(protected.map(|entry| entry.0))
     }
 
+    /// Whether a client that was given a version within the lease duration can still read it.
+    pub(super) fn is_promise_kept(&self, store: &Store) -> bool {
+        store.time >= self.promised_until || self.is_valid(store)
+    }
+
     /// Stops the holder and ends its protection: a writer's lease ends with its epoch.
     pub(super) fn end_epoch(&mut self) {
         *self = Self { phase: Phase::Done, ..Self::default() };
@@ -88,12 +101,17 @@ impl Holder {
     pub(super) fn list_actions(&self, model: &LeaseModel) -> &'static [HolderAction] {
         use HolderAction::*;
         match self.phase {
-            Phase::Starting => &[ReadManifest],
-            Phase::Acquiring(_) => &[SendLease],
-            Phase::Writing { .. } => &[ConfirmLease, AbandonRenewal, Restart],
-            Phase::Active if model.creates_snapshot() && self.exposed != 0 => &[SendSnapshot],
-            Phase::Active => &[ReadManifest, SendLease, ReleaseOldest, Restart],
-            Phase::Polling(_) => &[Expose, Restart],
+            Phase::Starting => &[ReadManifest, CheckName],
+            Phase::Acquiring(_) => &[SendLease, CheckName],
+            Phase::Writing { .. } => &[ConfirmLease, AbandonRenewal, Restart, CheckName],
+            // The reader of `snapshot create` keeps running until the check of the name returns.
+            Phase::Active if model.creates_snapshot() && self.exposed != 0 => {
+                &[SendSnapshot, Restart, CheckName]
+            }
+            Phase::Active => {
+                &[ReadManifest, SendLease, HandOut, ReleaseOldest, Restart, CheckName, SendSnapshot]
+            }
+            Phase::Polling(_) => &[Expose, Restart, CheckName],
             Phase::WritingSnapshot { .. } => &[ConfirmSnapshot, RetrySnapshot],
             Phase::ConfirmingSnapshot => &[AcknowledgeSnapshot, RetrySnapshot],
             Phase::Done => &[RetrySnapshot],
@@ -116,6 +134,34 @@ impl Holder {
 
     fn is_valid(&self, store: &Store) -> bool {
         self.renewed_at.is_some_and(|renewed_at| store.time < renewed_at + VALIDITY_TICKS)
+    }
+
+    /// Returns the version that a read of the manifest or of the named snapshot yields.
+    fn read_version(&self, model: &LeaseModel, store: &Store) -> Option<u8> {
+        if model.role != Role::NamedSnapshotReader {
+            return Some(store.version);
+        }
+        // A version that the current lease covers outlives its named snapshot.
+        self.get_oldest_version().or(store.snapshot.get_confirmed_version())
+    }
+
+    fn hand_out(&mut self, model: &LeaseModel, store: &Store) -> Option<Phase> {
+        require(model.role == Role::Reader && self.exposed != 0 && self.is_valid(store))?;
+        self.promised_until = store.time + DURATION_TICKS;
+        let has_full_duration = self.promised_until <= self.renewed_at? + VALIDITY_TICKS;
+        require(has_full_duration || model.has_mutation(Mutation::RemainingDurationNotChecked))?;
+        Some(Phase::Active)
+    }
+
+    fn send_snapshot(&mut self, model: &LeaseModel, store: &mut Store) -> Option<Phase> {
+        let (version, _) = self.head?;
+        if model.has_mutation(Mutation::NewestLeaseChecked) {
+            self.head = Some((version, self.lease_id));
+        }
+        let skips_pending = model.has_mutation(Mutation::PendingStateSkipped);
+        let content = if skips_pending { Content::Confirmed } else { Content::Pending };
+        store.snapshot.send_put(self.get_pending_nonce(), self.name_etag?, content(version));
+        Some(Phase::WritingSnapshot { version, is_applied: false })
     }
 
     fn get_oldest_version(&self) -> Option<u8> {
@@ -182,8 +228,8 @@ impl Holder {
         let nonce = self.get_pending_nonce();
         network.lease_deletes[usize::from(self.lease_id)] = true;
         self.protected_until = Default::default();
-        let is_protected =
-            self.is_valid(store) || model.has_mutation(Mutation::SnapshotLeaseNotChecked);
+        let is_protected = self.is_valid(store) && self.head == Some((version, self.lease_id))
+            || model.has_mutation(Mutation::SnapshotLeaseNotChecked);
         let content = if is_protected { Content::Confirmed(version) } else { Content::Deleted };
         store.snapshot.send_put(nonce + 1, Some(nonce), content);
         Phase::ConfirmingSnapshot
@@ -193,7 +239,7 @@ impl Holder {
     fn retry_snapshot(&mut self, model: &LeaseModel, store: &Store) -> Option<Phase> {
         require(model.role == Role::RetryingSnapshotCreator)?;
         require(store.snapshot.get_confirmed_version().is_none())?;
-        self.name_etag = store.snapshot.etag;
+        (self.name_etag, self.head) = (None, None);
         self.restart_lease(model)
     }
 
@@ -205,8 +251,17 @@ impl Holder {
         action: HolderAction,
     ) -> Option<()> {
         self.phase = match (action, self.phase) {
-            (HolderAction::ReadManifest, Phase::Starting) => Phase::Acquiring(store.version),
-            (HolderAction::ReadManifest, _) => Phase::Polling(store.version),
+            (HolderAction::ReadManifest, Phase::Starting) => {
+                Phase::Acquiring(self.read_version(model, store)?)
+            }
+            (HolderAction::ReadManifest, _) => Phase::Polling(self.read_version(model, store)?),
+            (HolderAction::HandOut, _) => self.hand_out(model, store)?,
+            (HolderAction::CheckName, phase) => {
+                require(model.creates_snapshot() && self.name_etag.is_none())?;
+                require(store.snapshot.get_confirmed_version().is_none())?;
+                self.name_etag = Some(store.snapshot.etag);
+                phase
+            }
             (HolderAction::SendLease, phase) => {
                 let version = match phase {
                     Phase::Acquiring(version) => version,
@@ -220,6 +275,7 @@ impl Holder {
             (HolderAction::Expose, Phase::Polling(version)) => {
                 require(self.is_valid(store) || model.has_mutation(Mutation::ExposedAfterLapse))?;
                 self.exposed |= to_mask(version);
+                self.head = model.creates_snapshot().then_some((version, self.lease_id));
                 self.protect_exposed(store)?;
                 Phase::Active
             }
@@ -234,13 +290,7 @@ impl Holder {
                 require(!self.is_valid(store))?;
                 self.restart_lease(model)?
             }
-            (HolderAction::SendSnapshot, _) => {
-                let version = self.get_oldest_version()?;
-                let skips_pending = model.has_mutation(Mutation::PendingStateSkipped);
-                let content = if skips_pending { Content::Confirmed } else { Content::Pending };
-                store.snapshot.send_put(self.get_pending_nonce(), self.name_etag, content(version));
-                Phase::WritingSnapshot { version, is_applied: false }
-            }
+            (HolderAction::SendSnapshot, _) => self.send_snapshot(model, store)?,
             (
                 HolderAction::ConfirmSnapshot,
                 Phase::WritingSnapshot { version, is_applied: true },

@@ -20,6 +20,8 @@ use crate::{Mask, has_index, require};
 
 /// An exposed version is intact when exposed, and until its lease expires or it is released.
 pub const LEASED_VERSION_IS_INTACT: &str = "a leased version is intact";
+/// A version that is handed out can be read for the whole lease duration.
+pub const HANDED_OUT_VERSION_HAS_FULL_DURATION: &str = "a handed-out version has the full duration";
 /// No object of a confirmed named snapshot is deleted, even if its creator has crashed.
 pub const CONFIRMED_SNAPSHOT_IS_INTACT: &str = "a confirmed named snapshot is intact";
 /// An acknowledged named snapshot stays in the store, until `snapshot delete` has read it.
@@ -27,6 +29,8 @@ pub const ACKNOWLEDGED_SNAPSHOT_EXISTS: &str = "an acknowledged named snapshot e
 
 const MAX_VERSION_COUNT: usize = 4;
 const LEASE_ID_COUNT: usize = 2;
+/// Ticks for which a version that is handed out must stay readable.
+const DURATION_TICKS: u8 = 2;
 /// Ticks after a renewal was sent during which the holder uses its lease.
 const VALIDITY_TICKS: u8 = 2;
 /// Ticks after a lease was stored at which the collector ignores and deletes it.
@@ -47,6 +51,10 @@ pub enum Mutation {
     ExposedAfterLapse,
     /// A renewal names the holder's newest version instead of its oldest.
     NewestVersionRenewed,
+    /// The holder hands out a version under any valid lease, however soon it ends.
+    RemainingDurationNotChecked,
+    /// `snapshot create` checks its newest lease, and not the one that covered its manifest.
+    NewestLeaseChecked,
     /// `snapshot create` succeeds without checking its lease after the PUT.
     SnapshotLeaseNotChecked,
     /// The collector ignores named snapshots.
@@ -72,6 +80,8 @@ pub enum Role {
     Reader,
     /// A writer mount, whose lease ends with its epoch.
     Writer,
+    /// A reader of a named snapshot, and one `snapshot delete`.
+    NamedSnapshotReader,
     /// One `snapshot create`.
     SnapshotCreator,
     /// Two runs of `snapshot create` with one name, and one `snapshot delete`.
@@ -88,7 +98,7 @@ pub struct LeaseModel {
     /// The last tick of the store's clock.
     pub max_time: u8,
     /// The order of the collector's reads.
-    pub collector_order: [Read; 4],
+    pub collector_order: &'static [Read],
     /// The broken variant, or `None` for the correct protocol.
     pub mutation: Option<Mutation>,
 }
@@ -192,7 +202,10 @@ impl LeaseModel {
                 holder.observe_snapshot_put(nonce);
             }
             Action::SendSnapshotDelete => {
-                require(self.role == Role::RetryingSnapshotCreator)?;
+                require(matches!(
+                    self.role,
+                    Role::RetryingSnapshotCreator | Role::NamedSnapshotReader
+                ))?;
                 store.snapshot.send_delete()?;
             }
             Action::Holder(action) => holder.apply_action(self, store, network, action)?,
@@ -232,6 +245,16 @@ impl LeaseModel {
                 },
             ));
         }
+        if self.role == Role::NamedSnapshotReader {
+            properties.push(Property::sometimes(
+                "only the lease protects a deleted named snapshot",
+                |_, State { store, holder, .. }: &State| {
+                    store.snapshot.content == Content::Deleted
+                        && has_index(holder.get_protected(store), 0)
+                        && has_index(store.deleted_objects, 1)
+                },
+            ));
+        }
         if self.creates_snapshot() {
             properties.push(Property::sometimes(
                 "only the named snapshot protects a retired object",
@@ -265,7 +288,11 @@ impl Model for LeaseModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        let mut state = State::default();
+        if self.role == Role::NamedSnapshotReader {
+            state.store.snapshot = NamedSnapshot::create_confirmed();
+        }
+        vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -299,6 +326,9 @@ impl Model for LeaseModel {
         properties.extend([
             Property::always(LEASED_VERSION_IS_INTACT, |_, state: &State| {
                 state.holder.get_protected(&state.store) & state.store.deleted_objects == 0
+            }),
+            Property::always(HANDED_OUT_VERSION_HAS_FULL_DURATION, |_, state: &State| {
+                state.holder.is_promise_kept(&state.store)
             }),
             Property::always(CONFIRMED_SNAPSHOT_IS_INTACT, |_, State { store, .. }: &State| {
                 !matches!(store.snapshot.content, Content::Confirmed(version) if has_index(store.deleted_objects, version))

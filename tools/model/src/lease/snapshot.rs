@@ -31,6 +31,11 @@ pub(super) struct NamedSnapshot {
 }
 
 impl NamedSnapshot {
+    /// Returns a snapshot of version 0 whose creation has ended.
+    pub(super) fn create_confirmed() -> Self {
+        Self { etag: Some(1), content: Content::Confirmed(0), ..Self::default() }
+    }
+
     pub(super) fn get_confirmed_version(&self) -> Option<u8> {
         if let Content::Confirmed(version) = self.content { Some(version) } else { None }
     }
