@@ -1,8 +1,10 @@
-"""Settings for every test: an isolated environment, and no skips in CI."""
+"""Settings for every test: an isolated environment, required programs, and no skips in CI."""
 
 import os
 
 import pytest
+
+from testkit.programs import is_installed
 
 # A failed assertion in a support module shows its operands, as one in a test does.
 pytest.register_assert_rewrite("faults")
@@ -26,6 +28,19 @@ def isolate_environment(monkeypatch, tmp_path):
     }
     for name, value in environment.items():
         monkeypatch.setenv(name, value)
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "requires(*programs): skips unless they are installed")
+
+
+def pytest_runtest_setup(item):
+    programs = [program for marker in item.iter_markers("requires") for program in marker.args]
+    if os.environ.get("PAILFS_TEST_STORE") == "minio":
+        programs.append("minio")
+    for program in programs:
+        if not is_installed(program):
+            pytest.skip(f"{item.nodeid} requires {program}, which is not installed")
 
 
 @pytest.hookimpl(wrapper=True)

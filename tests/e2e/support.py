@@ -14,12 +14,15 @@ FRESHNESS_BOUND_SECONDS = 15
 
 
 def wait_until(condition, timeout=60.0):
-    """Returns the first true result of `condition`, or fails after `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"the condition was still false after {timeout} s"
+    """Returns the first true result of `condition`. Fails unless it comes within `timeout` s."""
+    started_at = time.monotonic()
+    while True:
+        result = condition()
+        elapsed = time.monotonic() - started_at
+        assert elapsed < timeout, f"condition returned {result!r} after {elapsed:.1f} s, {timeout=}"
+        if result:
+            return result
         time.sleep(0.05)
-    return result
 
 
 def count_rows(connection, table="items", **requirements):

@@ -5,7 +5,6 @@ import multiprocessing
 import os
 import pickle
 import shlex
-import shutil
 import socket
 import subprocess
 import sys
@@ -28,7 +27,7 @@ def terminate_cleanly(process, mountpoint):
     assert not is_mounted(mountpoint)
 
 
-@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+@pytest.mark.requires("systemd-analyze")
 def test_systemd_accepts_the_unit(tmp_path):
     path = tmp_path / "pailfs@shipments.service"
     path.write_text(UNIT_PATH.read_text().replace(INSTALLED_BINARY, str(get_pailfs_binary())))

@@ -43,7 +43,7 @@ def test_dataframes(url):
 
 
 @pytest.mark.packaging
-@pytest.mark.skipif(not shutil.which("npm"), reason="npm is not installed")
+@pytest.mark.requires("npm")
 def test_node_reader_follows_the_writer(shipments_writer, start_mount, cleanup, tmp_path):
     directory = shutil.copytree(EXAMPLES / "node", tmp_path / "node")
     run_program("npm", "install", "--no-audit", "--no-fund", cwd=directory)

@@ -83,5 +83,6 @@ def test_wait_for_a_checkpoint_holds_no_slot(writer, open_reader, monkeypatch, t
     time.sleep(1)
     with lock_path(tmp_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
         assert count_rows(reader) == 1
-    writer.execute("CHECKPOINT")
-    wait_until(lambda: count_rows(reader) == 2)
+    # The insert publishes the removal of the WAL, and starts one that is smaller than the reader's.
+    writer.execute("CHECKPOINT; INSERT INTO items VALUES (2)")
+    wait_until(lambda: count_rows(reader) == 3)

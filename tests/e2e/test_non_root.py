@@ -12,7 +12,10 @@ from e2e.commands import export_files
 from e2e.support import count_rows, wait_until
 from testkit.mount import REPOSITORY_ROOT, get_pailfs_binary
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the user id")
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the user id"),
+    pytest.mark.requires("fusermount3"),
+]
 
 OWNER_UID, OTHER_UID = 65534, 1
 MOUNTPOINT = "/mnt/home/volume"

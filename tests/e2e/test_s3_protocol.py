@@ -3,13 +3,13 @@
 import hashlib
 import os
 import re
-from pathlib import Path
 
 import pytest
 
 from e2e.support import wait_until, write_file
 from testkit.aws_mocks import MockServer, build_s3_error, forward_request
 from testkit.mount import Mount, run_pailfs
+from testkit.programs import build_clock_environment
 from testkit.store import Store
 
 
@@ -33,10 +33,10 @@ def start_writer(url, cleanup, tmp_path):
     return start
 
 
-@pytest.mark.parametrize("offset", ["+5h", "-5h"])
-def test_machine_clock_is_hours_from_the_store_clock(proxy, start_writer, offset):
-    [library_path] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-    mount = start_writer(LD_PRELOAD=str(library_path), FAKETIME=offset, DONT_FAKE_MONOTONIC="1")
+@pytest.mark.requires("faketime")
+@pytest.mark.parametrize("offset_hours", [5, -5])
+def test_machine_clock_is_hours_from_the_store_clock(proxy, start_writer, offset_hours):
+    mount = start_writer(**build_clock_environment(offset_hours))
     write_file(mount.latest / "file", b"content")
     first_hour, last_hour = (proxy.requests[i].headers["x-amz-date"][:11] for i in (0, -1))
     assert first_hour != last_hour

@@ -2,25 +2,16 @@
 
 import time
 from datetime import datetime
-from pathlib import Path
 
 import pytest
 
 from faults.held_snapshot import HeldSnapshot
 from testkit.mount import run_pailfs
+from testkit.programs import build_clock_environment
+
+pytestmark = pytest.mark.requires("faketime")
 
 HOUR_SECONDS = 3600
-
-
-def build_clock_environment(offset_hours):
-    libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    if not libraries:
-        pytest.skip("needs the Debian package libfaketime")
-    return {
-        "LD_PRELOAD": str(libraries[0]),
-        "FAKETIME": f"{offset_hours:+}h",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
 
 
 def start_skewed_mount(cluster, name, offset_hours, **options):

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from testkit.mount import REPOSITORY_ROOT
+from testkit.programs import get_minio_binary
 
 ACCESS_KEY = "emulator"
 SECRET_KEY = "emulator-secret"
@@ -23,8 +24,7 @@ _MINIO_START_TIMEOUT = 60.0
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def _find_binary(variable: str, default: str, install_command: str) -> Path:
-    path = Path(os.environ.get(variable, REPOSITORY_ROOT / default))
+def _check_binary(path: Path, variable: str, install_command: str) -> Path:
     if not path.is_file():
         raise FileNotFoundError(f"{path} does not exist: run `{install_command}` or set {variable}")
     return path
@@ -38,9 +38,9 @@ def stop_process(process: subprocess.Popen[bytes]) -> None:
 
 def start_emulator(arguments: Sequence[str]) -> tuple[subprocess.Popen[bytes], str]:
     """Starts `pailfs-emulator` and returns the process and its endpoint."""
-    binary = _find_binary(
+    binary = _check_binary(
+        Path(os.environ.get("PAILFS_EMULATOR", REPOSITORY_ROOT / "target/release/pailfs-emulator")),
         "PAILFS_EMULATOR",
-        "target/release/pailfs-emulator",
         "cargo build --release -p pailfs-emulator",
     )
     environment = os.environ | {
@@ -68,10 +68,8 @@ def start_emulator(arguments: Sequence[str]) -> tuple[subprocess.Popen[bytes], s
 
 def start_minio(directory: Path) -> tuple[subprocess.Popen[bytes], str]:
     """Starts MinIO on loopback with its state in `directory`; returns the process and endpoint."""
-    binary = _find_binary(
-        "PAILFS_MINIO",
-        ".tools/minio/bin/minio",
-        "micromamba create -y -p .tools/minio -c conda-forge minio-server",
+    binary = _check_binary(
+        get_minio_binary(), "PAILFS_MINIO", "PAILFS_TEST_STORE=minio scripts/install-programs"
     )
     # MinIO binds with SO_REUSEPORT, so two instances that were given one free port would share it.
     host = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"

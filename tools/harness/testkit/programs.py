@@ -1,0 +1,35 @@
+"""Finds the programs that `scripts/install-programs` installs."""
+
+import os
+import shutil
+from pathlib import Path
+
+from testkit.mount import REPOSITORY_ROOT
+
+
+def get_minio_binary() -> Path:
+    """Returns `$PAILFS_MINIO`, or the path at which this checkout installs MinIO."""
+    return Path(os.environ.get("PAILFS_MINIO", REPOSITORY_ROOT / ".tools/minio/bin/minio"))
+
+
+def is_installed(program: str) -> bool:
+    """Returns whether the tests can run `program`."""
+    if program == "faketime":
+        return _find_faketime_library() is not None
+    return shutil.which(get_minio_binary() if program == "minio" else program) is not None
+
+
+def build_clock_environment(offset_hours: int) -> dict[str, str]:
+    """Returns the variables that shift a process's wall clock, but not its monotonic clocks."""
+    library_path = _find_faketime_library()
+    if library_path is None:
+        raise FileNotFoundError("libfaketime is not installed: run scripts/install-programs")
+    return {
+        "LD_PRELOAD": str(library_path),
+        "FAKETIME": f"{offset_hours:+}h",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    }
+
+
+def _find_faketime_library() -> Path | None:
+    return next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
