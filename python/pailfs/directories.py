@@ -1,12 +1,15 @@
 """Private directories, and temporary ones that are removed even after their owner was killed."""
 
+import errno
 import fcntl
 import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeAlias
 
 from .errors import MountError
 from .forking import FORK_LOCK, register_finalizer, register_for_fork
@@ -24,6 +27,32 @@ def is_private(path: Path) -> bool:
     """Returns whether `path` belongs to this user and no other user has access to it."""
     status = path.lstat()
     return status.st_uid == os.geteuid() and status.st_mode & 0o077 == 0
+
+
+def is_disk_full(error: BaseException) -> bool:
+    """Returns whether `error`, or its cause, is a lack of disk space or quota."""
+    return getattr(error.__cause__ or error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
+
+
+def find_runtime_directory(cache_directory: Path) -> Path:
+    """Returns this user's private directory for mountpoints, and creates it if it is absent.
+
+    A recursive delete of a writer's mountpoint deletes the volume's files. The directory is
+    therefore outside the temporary directory and `cache_directory`, which users clean.
+    """
+    excluded = [Path(os.environ.get("TMPDIR") or "/tmp").resolve(), cache_directory]
+    candidates = [os.environ.get("XDG_RUNTIME_DIR"), "/run", "/dev/shm", "/var/tmp"]
+    prefix = f"pailfs-{os.geteuid()}-mounts-"
+    for parent in (Path(candidate).resolve() for candidate in candidates if candidate):
+        if not any(map(parent.is_relative_to, excluded)):
+            with suppress(OSError):
+                # The name is random, since another user can create any predictable one first.
+                existing = sorted(filter(is_private, parent.glob(prefix + "*")))
+                return Path(existing[0] if existing else tempfile.mkdtemp("", prefix, parent))
+    raise MountError(
+        "no directory for mountpoints: set XDG_RUNTIME_DIR to a writable directory "
+        "outside TMPDIR and cache_directory"
+    )
 
 
 class _FileLock:
@@ -88,3 +117,14 @@ class TemporaryDirectory:
         self.release = register_finalizer(self, release)
         for sibling in siblings:
             remove_if_unlocked(sibling)
+
+
+class DeferredDirectory:
+    """An unused path in `parent`, for a directory that DuckDB creates when it first spills."""
+
+    def __init__(self, parent: Path) -> None:
+        self.path = parent / f"duckdb-spill-{os.urandom(8).hex()}"
+        self.release = register_finalizer(self, partial(shutil.rmtree, self.path, True))
+
+
+SpillDirectory: TypeAlias = TemporaryDirectory | DeferredDirectory

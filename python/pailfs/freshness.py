@@ -56,6 +56,11 @@ class Request:
                     f"and {cause}"
                 )
             return False
+        if is_outage and self.arrived_at >= snapshot.lease_ends_at:
+            raise StaleSnapshotError(
+                f"the bucket is unreachable, and the lease of version {snapshot.version} has "
+                f"ended: its staleness is {staleness:.1f} s"
+            )
         if staleness > self.max_staleness:
             if is_outage:
                 raise StaleSnapshotError(

@@ -9,7 +9,7 @@ from typing import Any
 
 import duckdb
 
-from .directories import TemporaryDirectory
+from .directories import SpillDirectory
 from .forking import leak_object, register_finalizer, register_for_fork
 from .mount import Mount
 
@@ -27,7 +27,7 @@ class Instance:
         self,
         root: duckdb.DuckDBPyConnection,
         mount: Mount,
-        spill_directory: TemporaryDirectory,
+        spill_directory: SpillDirectory,
         on_unused: Callable[[], None],
         session_statement: str | None = None,
     ) -> None:

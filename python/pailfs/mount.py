@@ -1,18 +1,17 @@
 """Starts, shares and releases `pailfs mount` processes.
 
 Every mount has a mountpoint of its own that is never reused, so a mount that is exiting or dead
-cannot be confused with its replacement. Mountpoints are outside the cache directory, where
-`rm -r` would delete the database through a writer mount.
+cannot be confused with its replacement.
 """
 
 import errno
+import itertools
 import json
 import logging
 import os
 import shutil
 import subprocess
 import sysconfig
-import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -20,7 +19,13 @@ from typing import Any
 
 import duckdb
 
-from .directories import TemporaryDirectory, is_private, lock_path
+from .directories import (
+    TemporaryDirectory,
+    find_runtime_directory,
+    is_disk_full,
+    is_private,
+    lock_path,
+)
 from .errors import STORAGE_ERRORS, MountError, SnapshotReleasedError
 from .forking import register_finalizer, register_for_fork, revoke_descriptors
 from .options import Options
@@ -117,16 +122,23 @@ class Mount:
 
 def start_mount(options: Options, *arguments: str) -> Mount:
     """Starts a mount process with further command-line `arguments`."""
-    log_file = options.create_state_directory("logs") / f"{options.compute_mount_key()}.log"
-    parent = Path(tempfile.gettempdir()).resolve() / f"pailfs-{os.geteuid()}"
+    log_file = _create_state_file(options, "logs", ".log") or os.devnull
+    parent = find_runtime_directory(options.cache_directory)
     directory = TemporaryDirectory(parent, _remove_mount_directory)
     mountpoint = directory.path / "mount"
-    command = ["mount", "--exit-when-unused", f"--cache-dir={options.cache_directory}"]
-    command += [f"--log-file={log_file}", *arguments, *options.mount_options]
+    command = ["mount", "--exit-when-unused", f"--log-file={log_file}", *arguments]
+    if options.cache_directory.exists():
+        command += [f"--cache-dir={options.cache_directory}", *options.mount_options]
+    else:
+        logger.warning(
+            "%s cannot be created on a full disk: using no disk cache", options.cache_directory
+        )
+        command += [f"--cache-dir={directory.path}", "--cache-size=0"]
+        command += _remove_option(options.mount_options, "--cache-size")
     try:
         _run_pailfs([*command, "--", options.url, str(mountpoint)], options.environment)
         mount = Mount(mountpoint)
-        (directory.path / "pid").write_text(str(mount.read_status()["pid"]))
+        (directory.path / "pid").write_text(f"{_get_pid_namespace()} {mount.read_status()['pid']}")
     finally:
         directory.release()
     return mount
@@ -134,28 +146,65 @@ def start_mount(options: Options, *arguments: str) -> Mount:
 
 def acquire_shared_mount(options: Options) -> Mount:
     """Returns the reader mount for `options`, and starts it if no process has done so."""
-    record = options.create_state_directory("mounts") / options.compute_mount_key()
-    record.touch(mode=0o600)
+    record = _create_state_file(options, "mounts")
+    if record is None:
+        return start_mount(options)
     with lock_path(record):
-        mountpoint = Path(os.fsdecode(record.read_bytes()))
-        with suppress(OSError):
-            if mountpoint.is_absolute() and is_private(mountpoint.parent):
-                mount = Mount(mountpoint)
-                if mount.find_failure() is None:
-                    return mount
-                mount.release()
-        mount = start_mount(options)
-        record.write_bytes(bytes(mount.mountpoint))
+        if (mount := find_running_mount(Path(os.fsdecode(record.read_bytes())))) is None:
+            mount = start_mount(options)
+            with suppress(OSError):  # On a full disk, the mount is not shared.
+                record.write_bytes(bytes(mount.mountpoint))
         return mount
+
+
+def find_running_mount(mountpoint: Path | None) -> Mount | None:
+    """Returns a new reference to the mount at `mountpoint`, or None if it is not usable."""
+    with suppress(OSError):
+        if mountpoint is not None and mountpoint.is_absolute() and is_private(mountpoint.parent):
+            mount = Mount(mountpoint)
+            if mount.find_failure() is None:
+                return mount
+            mount.release()
+    return None
+
+
+def _create_state_file(options: Options, directory_name: str, suffix: str = "") -> Path | None:
+    """Returns the mount's file in a state directory, or None if the disk has no space for it."""
+    try:
+        path = (
+            options.create_state_directory(directory_name)
+            / f"{options.compute_mount_key()}{suffix}"
+        )
+        path.touch(mode=0o600)
+    except (OSError, MountError) as error:
+        if not is_disk_full(error):
+            raise
+        return None
+    return path
+
+
+def _remove_option(arguments: list[str], name: str) -> list[str]:
+    """Returns `arguments` without `name=VALUE` and `name VALUE`."""
+    return [
+        argument
+        for previous, argument in itertools.pairwise(["", *arguments])
+        if name not in (previous, argument.partition("=")[0])
+    ]
+
+
+def _get_pid_namespace() -> str:
+    return str(Path("/proc/self/ns/pid").readlink())
 
 
 def _remove_mount_directory(directory: Path) -> None:
     """Removes the directory of a mount whose process has exited.
 
-    Liveness comes from /proc, since any access to a paused mount would block.
+    Liveness comes from /proc, since any access to a paused mount would block. A process of another
+    PID namespace counts as running: removing its mountpoint here would detach its mount there.
     """
     with suppress(FileNotFoundError):
-        if Path("/proc", (directory / "pid").read_text(), "exe").exists():
+        namespace, _, pid = (directory / "pid").read_text().partition(" ")
+        if namespace != _get_pid_namespace() or Path("/proc", pid, "exe").exists():
             return
     mountpoint = directory / "mount"
     try:

@@ -10,7 +10,13 @@ from typing import TypeAlias
 
 import duckdb
 
-from .directories import TemporaryDirectory, create_private_directory
+from .directories import (
+    DeferredDirectory,
+    SpillDirectory,
+    TemporaryDirectory,
+    create_private_directory,
+    is_disk_full,
+)
 from .errors import DatabaseNotFoundError, MountError
 
 SettingValue: TypeAlias = str | bool | int | float | list[str]
@@ -79,9 +85,14 @@ class Options:
         except OSError as error:
             raise MountError(f"cache_directory is not usable: {error}") from error
 
-    def create_spill_directory(self) -> TemporaryDirectory:
+    def create_spill_directory(self) -> SpillDirectory:
         """Returns a directory for the `temp_directory` of one DuckDB instance."""
-        return TemporaryDirectory(self.create_state_directory("duckdb-spill"))
+        try:
+            return TemporaryDirectory(self.create_state_directory("duckdb-spill"))
+        except (OSError, MountError) as error:
+            if not is_disk_full(error):
+                raise
+            return DeferredDirectory(self.cache_directory)
 
     def build_config(self, spill_directory: Path) -> dict[str, SettingValue]:
         """Returns the settings of one DuckDB instance. The user's override the defaults."""
@@ -109,6 +120,8 @@ class Options:
     def find_database(self, directory: Path) -> str | None:
         """Returns `database`, else the only database in `directory`, else None if it has none."""
         if self.database is not None:
+            if not (directory / self.database).exists():
+                self._reject_similar_name(self.database, directory)
             return self.database
         names = sorted(path.name for path in directory.iterdir() if _is_database(path))
         if len(names) > 1:
@@ -116,6 +129,18 @@ class Options:
                 f"{self.url} has several databases ({', '.join(names)}): pass one as `database`"
             )
         return names[0] if names else None
+
+    def _reject_similar_name(self, database: str, directory: Path) -> None:
+        for path in directory.iterdir():
+            if _normalize_name(path.name) == _normalize_name(database) and _is_database(path):
+                raise DatabaseNotFoundError(
+                    f"{self.url} has no database {database!r}, but has {path.name!r}: "
+                    "pass that as `database`, or a distinct name to create another database"
+                )
+
+
+def _normalize_name(database: str) -> str:
+    return re.sub(r"\.(duckdb|ddb|db)$", "", database.strip().casefold())
 
 
 def _check_duckdb_version() -> None:

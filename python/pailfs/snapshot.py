@@ -49,6 +49,8 @@ class Snapshot:
     confirmed_at: float = -math.inf
     # When the mount last reported that the bucket is unreachable.
     unreachable_at: float = -math.inf
+    # After this time, the writer may delete the snapshot's objects.
+    lease_ends_at: float = math.inf
     is_valid: bool = True
 
 

@@ -17,6 +17,7 @@ import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
+from pathlib import Path
 from typing import TypeVar
 
 import duckdb
@@ -24,7 +25,7 @@ import duckdb
 from .errors import STORAGE_ERRORS, MountError, SnapshotReleasedError
 from .forking import register_for_fork
 from .freshness import FRESHNESS_BOUND_SECONDS, Request, get_newest_staleness, is_outage_reported
-from .mount import Mount, acquire_shared_mount, logger, start_mount
+from .mount import Mount, acquire_shared_mount, find_running_mount, logger, start_mount
 from .opener import SnapshotOpener
 from .options import Options
 from .snapshot import PrepareInstance, Snapshot, read_clock
@@ -33,6 +34,9 @@ from .snapshot import PrepareInstance, Snapshot, read_clock
 CHECK_INTERVAL_SECONDS = 0.2
 FAILURE_BACKOFF_SECONDS = 1.0
 POLL_RETRY_INTERVAL_SECONDS = 0.05
+# Above the 15 s after which the mount's status has the cause.
+WARNING_STALENESS_SECONDS = 16.0
+WARNING_INTERVAL_SECONDS = 60.0
 # For an advance whose mount fails, or releases the snapshot, during the open.
 MAX_ATTEMPT_COUNT = 3
 
@@ -56,7 +60,8 @@ class SnapshotTracker:
         self._prepare_instance = prepare_instance
         self._idle_timeout = idle_timeout
         self._highest_version = 0
-        self._last_request_at = self._polled_at = -math.inf
+        self._named_mountpoint: Path | None = None
+        self._last_request_at = self._polled_at = self._warned_at = -math.inf
         self._is_closed = False
         self.reset_after_fork()
         register_for_fork(self)
@@ -143,7 +148,18 @@ class SnapshotTracker:
         if self._snapshot_name is None:
             return acquire_shared_mount(self._options)
         # Not shared, since the name may have been given to another version after a mount started.
-        return start_mount(self._options, f"--snapshot={self._snapshot_name}")
+        mount = find_running_mount(self._named_mountpoint) or start_mount(
+            self._options, f"--snapshot={self._snapshot_name}"
+        )
+        version = mount.read_freshness()["version"]
+        if self._highest_version not in (0, version):
+            mount.release()
+            raise MountError(
+                f"snapshot {self._snapshot_name!r} of {self._options.url} was version "
+                f"{self._highest_version}, and is now version {version}: open a new Reader"
+            )
+        self._named_mountpoint = mount.mountpoint
+        return mount
 
     def _poll_bucket(self, mount: Mount, request: Request, cleanup: ExitStack) -> None:
         """Makes the mount confirm its newest snapshot, unless it did after `request` arrived."""
@@ -195,6 +211,19 @@ class SnapshotTracker:
         staleness = freshness["staleness_seconds"].get(str(snapshot.version), math.inf)
         snapshot.confirmed_at = max(snapshot.confirmed_at, checked_at - staleness)
         snapshot.unreachable_at = checked_at if is_outage_reported(freshness) else -math.inf
+        lease_seconds = freshness.get("lease_remaining_seconds")
+        snapshot.lease_ends_at = math.inf if lease_seconds is None else checked_at + lease_seconds
+        staleness = checked_at - snapshot.confirmed_at
+        may_warn = checked_at - self._warned_at > WARNING_INTERVAL_SECONDS
+        if staleness > WARNING_STALENESS_SECONDS and may_warn:
+            self._warned_at = checked_at
+            logger.warning(
+                "the reader of %s is behind: the staleness of version %d is %.0f s (%s)",
+                self._options.url,
+                snapshot.version,
+                staleness,
+                mount.read_status().get("error") or "it has not advanced",
+            )
 
     def _replace_current(self, snapshot: Snapshot | None) -> None:
         previous, self._current = self._current, snapshot

@@ -3,15 +3,20 @@
 import os
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
+from types import FrameType
+from typing import Any
 
 import duckdb
 
 from .connection import Connection
+from .durability import SKIP_WAL_THRESHOLD, check_query, check_writer_settings
 from .errors import MountError
 from .forking import FORK_LOCK, register_finalizer
 from .instance import Instance
 from .mount import start_mount
 from .options import DEFAULT_DATABASE, Options, SettingValue
+
+_QUERY_METHODS = frozenset(["execute", "executemany", "from_query", "query", "sql"])
 
 
 class WriterCursor(Connection):
@@ -29,6 +34,12 @@ class WriterCursor(Connection):
         """Returns a new connection to the same database."""
         return WriterCursor(self._instance)
 
+    def _call_from(self, caller: FrameType, name: str, /, *args: Any, **kwargs: Any) -> Any:
+        query = args[0] if args else kwargs.get("query")
+        if name in _QUERY_METHODS and isinstance(query, str | duckdb.Statement):
+            check_query(self.duckdb_connection, query)
+        return super()._call_from(caller, name, *args, **kwargs)
+
 
 class Writer(WriterCursor):
     """A DuckDB connection whose commits are saved in the bucket when they return."""
@@ -37,9 +48,12 @@ class Writer(WriterCursor):
         with ExitStack() as cleanup:
             spill_directory = options.create_spill_directory()
             config = options.build_config(spill_directory.path)
-            # Mounting fences the running writer, so invalid settings must fail first.
+            config.setdefault("auto_checkpoint_skip_wal_threshold", SKIP_WAL_THRESHOLD)
+            # Mounting fences the running writer, so everything that can fail must fail first.
             with FORK_LOCK, duckdb.connect(":memory:", config=config) as probe:
                 config["read_ahead_depth"] = options.choose_read_ahead_depth(probe)
+                check_writer_settings(probe)
+            _check_database(options, config)
             # `Options` has checked DuckDB's version, which the mount cannot see after a setuid.
             mount = start_mount(options, "--writer", "--allow-unidentified-duckdb")
             cleanup.callback(mount.unmount)
@@ -58,6 +72,22 @@ class Writer(WriterCursor):
         """Closes every connection, checkpoints and unmounts. In a forked child, does nothing."""
         super().close()
         self._shut_down()
+
+
+def _check_database(options: Options, config: dict[str, SettingValue]) -> None:
+    """Opens the database on a reader mount, which fences no one, and raises any error of that."""
+    try:
+        mount = start_mount(options)
+    except MountError as error:
+        if "the volume does not exist" in str(error):
+            return
+        raise
+    with ExitStack() as cleanup, mount.explain_errors():
+        cleanup.callback(mount.unmount)
+        directory = mount.resolve_link("latest")
+        path = directory / (options.find_database(directory) or DEFAULT_DATABASE)
+        if path.exists():
+            duckdb.connect(path, config={**config, "access_mode": "READ_ONLY"}).close()
 
 
 def open_writer(

@@ -44,6 +44,7 @@ SETUP_SCRIPT = f"""
 ENVIRONMENT = {
     "HOME": "/mnt/home",
     "XDG_CACHE_HOME": "/mnt/home/.cache",
+    "XDG_RUNTIME_DIR": "/mnt/home",
     "TMPDIR": "/mnt/tmp",
     "PATH": "/mnt/bin:/mnt/python/bin:/usr/bin:/bin",
     "PAILFS_BINARY": "/mnt/bin/pailfs",
@@ -183,7 +184,7 @@ def test_python_package_recovers_and_leaves_no_mount(namespace, open_reader):
         with pailfs.open_writer(os.environ["URL"]) as writer:
             writer.execute("CREATE TABLE items AS FROM range(3)")
         with pailfs.open_reader(os.environ["URL"]) as reader:
-            [status_path] = pathlib.Path(os.environ["TMPDIR"]).glob("*/*/mount/status.json")
+            [status_path] = pathlib.Path(os.environ["HOME"]).glob("pailfs-*/*/mount/status.json")
             os.kill(json.loads(status_path.read_text())["pid"], signal.SIGKILL)
             print(os.geteuid(), reader.execute("FROM items", max_staleness=0).fetchall())
     """

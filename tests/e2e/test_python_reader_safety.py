@@ -1,0 +1,83 @@
+"""A Python reader reports that it is behind, and a named snapshot keeps its version."""
+
+import logging
+
+import pailfs
+from e2e.commands import run_successfully
+from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
+from e2e.support import count_rows, wait_until
+
+
+def test_reader_that_is_denied_access_warns_and_raises_after_its_lease(
+    store, url, writer, open_reader, caplog
+):
+    reader = open_reader(mount_options=["--lease-duration=20s"])
+
+    def find_error():
+        try:
+            assert count_rows(reader) == 1
+        except pailfs.StaleSnapshotError as error:
+            return error
+
+    def has_warning():
+        return any(
+            (name, level) == ("pailfs", logging.WARNING) and url in message
+            for name, level, message in caplog.record_tuples
+        )
+
+    with store.add_rule("error", client="reader", status=403) as rule:
+        rule.wait_until_triggered(3)
+        writer.execute("INSERT INTO items VALUES (1)")
+        assert find_error() is None
+        assert "lease" in str(wait_until(find_error))
+        assert has_warning()
+    assert count_rows(reader, min_version=writer.version) == 2
+
+
+def move_snapshot_name(url, writer):
+    writer.execute("INSERT INTO items VALUES (1)")
+    run_successfully("snapshot", "delete", url, "monday")
+    run_successfully("snapshot", "create", url, "monday")
+
+
+def test_named_snapshot_keeps_its_version_in_a_forked_child(url, writer, start_python):
+    run_successfully("snapshot", "create", url, "monday")
+    process = start_python("""
+        reader = pailfs.open_reader(url, snapshot="monday")
+        print(reader.cursor().version, count_rows(reader))
+        input()
+        if os.fork() == 0:
+            print(reader.cursor().version, count_rows(reader))
+            os._exit(0)
+        os.wait()
+    """)
+    expected = process.read_line()
+    move_snapshot_name(url, writer)
+    process.send_line()
+    assert process.read_line() == expected
+
+
+def test_named_snapshot_keeps_its_version_after_a_daemon_failure(url, writer, open_reader):
+    writer.execute("""
+        CREATE TABLE large AS
+            SELECT hash(range) AS first, hash(-range) AS second FROM range(500_000);
+        CHECKPOINT""")
+    run_successfully("snapshot", "create", url, "monday")
+    reader = open_reader(snapshot="monday")
+    version = reader.cursor().version
+
+    def check_column(name):
+        """Reads a column that is not in the reader's memory, and so needs a daemon."""
+        query = f"SELECT bit_xor({name}) FROM large"
+        cursor = reader.execute(query)
+        assert (cursor.version, cursor.fetchall()) == (version, writer.execute(query).fetchall())
+        assert count_rows(reader) == 1
+
+    kill_daemons(url, "reader")
+    check_column("first")
+    move_snapshot_name(url, writer)
+    kill_daemons(url, "reader")
+    try:
+        check_column("second")
+    except pailfs.MountError as error:
+        assert "monday" in str(error)
