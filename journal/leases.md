@@ -20,6 +20,7 @@ the "read the manifest again" rule in a form that also covers a lease that lapse
 
 **Reads under an expired lease are not refused.** Every chunk is verified against its hash, so such a
 read returns the right bytes or an error. Refusing it would only turn successes into errors.
+[lease-terms.md](lease-terms.md) reverses this.
 
 **The store's time comes from a probe object with a random name.** `object_store` does not expose the
 `Date` header. A fixed `clock` key would be simpler, but `pailfs gc --dry-run` would then leave a

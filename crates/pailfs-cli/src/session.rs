@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Error, Reader, Snapshot, SnapshotName, Volume, Writer};
+use pailfs_vfs::transfer::TransferError;
 use tokio::time::timeout;
 
 use crate::termination::TerminationSignals;
@@ -80,7 +81,14 @@ async fn open_snapshot(
 
 /// Reports the expiry of `snapshot` instead of the damage that its collected objects resemble.
 fn attribute_to_expiry(snapshot: &Snapshot, error: anyhow::Error) -> anyhow::Error {
-    snapshot.check_lease().map_or_else(anyhow::Error::from, |()| error)
+    let engine_error = match error.downcast_ref() {
+        Some(TransferError::Engine(cause)) => Some(cause),
+        _ => error.downcast_ref(),
+    };
+    match (engine_error, snapshot.check_lease()) {
+        (Some(Error::Corrupt { .. }), Err(expiry)) => expiry.into(),
+        _ => error,
+    }
 }
 
 /// Runs `work` on the named snapshot `name`, or on the newest version, under a lease.

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use common::MemoryBackend;
 use futures::future::{BoxFuture, join};
-use pailfs_engine::{Error, Options, Volume, Writer};
+use pailfs_engine::{Batch, ChunkKey, Error, FileId, Options, Reader, Volume, Writer};
 use pailfs_store::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, Store, SystemPlatform,
 };
@@ -25,6 +25,22 @@ struct Machine {
     started_at: Instant,
     suspended_duration: Mutex<Duration>,
     snapshot_get_delay: Duration,
+}
+
+impl Machine {
+    fn connect_volume(
+        backend: &Arc<MemoryBackend>,
+        snapshot_get_delay: Duration,
+    ) -> (Arc<Self>, Arc<Volume>) {
+        let machine = Arc::new(Self {
+            backend: backend.clone(),
+            started_at: Instant::now(),
+            suspended_duration: Mutex::default(),
+            snapshot_get_delay,
+        });
+        let store = Store::new(machine.clone(), machine.clone());
+        (machine, Volume::new(store, Options::default(), None, "host".into()))
+    }
 }
 
 impl Platform for Machine {
@@ -68,14 +84,7 @@ impl Backend for Machine {
 async fn snapshot_creation_does_not_pair_an_old_manifest_with_a_new_lease() {
     let backend = Arc::<MemoryBackend>::default();
     drop(Writer::open(&backend.connect_with_options(Options::default())).await.unwrap());
-    let machine = Arc::new(Machine {
-        backend: backend.clone(),
-        started_at: Instant::now(),
-        suspended_duration: Mutex::default(),
-        snapshot_get_delay: Duration::from_millis(1500),
-    });
-    let store = Store::new(machine.clone(), machine.clone());
-    let volume = Volume::new(store, Options::default(), None, "host".into());
+    let (machine, volume) = Machine::connect_volume(&backend, Duration::from_millis(1500));
     let count_leases =
         || backend.objects.lock().keys().filter(|k| k.starts_with("leases/")).count();
     let suspend = async {
@@ -90,4 +99,30 @@ async fn snapshot_creation_does_not_pair_an_old_manifest_with_a_new_lease() {
     let name = "daily".parse().unwrap();
     let (created, ()) = join(volume.create_named_snapshot(&name), suspend).await;
     assert!(matches!(created, Err(Error::LeaseExpired)), "{created:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_object_is_damage_only_while_the_lease_is_valid() {
+    let backend = Arc::<MemoryBackend>::default();
+    let options = Options { max_inline_bytes: 0, ..Options::default() };
+    let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
+    let (key, mut batch) = (ChunkKey { file_id: FileId(0), index: 0 }, Batch::default());
+    batch.chunks.insert(key, writer.stage_chunk(key, "content".into()).await.unwrap());
+    writer.commit(batch).await.unwrap();
+    let (machine, volume) = Machine::connect_volume(&backend, Duration::ZERO);
+    let reader = Reader::open(&volume).await.unwrap();
+    let snapshot = reader.get_head().snapshot;
+    backend.objects.lock().retain(|key, _| !key.starts_with("logs/"));
+    assert!(matches!(snapshot.read_chunks(&[key]).await, Err(Error::Corrupt { .. })));
+    assert_eq!(snapshot.verify_objects(drop).await.unwrap().damaged_objects.len(), 1);
+
+    *backend.get_delay.lock() = Duration::from_millis(200);
+    let suspend = async {
+        sleep(Duration::from_millis(100)).await;
+        *machine.suspended_duration.lock() = SUSPENSION_DURATION;
+    };
+    let (read, ()) = join(snapshot.read_chunks(&[key]), suspend).await;
+    assert!(matches!(read, Err(Error::LeaseExpired)), "{read:?}");
+    let verification = snapshot.verify_objects(drop).await;
+    assert!(matches!(verification, Err(Error::LeaseExpired)), "{verification:?}");
 }
