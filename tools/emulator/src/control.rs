@@ -48,6 +48,9 @@ enum Command {
         id: usize,
     },
     ReleaseAllRules,
+    SilenceConnections {
+        client: String,
+    },
     GetCounters,
     ResetCounters,
     GetUsage {
@@ -100,6 +103,7 @@ async fn execute_command(emulator: &Arc<Emulator>, command: Command) -> anyhow::
         Command::SetNetwork { client, settings } => network.update_settings(client, settings)?,
         Command::ReleaseRule { id } => rules.get_rule(id)?.release_requests(),
         Command::ReleaseAllRules => rules.release_all_rules(),
+        Command::SilenceConnections { client } => drop(emulator.silenced_clients.send(client)),
         Command::ResetCounters => counters.clear_rows(),
         Command::SetConditions { mode } => backend.get_store()?.set_condition_mode(mode),
         Command::SetClockOffset { offset_seconds } => {

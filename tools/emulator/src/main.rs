@@ -47,6 +47,7 @@ async fn run_server(options: Options) -> anyhow::Result<()> {
         counters: Default::default(),
         access_key: options.access_key,
         listen_ip: options.listen.ip(),
+        silenced_clients: tokio::sync::broadcast::Sender::new(64),
     });
     for rule in options.rules {
         emulator.rules.add_rule(rule)?;

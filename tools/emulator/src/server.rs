@@ -13,6 +13,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use s3s::Body;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::broadcast;
 
 use crate::backend::Backend;
 use crate::control;
@@ -25,6 +26,7 @@ use crate::request::{RequestSummary, get_access_key, parse_client_name};
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const SILENT_CONNECTION_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The state that all listeners share.
 pub struct Emulator {
@@ -34,6 +36,8 @@ pub struct Emulator {
     pub counters: Counters,
     pub access_key: String,
     pub listen_ip: IpAddr,
+    /// Carries the name of a client whose open connections stop responding.
+    pub silenced_clients: broadcast::Sender<String>,
 }
 
 /// How the requests that arrive on one listener are attributed.
@@ -80,14 +84,28 @@ impl Emulator {
     ) -> std::io::Result<()> {
         stream.set_nodelay(true)?;
         let service = service_fn(|request| self.route_request(request, &identity));
-        let result =
-            http1::Builder::new().serve_connection(TokioIo::new(&mut stream), service).await;
+        let connection = http1::Builder::new().serve_connection(TokioIo::new(&mut stream), service);
+        let result = tokio::select! {
+            biased;
+            () = self.wait_until_silenced(&identity) => None,
+            result = connection => Some(result),
+        };
+        let Some(result) = result else {
+            // Nothing is read or written, and the socket stays open.
+            tokio::time::sleep(SILENT_CONNECTION_LIFETIME).await;
+            return Ok(());
+        };
         if result.is_err_and(|error| error.source().is_some_and(<dyn Error>::is::<ConnectionReset>))
         {
             // With a zero linger time, closing the socket sends RST instead of FIN.
             rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
         }
         Ok(())
+    }
+
+    async fn wait_until_silenced(&self, identity: &ListenerIdentity) {
+        let mut clients = self.silenced_clients.subscribe();
+        while clients.recv().await.ok().is_none_or(|client| Some(client) != identity.client) {}
     }
 
     async fn route_request(

@@ -160,7 +160,13 @@ class StoreControl:
         """Deactivates every rule and ends all holds."""
         self.send_command("release_all_rules")
 
-    def set_conditions(self, mode: Literal["atomic", "ignore", "non_atomic"]) -> None:
+    def silence_connections(self, client: str) -> None:
+        """Makes the open connections to the listener of `client` stop responding. New ones work."""
+        self.send_command("silence_connections", client=client)
+
+    def set_conditions(
+        self, mode: Literal["atomic", "ignore", "non_atomic", "reject_if_match"]
+    ) -> None:
         """Selects how write conditions are evaluated. Not available on MinIO."""
         self.send_command("set_conditions", mode=mode)
 

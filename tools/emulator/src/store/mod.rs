@@ -30,7 +30,7 @@ const KEY_LOCK_COUNT: usize = 4096;
 /// The time between the check and the write in [`ConditionMode::NonAtomic`].
 const RACE_WINDOW: Duration = Duration::from_millis(200);
 
-/// How write conditions are evaluated. The last two modes imitate defective stores.
+/// How write conditions are evaluated. All modes but the first imitate defective stores.
 #[derive(clap::ValueEnum, Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[value(rename_all = "snake_case")]
@@ -42,6 +42,8 @@ pub enum ConditionMode {
     Ignore,
     /// Check, then write later without a lock, so that concurrent writes all succeed.
     NonAtomic,
+    /// Refuse every write that has `If-Match`, as a store does that compares ETags wrongly.
+    RejectIfMatch,
 }
 
 /// The conditional headers of a write.
@@ -165,7 +167,12 @@ impl Store {
         let mode = *self.condition_mode.lock();
         let mut guard = self.lock_key(&metadata.bucket, &metadata.key);
         match mode {
-            ConditionMode::Atomic => self.check_condition(&metadata, condition)?,
+            ConditionMode::RejectIfMatch if condition.if_match.is_some() => {
+                return Err(s3_error!(PreconditionFailed));
+            }
+            ConditionMode::Atomic | ConditionMode::RejectIfMatch => {
+                self.check_condition(&metadata, condition)?
+            }
             ConditionMode::Ignore => {}
             ConditionMode::NonAtomic => {
                 self.check_condition(&metadata, condition)?;
