@@ -11,7 +11,7 @@ pub struct Options {
     /// For a process that reads or writes each chunk once. The memory of the chunk cache goes to
     /// the uploads.
     pub is_bulk_transfer: bool,
-    /// How long a sync, a write or a read waits for the store.
+    /// How long a sync, a write or a read waits while its transfers make no progress.
     pub sync_timeout: Duration,
     /// How long a snapshot stays readable after it is superseded or the store is unreachable.
     pub lease_duration: Duration,

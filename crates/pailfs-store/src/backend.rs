@@ -79,6 +79,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Lists one page of the keys that start with `prefix`.
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage>;
 
+    /// Fails if the URL is probably a mistake, so that no volume should be created under it.
+    fn check_new_volume_url(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the URL and a backend of each prefix that contains this one.
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         Vec::new()

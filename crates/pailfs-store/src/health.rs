@@ -1,6 +1,7 @@
 //! What recent requests say about the store: reachability, latency and counters.
 
 use std::mem::{replace, take};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,9 +11,11 @@ use tokio::time::Instant;
 
 use crate::StoreError;
 
-/// One failure proves nothing: a request that was in flight while this process was paused times
-/// out although the store is reachable.
+/// One failure proves nothing: a single connection or server can fail.
 const FAILURES_UNTIL_UNREACHABLE: u32 = 2;
+/// An older failure says nothing about the store now, for example after a pause of this process.
+/// This is below the freshness bound of 15 s, and above the 10 s between an idle reader's polls.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(12);
 /// A shorter outage is not logged. Neither is one before the first answer, which the caller reports.
 const MIN_LOGGED_OUTAGE: Duration = Duration::from_secs(1);
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
@@ -44,6 +47,8 @@ struct State {
     answer_count: u64,
     answered_at: Option<Instant>,
     consecutive_failures: u32,
+    /// The last failure, on the platform's clock, which counts a suspension.
+    failed_at: Duration,
     is_outage_logged: bool,
     is_throttling: bool,
     last_error: Option<String>,
@@ -64,7 +69,13 @@ impl Health {
         self.0.lock().metrics.clone()
     }
 
-    pub fn record_outcome(&self, is_write: bool, error: Option<&StoreError>) {
+    /// Records the result of an attempt that lasted for `interval` on the platform's clock.
+    pub fn record_outcome(
+        &self,
+        is_write: bool,
+        error: Option<&StoreError>,
+        interval: Range<Duration>,
+    ) {
         let mut state = self.0.lock();
         state.is_throttling = matches!(error, Some(StoreError::Throttled(_)));
         state.last_error = error.filter(|error| !error.is_definite()).map(ToString::to_string);
@@ -76,6 +87,9 @@ impl Health {
         }
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
+            if interval.start > replace(&mut state.failed_at, interval.end) + FAILURE_LIFETIME {
+                state.consecutive_failures = 0;
+            }
             state.consecutive_failures = state.consecutive_failures.saturating_add(1);
             let is_outage = state.consecutive_failures >= FAILURES_UNTIL_UNREACHABLE
                 && state.answered_at.is_some_and(|time| time.elapsed() >= MIN_LOGGED_OUTAGE);
@@ -124,6 +138,10 @@ impl Health {
         self.0.lock().last_error.clone()
     }
 
+    pub fn get_last_write_error(&self) -> Option<String> {
+        self.0.lock().last_write_error.clone()
+    }
+
     /// Adds a sample to the moving average. Outliers are clamped, so that a stall does not
     /// postpone hedging for the requests that follow it.
     pub fn record_latency(&self, sample: Duration) {
@@ -137,7 +155,9 @@ impl Health {
         self.0.lock().latency.unwrap_or(INITIAL_LATENCY)
     }
 
-    pub fn is_reachable(&self) -> bool {
-        self.0.lock().consecutive_failures < FAILURES_UNTIL_UNREACHABLE
+    pub fn is_reachable(&self, now: Duration) -> bool {
+        let state = self.0.lock();
+        state.consecutive_failures < FAILURES_UNTIL_UNREACHABLE
+            || now > state.failed_at + FAILURE_LIFETIME
     }
 }

@@ -3,6 +3,7 @@
 //! A [`Backend`] makes exactly one attempt at a request. A [`Store`] adds the policy. Keys are
 //! relative to the volume's prefix, and this crate knows nothing about what they hold.
 
+mod attempt;
 mod backend;
 mod conditional;
 mod error;
@@ -11,10 +12,13 @@ mod limiter;
 mod platform;
 mod priority;
 mod probe;
+mod progress;
+mod requests;
 mod retry;
 mod s3;
 mod store;
 mod url;
+mod window;
 
 pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo};
 pub use conditional::PutOutcome;

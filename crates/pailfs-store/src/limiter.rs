@@ -1,4 +1,4 @@
-//! A concurrency limit that halves under throttling or congestion, and grows back with successes.
+//! A concurrency limit that halves under throttling, and grows back with successes.
 //!
 //! Backoff alone does not protect polls and commits: every new data request starts with no
 //! backoff, so a fleet of cold readers would keep the store's whole request budget in use.
@@ -16,6 +16,8 @@ const INCREASE_PER_ROUND_TRIP: usize = 2;
 /// On a full link every request is slow, and hedging them all would halve the throughput.
 const SUCCESSES_PER_HEDGE: usize = 20;
 const MAX_HEDGE_CREDIT: usize = 8 * SUCCESSES_PER_HEDGE;
+/// When many connections are dead, each duplicate that replaces one pays for two more.
+const MAX_REFUNDED_HEDGE_CREDIT: usize = 64 * SUCCESSES_PER_HEDGE;
 
 pub(crate) struct Limiter {
     semaphore: Semaphore,
@@ -63,9 +65,16 @@ impl Limiter {
         is_allowed
     }
 
+    /// Records that a duplicate was answered while the original request made no progress.
+    pub fn record_useful_hedge(&self) {
+        let mut state = self.state.lock();
+        state.hedge_credit =
+            (state.hedge_credit + 2 * SUCCESSES_PER_HEDGE).min(MAX_REFUNDED_HEDGE_CREDIT);
+    }
+
     pub fn record_success(&self) {
         let mut state = self.state.lock();
-        state.hedge_credit = (state.hedge_credit + 1).min(MAX_HEDGE_CREDIT);
+        state.hedge_credit += usize::from(state.hedge_credit < MAX_HEDGE_CREDIT);
         if state.limit == self.max_limit {
             return;
         }

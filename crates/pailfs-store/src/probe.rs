@@ -58,7 +58,7 @@ impl Store {
         Ok(probe.modified_at)
     }
 
-    /// Races conditional writes, and fails if the store lets more than one of them win.
+    /// Races conditional writes, and fails unless exactly one of them wins.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         let keys: Vec<String> = (0..KEY_COUNT).map(|_| self.generate_probe_key()).collect();
         let results = join_all(keys.iter().map(|key| self.probe_key(key))).await;
@@ -76,10 +76,11 @@ impl Store {
     }
 
     async fn race_writes(&self, key: &str, condition: Condition, header: &str) -> Result<ETag> {
-        let racers = (0..RACER_COUNT).map(|_| self.try_random_write(key, &condition));
+        let bodies: Vec<Bytes> = (0..RACER_COUNT).map(|_| self.generate_racer_body()).collect();
+        let racers = bodies.iter().map(|body| self.try_write(key, body, &condition));
         let mut winners: Vec<ETag> = try_join_all(racers).await?.into_iter().flatten().collect();
         if winners.len() > 1 {
-            let fault = match self.try_random_write(key, &condition).await? {
+            let fault = match self.try_write(key, &self.generate_racer_body(), &condition).await? {
                 Some(_) => format!("it ignores the {header} condition of a PUT"),
                 None => format!("it does not apply the {header} condition of a PUT atomically"),
             };
@@ -88,17 +89,31 @@ impl Store {
                 "{fault} ({count} of {RACER_COUNT} conflicting conditional writes succeeded)"
             )));
         }
-        match winners.pop() {
-            Some(etag) => Ok(etag),
-            // The winner's reply was lost.
-            None => Ok(self.read_probe(key).await?.etag),
+        if let Some(etag) = winners.pop() {
+            return Ok(etag);
+        }
+        match self.get(key).await? {
+            // The winner's reply was lost, and its retry was refused.
+            Some(object) if bodies.contains(&object.body) => Ok(object.etag),
+            _ => Err(StoreError::Unsupported(format!(
+                "it rejects a PUT whose {header} condition is true \
+                 (0 of {RACER_COUNT} conflicting conditional writes succeeded)"
+            ))),
         }
     }
 
-    async fn try_random_write(&self, key: &str, condition: &Condition) -> Result<Option<ETag>> {
+    fn generate_racer_body(&self) -> Bytes {
         let pattern = self.get_platform().generate_random().to_le_bytes();
-        let body = pattern.repeat(RACER_BODY_BYTES / pattern.len()).into();
-        match self.write(key, &body, condition).await {
+        pattern.repeat(RACER_BODY_BYTES / pattern.len()).into()
+    }
+
+    async fn try_write(
+        &self,
+        key: &str,
+        body: &Bytes,
+        condition: &Condition,
+    ) -> Result<Option<ETag>> {
+        match self.write(key, body, condition).await {
             Err(StoreError::PreconditionFailed(_)) => Ok(None),
             result => result.map(Some),
         }

@@ -1,41 +1,34 @@
-//! Admission, timeouts, hedging and backoff: everything between a call and its attempts.
+//! Admission, retries and backoff: everything between a call and its attempts.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::attempt::{Attempt, Outcome};
 use crate::health::Health;
 use crate::limiter::{Limiter, Permit};
+use crate::progress::{CallProgress, Direction};
+use crate::window::{LinkState, Queue, WindowPermit};
 use crate::{Platform, Priority, Result, SharedPriority, StoreError};
 
 const MAX_READS: usize = 512;
 const MAX_WRITES: usize = 128;
 const MAX_BACKGROUND_REQUESTS: usize = 192;
-/// An attempt that is slower than this many bytes a second times out.
-const MIN_BYTES_PER_SECOND: f64 = 2e6;
-/// An attempt that is slower than this many bytes a second is hedged.
-const HEDGE_BYTES_PER_SECOND: f64 = 10e6;
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
-const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// A data request that takes this much longer than the usual latency has queued on a full link,
-/// where polls and commits queue too.
-const CONGESTION_DELAY: Duration = Duration::from_secs(2);
+/// A proxy can buffer a whole body, whose progress is then invisible. An attempt's timeout
+/// includes the time for its body at this rate.
+const BUFFERED_BYTES_PER_SECOND: f64 = 2e6;
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Requests up to this size measure the store's latency, not its bandwidth.
 const MAX_LATENCY_SAMPLE_BYTES: u64 = 512 << 10;
 
-/// A timer that fires later than this shows that the process was paused.
-const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
-
 /// How long a call keeps trying.
 #[derive(Debug, Clone, Copy)]
 pub struct RetryPolicy {
-    /// No new attempt starts once the call has been failing for this long.
+    /// No new attempt starts once the call has been failing for this long without progress.
     pub timeout: Duration,
-    /// How long an attempt waits for its reply, beside the time to transfer its body.
+    /// How long an attempt waits while no byte of its request or its reply is transferred.
     pub reply_timeout: Duration,
     /// Whether to retry refusals too. Credentials that worked before usually come back.
     pub retry_rejections: bool,
@@ -71,22 +64,31 @@ pub(crate) struct Call<'a> {
     /// False where a duplicate would only compete with the original.
     pub may_hedge: bool,
     pub expected_bytes: u64,
+    /// False where `expected_bytes` is an estimate, which must not count as transferred.
+    pub has_exact_size: bool,
 }
 
 /// The state that all handles on one store share.
 pub(crate) struct Executor {
     pub platform: Arc<dyn Platform>,
     pub health: Health,
+    pub uploads: Arc<Direction>,
+    downloads: Arc<Direction>,
     reads: Limiter,
     writes: Limiter,
     background: Limiter,
 }
+
+/// An attempt's shares of the concurrency limit and of the window.
+type Permits<'a> = (Permit<'a>, WindowPermit<'a>);
 
 impl Executor {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
         Self {
             platform,
             health: Health::default(),
+            uploads: Arc::default(),
+            downloads: Arc::default(),
             reads: Limiter::new(MAX_READS),
             writes: Limiter::new(MAX_WRITES),
             background: Limiter::new(MAX_BACKGROUND_REQUESTS),
@@ -99,14 +101,23 @@ impl Executor {
         F: Future<Output = Result<T>>,
     {
         let transfer_time =
-            Duration::from_secs_f64(call.expected_bytes as f64 / MIN_BYTES_PER_SECOND);
+            Duration::from_secs_f64(call.expected_bytes as f64 / BUFFERED_BYTES_PER_SECOND);
         let mut attempt_timeout = self.get_policy(call).reply_timeout + transfer_time;
+        let progress = Arc::new(CallProgress {
+            direction: self.get_direction(call).clone(),
+            is_write: call.is_write,
+            is_data: call.priority.get_current() != Priority::Control,
+            expected_bytes: call.expected_bytes,
+            max_offset: AtomicU64::new(0),
+        });
         let mut elapsed = Duration::ZERO;
-        let mut attempt_index = 0;
+        let (mut attempt_index, mut has_timed_out) = (0, false);
         let mut retrying_write = None;
         loop {
-            let started_at = Instant::now();
-            let error = match self.run_attempt(call, attempt_timeout, &send).await {
+            let (started_at, max_offset) = (Instant::now(), progress.max_offset.load(Relaxed));
+            let attempt = self.run_attempt(call, &progress, attempt_timeout, has_timed_out, &send);
+            let AttemptResult { result, was_paused, is_timeout } = attempt.await;
+            let error = match result {
                 Err(error) if !error.is_definite() => error,
                 answer => return answer,
             };
@@ -114,13 +125,12 @@ impl Executor {
                 retrying_write
                     .get_or_insert_with(|| self.health.register_retrying_write(started_at));
             }
-            // A pause of this process must not use up the call's timeout.
-            // A control request is never queued, so only a pause makes it outlast its timeout.
-            let was_paused = call.priority.get_current() == Priority::Control
-                && started_at.elapsed() > attempt_timeout + MAX_TIMER_DELAY;
-            if !was_paused {
+            if progress.max_offset.load(Relaxed) > max_offset {
+                elapsed = if is_timeout { attempt_timeout } else { Duration::ZERO };
+            } else if !was_paused {
                 elapsed += started_at.elapsed().min(attempt_timeout);
             }
+            has_timed_out = is_timeout;
             let policy = self.get_policy(call);
             let call_timeout = match error {
                 StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
@@ -130,7 +140,7 @@ impl Executor {
             if elapsed >= call_timeout {
                 return Err(error);
             }
-            if started_at.elapsed() >= attempt_timeout && self.health.is_reachable() {
+            if is_timeout && self.is_reachable() {
                 attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
             }
             tracing::debug!(%error, attempt_index, "retrying a request");
@@ -139,6 +149,14 @@ impl Executor {
             elapsed += backoff;
             attempt_index += 1;
         }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.health.is_reachable(self.platform.get_time())
+    }
+
+    fn get_direction(&self, call: Call<'_>) -> &Arc<Direction> {
+        if call.is_write { &self.uploads } else { &self.downloads }
     }
 
     /// The result can change during a call, when a concurrent one gets the store's first answer.
@@ -153,100 +171,101 @@ impl Executor {
         Duration::from_millis(1 + self.platform.generate_random() % limit_ms)
     }
 
-    /// Waits in the queue of the call's current priority. A control request needs no permit.
-    async fn admit_attempt(&self, call: Call<'_>) -> (&Limiter, Option<Permit<'_>>) {
-        if let Some(permit) = call.priority.run_while_background(self.background.acquire()).await {
-            return (&self.background, Some(permit));
+    /// Waits in the queue of the call's current priority. A control request needs no permits.
+    async fn admit_attempt(&self, call: Call<'_>) -> (&Limiter, Option<Permits<'_>>) {
+        let window = &self.get_direction(call).window;
+        // The window comes first, so that the limiter's permits are held by requests in flight.
+        let background_admission = async {
+            let window_permit = window.acquire(Queue::Background, call.expected_bytes).await;
+            (self.background.acquire().await, window_permit)
+        };
+        if let Some(permits) = call.priority.run_while_background(background_admission).await {
+            return (&self.background, Some(permits));
         }
         let limiter = if call.is_write { &self.writes } else { &self.reads };
-        match call.priority.get_current() {
-            Priority::Control => (limiter, None),
-            _ => (limiter, Some(limiter.acquire().await)),
+        if call.priority.get_current() == Priority::Control {
+            return (limiter, None);
+        }
+        let queue = Queue::select_foreground(call.is_write, call.expected_bytes);
+        let window_permit = window.acquire(queue, call.expected_bytes).await;
+        (limiter, Some((limiter.acquire().await, window_permit)))
+    }
+
+    /// Checks the store once in each `interval`, and returns its error when it is unreachable.
+    async fn wait_for_outage(&self, interval: Duration) -> StoreError {
+        loop {
+            sleep(interval).await;
+            if !self.is_reachable() {
+                let cause = self.health.get_last_error().unwrap_or_default();
+                return StoreError::Unreachable(format!("earlier requests are failing ({cause})"));
+            }
         }
     }
 
     async fn run_attempt<T, F>(
         &self,
         call: Call<'_>,
-        limit: Duration,
+        progress: &Arc<CallProgress>,
+        timeout: Duration,
+        needs_new_connection: bool,
         send: &impl Fn() -> F,
-    ) -> Result<T>
+    ) -> AttemptResult<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let is_data = call.priority.get_current() != Priority::Control;
-        let (limiter, _permit) = self.admit_attempt(call).await;
+        // In an outage the queue does not move, and its calls must still reach their timeouts.
+        let (limiter, _permits) = tokio::select! {
+            biased;
+            admission = self.admit_attempt(call) => admission,
+            error = self.wait_for_outage(timeout) => {
+                return AttemptResult { result: Err(error), was_paused: false, is_timeout: false };
+            }
+        };
         let (started_at, answer_count) = (self.platform.get_time(), self.health.count_answers());
-        let congestion_delay = CONGESTION_DELAY + self.health.get_latency() * 4;
-        let reply = timeout(limit, self.send_hedged(call, limiter, send)).await;
-        let now = self.platform.get_time();
-        // If other requests were answered meanwhile, the link is full and not down.
-        let is_congested =
-            now - started_at > congestion_delay && self.health.count_answers() != answer_count;
-        let result = reply.unwrap_or_else(|_| {
-            let cause = format!("no reply within {limit:.1?}");
-            Err(if is_congested && is_data {
+        let attempt =
+            Attempt { executor: self, call, limiter, progress, timeout, needs_new_connection };
+        let Outcome { reply, was_paused } = attempt.run(send).await;
+        let (now, is_timeout) = (self.platform.get_time(), reply.is_none());
+        let result = reply.unwrap_or_else(|| {
+            let cause = format!("no reply within {timeout:.1?}");
+            // If other requests were answered meanwhile, the store is overloaded and not down.
+            Err(if progress.is_data && self.health.count_answers() != answer_count {
                 StoreError::Throttled(cause)
             } else {
                 StoreError::Unreachable(cause)
             })
         });
-        self.health.record_outcome(call.is_write, result.as_ref().err());
-        let record_overload = || {
-            limiter.record_overload(started_at, now);
-            // Background requests share the link and the store's request budget with all others.
-            self.background.record_overload(started_at, now);
-        };
+        // A store closes the connections of a process that is paused for long. A timeout is
+        // evidence, since it counts from the end of the pause.
+        if was_paused && !is_timeout && matches!(result, Err(StoreError::Unreachable(_))) {
+            return AttemptResult { result, was_paused, is_timeout };
+        }
+        self.health.record_outcome(call.is_write, result.as_ref().err(), started_at..now);
         match &result {
-            Err(StoreError::Throttled(_)) => record_overload(),
-            Err(error) if !error.is_definite() => {}
-            _ if is_congested && is_data => record_overload(),
-            _ => limiter.record_success(),
-        }
-        if result.as_ref().err().is_none_or(StoreError::is_definite)
-            && call.expected_bytes <= MAX_LATENCY_SAMPLE_BYTES
-        {
-            self.health.record_latency(now - started_at);
-        }
-        result
-    }
-
-    /// Sends the request, and duplicates while it is slow. The first definite answer wins. A slow
-    /// request is not cancelled, since on a slow store it is the one that completes first.
-    async fn send_hedged<T, F>(
-        &self,
-        call: Call<'_>,
-        limiter: &Limiter,
-        send: &impl Fn() -> F,
-    ) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        self.health.update_metrics(|metrics| metrics.requests += 1);
-        let mut delay = (self.health.get_latency() * 5 / 2).max(MIN_HEDGE_DELAY)
-            + Duration::from_secs_f64(call.expected_bytes as f64 / HEDGE_BYTES_PER_SECOND);
-        let is_control = call.priority.get_current() == Priority::Control;
-        // A caller that wants one attempt overlaps its own calls.
-        let mut may_hedge = call.may_hedge && !call.policy.timeout.is_zero();
-        let mut requests = FuturesUnordered::from_iter([send()]);
-        loop {
-            match timeout(delay, requests.select_next_some()).await {
-                Ok(Err(error)) if !error.is_definite() && !requests.is_empty() => {}
-                Ok(result) => return result,
-                Err(_) if may_hedge && (is_control || limiter.try_hedge()) => {
-                    self.health.update_metrics(|metrics| {
-                        metrics.requests += 1;
-                        metrics.hedged_requests += 1;
-                    });
-                    requests.push(send());
-                    // More copies of a data request would add to the congestion that slows it.
-                    may_hedge = is_control;
-                }
-                Err(_) => {}
+            Err(StoreError::Throttled(_)) => {
+                limiter.record_overload(started_at, now);
+                // Background requests share the store's request budget with all others.
+                self.background.record_overload(started_at, now);
             }
-            delay = delay.max(REPEATED_HEDGE_DELAY);
+            Err(error) if !error.is_definite() => {}
+            _ => {
+                limiter.record_success();
+                let has_queued = progress.is_data
+                    && progress.direction.window.get_link_state() == LinkState::Saturated;
+                if call.expected_bytes <= MAX_LATENCY_SAMPLE_BYTES && !was_paused && !has_queued {
+                    self.health.record_latency(now - started_at);
+                }
+            }
         }
+        AttemptResult { result, was_paused, is_timeout }
     }
+}
+
+struct AttemptResult<T> {
+    result: Result<T>,
+    /// A pause of this process must not use up the call's timeout.
+    was_paused: bool,
+    is_timeout: bool,
 }
 
 #[cfg(test)]
@@ -269,6 +288,7 @@ mod tests {
             is_write: false,
             may_hedge: false,
             expected_bytes: 0,
+            has_exact_size: true,
         }
     }
 

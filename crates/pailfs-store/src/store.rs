@@ -1,7 +1,9 @@
 //! The store handle that the engine uses.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +18,8 @@ use crate::{
 const MAX_KEYS_PER_DELETE: usize = 1000;
 /// The approximate size of a full page of a listing or of a full bulk delete.
 const PAGE_BYTES: u64 = 1 << 20;
+/// [`Store::run_while_uploading`] checks for progress this often during its timeout.
+const PROGRESS_CHECK_COUNT: u32 = 64;
 
 /// A handle on a volume's objects. Clones share connections, limits and counters.
 #[derive(Clone)]
@@ -68,6 +72,34 @@ impl Store {
         self.backend.list_ancestors().into_iter().map(create_store).collect()
     }
 
+    /// Fails if the URL is probably a mistake, so that no volume should be created under it.
+    pub fn check_new_volume_url(&self) -> Result<()> {
+        self.backend.check_new_volume_url()
+    }
+
+    /// Runs `operation`, which waits for uploads, until no upload has made progress for `timeout`.
+    /// Then returns the cause. The time is counted in timer intervals, which excludes a pause of
+    /// this process.
+    pub async fn run_while_uploading<T>(
+        &self,
+        timeout: Duration,
+        operation: impl Future<Output = T>,
+    ) -> std::result::Result<T, String> {
+        let get_progress_count = || self.executor.uploads.progress_count.load(Relaxed);
+        let (mut progress_count, mut stalled_check_count) = (get_progress_count(), 0);
+        let (mut operation, interval) = (pin!(operation), timeout / PROGRESS_CHECK_COUNT);
+        while stalled_check_count < PROGRESS_CHECK_COUNT {
+            if let Ok(output) = tokio::time::timeout(interval, &mut operation).await {
+                return Ok(output);
+            }
+            let previous_count = std::mem::replace(&mut progress_count, get_progress_count());
+            stalled_check_count =
+                if progress_count == previous_count { stalled_check_count + 1 } else { 0 };
+        }
+        let error = self.executor.health.get_last_write_error().or_else(|| self.get_last_error());
+        Err(error.unwrap_or_else(|| "no upload made progress, and no request has failed".into()))
+    }
+
     /// Returns the clock, randomness and task spawner.
     pub fn get_platform(&self) -> &Arc<dyn Platform> {
         &self.executor.platform
@@ -83,9 +115,10 @@ impl Store {
         self.executor.health.get_latency()
     }
 
-    /// Returns false while consecutive requests fail. A throttling store is reachable.
+    /// Returns false while consecutive requests fail, the last of them recently. A throttling store
+    /// is reachable.
     pub fn is_reachable(&self) -> bool {
-        self.executor.health.is_reachable()
+        self.executor.is_reachable()
     }
 
     /// Returns the last error if all requests, or all writes, have been failing for `min_duration`.
@@ -105,7 +138,21 @@ impl Store {
 
     fn describe_call(&self, is_write: bool, expected_bytes: u64) -> Call<'_> {
         let Self { ref priority, policy, is_policy_deferred, .. } = *self;
-        Call { priority, policy, is_policy_deferred, is_write, may_hedge: true, expected_bytes }
+        Call {
+            priority,
+            policy,
+            is_policy_deferred,
+            is_write,
+            may_hedge: true,
+            expected_bytes,
+            has_exact_size: true,
+        }
+    }
+
+    /// Describes a listing or a bulk delete.
+    fn describe_page_call(&self, is_write: bool, estimated_bytes: u64) -> Call<'_> {
+        let call = self.describe_call(is_write, estimated_bytes);
+        Call { may_hedge: false, has_exact_size: false, ..call }
     }
 
     async fn read(
@@ -169,7 +216,7 @@ impl Store {
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for batch in keys.chunks(MAX_KEYS_PER_DELETE) {
             let size = PAGE_BYTES * batch.len() as u64 / MAX_KEYS_PER_DELETE as u64;
-            let call = Call { may_hedge: false, ..self.describe_call(true, size) };
+            let call = self.describe_page_call(true, size);
             self.executor.execute(call, || self.backend.delete(batch)).await?;
         }
         Ok(())
@@ -177,7 +224,7 @@ impl Store {
 
     /// Lists one page of the keys that start with `prefix`.
     pub async fn list_page(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
-        let call = Call { may_hedge: false, ..self.describe_call(false, PAGE_BYTES) };
+        let call = self.describe_page_call(false, PAGE_BYTES);
         self.executor.execute(call, || self.backend.list(prefix, cursor)).await
     }
 

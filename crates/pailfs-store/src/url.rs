@@ -10,6 +10,9 @@ use crate::StoreError;
 /// S3 allows 1,024 bytes in a key; the rest is reserved for the keys inside a volume.
 const MAX_PREFIX_BYTES: usize = 768;
 
+/// A last segment with one of these extensions names a database file, and not a volume.
+const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
+
 /// `s3://bucket/prefix`. The prefix is literal text, as in the AWS CLI: no percent-decoding.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VolumeUrl {
@@ -23,6 +26,30 @@ impl VolumeUrl {
     pub(crate) fn get_parent(&self) -> Option<Self> {
         let length = self.prefix.strip_suffix('/')?.rfind('/').map_or(0, |index| index + 1);
         Some(Self { bucket: self.bucket.clone(), prefix: self.prefix[..length].to_owned() })
+    }
+
+    /// Fails if the prefix looks like a query or a file name. Parsing accepts both, because a
+    /// volume with such a name may exist.
+    pub(crate) fn check_new_volume(&self) -> Result<(), StoreError> {
+        let extension = self.prefix.trim_end_matches('/').rsplit_once('.').map(|parts| parts.1);
+        // A query can hold credentials, so it is not quoted.
+        let cause = if self.prefix.contains(['?', '#']) {
+            "its URL contains '?' or '#', but a volume URL has no query or fragment; set options \
+             with variables such as AWS_REGION and AWS_ENDPOINT_URL"
+                .to_owned()
+        } else if let Some(extension) = extension
+            && FILE_EXTENSIONS.iter().any(|known| known.eq_ignore_ascii_case(extension))
+        {
+            let url = self.to_string();
+            let suggestion = &url[..url.len() - extension.len() - 1];
+            format!(
+                "{url} looks like a database file, but a URL names the prefix that holds the \
+                 files; use a URL such as {suggestion}"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(StoreError::InvalidConfiguration(format!("cannot create a volume: {cause}")))
     }
 }
 
@@ -77,6 +104,17 @@ mod tests {
             assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), "s3://b/día 1/x");
         }
         assert_eq!("s3://b".parse::<VolumeUrl>().unwrap().prefix, "");
+    }
+
+    #[test]
+    fn a_new_volume_has_no_query_and_no_file_extension() {
+        let check = |text: &str| text.parse::<VolumeUrl>().unwrap().check_new_volume();
+        for text in ["s3://b/x.duckdb", "s3://b/v/x.DB/", "s3://b/v?region=x", "s3://b/v#x/y"] {
+            assert!(check(text).is_err(), "{text}");
+        }
+        for text in ["s3://b.db", "s3://b/duckdb", "s3://b/sales.db/v", "s3://b/v1.2"] {
+            assert!(check(text).is_ok(), "{text}");
+        }
     }
 
     #[test]

@@ -114,11 +114,8 @@ impl WriterState {
     async fn run_with_timeout<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
         self.check_failure()?;
         let timeout = self.volume.options.sync_timeout;
-        let result = tokio::time::timeout(timeout, operation).await.unwrap_or_else(|_| {
-            let cause =
-                self.volume.store.get_last_error().unwrap_or_else(|| "it is too slow".into());
-            Err(Error::WriteTimeout { timeout, cause })
-        });
+        let result = self.volume.store.run_while_uploading(timeout, operation).await;
+        let result = result.unwrap_or_else(|cause| Err(Error::WriteTimeout { timeout, cause }));
         result.map_err(|error| self.fail(error))
     }
 

@@ -102,6 +102,7 @@ pub(super) async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condi
         (foreign_key, _) =
             try_join(find_foreign_key(volume), try_join_all(ancestor_checks)).await?;
         if foreign_key.is_none() {
+            volume.store.check_new_volume_url()?;
             let volume_id = VolumeId(volume.generate_random());
             return Ok((Manifest { volume_id, ..Manifest::default() }, Condition::IfAbsent));
         }

@@ -1,17 +1,13 @@
 //! Assembles the `object_store` client.
 
-use std::time::Duration;
-
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
-use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
+use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, RetryConfig};
 
 use super::settings::Settings;
 use super::signing::SigningService;
+use super::transport::Transport;
 use crate::{Result, StoreError, VolumeUrl};
-
-/// S3 closes idle connections after about 20 s; reusing one at that moment fails a request.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub(super) struct Client {
@@ -37,12 +33,7 @@ pub(super) async fn build_client(url: &VolumeUrl) -> Result<Client> {
     let convert_error =
         |error: object_store::Error| StoreError::InvalidConfiguration(error.to_string());
     let settings = Settings::load().await?;
-    let options = ClientOptions::new()
-        .with_allow_http(true)
-        .with_timeout_disabled()
-        .with_connect_timeout_disabled()
-        .with_pool_idle_timeout(POOL_IDLE_TIMEOUT);
-    let transport = ReqwestConnector::default().connect(&options).map_err(convert_error)?;
+    let transport = HttpClient::new(Transport::new(&settings.endpoint)?);
     let http = HttpClient::new(SigningService::new(transport, &settings).await?);
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(&url.bucket)

@@ -1,12 +1,15 @@
 //! The [`Backend`] for S3 and compatible stores.
 
+mod body;
 mod classify;
 mod client;
 mod clock;
+mod connector;
 mod credentials;
 mod listing;
 mod settings;
 mod signing;
+mod transport;
 
 use std::iter::successors;
 use std::ops::Range;
@@ -103,6 +106,10 @@ impl Backend for S3Backend {
 
     async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
         listing::list_page(&self.client, &self.url, prefix, cursor).await
+    }
+
+    fn check_new_volume_url(&self) -> Result<()> {
+        self.url.check_new_volume()
     }
 
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {

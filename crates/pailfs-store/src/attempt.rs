@@ -1,0 +1,148 @@
+//! One attempt of a call: its request, the duplicates, and the timeout.
+//!
+//! An attempt times out when none of its requests has transferred a byte for the timeout. Its
+//! duration is not limited. A request that waits for its reply is duplicated and not cancelled,
+//! since on a slow store it is the one that completes first. Only a fast link carries two bodies.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+
+use crate::Result;
+use crate::limiter::Limiter;
+use crate::progress::{CallProgress, Transfer};
+use crate::requests::Requests;
+use crate::retry::{Call, Executor};
+use crate::window::{FAST_BYTES_PER_SECOND, LinkState};
+
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// On a saturated link, packet loss and full buffers stall a healthy request for seconds.
+const SATURATED_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// The duplicate of a request up to this size is negligible on a saturated link too.
+const MAX_SMALL_REQUEST_BYTES: u64 = 32 << 10;
+/// How often a waiting attempt checks the link's state, the hedge budget and for a pause.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A timer that fires later than this shows that the process was paused.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Attempt<'a> {
+    pub executor: &'a Executor,
+    pub call: Call<'a>,
+    pub limiter: &'a Limiter,
+    pub progress: &'a Arc<CallProgress>,
+    pub timeout: Duration,
+    pub needs_new_connection: bool,
+}
+
+pub(crate) struct Outcome<T> {
+    /// `None` after a timeout.
+    pub reply: Option<Result<T>>,
+    /// If set, a failure can be the result of the pause, and is no evidence of an outage.
+    pub was_paused: bool,
+}
+
+impl Attempt<'_> {
+    /// Sends the request, and duplicates while it is slow. The first definite answer wins.
+    pub async fn run<T, F>(&self, send: &impl Fn() -> F) -> Outcome<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let Executor { health, platform, .. } = self.executor;
+        let start_request = |transfer: Arc<Transfer>, index: usize| {
+            health.update_metrics(|metrics| {
+                metrics.requests += 1;
+                metrics.hedged_requests += u64::from(index > 0);
+            });
+            let request = transfer.track_request(send());
+            async move { (index, request.await) }
+        };
+        let mut requests = Requests::new();
+        requests
+            .add_request(Transfer::new(self.progress, self.needs_new_connection), start_request);
+        let mut hedge_delay = (health.get_latency() * 5 / 2).max(MIN_HEDGE_DELAY)
+            + Duration::from_secs_f64(self.call.expected_bytes as f64 / FAST_BYTES_PER_SECOND);
+        // When any request last transferred a byte, and when one last exceeded `max_offset`.
+        let (mut progressed_at, mut advanced_at) = (requests.last_sent_at, requests.last_sent_at);
+        let (mut max_offset, mut was_paused) = (self.progress.max_offset.load(Relaxed), false);
+        let mut wait = hedge_delay;
+        loop {
+            wait = wait.min(CHECK_INTERVAL);
+            let wait_started_at = platform.get_time();
+            let reply = timeout(wait, requests.wait_for_reply()).await;
+            let now = Instant::now();
+            if platform.get_time() - wait_started_at > wait + MAX_TIMER_DELAY {
+                (was_paused, progressed_at, advanced_at) = (true, now, now);
+            }
+            match reply {
+                Ok((_, Err(error))) if !error.is_definite() && requests.count_in_flight() > 0 => {}
+                Ok((index, result)) => {
+                    if result.is_ok() && self.call.has_exact_size {
+                        requests.get_transfer(index).record_completion();
+                    }
+                    if result.is_ok()
+                        && self.progress.is_data
+                        && index > 0
+                        && requests.is_stalled(0)
+                    {
+                        self.limiter.record_useful_hedge();
+                    }
+                    return Outcome { reply: Some(result), was_paused };
+                }
+                Err(_) => {}
+            }
+            progressed_at =
+                progressed_at.max(requests.get_last_progress_time().unwrap_or(progressed_at));
+            if now - progressed_at >= self.timeout {
+                return Outcome { reply: None, was_paused };
+            }
+            if self.progress.max_offset.load(Relaxed) > max_offset {
+                (max_offset, advanced_at) = (self.progress.max_offset.load(Relaxed), now);
+            }
+            let link_state = self.progress.direction.window.get_link_state();
+            if link_state != LinkState::Fast {
+                requests.cancel_trailing_requests();
+            }
+            let hedge_at = self.compute_hedge_time(
+                link_state,
+                requests.last_sent_at,
+                progressed_at,
+                hedge_delay,
+            );
+            // Each duplicate of a large upload makes progress, which would postpone the timeout.
+            let may_hedge = now >= hedge_at && now - advanced_at < self.timeout;
+            if may_hedge && self.try_hedge(requests.count_in_flight()) {
+                requests.add_request(Transfer::new(self.progress, true), start_request);
+                hedge_delay = hedge_delay.max(REPEATED_HEDGE_DELAY);
+            }
+            let timeout_at = progressed_at + self.timeout;
+            wait = if hedge_at > now { hedge_at.min(timeout_at) } else { timeout_at } - now;
+        }
+    }
+
+    fn compute_hedge_time(
+        &self,
+        link_state: LinkState,
+        sent_at: Instant,
+        progressed_at: Instant,
+        delay: Duration,
+    ) -> Instant {
+        let is_large = self.progress.is_data || self.call.expected_bytes > MAX_SMALL_REQUEST_BYTES;
+        match link_state {
+            LinkState::Fast => sent_at + delay,
+            LinkState::Saturated if is_large => {
+                sent_at.max(progressed_at) + delay.max(SATURATED_HEDGE_DELAY)
+            }
+            _ => sent_at.max(progressed_at) + delay,
+        }
+    }
+
+    fn try_hedge(&self, request_count: usize) -> bool {
+        // A caller that wants one attempt overlaps its own calls.
+        let may_hedge = self.call.may_hedge && !self.call.policy.timeout.is_zero();
+        // More copies of a data request would add to the congestion that slows it.
+        may_hedge && (!self.progress.is_data || (request_count == 1 && self.limiter.try_hedge()))
+    }
+}

@@ -1,0 +1,150 @@
+//! Opens connections to the store: directly, or through the proxy that the environment names.
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use http::{HeaderValue, Uri};
+use hyper::rt::{Read, ReadBufCursor, Write};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::dns::Name;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::TokioIo;
+use rand::seq::SliceRandom;
+use socket2::SockRef;
+use tokio::net::TcpStream;
+use tower::util::BoxCloneSyncService;
+use tower::{BoxError, Service, ServiceExt, service_fn};
+
+/// The kernel otherwise accepts megabytes of an upload at once, which hides its progress.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+pub(super) type Connector = BoxCloneSyncService<Uri, Stream, BoxError>;
+
+/// Returns the connector for `endpoint`, and the `Proxy-Authorization` that each request needs.
+pub(super) fn build_connector(endpoint: &Uri) -> io::Result<(Connector, Option<HeaderValue>)> {
+    let Some(proxy) = Matcher::from_env().intercept(endpoint) else {
+        return Ok((add_tls(build_tcp_connector(), endpoint)?, None));
+    };
+    let (proxy_uri, authorization) = (proxy.uri().clone(), proxy.basic_auth().cloned());
+    let proxy_connector = add_tls(build_tcp_connector(), &proxy_uri)?;
+    if is_https(endpoint) {
+        let mut tunnel = Tunnel::new(proxy_uri, proxy_connector);
+        if let Some(authorization) = authorization {
+            tunnel = tunnel.with_auth(authorization);
+        }
+        return Ok((add_tls(erase_type(tunnel), endpoint)?, None));
+    }
+    let forwarder = proxy_connector
+        .map_request(move |_| proxy_uri.clone())
+        .map_response(|stream| Stream { is_forward_proxy: true, ..stream });
+    Ok((Connector::new(forwarder), authorization))
+}
+
+fn is_https(uri: &Uri) -> bool {
+    uri.scheme_str() == Some("https")
+}
+
+/// Shuffles the addresses, to spread the connections over the store's servers.
+async fn resolve_host(name: Name) -> io::Result<std::vec::IntoIter<SocketAddr>> {
+    let mut addresses: Vec<_> = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+    addresses.shuffle(&mut rand::rng());
+    Ok(addresses.into_iter())
+}
+
+fn build_tcp_connector() -> Connector {
+    let mut connector = HttpConnector::new_with_resolver(service_fn(resolve_host));
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    erase_type(connector.map_response(|stream: TokioIo<TcpStream>| {
+        // Some sandboxed kernels lack the option. Progress is then reported in larger steps.
+        if let Err(error) = SockRef::from(stream.inner()).set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
+            tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+        }
+        stream
+    }))
+}
+
+/// Loads the system's certificates only if `uri` needs them.
+fn add_tls(connector: Connector, uri: &Uri) -> io::Result<Connector> {
+    if !is_https(uri) {
+        return Ok(connector);
+    }
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let builder = HttpsConnectorBuilder::new().with_provider_and_platform_verifier(provider)?;
+    let connector: HttpsConnector<_> =
+        builder.https_only().enable_http1().wrap_connector(connector);
+    Ok(erase_type(connector))
+}
+
+fn erase_type<S>(connector: S) -> Connector
+where
+    S: Service<Uri, Response: Io + 'static, Error: Into<BoxError>, Future: Send + 'static>,
+    S: Clone + Send + Sync + 'static,
+{
+    let wrap_stream = |io: S::Response| Stream { io: Box::new(io), is_forward_proxy: false };
+    Connector::new(connector.map_response(wrap_stream).map_err(Into::into))
+}
+
+trait Io: Read + Write + Send + Unpin {}
+
+impl<T: Read + Write + Send + Unpin> Io for T {}
+
+pub(super) struct Stream {
+    io: Box<dyn Io>,
+    /// Whether requests must name the endpoint in their request line.
+    is_forward_proxy: bool,
+}
+
+impl Connection for Stream {
+    fn connected(&self) -> Connected {
+        Connected::new().proxy(self.is_forward_proxy)
+    }
+}
+
+impl Read for Stream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: ReadBufCursor<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_read(context, buffer)
+    }
+}
+
+impl Write for Stream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io).poll_write(context, buffer)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io).poll_write_vectored(context, buffers)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,87 @@
+"""Dead connections, and what a pause of the mount or an old outage says about the store."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from e2e.commands import generate_database_bytes
+from e2e.support import FRESHNESS_BOUND_SECONDS, wait_until, write_file
+
+PAUSE_SECONDS = FRESHNESS_BOUND_SECONDS + 5
+
+
+def count_timeouts(mount):
+    counters = mount.get_status()["store"]
+    return counters["failed_requests"] + counters["throttled_requests"]
+
+
+def publish_during_pause(writer, reader, recover_store):
+    reader.pause()
+    try:
+        recover_store()
+        write_file(writer.latest / "file", b"new")
+        time.sleep(PAUSE_SECONDS)
+    finally:
+        reader.resume()
+
+
+@pytest.fixture
+def mounts(start_mount):
+    writer = start_mount("writer", writer=True)
+    write_file(writer.latest / "file", b"old")
+    return writer, start_mount("reader")
+
+
+def test_timeouts_during_a_pause_are_not_an_outage(store, mounts):
+    writer, reader = mounts
+    # The polls that were in flight get no reply, and later ones get a slow one.
+    lost_polls = store.add_rule("black_hole", client="reader", key_contains="manifest", count=3)
+    lost_polls.wait_until_triggered(3)
+    publish_during_pause(
+        writer, reader, lambda: store.set_network(client="reader", latency_ms=(1500, 1500))
+    )
+    for _ in range(20):
+        assert (reader.latest / "file").read_bytes() == b"new"
+
+
+def test_outage_before_a_pause_has_ended_after_it(store, mounts):
+    writer, reader = mounts
+    outage = store.add_rule("reset", client="reader")
+    wait_until(lambda: count_timeouts(reader) >= 2)
+
+    def recover_store():
+        outage.release_requests()
+        store.set_network(client="reader", latency_ms=(1500, 1500))
+
+    publish_during_pause(writer, reader, recover_store)
+    assert (reader.latest / "file").read_bytes() == b"new"
+
+
+def test_silent_connections_are_replaced_before_any_request_times_out(store, mounts):
+    writer, reader = mounts
+    store.set_network(latency_ms=(50, 150))
+
+    def transfer_file(seed):
+        content, name = generate_database_bytes(512, seed), f"{seed}.duckdb"
+        write_file(writer.latest / name, content)
+        wait_until((reader.latest / name).exists)
+        assert (reader.latest / name).read_bytes() == content
+
+    # Fills both connection pools.
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(transfer_file, range(2)))
+    for client in ("writer", "reader"):
+        store.silence_connections(client)
+    transfer_file(2)
+    assert [count_timeouts(mount) for mount in mounts] == [0, 0]
+
+
+def test_sync_timeout_names_the_error_of_the_write_and_not_of_a_poll(store, start_mount):
+    writer = start_mount("writer", writer=True, options=["--sync-timeout=5s"])
+    # Each attempt sends its whole body again, which is no progress.
+    store.add_rule("error", client="writer", method="PUT", key_contains="logs/", status=403)
+    with pytest.raises(OSError, match="Input/output error"):
+        write_file(writer.latest / "x.duckdb", generate_database_bytes(16))
+    [line] = [line for line in writer.read_log().splitlines() if "the writer has failed" in line]
+    assert "HTTP 403" in line

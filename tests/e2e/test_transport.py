@@ -1,0 +1,112 @@
+"""TLS, and the proxy variables."""
+
+import base64
+import os
+import select
+import socket
+import socketserver
+import ssl
+import subprocess
+import threading
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+import pytest
+
+from e2e.commands import export_files, import_generated_file, run_expecting_error
+
+PROXY_AUTHORIZATION = b"basic " + base64.b64encode(b"user:password").lower()
+
+
+def relay_bytes(client, port, first_bytes=b""):
+    with socket.create_connection(("127.0.0.1", port)) as server, suppress(OSError):
+        server.sendall(first_bytes)
+        while True:
+            for source in select.select([client, server], [], [])[0]:
+                if not (data := source.recv(1 << 16)):
+                    return
+                (server if source is client else client).sendall(data)
+
+
+@pytest.fixture
+def start_server(cleanup):
+    """Runs `handle_connection` for each connection to the returned loopback port."""
+
+    def start(handle_connection):
+        server = socketserver.ThreadingTCPServer(
+            ("127.0.0.1", 0), lambda client, *_: handle_connection(client), bind_and_activate=False
+        )
+        server.daemon_threads, server.request_queue_size = True, 128
+        server.server_bind()
+        server.server_activate()
+        cleanup.enter_context(server)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        cleanup.callback(server.shutdown)
+        return server.server_address[1]
+
+    return start
+
+
+def create_certificate(path):
+    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=store"]
+    command += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+    command += ["-keyout", path.with_suffix(".key"), "-out", path]
+    subprocess.run(command, check=True, capture_output=True)
+    return path
+
+
+@pytest.fixture
+def store_port(store, monkeypatch):
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    return urlsplit(store.get_endpoint()).port
+
+
+@pytest.fixture
+def tls_port(store_port, start_server, monkeypatch, tmp_path):
+    """Makes a TLS server in front of the store the endpoint, and trusts its certificate."""
+    certificate = create_certificate(tmp_path / "store.pem")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, certificate.with_suffix(".key"))
+
+    def handle_connection(client):
+        with suppress(OSError), context.wrap_socket(client, server_side=True) as decrypted:
+            relay_bytes(decrypted, store_port)
+
+    port = start_server(handle_connection)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{port}")
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    return port
+
+
+def check_round_trip(url, directory):
+    content = import_generated_file(url, directory, 40)
+    assert export_files(url, directory / "export") == {"x.duckdb": content}
+
+
+def test_https_endpoint_needs_a_trusted_certificate(tls_port, url, monkeypatch, tmp_path):
+    check_round_trip(url, tmp_path)
+    monkeypatch.setenv("SSL_CERT_FILE", str(create_certificate(tmp_path / "other.pem")))
+    assert "certificate" in run_expecting_error("status", url)
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_requests_pass_through_the_proxy(request, start_server, url, monkeypatch, tmp_path, scheme):
+    port = request.getfixturevalue("tls_port" if scheme == "https" else "store_port")
+    request_heads = []
+
+    def handle_connection(client):
+        head = client.recv(1 << 16)
+        request_heads.append(head.lower())
+        if head.startswith(b"CONNECT"):
+            client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+            head = b""
+        relay_bytes(client, port, head)
+
+    proxy_url = f"http://user:password@127.0.0.1:{start_server(handle_connection)}"
+    monkeypatch.setenv(f"{scheme.upper()}_PROXY", proxy_url)
+    check_round_trip(url, tmp_path)
+    target = f"connect 127.0.0.1:{port} " if scheme == "https" else f" http://127.0.0.1:{port}/"
+    assert any(request_heads)
+    for head in filter(None, request_heads):
+        assert target.encode() in head and PROXY_AUTHORIZATION in head
