@@ -23,6 +23,7 @@ from benchmarks import (
     database_shape,
     disruption,
     engine_shape,
+    link_rate,
     load,
     scan,
     schemas,
@@ -44,6 +45,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "cold-start": cold_start.measure_cold_start,
     "transfer": transfer.measure_transfer,
     "transfer-memory": transfer.measure_transfer_memory,
+    "link-rate": link_rate.measure_link_rate,
     "uuid-ingest": dashboard.measure_uuid_ingest,
     "latency-tail": tail.measure_latency_tail,
     "engine-shape": engine_shape.measure_engine_shape,
@@ -90,6 +92,7 @@ def _parse_arguments() -> argparse.Namespace:
         help="skip SlateDB, httpfs, DuckLake, the local UUID run",
     )
     add("--latency-ms", type=int, nargs=2, default=(50, 150), help="MIN MAX (default: 50 150)")
+    add("--link-mbit", type=int, nargs="+", default=link_rate.RATES, help="link-rate: the rates")
     add("--cold-cache", action="store_true", help="dashboard: do not preload the readers' cache")
     add("--work-dir", type=Path, default=work_directory, help="keeps generated inputs and peers")
     add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")
@@ -107,6 +110,7 @@ def _build_options(arguments: argparse.Namespace) -> Options:
         with_peers=not arguments.no_peers,
         cold_cache=arguments.cold_cache,
         latency_ms=tuple(arguments.latency_ms),
+        link_rates=tuple(arguments.link_mbit),
         work_directory=arguments.work_dir.resolve(),
         scratch_directory=arguments.scratch_dir.resolve(),
         store_directory=(arguments.store_dir or arguments.scratch_dir).resolve(),

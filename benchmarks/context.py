@@ -37,6 +37,7 @@ class Options:
     with_peers: bool
     cold_cache: bool
     latency_ms: tuple[int, int]
+    link_rates: tuple[int, ...]
     work_directory: Path
     scratch_directory: Path
     store_directory: Path
