@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 
 import duckdb
@@ -28,6 +29,24 @@ LARGE_COMMITS = {
 }
 
 
+@contextmanager
+def block_statement(executor, connection, statement):
+    """Yields the future of `statement`, whose call of `wait_for_failure` lasts until the exit."""
+    has_started, has_failed = threading.Event(), threading.Event()
+
+    def wait_for_failure():
+        has_started.set()
+        return has_failed.wait(120)
+
+    connection.create_function("wait_for_failure", wait_for_failure, [], bool, side_effects=True)
+    future = executor.submit(lambda: connection.execute(statement).fetchall())
+    try:
+        assert has_started.wait(60)
+        yield future
+    finally:
+        has_failed.set()
+
+
 @pytest.mark.parametrize("is_raw", [False, True], ids=["cursor", "duckdb_connection"])
 @pytest.mark.parametrize("failure", ["fenced", "killed_daemon"])
 @pytest.mark.parametrize("commit", LARGE_COMMITS)
@@ -39,19 +58,10 @@ def test_commit_fails_after_the_sync_of_another_connection_has_failed(
     writer.execute(f"{schema}; CHECKPOINT; CREATE TABLE items (id INTEGER)")
     # With the table in the buffer pool, the statement needs the daemon only for its commit.
     writer.execute("SELECT sum(hash(large)) FROM large").fetchall()
-    has_started, has_failed = threading.Event(), threading.Event()
-
-    def wait_for_failure():
-        has_started.set()
-        return has_failed.wait(120)
-
-    writer.create_function("wait_for_failure", wait_for_failure, [], bool, side_effects=True)
     source = writer.duckdb_connection if is_raw else writer
     first, second = source.cursor(), source.cursor()
     with ThreadPoolExecutor(2) as executor:
-        large_commit = executor.submit(lambda: second.execute(statement).fetchall())
-        try:
-            assert has_started.wait(60)
+        with block_statement(executor, second, statement) as large_commit:
             insert_row = partial(executor.submit, first.execute, "INSERT INTO items VALUES (1)")
             if failure == "fenced":
                 open_writer()
@@ -63,8 +73,6 @@ def test_commit_fails_after_the_sync_of_another_connection_has_failed(
                     kill_daemons(url, "writer")
             with pytest.raises(duckdb.Error):
                 small_commit.result()
-        finally:
-            has_failed.set()
         with pytest.raises(duckdb.Error):
             large_commit.result()
     assert count_rows(open_reader(), "large WHERE value = 1") == 0
