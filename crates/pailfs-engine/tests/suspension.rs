@@ -12,7 +12,8 @@ use common::MemoryBackend;
 use futures::future::{BoxFuture, join};
 use pailfs_engine::{Batch, ChunkKey, Error, FileId, Options, Reader, Volume, Writer};
 use pailfs_store::{
-    Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, Store, SystemPlatform,
+    Backend, Condition, ETag, ListCursor, ListPage, Object, Platform, Result, RetryPolicy, Store,
+    SystemPlatform,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -24,22 +25,22 @@ struct Machine {
     backend: Arc<MemoryBackend>,
     started_at: Instant,
     suspended_duration: Mutex<Duration>,
-    snapshot_get_delay: Duration,
 }
 
 impl Machine {
-    fn connect_volume(
-        backend: &Arc<MemoryBackend>,
-        snapshot_get_delay: Duration,
-    ) -> (Arc<Self>, Arc<Volume>) {
+    fn connect_volume(backend: &Arc<MemoryBackend>) -> (Arc<Self>, Arc<Volume>) {
         let machine = Arc::new(Self {
             backend: backend.clone(),
             started_at: Instant::now(),
             suspended_duration: Mutex::default(),
-            snapshot_get_delay,
         });
-        let store = Store::new(machine.clone(), machine.clone());
+        let policy = RetryPolicy::persist_for(Duration::from_secs(30));
+        let store = Store::new(machine.clone(), machine.clone()).with_retry_policy(policy);
         (machine, Volume::new(store, Options::default(), None, "host".into()))
+    }
+
+    fn count_leases(&self) -> usize {
+        self.backend.objects.lock().keys().filter(|key| key.starts_with("leases/")).count()
     }
 }
 
@@ -59,11 +60,13 @@ impl Platform for Machine {
 
 #[async_trait]
 impl Backend for Machine {
+    /// The reply for a named snapshot is held until a second lease has been stored.
     async fn get(&self, key: &str, range: Option<Range<u64>>, _: Option<&ETag>) -> Result<Object> {
-        if key.starts_with("snapshots/") {
-            sleep(self.snapshot_get_delay).await;
+        let reply = self.backend.get(key, range, None).await;
+        while key.starts_with("snapshots/") && self.count_leases() < 2 {
+            sleep(Duration::from_millis(10)).await;
         }
-        self.backend.get(key, range, None).await
+        reply
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
@@ -84,17 +87,12 @@ impl Backend for Machine {
 async fn snapshot_creation_does_not_pair_an_old_manifest_with_a_new_lease() {
     let backend = Arc::<MemoryBackend>::default();
     drop(Writer::open(&backend.connect_with_options(Options::default())).await.unwrap());
-    let (machine, volume) = Machine::connect_volume(&backend, Duration::from_millis(1500));
-    let count_leases =
-        || backend.objects.lock().keys().filter(|k| k.starts_with("leases/")).count();
+    let (machine, volume) = Machine::connect_volume(&backend);
     let suspend = async {
         sleep(Duration::from_millis(100)).await;
-        let previous_count = count_leases();
+        assert_eq!(machine.count_leases(), 1);
         *machine.suspended_duration.lock() = SUSPENSION_DURATION;
-        // The poll at 1 s is answered at 1.8 s and takes a lease. The next is answered at 2.6 s.
-        *backend.get_delay.lock() = Duration::from_millis(800);
-        sleep(Duration::from_millis(2000)).await;
-        assert_eq!(count_leases(), previous_count + 1, "the reader has taken a new lease");
+        *backend.get_delay.lock() = Duration::from_millis(200);
     };
     let name = "daily".parse().unwrap();
     let (created, ()) = join(volume.create_named_snapshot(&name), suspend).await;
@@ -109,7 +107,7 @@ async fn missing_object_is_damage_only_while_the_lease_is_valid() {
     let (key, mut batch) = (ChunkKey { file_id: FileId(0), index: 0 }, Batch::default());
     batch.chunks.insert(key, writer.stage_chunk(key, "content".into()).await.unwrap());
     writer.commit(batch).await.unwrap();
-    let (machine, volume) = Machine::connect_volume(&backend, Duration::ZERO);
+    let (machine, volume) = Machine::connect_volume(&backend);
     let reader = Reader::open(&volume).await.unwrap();
     let snapshot = reader.get_head().snapshot;
     backend.objects.lock().retain(|key, _| !key.starts_with("logs/"));
