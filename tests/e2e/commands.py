@@ -59,6 +59,10 @@ def get_status(target):
     return json.loads(run_successfully("status", target, "--json"))
 
 
+def list_names(directory):
+    return {path.name for path in directory.iterdir()}
+
+
 def read_directory(directory):
     return {path.name: path.read_bytes() for path in directory.iterdir()}
 

@@ -19,20 +19,22 @@ def test_concurrent_syncs_publish_whole_writes_and_survive_sigkill(cluster):
 
 
 @pytest.mark.parametrize(
-    ("signal_number", "is_file_open", "is_published"),
-    [(signal.SIGTERM, False, True), (signal.SIGTERM, True, False), (signal.SIGKILL, False, False)],
+    ("signal_number", "is_file_open"),
+    [(signal.SIGTERM, False), (signal.SIGTERM, True), (signal.SIGKILL, True)],
     ids=["sigterm", "sigterm_with_open_file", "sigkill"],
 )
-def test_signal_publishes_all_unsynced_changes_or_none(
-    cluster, signal_number, is_file_open, is_published
-):
+def test_signal_publishes_closed_changes_and_no_others(cluster, signal_number, is_file_open):
     writer = cluster.start_mount("writer", writer=True)
     write_file(writer.latest / "first", b"synced")
+    synced_version = writer.get_status()["version"]
     (writer.latest / "first").rename(writer.latest / "renamed")
     (writer.latest / "second").write_bytes(b"closed")
     descriptor = os.open(writer.latest / "renamed", os.O_WRONLY)
     os.write(descriptor, b"edited")
-    if not is_file_open:
+    if is_file_open:
+        # Otherwise the idle publish would race with the signal.
+        wait_until(lambda: writer.get_status()["version"] > synced_version)
+    else:
         os.close(descriptor)
         wait_until(lambda: writer.get_status()["open_files"] == 0)
     cluster.store.add_rule("apply_then_drop", method="PUT", key_contains="manifest", count=1)
@@ -41,7 +43,7 @@ def test_signal_publishes_all_unsynced_changes_or_none(
     if is_file_open:
         with suppress(OSError):
             os.close(descriptor)
-    expected = {"renamed": b"edited", "second": b"closed"} if is_published else {"first": b"synced"}
+    expected = {"renamed": b"synced" if is_file_open else b"edited", "second": b"closed"}
     assert read_directory(cluster.start_mount("reader").latest) == expected
 
 
@@ -70,10 +72,14 @@ def test_sync_that_timed_out_appears_whole_and_fails_later_calls(cluster):
 def test_fenced_mount_without_a_sync_rejects_writes_and_publishes_nothing(cluster):
     old = cluster.start_mount("old", "--maintenance-interval=1h", writer=True)
     write_file(old.latest / "file", b"synced")
-    (old.latest / "file").write_bytes(b"unsynced")
+    # The file stays open, since a close would lead to an idle publish.
+    descriptor = os.open(old.latest / "file", os.O_WRONLY | os.O_TRUNC)
+    os.write(descriptor, b"unsynced")
     cluster.start_mount("new", writer=True)
     time.sleep(FENCE_NOTICE_SECONDS)
     with pytest.raises(OSError, match=EIO_MESSAGE):
         (old.latest / "file").write_bytes(b"fenced")
+    with suppress(OSError):
+        os.close(descriptor)
     assert run_pailfs("unmount", old.mountpoint).returncode == 1
     assert read_directory(cluster.start_mount("reader").latest) == {"file": b"synced"}

@@ -20,5 +20,5 @@ mod world;
 pub use scenario::run_simulation;
 pub use script::{Step, run_script};
 pub use seeds::{Summary, run_seeds};
-pub use session::Operation;
+pub use session::{ConcurrentSync, Operation};
 pub use world::{Coverage, Report};

@@ -12,10 +12,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::actors::writer::{check_writer_error, commit_continuously, list_written_ranges};
 use crate::script::check_snapshot;
-use crate::session::Session;
+use crate::session::{Operation, Session};
 use crate::world::World;
 
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay of an idle publish, and its requests at the highest latency.
+const IDLE_PUBLISH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SPACE_RATIO: f64 = 1.3;
 /// The rounds of maintenance that may follow the last release, besides those of the orphan sweep.
 const MAX_ROUND_COUNT: u32 = 5;
@@ -45,7 +47,10 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
     if world.get_random().generate_bool(0.25) {
         session = take_over_busy_writer(world, session).await?;
     }
+    session.apply_operation(&Operation::Rename { name: "x.duckdb.wal", new_name: "other" }).await?;
     session.close_files().await?;
+    sleep(IDLE_PUBLISH_TIMEOUT).await;
+    world.checker.lock().check_idle_writer(session.node.get_id());
     session.sync_all_files().await?;
 
     let volume = world.start_node(0.0).volume;

@@ -2,10 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use pailfs_engine::Epoch;
-use pailfs_vfs::{Error, Result, WritableDirectory, WritableFile};
+use futures::channel::mpsc;
+use futures::future::{join, maybe_done};
+use futures::{StreamExt, poll};
+use pailfs_engine::{Epoch, FileId};
+use pailfs_vfs::{Error, FileRecord, Result, WritableDirectory, WritableFile};
+use tokio::time::sleep;
 
+use crate::checker::{FlushedFile, FlushedState};
 use crate::model::{Content, Files, check_listing};
 use crate::random::Random;
 use crate::world::Node;
@@ -55,11 +61,34 @@ pub enum Operation {
     },
 }
 
-#[derive(Default)]
 struct FileModel {
+    id: FileId,
     current: Content,
     /// The content at the last flush, which the next sync of any file publishes.
     flushed: Content,
+    flushed_revision: u64,
+}
+
+impl FileModel {
+    fn new(record: &FileRecord, content: &Content) -> Self {
+        let (current, flushed) = (content.clone(), content.clone());
+        Self { id: record.id, current, flushed, flushed_revision: record.revision }
+    }
+
+    fn record_flush(&mut self, record: &FileRecord) {
+        (self.flushed, self.flushed_revision) = (self.current.clone(), record.revision);
+    }
+}
+
+/// One of several overlapping syncs.
+#[derive(Debug, Clone)]
+pub struct ConcurrentSync {
+    /// The file to sync.
+    pub handle: usize,
+    /// Applied while the sync is running.
+    pub operations: Vec<Operation>,
+    /// The interval between the last of `operations` and the next sync.
+    pub delay: Duration,
 }
 
 /// A writer, with the expected state of its files.
@@ -80,28 +109,43 @@ impl Session {
         let snapshot = directory.get_writer().get_snapshot();
         let manifest = snapshot.get_manifest();
         let published = node.get_world().checker.lock().get_files(manifest.version);
-        let create_model = |c: &Content| FileModel { current: c.clone(), flushed: c.clone() };
+        let listing = directory.list_files();
+        check_listing(&published, listing.iter().map(|(name, record)| (name, record)));
+        let create_model = |(name, record): &(String, _)| FileModel::new(record, &published[name]);
         let session = Self {
             node: node.clone(),
             directory,
             epoch: manifest.epoch,
             names: published.keys().cloned().zip(0..).collect(),
             handles: Vec::new(),
-            files: published.values().map(create_model).collect(),
+            files: listing.iter().map(create_model).collect(),
         };
-        session.check_listing();
+        let state = session.collect_flushed_state();
+        node.get_world().checker.lock().start_writer(node.get_id(), session.epoch, state);
         Ok(session)
     }
 
-    fn collect_files(&self, select: impl Fn(&FileModel) -> &Content) -> Files {
-        let to_entry =
-            |(name, &index): (&String, &usize)| (name.clone(), select(&self.files[index]).clone());
+    fn collect_flushed_state(&self) -> FlushedState {
+        let to_entry = |(name, &index): (&String, &usize)| {
+            let FileModel { id, flushed, flushed_revision, .. } = &self.files[index];
+            let is_open = self.handles.iter().any(|handle| handle.1 == index);
+            let content = flushed.clone();
+            (name.clone(), FlushedFile { id: *id, revision: *flushed_revision, content, is_open })
+        };
         self.names.iter().map(to_entry).collect()
+    }
+
+    /// Must follow each change of the flushed state, before any other task runs.
+    fn record_state(&self) {
+        let state = self.collect_flushed_state();
+        self.node.get_world().checker.lock().record_state(self.node.get_id(), state);
     }
 
     fn check_listing(&self) {
         let listing = self.directory.list_files();
-        let expected = self.collect_files(|file| &file.current);
+        let to_entry =
+            |(name, &index): (&String, &usize)| (name.clone(), self.files[index].current.clone());
+        let expected: Files = self.names.iter().map(to_entry).collect();
         check_listing(&expected, listing.iter().map(|(name, record)| (name, record)));
     }
 
@@ -124,6 +168,15 @@ impl Session {
     }
 
     pub async fn apply_operation(&mut self, operation: &Operation) -> Result<()> {
+        use Operation::{Read, SetSize, Write, WriteHeader};
+        self.execute_operation(operation).await?;
+        if !matches!(operation, Write { .. } | WriteHeader { .. } | Read { .. } | SetSize { .. }) {
+            self.record_state();
+        }
+        Ok(())
+    }
+
+    async fn execute_operation(&mut self, operation: &Operation) -> Result<()> {
         match *operation {
             Operation::Open { name } => self.open_file(name),
             Operation::Rename { name, new_name } => {
@@ -178,7 +231,7 @@ impl Session {
                 let file = result?;
                 let previous = self.names.insert(name.to_owned(), self.files.len());
                 assert!(previous.is_none(), "create_file replaced the existing file {name}");
-                self.files.push(FileModel::default());
+                self.files.push(FileModel::new(&file.get_record(), &Content::default()));
                 file
             }
         };
@@ -217,8 +270,9 @@ impl Session {
 
     async fn flush_file(&mut self, handle: usize) -> Result<()> {
         let (file, model) = self.resolve_handle(handle);
-        model.flushed = model.current.clone();
-        file.flush().await
+        file.flush().await?;
+        model.record_flush(&file.get_record());
+        Ok(())
     }
 
     pub async fn close_files(&mut self) -> Result<()> {
@@ -228,44 +282,67 @@ impl Session {
         Ok(())
     }
 
-    /// Syncs the file `handle`, and applies `concurrent_operations` while the sync is running.
-    pub async fn sync_file(
-        &mut self,
-        handle: usize,
-        concurrent_operations: &[Operation],
-    ) -> Result<()> {
-        self.apply_operation(&Operation::Flush { handle }).await?;
-        let directory = self.directory.clone();
-        let sync = self.check_sync(async move { directory.sync_directory().await });
-        // The first poll of the sync determines its content, and precedes the operations.
-        let (synced, applied) = futures::future::join(sync, async {
-            for operation in concurrent_operations {
-                self.apply_operation(operation).await?;
+    /// Syncs the file `handle`, and applies `operations` while the sync is running.
+    pub async fn sync_file(&mut self, handle: usize, operations: &[Operation]) -> Result<()> {
+        let sync =
+            ConcurrentSync { handle, operations: operations.to_vec(), delay: Duration::ZERO };
+        self.sync_concurrently(&[sync]).await
+    }
+
+    /// Starts each of `syncs` without waiting for the earlier ones, and then waits for all.
+    pub async fn sync_concurrently(&mut self, syncs: &[ConcurrentSync]) -> Result<()> {
+        let (sender, receiver) = mpsc::unbounded();
+        let start_syncs = async move {
+            for ConcurrentSync { handle, operations, delay } in syncs {
+                self.apply_operation(&Operation::Flush { handle: *handle }).await?;
+                let directory = self.directory.clone();
+                let sync = self.check_sync(async move { directory.sync_directory().await });
+                let mut sync = Box::pin(maybe_done(sync));
+                // The first poll requests the sync, and precedes the operations.
+                _ = poll!(sync.as_mut());
+                let finish = async move {
+                    sync.as_mut().await;
+                    sync.as_mut().take_output().expect("the sync has ended")
+                };
+                sender.unbounded_send(finish).expect("the receiver outlives the sender");
+                for operation in operations {
+                    self.apply_operation(operation).await?;
+                }
+                if !delay.is_zero() {
+                    sleep(*delay).await;
+                }
             }
             Ok(())
-        })
-        .await;
-        synced.and(applied)
+        };
+        let results = receiver.buffer_unordered(syncs.len()).collect::<Vec<Result<()>>>();
+        let (started, results) = join(start_syncs, results).await;
+        results.into_iter().chain([started]).collect()
     }
 
     pub async fn sync_all_files(&mut self) -> Result<()> {
+        // Open, like the files of `WritableDirectory::sync_all_files` while it stages their writes.
+        let handle_count = self.handles.len();
         for &index in self.names.values() {
-            self.files[index].flushed = self.files[index].current.clone();
+            self.handles.push((self.directory.open_file(self.files[index].id)?, index));
         }
+        self.record_state();
+        for (file, index) in self.handles.split_off(handle_count) {
+            self.files[index].record_flush(&file.get_record());
+        }
+        self.record_state();
         self.check_sync(self.directory.sync_all_files()).await
     }
 
-    /// Registers the content that `sync` must publish, and checks its result against the history.
+    /// Registers a sync of the last recorded state, and checks its result against the history.
     fn check_sync<F>(&self, sync: F) -> impl Future<Output = Result<()>> + use<F>
     where
         F: Future<Output = Result<()>>,
     {
         let (world, process_id) = (self.node.get_world().clone(), self.node.get_id());
-        let files = self.collect_files(|file| &file.flushed);
-        world.checker.lock().start_sync(process_id, self.epoch, files);
+        let sync_id = world.checker.lock().start_sync(process_id);
         async move {
             let result = sync.await;
-            world.checker.lock().finish_sync(process_id, &result, world.get_time());
+            world.checker.lock().finish_sync(process_id, sync_id, &result, world.get_time());
             result
         }
     }

@@ -212,18 +212,40 @@ impl Writer {
 
     /// Publishes `batch` atomically, and returns its version once it is durable.
     pub async fn commit(&self, batch: Batch) -> Result<Version> {
-        self.publish_edit(batch.prepare_edit(self)).await
+        self.publish_edit(Box::pin(batch.prepare_edit(self))).await
+    }
+
+    /// Like [`Writer::commit`], but waits through an outage of any duration. For a commit that no
+    /// caller waits for.
+    pub async fn commit_without_timeout(&self, batch: Batch) -> Result<Version> {
+        self.check_failure()?;
+        self.prepare_and_publish(Box::pin(batch.prepare_edit(self)))
+            .await
+            .map_err(|error| self.fail(error))
+    }
+
+    /// Waits for `operation` up to the sync timeout. Any error fails the writer.
+    pub async fn run_with_timeout<T>(
+        &self,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.state.run_with_timeout(operation).await
     }
 
     async fn publish_edit(&self, prepare: impl Future<Output = Result<Edit>>) -> Result<Version> {
+        self.run_with_timeout(self.prepare_and_publish(prepare)).await
+    }
+
+    /// Each wrapper holds two copies of the future that it runs, so the large ones are boxed.
+    async fn prepare_and_publish(
+        &self,
+        prepare: impl Future<Output = Result<Edit>>,
+    ) -> Result<Version> {
         let state = &self.state;
-        let commit = async {
-            if self.is_flush_overdue() {
-                state.run_until_failure(self.maintenance.run_flush()).await?;
-            }
-            state.publish(state.run_until_failure(prepare).await?).await
-        };
-        state.run_with_timeout(commit).await
+        if self.is_flush_overdue() {
+            state.run_until_failure(Box::pin(self.maintenance.run_flush())).await?;
+        }
+        state.publish(state.run_until_failure(prepare).await?).await
     }
 
     /// Returns false for a writer's first commit, which may be the restore that repairs the volume.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
 use pailfs_engine::{ChunkKey, ChunkSlot, FileId, Snapshot};
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
 use super::WritableDirectory;
@@ -258,16 +259,23 @@ impl WritableFile {
         self.apply_change(size, resize).await
     }
 
-    /// To be called on close: the next sync of any file publishes the writes so far.
+    /// To be called on close: the writes so far are published by the next sync of any file, or
+    /// after about a second.
     pub async fn flush(&self) -> Result<()> {
-        let _guard = self.write_lock.lock().await;
+        let _guard = self.prepare_close().await?;
+        self.with_state(FileState::close_changes);
+        Ok(())
+    }
+
+    /// Stages all writes, and returns the write lock, under which the caller closes the changes.
+    pub(super) async fn prepare_close(&self) -> Result<OwnedMutexGuard<()>> {
+        let guard = self.write_lock.clone().lock_owned().await;
         self.stage_partial_chunk().await?;
         if self.with_state(|file| file.recorder.is_header_changed()) {
             // The blocks of a new header are normally still cached.
             timeout(HINT_TIMEOUT, self.record_checkpoint()).await.unwrap_or(());
         }
-        self.with_state(FileState::close_changes);
-        Ok(())
+        Ok(guard)
     }
 
     /// Updates the prefetch hints from a new header.
@@ -281,7 +289,13 @@ impl WritableFile {
 
     /// Returns once the writes so far are durable in the bucket.
     pub async fn sync(&self) -> Result<()> {
-        self.flush().await?;
-        self.directory.sync_directory().await
+        let request = {
+            let _guard = self.prepare_close().await?;
+            // Under one lock, so that the publish that takes these changes completes this sync.
+            let mut state = self.directory.state.lock();
+            state.files.get_mut(&self.id).expect("an open file has a state").close_changes();
+            state.request_sync()
+        };
+        self.directory.complete_sync(request).await
     }
 }

@@ -1,4 +1,4 @@
-//! The writer's directory: names, and the sync that publishes them.
+//! The writer's directory: names and files.
 //!
 //! A sync of a file publishes, as one version:
 //!
@@ -6,17 +6,23 @@
 //! - every create, rename and unlink so far, because DuckDB never syncs the directory;
 //! - the writes that preceded a close of any file. Otherwise a DuckDB that is killed between its
 //!   header write and its sync, and restarted, would publish a new WAL beside the old header.
+//!
+//! The last two are also published after about a second without a sync.
 
 mod changes;
 mod file;
+mod publish;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use changes::{Changes, FileState};
+use changes::FileState;
 pub use file::WritableFile;
-use pailfs_engine::{Batch, FileId, Volume, Writer};
+use pailfs_engine::format::Manifest;
+use pailfs_engine::{FileId, Volume, Writer};
 use parking_lot::Mutex;
+use publish::{Published, run_idle_publisher};
+use tokio_util::sync::CancellationToken;
 
 use crate::namespace::validate_name;
 use crate::prefetch::{AccessRecorder, Prefetcher};
@@ -27,11 +33,12 @@ pub struct WritableDirectory {
     writer: Writer,
     prefetcher: Prefetcher,
     state: Mutex<DirectoryState>,
-    /// The last published namespace. Locked for a whole sync.
-    published: tokio::sync::Mutex<Namespace>,
+    /// Locked for a whole publish.
+    published: tokio::sync::Mutex<Published>,
 }
 
 struct DirectoryState {
+    requested_sync_count: u64,
     next_file_id: u64,
     names: BTreeMap<String, FileId>,
     /// Also holds unlinked files, until a sync finds them closed.
@@ -42,46 +49,26 @@ impl DirectoryState {
     fn find_id(&self, name: &str) -> Result<FileId> {
         self.names.get(name).copied().ok_or(Error::NotFound)
     }
-
-    /// Moves all closed changes into a batch, and returns it with the namespace that goes with it.
-    fn start_commit(&mut self, published: &Namespace) -> (Batch, Namespace) {
-        let mut batch = Batch::default();
-        let mut namespace = Namespace { next_file_id: self.next_file_id, ..Namespace::default() };
-        for (name, file_id) in &self.names {
-            let file = self.files.get_mut(file_id).expect("a linked file has a state");
-            let (record, changes) = (file.closed_record, std::mem::take(&mut file.closed_changes));
-            batch.truncations.extend(changes.truncated_from.map(|index| (record.id, index)));
-            batch.chunks.extend(
-                changes
-                    .chunks
-                    .iter()
-                    .map(|(&index, chunk)| (record.get_chunk_key(index), chunk.clone())),
-            );
-            namespace.files.insert(name.clone(), record);
-            namespace.hints.extend(file.recorder.build_hints().map(|hints| (record.id, hints)));
-            file.committing_changes = changes;
-        }
-        let linked_ids: BTreeSet<&FileId> = self.names.values().collect();
-        self.files.retain(|file_id, file| linked_ids.contains(file_id) || file.is_open());
-        for file_id in published.list_file_ids().filter(|file_id| !linked_ids.contains(file_id)) {
-            if self.files.contains_key(&file_id) {
-                namespace.unlinked_files.push(file_id);
-            } else {
-                batch.truncations.insert(file_id, 0);
-            }
-        }
-        batch.metadata = namespace.encode();
-        (batch, namespace)
-    }
 }
 
 impl WritableDirectory {
     /// Opens `volume` as its writer, and prefetches what DuckDB reads first.
     pub async fn open(volume: &Arc<Volume>) -> Result<Arc<Self>> {
+        Self::open_if(volume, |_| Ok(())).await
+    }
+
+    /// Like [`Self::open`], but fences no one unless `check_manifest` accepts the manifest that it
+    /// replaces. See [`Writer::open_if`].
+    pub async fn open_if(
+        volume: &Arc<Volume>,
+        check_manifest: impl Fn(&Manifest) -> pailfs_engine::Result<()>,
+    ) -> Result<Arc<Self>> {
         let prefetcher = Prefetcher::new_for_writer(volume);
-        let writer =
-            Writer::open_if(volume, |manifest| prefetcher.prefetch_first_manifest(manifest))
-                .await?;
+        let writer = Writer::open_if(volume, |manifest| {
+            check_manifest(manifest)?;
+            prefetcher.prefetch_first_manifest(manifest)
+        })
+        .await?;
         let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
         let create_state = |record: &FileRecord| {
             let recorder =
@@ -89,16 +76,16 @@ impl WritableDirectory {
             (record.id, FileState { recorder, ..FileState::new(*record) })
         };
         let state = DirectoryState {
+            requested_sync_count: 0,
             next_file_id: published.next_file_id,
             names: published.files.iter().map(|(name, record)| (name.clone(), record.id)).collect(),
             files: published.files.values().map(create_state).collect(),
         };
-        Ok(Arc::new(Self {
-            writer,
-            prefetcher,
-            state: Mutex::new(state),
-            published: published.into(),
-        }))
+        let published = Published { namespace: published, completed_sync_count: 0 }.into();
+        let directory = Arc::new(Self { writer, prefetcher, state: Mutex::new(state), published });
+        let publisher = run_idle_publisher(Arc::downgrade(&directory));
+        volume.spawn_task(&CancellationToken::new(), publisher);
+        Ok(directory)
     }
 
     /// Returns the engine's writer.
@@ -175,44 +162,5 @@ impl WritableDirectory {
         let file_id = state.names.remove(name).ok_or(Error::NotFound)?;
         state.names.insert(new_name.to_owned(), file_id);
         Ok(())
-    }
-
-    /// Publishes the names, and the writes that preceded a close. Fails if the writer has been
-    /// fenced, even if there is nothing to publish.
-    pub async fn sync_directory(self: &Arc<Self>) -> Result<()> {
-        let mut published = self.published.lock().await;
-        self.writer.check_failure()?;
-        let (batch, namespace) = self.state.lock().start_commit(&published);
-        if namespace.has_same_files(&published) {
-            return Ok(self.writer.confirm_ownership().await?);
-        }
-        // If this future is dropped, it is unknown whether the batch was published.
-        let abandoned = AbandonGuard(&self.writer);
-        let result = self.writer.commit(batch).await;
-        std::mem::forget(abandoned);
-        result?;
-        *published = namespace;
-        self.state
-            .lock()
-            .files
-            .values_mut()
-            .for_each(|file| file.committing_changes = Changes::default());
-        Ok(())
-    }
-
-    /// Publishes all writes to all files as one version.
-    pub async fn sync_all_files(self: &Arc<Self>) -> Result<()> {
-        for (_, record) in self.list_files() {
-            self.open_file(record.id)?.flush().await?;
-        }
-        self.sync_directory().await
-    }
-}
-
-struct AbandonGuard<'a>(&'a Writer);
-
-impl Drop for AbandonGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fail(pailfs_engine::Error::Closed);
     }
 }

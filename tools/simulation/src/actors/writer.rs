@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::{Context, check_transient_error};
 use crate::random::Random;
-use crate::session::{Operation, Session};
+use crate::session::{ConcurrentSync, Operation, Session};
 use crate::world::World;
 
 const NAMES: &[&str] = &["x.duckdb", "x.duckdb", "x.duckdb.wal", "other"];
@@ -63,6 +63,19 @@ fn generate_operations(world: &World) -> Vec<Operation> {
     vec![operation]
 }
 
+/// Returns syncs that start at one instant, or within a round trip of each other.
+fn generate_concurrent_syncs(world: &World) -> Vec<ConcurrentSync> {
+    let random = world.get_random();
+    let generate_sync = |_| {
+        let max_delay = random.choose_value(&[Duration::ZERO, world.settings.max_latency]);
+        let (handle, operations) = (random.generate_index(64), generate_operations(world));
+        let delay =
+            if max_delay.is_zero() { max_delay } else { random.generate_duration(max_delay) };
+        ConcurrentSync { handle, operations, delay }
+    };
+    (0..random.generate_number(2..7)).map(generate_sync).collect()
+}
+
 /// Returns the writer if it is still open when the scenario stops.
 pub(crate) async fn run_writer(context: &Context) -> Option<Session> {
     let (node, world) = (&context.node, context.node.get_world());
@@ -111,13 +124,14 @@ async fn run_workload(context: &Context, session: &mut Session) -> Result<()> {
                 session.apply_operation(&operation).await?;
             }
         }
-        // Maintenance runs while these writes are unsynced.
+        // Maintenance and idle publishes run while these writes are unsynced.
         sleep(random.generate_duration(max_sync_interval)).await;
         let handle = random.generate_index(64);
         match random.generate_number(0..200) {
             0 => return session.sync_all_files().await,
             1..10 => session.sync_all_files().await?,
             10..60 => session.sync_file(handle, &generate_operations(world)).await?,
+            60..100 => session.sync_concurrently(&generate_concurrent_syncs(world)).await?,
             _ => session.sync_file(handle, &[]).await?,
         }
     }

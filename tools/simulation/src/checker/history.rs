@@ -1,22 +1,82 @@
 //! The history of syncs: what each writer was asked to publish, what landed and what it reported.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::{Epoch, Error::Fenced, Version};
+use pailfs_engine::{Epoch, Error::Fenced, FileId, Version};
 use pailfs_vfs::{Error, Namespace, Result};
 
 use super::Checker;
-use crate::model::{Files, check_listing};
+use crate::model::{Content, Files, check_listing};
 
-/// A sync that is running, or whose outcome its writer could not learn.
-pub(super) struct PendingSync {
-    files: Arc<Files>,
+/// A file as of its last flush. `id` and `revision` identify `content`.
+#[derive(Clone)]
+pub(crate) struct FlushedFile {
+    pub id: FileId,
+    pub revision: u64,
+    pub content: Content,
+    pub is_open: bool,
+}
+
+/// What a sync of the directory must publish, by name.
+pub(crate) type FlushedState = BTreeMap<String, FlushedFile>;
+
+/// The states that one writer has been in. Each version that it publishes must be one of them.
+pub(super) struct WriterHistory {
+    epoch: Epoch,
+    states: Vec<FlushedState>,
+    /// No later version may have an earlier state.
+    published_index: usize,
+    published: FlushedState,
+    /// The syncs that are running, or whose outcome the writer could not learn.
+    pending_syncs: BTreeMap<SyncId, PendingSync>,
+    sync_count: usize,
+}
+
+pub(crate) type SyncId = usize;
+
+struct PendingSync {
+    /// The sync must publish this state or a later one.
+    state_index: usize,
     /// Whether a newer writer had opened when the sync started.
     started_after_takeover: bool,
-    /// The version that was current when the sync started.
-    base_version: Version,
+    /// The first version that has all of the sync's changes.
     landed_version: Option<Version>,
+    /// Whether a publish that started after this sync has landed.
+    must_succeed: bool,
+}
+
+fn has_same_files(state: &FlushedState, namespace: &Namespace) -> bool {
+    let actual = namespace.files.iter().map(|(name, file)| (name, file.id, file.revision));
+    state.iter().map(|(name, file)| (name, file.id, file.revision)).eq(actual)
+}
+
+impl WriterHistory {
+    /// Returns what an idle publish of `state` stores: an open, empty file keeps its published state.
+    fn exclude_empty_files(&self, state: &FlushedState) -> FlushedState {
+        let select_file = |(name, file): (&String, &FlushedFile)| {
+            let file = match file.is_open && file.content.size == 0 {
+                true => self.published.values().find(|published| published.id == file.id)?,
+                false => file,
+            };
+            Some((name.clone(), file.clone()))
+        };
+        state.iter().filter_map(select_file).collect()
+    }
+
+    /// Returns the index and the files of the first state that can be published as `namespace`.
+    fn find_state(&self, namespace: &Namespace) -> Option<(usize, FlushedState)> {
+        (self.published_index..self.states.len()).find_map(|index| {
+            let state = &self.states[index];
+            let is_sync = self.pending_syncs.values().any(|sync| sync.state_index <= index);
+            if is_sync && has_same_files(state, namespace) {
+                return Some((index, state.clone()));
+            }
+            let idle_state = self.exclude_empty_files(state);
+            has_same_files(&idle_state, namespace).then_some((index, idle_state))
+        })
+    }
 }
 
 impl Checker {
@@ -36,53 +96,117 @@ impl Checker {
         completed.map(|(_, version)| *version).max().unwrap_or_default()
     }
 
-    pub fn start_sync(&mut self, process_id: u64, epoch: Epoch, files: Files) {
-        let sync = PendingSync {
-            files: Arc::new(files),
-            started_after_takeover: self.head.manifest.epoch > epoch,
-            base_version: self.head.manifest.version,
-            landed_version: None,
-        };
-        self.pending_syncs.insert(process_id, sync);
+    fn get_history(&mut self, process_id: u64) -> &mut WriterHistory {
+        self.writers.get_mut(&process_id).expect("the process has opened a writer")
     }
 
-    /// Records that the head, which has `namespace`, is a sync by `process_id`.
+    pub fn start_writer(&mut self, process_id: u64, epoch: Epoch, state: FlushedState) {
+        let history = WriterHistory {
+            epoch,
+            states: vec![state.clone()],
+            published_index: 0,
+            published: state,
+            pending_syncs: BTreeMap::new(),
+            sync_count: 0,
+        };
+        self.writers.insert(process_id, history);
+    }
+
+    pub fn record_state(&mut self, process_id: u64, state: FlushedState) {
+        self.get_history(process_id).states.push(state);
+    }
+
+    /// Registers a sync of the last recorded state.
+    pub fn start_sync(&mut self, process_id: u64) -> SyncId {
+        let head = &self.head.manifest;
+        let (epoch, version) = (head.epoch, head.sync_version);
+        let namespace = Namespace::decode(head).expect("a stored namespace decodes");
+        let history = self.get_history(process_id);
+        let state_index = history.states.len() - 1;
+        let is_published = has_same_files(&history.states[state_index], &namespace);
+        let sync = PendingSync {
+            state_index,
+            started_after_takeover: epoch > history.epoch,
+            landed_version: is_published.then_some(version),
+            must_succeed: false,
+        };
+        history.sync_count += 1;
+        history.pending_syncs.insert(history.sync_count, sync);
+        history.sync_count
+    }
+
+    /// Records that the head, which has `namespace`, was published by `process_id`.
     pub(super) fn record_landed_sync(&mut self, process_id: u64, namespace: &Namespace) {
         let version = self.head.manifest.version;
-        let sync = self.pending_syncs.get_mut(&process_id);
-        let Some(sync) = sync.filter(|s| s.landed_version.is_none() && !s.started_after_takeover)
-        else {
-            panic!("fencing: version {version} is a sync that process {process_id} may not publish")
+        let history = self.get_history(process_id);
+        let Some((index, state)) = history.find_state(namespace) else {
+            panic!(
+                "wrong state: process {process_id} may not publish the files of version {version}"
+            )
         };
-        check_listing(&sync.files, &namespace.files);
-        sync.landed_version = Some(version);
-        self.synced_files.insert(version, sync.files.clone());
+        let files: Files =
+            state.iter().map(|(n, file)| (n.clone(), file.content.clone())).collect();
+        check_listing(&files, &namespace.files);
+        let mut completed_count = 0;
+        for sync in history.pending_syncs.values_mut() {
+            let states = &history.states[sync.state_index..];
+            if states.iter().any(|state| has_same_files(state, namespace)) {
+                sync.landed_version.get_or_insert(version);
+                // An earlier state with equal files can belong to a publish that started earlier.
+                sync.must_succeed |= index >= sync.state_index;
+                completed_count += usize::from(index >= sync.state_index);
+            }
+        }
+        let is_idle = history.pending_syncs.is_empty();
+        let has_exclusion = !has_same_files(&history.states[index], namespace);
+        (history.published_index, history.published) = (index, state);
+        self.synced_files.insert(version, Arc::new(files));
+        let events = [
+            ("idle publish", is_idle),
+            ("idle publish without an empty file", has_exclusion),
+            ("version shared by several syncs", completed_count > 1),
+        ];
+        events.iter().filter(|event| event.1).for_each(|(name, _)| self.count_event(name));
     }
 
-    pub fn finish_sync(&mut self, process_id: u64, result: &Result<()>, now: Duration) {
+    /// Panics unless the head has everything that an idle `process_id` must publish.
+    pub fn check_idle_writer(&mut self, process_id: u64) {
+        let namespace = Namespace::decode(&self.head.manifest).expect("a stored namespace decodes");
+        let history = self.get_history(process_id);
+        let expected = history.exclude_empty_files(history.states.last().expect("it has opened"));
+        assert!(
+            has_same_files(&expected, &namespace),
+            "progress: the idle writer in process {process_id} has unpublished changes"
+        );
+    }
+
+    pub fn finish_sync(&mut self, process_id: u64, id: SyncId, result: &Result<()>, now: Duration) {
         if !matches!(result, Ok(()) | Err(Error::Engine(Fenced(_)))) {
             return self.count_event("sync with an unknown outcome");
         }
-        let sync = self.pending_syncs.remove(&process_id).expect("the sync was started");
+        let history = self.get_history(process_id);
+        let sync = history.pending_syncs.remove(&id).expect("the sync was started");
+        if result.is_ok() {
+            history.published_index = history.published_index.max(sync.state_index);
+        }
         match (result, sync.landed_version) {
-            (Err(_), Some(version)) => {
+            (Err(_), Some(version)) if sync.must_succeed => {
                 panic!("sync outcome: version {version} landed, and was reported as fenced")
             }
-            (Err(_), None) => self.count_event("fenced sync"),
+            (Err(_), _) => self.count_event("fenced sync"),
             (Ok(()), _) if sync.started_after_takeover => {
                 panic!("fencing: a sync of process {process_id} succeeded after a takeover")
             }
             (Ok(()), Some(version)) => {
                 self.completed_syncs.push((now, version));
-                let is_replaced = self.writer_process_id != process_id;
-                self.count_event(if is_replaced { "sync overlapping a takeover" } else { "sync" });
+                self.count_event(match (sync.must_succeed, self.writer_process_id == process_id) {
+                    (false, _) => "sync without changes of its own",
+                    (true, true) => "sync",
+                    (true, false) => "sync overlapping a takeover",
+                });
             }
             (Ok(()), None) => {
-                assert!(
-                    sync.files == self.get_files(sync.base_version),
-                    "sync outcome: a sync of process {process_id} succeeded, and did not land"
-                );
-                self.count_event("empty sync");
+                panic!("sync outcome: a sync of process {process_id} succeeded, and did not land")
             }
         }
     }

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use history::PendingSync;
+use history::WriterHistory;
+pub(crate) use history::{FlushedFile, FlushedState};
 use manifest::DecodedManifest;
 use pailfs_engine::format::{Envelope, Manifest, ObjectId};
 use pailfs_engine::{Options, Version};
@@ -37,7 +38,8 @@ pub(crate) struct Checker {
     /// The ETag of every log object and table that was ever written.
     object_etags: BTreeMap<ObjectId, ETag>,
     synced_files: BTreeMap<Version, Arc<Files>>,
-    pending_syncs: BTreeMap<u64, PendingSync>,
+    /// By process id.
+    writers: BTreeMap<u64, WriterHistory>,
     completed_syncs: Vec<(Duration, Version)>,
     /// The leases of each process, by object key.
     leases: BTreeMap<u64, BTreeMap<String, LeaseInterval>>,
