@@ -13,7 +13,7 @@ const MAGIC_RANGE: Range<usize> = 8..12;
 const ITERATION_OFFSET: usize = 8;
 const CATALOG_OFFSET: usize = 16;
 const FREE_LIST_OFFSET: usize = 24;
-const BLOCK_SIZE_OFFSET: usize = 40;
+pub(crate) const BLOCK_SIZE_OFFSET: usize = 40;
 /// A metadata block is a checksum and this many slots. A slot starts with a pointer to the next.
 const SLOTS_PER_BLOCK: u64 = 64;
 const CHECKSUM_BYTES: u64 = 8;
@@ -42,12 +42,12 @@ pub fn is_database_header(header: &[u8]) -> bool {
     header.get(MAGIC_RANGE) == Some(b"DUCK")
 }
 
-fn read_field(bytes: &[u8], offset: usize) -> Option<u64> {
+pub(crate) fn read_field(bytes: &[u8], offset: usize) -> Option<u64> {
     bytes.get(offset..)?.try_get_u64_le().ok()
 }
 
 /// Returns the newer database header. It is ciphertext in an encrypted file.
-fn find_database_header(header: &[u8]) -> Option<&[u8]> {
+pub(crate) fn find_database_header(header: &[u8]) -> Option<&[u8]> {
     let read_iteration = |offset: &usize| read_field(header, offset + ITERATION_OFFSET);
     let offset = DATABASE_HEADER_OFFSETS.into_iter().max_by_key(read_iteration)?;
     header.get(offset..).filter(|_| is_database_header(header))

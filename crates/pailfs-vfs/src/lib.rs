@@ -3,6 +3,7 @@
 //! A [`WritableDirectory`] is the writer's view, and a [`SnapshotSet`] holds a reader's immutable
 //! [`SnapshotDirectory`]s. `docs/file-semantics.md` states what a sync publishes.
 
+mod database_size;
 pub mod duckdb;
 mod error;
 mod grid;

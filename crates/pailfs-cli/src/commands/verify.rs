@@ -32,11 +32,13 @@ pub async fn run_verify(Arguments { url, snapshot, json, transfer }: Arguments) 
     print_text(if json { format_json(&report) } else { format_report(&report) })?;
     let damaged_count = report.damaged_objects.len();
     ensure!(damaged_count == 0, "{damaged_count} of {} objects are damaged", report.object_count);
+    ensure!(report.truncated_files.is_empty(), "{:?} is truncated", report.truncated_files[0]);
     Ok(())
 }
 
 fn format_report(report: &VerifyReport) -> String {
-    let VerifyReport { version, object_count, chunk_count, damaged_objects } = report;
+    let VerifyReport { version, object_count, chunk_count, damaged_objects, truncated_files } =
+        report;
     let mut text = String::new();
     for object in damaged_objects {
         text += &format!("object {} is damaged: {}\n", object.key, object.cause);
@@ -44,6 +46,10 @@ fn format_report(report: &VerifyReport) -> String {
             text += &format!("  affects {file:?}, bytes {start}..{end}\n");
         }
     }
-    let state = if damaged_objects.is_empty() { "intact" } else { "damaged" };
+    for file in truncated_files {
+        text += &format!("file {file:?} is truncated: it lacks blocks that its header refers to\n");
+    }
+    let is_intact = damaged_objects.is_empty() && truncated_files.is_empty();
+    let state = if is_intact { "intact" } else { "damaged" };
     text + &format!("version {version} is {state}: {chunk_count} chunks, {object_count} objects\n")
 }

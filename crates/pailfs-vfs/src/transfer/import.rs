@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::executor::block_on;
 use futures::{StreamExt, stream};
 use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
 use pailfs_engine::{SortedBatch, Writer};
@@ -15,6 +16,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
+use crate::database_size::is_truncated_database;
 use crate::duckdb::{HEADER_BYTES, WAL_SUFFIXES, is_database_header, read_block_lists};
 use crate::namespace::{MAX_FILE_BYTES, validate_name};
 use crate::prefetch::AccessRecorder;
@@ -50,6 +52,11 @@ impl ImportSource {
         let header = database.read_header()?;
         if header.len() < HEADER_BYTES as usize || !is_database_header(&header) {
             return refuse_path(path, "is not a DuckDB database file");
+        }
+        let read = async |range| read_range(&database.file, range);
+        let is_truncated = block_on(is_truncated_database(database.metadata.len(), read));
+        if is_truncated.map_err(describe_io_error("read", path))? {
+            return refuse_path(path, "is truncated: it lacks blocks that its header refers to");
         }
         let mut files = vec![database];
         for suffix in WAL_SUFFIXES {

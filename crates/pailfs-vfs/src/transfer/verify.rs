@@ -1,12 +1,18 @@
 //! Checking a snapshot, with the damage expressed as byte ranges of files.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_engine::{ChunkKey, Snapshot, Version};
 use serde::Serialize;
 
 use super::Progress;
-use crate::{Namespace, Result};
+use crate::database_size::is_truncated_database;
+use crate::grid::slice_spans;
+use crate::{FileRecord, Namespace, Result};
+
+const CONCURRENT_FILE_CHECKS: usize = 32;
 
 /// What a check of a snapshot found.
 #[derive(Debug, Serialize)]
@@ -19,6 +25,9 @@ pub struct VerifyReport {
     pub chunk_count: u64,
     /// Sorted by key. Empty if the snapshot is intact.
     pub damaged_objects: Vec<DamagedObject>,
+    /// The databases that are shorter than their headers require. Only checked if no object is
+    /// damaged.
+    pub truncated_files: Vec<String>,
 }
 
 /// An object that is missing, or whose bytes are not those that were written.
@@ -43,11 +52,15 @@ pub struct AffectedRange {
     pub end: u64,
 }
 
-/// Checks every object that `snapshot` refers to.
+/// Checks every object that `snapshot` refers to, and the size of each database.
 pub async fn verify_files(snapshot: &Snapshot, progress: &impl Progress) -> Result<VerifyReport> {
     let namespace = Namespace::decode(snapshot.get_manifest())?;
     progress.set_total_bytes(namespace.files.values().map(|record| record.size).sum());
     let verification = snapshot.verify_objects(|size| progress.add_completed_bytes(size)).await?;
+    let truncated_files = match verification.damaged_objects.is_empty() {
+        true => list_truncated_files(snapshot, &namespace).await?,
+        false => Vec::new(),
+    };
     let damaged_objects = verification.damaged_objects.into_iter().map(|(key, damage)| {
         let affected_ranges = find_affected_ranges(&namespace, &damage.chunks);
         DamagedObject { key, cause: damage.cause, affected_ranges }
@@ -57,7 +70,21 @@ pub async fn verify_files(snapshot: &Snapshot, progress: &impl Progress) -> Resu
         object_count: verification.object_count,
         chunk_count: verification.chunk_count,
         damaged_objects: damaged_objects.collect(),
+        truncated_files,
     })
+}
+
+async fn list_truncated_files(snapshot: &Snapshot, namespace: &Namespace) -> Result<Vec<String>> {
+    let check_file = async |(name, record): (&String, &FileRecord)| {
+        let read_range = async |range: Range<u64>| -> Result<Bytes> {
+            let spans = record.grid.split_range(range);
+            let keys: Vec<_> = spans.iter().map(|span| record.get_chunk_key(span.index)).collect();
+            Ok(slice_spans(&spans, &snapshot.read_chunks(&keys).await?).concat().into())
+        };
+        Ok(is_truncated_database(record.size, read_range).await?.then(|| name.clone()))
+    };
+    let checks = stream::iter(&namespace.files).map(check_file).buffered(CONCURRENT_FILE_CHECKS);
+    checks.try_filter_map(async |name| Ok(name)).try_collect().await
 }
 
 fn find_affected_ranges(
