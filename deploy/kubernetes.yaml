@@ -26,6 +26,8 @@ spec:
             - --foreground
             - --allow-other
             - --cache-dir=/var/cache/pailfs
+            # With --writer, a restart of this container does not fence a newer writer.
+            - --writer-id-file=/var/lib/pailfs/writer-id
             - --cache-size=20GiB
             - --memory-limit=1GiB
             - --log-format=json
@@ -45,6 +47,7 @@ spec:
           volumeMounts:
             - { name: mounts, mountPath: /mnt/pailfs, mountPropagation: Bidirectional }
             - { name: cache, mountPath: /var/cache/pailfs }
+            - { name: state, mountPath: /var/lib/pailfs }
       containers:
         - name: application
           image: application
@@ -56,3 +59,5 @@ spec:
       volumes:
         - { name: mounts, emptyDir: {} }
         - { name: cache, emptyDir: {} }
+        # For a writer, use a persistentVolumeClaim, so that a replacement pod has the writer id too.
+        - { name: state, emptyDir: {} }

@@ -4,11 +4,13 @@ import configparser
 import multiprocessing
 import os
 import pickle
+import re
 import shlex
 import socket
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import yaml
@@ -36,39 +38,94 @@ def test_systemd_accepts_the_unit(tmp_path):
     assert result.returncode == 0 and path.name not in result.stderr, result.stderr
 
 
-def test_unit_command_notifies_when_ready(url, cleanup, monkeypatch, tmp_path):
+def build_unit_arguments(url, directory):
+    """Returns the arguments of the unit's writer, with `directory` in place of the root."""
     unit = configparser.ConfigParser(interpolation=None)
     unit.read(UNIT_PATH)
     command = unit["Service"]["ExecStart"].removeprefix(INSTALLED_BINARY)
-    values = {"/mnt": tmp_path, "%C": tmp_path / "cache", "%i": "x", "${PAILFS_URL}": url}
-    for name, value in (values | {"$PAILFS_OPTIONS": "--writer"}).items():
+    values = {"/mnt": directory, "%C": directory / "cache", "%S": directory / "state", "%i": "x"}
+    for name, value in (values | {"${PAILFS_URL}": url, "$PAILFS_OPTIONS": "--writer"}).items():
         command = command.replace(name, shlex.quote(str(value)))
+    (directory / "state/pailfs/x").mkdir(parents=True)
+    return shlex.split(command)
+
+
+def build_sidecar_arguments(url, directory):
+    """Returns the arguments of the sidecar and of its probe, with `directory` as the root."""
+    manifest = yaml.safe_load((REPOSITORY_ROOT / "deploy/kubernetes.yaml").read_text())
+    [sidecar] = manifest["spec"]["template"]["spec"]["initContainers"]
+
+    def localize_arguments(arguments):
+        for old, new in [("/mnt", directory), ("/var", directory), ("s3://bucket/shipments", url)]:
+            arguments = [argument.replace(old, str(new)) for argument in arguments]
+        # Only root may use --allow-other without a change to /etc/fuse.conf.
+        return [item for item in arguments if item != "--allow-other" or os.geteuid() == 0]
+
+    (directory / "lib/pailfs").mkdir(parents=True)
+    probe = sidecar["startupProbe"]["exec"]["command"][1:]
+    return localize_arguments(sidecar["args"]), localize_arguments(probe)
+
+
+def test_unit_command_notifies_when_ready(url, cleanup, monkeypatch, tmp_path):
     manager = cleanup.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
     manager.bind(str(tmp_path / "notify"))
     manager.settimeout(60)
     monkeypatch.setenv("NOTIFY_SOCKET", manager.getsockname())
 
-    process = start_command(cleanup, *shlex.split(command))
-    assert manager.recv(100) == b"READY=1\n"
+    process = start_command(cleanup, *build_unit_arguments(url, tmp_path))
+    assert [manager.recv(100), manager.recv(100)] == [b"STATUS=\n", b"READY=1\n"]
     write_file(tmp_path / "pailfs/x/latest/file", b"saved")
     terminate_cleanly(process, tmp_path / "pailfs/x")
 
 
+@pytest.mark.parametrize("recipe", ["systemd", "kubernetes"])
+def test_restarted_writer_resumes_only_if_it_was_not_replaced(
+    url, start_mount, cleanup, tmp_path, recipe
+):
+    if recipe == "systemd":
+        arguments = build_unit_arguments(url, tmp_path)
+    else:
+        arguments = [*build_sidecar_arguments(url, tmp_path)[0], "--writer"]
+    mountpoint = Path(arguments[2])
+    for _ in range(2):
+        process = start_command(cleanup, *arguments)
+        wait_until(lambda: run_pailfs("status", mountpoint).returncode == 0)
+        write_file(mountpoint / "latest/file", b"saved")
+        process.kill()
+        process.wait()
+
+    successor = start_mount("successor", writer=True)
+    assert start_command(cleanup, *arguments).wait(30) == 3
+    assert "RestartPreventExitStatus=3" in UNIT_PATH.read_text().splitlines()
+    result = run_pailfs(*(argument for argument in arguments if argument != "--foreground"))
+    assert result.returncode == 3 and "replaced by epoch 3" in result.stderr
+    write_file(successor.latest / "file", b"not fenced")
+
+    Path(re.search(r'delete "(.*)"', result.stderr)[1]).unlink()
+    process = start_command(cleanup, *arguments)
+    wait_until(lambda: run_pailfs("status", mountpoint).returncode == 0)
+    assert (mountpoint / "latest/file").read_bytes() == b"not fenced"
+    terminate_cleanly(process, mountpoint)
+
+
+@pytest.mark.parametrize("missing_path", ["NOTIFY_SOCKET", "--writer-id-file"])
+def test_writer_that_cannot_start_fences_no_one(url, start_mount, tmp_path, missing_path):
+    live_writer, path = start_mount("live", writer=True), tmp_path / "missing/name"
+    arguments = ["mount", url, tmp_path / "mount", "--writer", "--foreground"]
+    if missing_path == "NOTIFY_SOCKET":
+        result = run_pailfs(*arguments, environment={missing_path: str(path)})
+    else:
+        result = run_pailfs(*arguments, missing_path, path)
+    assert result.returncode == 1 and missing_path in result.stderr
+    write_file(live_writer.latest / "file", b"not fenced")
+
+
 def test_sidecar_command_passes_its_startup_probe(writer, url, cleanup, tmp_path):
-    manifest = yaml.safe_load((REPOSITORY_ROOT / "deploy/kubernetes.yaml").read_text())
-    [sidecar] = manifest["spec"]["template"]["spec"]["initContainers"]
-
-    def localize_arguments(arguments):
-        for old, new in [("/mnt", tmp_path), ("/var", tmp_path), ("s3://bucket/shipments", url)]:
-            arguments = [argument.replace(old, str(new)) for argument in arguments]
-        # Only root may use --allow-other without a change to /etc/fuse.conf.
-        return [item for item in arguments if item != "--allow-other" or os.geteuid() == 0]
-
-    probe = localize_arguments(sidecar["startupProbe"]["exec"]["command"][1:])
+    arguments, probe = build_sidecar_arguments(url, tmp_path)
     mountpoint = tmp_path / "pailfs/shipments"
     mountpoint.mkdir(parents=True)
     assert run_pailfs(*probe).returncode != 0
-    process = start_command(cleanup, *localize_arguments(sidecar["args"]))
+    process = start_command(cleanup, *arguments)
     wait_until(lambda: run_pailfs(*probe).returncode == 0)
     assert (mountpoint / "latest/pailfs.duckdb").exists()
     terminate_cleanly(process, mountpoint)

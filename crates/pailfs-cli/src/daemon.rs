@@ -9,6 +9,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
 
+use crate::writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
+
 const DAEMON_VARIABLE: &str = "PAILFS_DAEMON";
 const READY_MESSAGE: &str = "ready\n";
 
@@ -34,6 +36,9 @@ pub fn start_daemon() -> Result<()> {
     }
     let exit_status = child.wait()?;
     match output.trim().strip_prefix("error: ") {
+        Some(cause) if exit_status.code() == Some(WRITER_REPLACED_EXIT_CODE.into()) => {
+            bail!(WriterReplaced(cause.to_owned()))
+        }
         Some(cause) => bail!("{cause}"),
         None => bail!("the mount process ended with {exit_status}: {output}"),
     }

@@ -12,12 +12,14 @@ mod output;
 mod session;
 mod status;
 mod termination;
+mod writer_id_file;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{export, gc, import, mount, restore, snapshot, unmount, verify};
+use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
 /// More threads than this add memory and no throughput.
 const MAX_WORKER_THREADS: usize = 16;
@@ -95,7 +97,10 @@ fn main() -> ExitCode {
         Err(error) => {
             // `eprintln` panics if standard error is a closed pipe.
             drop(writeln!(io::stderr(), "error: {error:#}"));
-            ExitCode::FAILURE
+            match error.is::<WriterReplaced>() {
+                true => WRITER_REPLACED_EXIT_CODE.into(),
+                false => ExitCode::FAILURE,
+            }
         }
     }
 }

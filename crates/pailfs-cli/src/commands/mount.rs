@@ -19,6 +19,7 @@ use crate::connection::{connect_volume, parse_url};
 use crate::output::format_json;
 use crate::status::MountStatus;
 use crate::termination::TerminationSignals;
+use crate::writer_id_file::resume_writer;
 use crate::{daemon, logging, metrics};
 
 const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,6 +52,11 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
     let mountpoint = absolute(&arguments.mountpoint)?.to_string_lossy().into_owned();
     let pending_mount = PendingMount::attach(&arguments.mountpoint, arguments.allow_other)?;
+    // Opening a writer fences the previous one, so every step that can fail comes first.
+    if arguments.foreground {
+        // Tests the socket. An empty status is the initial one.
+        notify_supervisor(NotifyState::Status(""))?;
+    }
     let role = tokio::select! {
         role = open_role(&volume, &arguments) => role.with_context(|| format!("cannot open {url}"))?,
         () = signals.wait_for_signal() => return Err(anyhow!("interrupted by a signal while opening {url}")),
@@ -73,7 +79,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     }
     tracing::info!(%url, mountpoint, writer = arguments.writer, "mounted");
     if arguments.foreground {
-        sd_notify::notify(&[NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")?;
+        notify_supervisor(NotifyState::Ready)?;
     } else if let Some(log_file) = log_file {
         daemon::report_ready(&log_file)?;
     }
@@ -91,6 +97,10 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     result.map_err(|message| anyhow!(message))
 }
 
+fn notify_supervisor(state: NotifyState) -> Result<()> {
+    sd_notify::notify(&[state]).context("cannot write to NOTIFY_SOCKET")
+}
+
 fn create_cache_directory(arguments: &Arguments) -> Result<PathBuf> {
     let directory = arguments.cache_dir.clone().or_else(|| Some(dirs::cache_dir()?.join("pailfs")));
     let directory =
@@ -104,7 +114,10 @@ async fn open_role(volume: &Arc<Volume>, arguments: &Arguments) -> Result<Role> 
     Ok(match &arguments.snapshot {
         Some(name) => Role::Reader(SnapshotSet::open_named(volume, name).await?),
         None if arguments.writer => {
-            let directory = WritableDirectory::open(volume).await?;
+            let directory = match &arguments.writer_id_file {
+                Some(path) => resume_writer(volume, path).await?,
+                None => WritableDirectory::open(volume).await?,
+            };
             // `import` and `restore` recognize a running writer by its lease. The epoch is taken,
             // so a failure must not end the mount; the renewals keep trying.
             drop(timeout(FIRST_LEASE_TIMEOUT, directory.get_writer().wait_for_lease()).await);

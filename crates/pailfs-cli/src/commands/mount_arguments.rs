@@ -28,6 +28,10 @@ pub struct Arguments {
     /// Open as the writer: create the volume if it is absent, and fence all older writers
     #[arg(long)]
     pub writer: bool,
+    /// With --writer, store the writer's id in FILE, and exit with code 3 instead of fencing a
+    /// writer that has opened since; for automatic restarts
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
+    pub writer_id_file: Option<PathBuf>,
     /// Show this named snapshot instead of following the newest version
     #[arg(long, value_name = "NAME", conflicts_with = "writer")]
     pub snapshot: Option<SnapshotName>,
