@@ -62,7 +62,9 @@ def list_open_snapshots(mountpoint, pid="self"):
     versions = set()
     for link in Path(f"/proc/{pid}/fd").iterdir():
         with suppress(OSError, ValueError):
-            versions.add(int(link.readlink().relative_to(Path(mountpoint, "snapshots")).parts[0]))
+            container, version, *_ = link.readlink().relative_to(mountpoint).parts
+            if container.startswith("snapshots"):
+                versions.add(int(version))
     return versions
 
 

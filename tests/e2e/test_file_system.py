@@ -73,7 +73,10 @@ def test_coreutils(start_mount, tmp_path):
     for mount in (writer, start_mount("reader")):
         path = mount.latest / source.name
         assert run_command("ls", "--literal", f"{mount.latest}/") == f"{source.name}\n"
-        assert "latest -> " in run_command("ls", "-laR", mount.mountpoint)
+        listing = subprocess.run(["ls", "-laR", mount.mountpoint], capture_output=True, text=True)
+        assert "latest -> " in listing.stdout
+        errors = [line.rpartition("/")[2] for line in listing.stderr.splitlines()]
+        assert errors == (["writers': Operation not supported"] if mount is writer else [])
         assert run_command("stat", "--format=%s", path) == "3000001\n"
         assert str(mount.mountpoint) in run_command("df", path)
         copy = tmp_path / f"copy-{mount.mountpoint.name}"

@@ -12,9 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
-    ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
+    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
+    RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use futures::FutureExt;
 use pailfs_vfs::{MAX_FILE_COUNT, MAX_NAME_BYTES};
@@ -26,7 +26,6 @@ use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::inodes::Node;
 use crate::interrupts::WaitingReads;
-use crate::wal_replay::Opener;
 use crate::{Mount, Role};
 
 /// Attributes change only through the kernel, or never.
@@ -76,6 +75,11 @@ impl Adapter {
         self.get_mount().inodes.lock().get_node(number)
     }
 
+    /// Returns the directory `parent` and a copy of `name`, for a request that can wait.
+    fn decode_entry(&self, parent: INodeNo, name: &OsStr) -> FuseResult<(Node, String)> {
+        Ok((self.get_node(parent)?, decode_name(name)?.to_owned()))
+    }
+
     /// Runs a request on this thread until it has to wait, and the rest on the runtime. A cache
     /// hit thus costs no thread switch, and a miss blocks no thread. Returns the task, if any.
     fn run_request<F: Future<Output = ()> + Send + 'static>(
@@ -99,11 +103,15 @@ impl Adapter {
         mount.register_node(get_child(mount, parent, decode_name(name)?)?)
     }
 
-    fn remove_child(&self, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let result = self
-            .get_node(parent)
-            .and_then(|parent| self.get_mount().remove_child(parent, decode_name(name)?));
-        send_reply!(reply, result, () => reply.ok());
+    fn remove_child(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (entry, thread_id) = (self.decode_entry(parent, name), request.pid());
+        self.run_request(|mount| async move {
+            let result = async {
+                let (parent, name) = entry?;
+                mount.remove_child(parent, &name, thread_id).await
+            };
+            send_reply!(reply, result.await, () => reply.ok());
+        });
     }
 }
 
@@ -147,23 +155,18 @@ impl Filesystem for Adapter {
     /// Only the size is stored. Other changes succeed without effect, so that `cp -p` works.
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         number: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
-        let node = self.get_node(number);
+        let (node, thread_id) = (self.get_node(number), request.pid());
         self.run_request(|mount| async move {
             let result = async {
                 if let Some(size) = changes.size {
-                    let file = mount.open_file(number, true).await?;
-                    file.set_size(size).await?;
-                    if handle.is_none() {
-                        // No close follows a truncation by path.
-                        file.flush().await?;
-                    }
+                    mount.truncate_file(number, handle, size, thread_id).await?;
                 }
                 mount.get_attributes(number, node?)
             };
@@ -206,17 +209,17 @@ impl Filesystem for Adapter {
         reply.error(Errno::EPERM);
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_child(parent, name, reply);
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_child(request, parent, name, reply);
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_child(parent, name, reply);
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_child(request, parent, name, reply);
     }
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -225,20 +228,19 @@ impl Filesystem for Adapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        let rename = || {
-            // The kernel itself refuses RENAME_NOREPLACE if the target exists.
-            if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
-                return Err(Errno::EINVAL.into());
-            }
-            let (parent, new_parent) = (self.get_node(parent)?, self.get_node(new_parent)?);
-            self.get_mount().rename_child(
-                parent,
-                decode_name(name)?,
-                new_parent,
-                decode_name(new_name)?,
-            )
-        };
-        send_reply!(reply, rename(), () => reply.ok());
+        // The kernel itself refuses RENAME_NOREPLACE if the target exists.
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let source = self.decode_entry(parent, name);
+        let (target, thread_id) = (self.decode_entry(new_parent, new_name), request.pid());
+        self.run_request(|mount| async move {
+            let result = async {
+                let ((parent, name), (new_parent, new_name)) = (source?, target?);
+                mount.rename_child(parent, &name, new_parent, &new_name, thread_id).await
+            };
+            send_reply!(reply, result.await, () => reply.ok());
+        });
     }
 
     fn create(
@@ -248,18 +250,20 @@ impl Filesystem for Adapter {
         name: &OsStr,
         _: Mode,
         _: Mode,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: bool,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let attributes = self.resolve_child(parent, name, Mount::create_file);
-        let opener = Opener { thread_id: request.pid(), is_writing: true };
+        let (entry, thread_id) = (self.decode_entry(parent, name), request.pid());
         self.run_request(|mount| async move {
             let result = async {
-                let attributes = attributes?;
-                Ok((attributes, mount.open_handle(attributes.ino, opener).await?))
+                let (parent, name) = entry?;
+                let (node, _file) = mount.create_file(parent, &name, thread_id).await?;
+                let attributes = mount.register_node(node)?;
+                let opened = mount.open_handle(attributes.ino, flags.acc_mode(), thread_id).await?;
+                Ok((attributes, opened))
             };
             send_reply!(reply, result.await, (attributes, (handle, flags)) => {
                 reply.created_with_ttls(&ATTRIBUTE_TTL, &Duration::ZERO, &attributes, Generation(0), handle, flags);
@@ -275,10 +279,9 @@ impl Filesystem for Adapter {
         _: bool,
         reply: ReplyOpen,
     ) {
-        let is_writing = flags.acc_mode() != OpenAccMode::O_RDONLY;
-        let opener = Opener { thread_id: request.pid(), is_writing };
+        let thread_id = request.pid();
         self.run_request(|mount| async move {
-            let result = mount.open_handle(number, opener).await;
+            let result = mount.open_handle(number, flags.acc_mode(), thread_id).await;
             send_reply!(reply, result, (handle, flags) => reply.opened(handle, flags));
         });
     }
@@ -318,6 +321,7 @@ impl Filesystem for Adapter {
         // With direct I/O, the kernel sends no sync after an O_SYNC or O_DSYNC write.
         let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::SYNC);
         let length = data.len() as u32;
+        self.get_mount().read_write_handles.record_write(handle, offset);
         if !is_synchronous
             && !self.get_mount().replays.is_release_unchecked(handle)
             && let Ok(Handle::Writable(file)) = self.get_mount().get_handle(handle)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode};
 use pailfs_vfs::{FileRecord, SnapshotDirectory, WritableFile};
 
 use crate::error::FuseResult;
@@ -56,8 +56,10 @@ impl Mount {
     pub(crate) async fn open_handle(
         &self,
         inode: INodeNo,
-        opener: Opener,
+        access_mode: OpenAccMode,
+        thread_id: u32,
     ) -> FuseResult<(FileHandle, FopenFlags)> {
+        let opener = Opener { thread_id, is_writing: access_mode != OpenAccMode::O_RDONLY };
         let handle = self.open_file(inode, opener.is_writing).await?;
         let (number, mut is_replay) = (self.insert_handle(handle.clone())?, false);
         if let (Role::Writer(directory), Handle::Writable(file)) = (self.get_role(), &handle)
@@ -65,8 +67,16 @@ impl Mount {
             && let Some(file_name) = directory.find_name(record.id)
         {
             is_replay = self.replays.record_open(number, file_name, record, opener);
+            if access_mode == OpenAccMode::O_RDWR {
+                self.read_write_handles.record_open(number, record.id, thread_id);
+            }
         }
-        Ok((number, handle.get_open_flags(is_replay)))
+        let mut flags = handle.get_open_flags(is_replay);
+        if !opener.is_writing && matches!(handle, Handle::Writable(_)) {
+            // A reader's close must not publish the first part of a copy that is still running.
+            flags |= FopenFlags::FOPEN_NOFLUSH;
+        }
+        Ok((number, flags))
     }
 
     pub(crate) fn get_handle(&self, number: FileHandle) -> FuseResult<Handle> {
@@ -75,6 +85,7 @@ impl Mount {
 
     pub(crate) fn release_handle(&self, number: FileHandle) {
         self.replays.record_release(number);
+        self.read_write_handles.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }

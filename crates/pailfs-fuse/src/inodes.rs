@@ -35,8 +35,9 @@ pub(crate) enum Node {
     Root,
     LatestLink,
     RefreshLink,
+    SnapshotsLink,
     Control(ControlFile),
-    /// `writers` or `snapshots`.
+    /// `writers` or `snapshots-<mount id>`.
     Container,
     Directory(DataDirectory),
     WriterFile(FileId),
@@ -51,7 +52,7 @@ impl Node {
             Self::Root | Self::Container | Self::Directory(_) | Self::SpillDirectory(_) => {
                 FileType::Directory
             }
-            Self::LatestLink | Self::RefreshLink => FileType::Symlink,
+            Self::LatestLink | Self::RefreshLink | Self::SnapshotsLink => FileType::Symlink,
             Self::Control(_)
             | Self::WriterFile(_)
             | Self::SnapshotFile(..)

@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! latest -> writers/<writer id> | snapshots/<version>
-//! status.json  keepalive                        both roles
-//! freshness.json  refresh -> snapshots/<version>    reader
+//! status.json  keepalive                           both roles
+//! freshness.json  refresh -> snapshots/<version>   reader
+//! snapshots -> snapshots-<mount id>                reader
 //! ```
 
 mod adapter;
@@ -18,6 +19,7 @@ mod lifecycle;
 mod mount;
 mod mountpoint;
 mod names;
+mod open_databases;
 mod session;
 mod spill;
 mod wal_replay;

@@ -10,7 +10,7 @@ use crate::handles::Handle;
 use crate::inodes::ControlFile;
 use crate::{Mount, Role};
 
-/// The kernel reports a close after `close` has returned, so an unmount waits briefly for it.
+/// The kernel reports a close after `close` has returned, so a refusal waits briefly for it.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,6 +68,11 @@ impl Mount {
         drop(self.usage.subscribe().wait_for(condition).await);
     }
 
+    /// Returns whether `condition` holds once the closes that have returned are reported.
+    pub(crate) async fn wait_for_release(&self, condition: impl Fn(&Usage) -> bool) -> bool {
+        timeout(RELEASE_TIMEOUT, self.wait_for_usage(condition)).await.is_ok()
+    }
+
     /// Starts closing if `condition` holds, atomically with respect to opens.
     fn start_closing_if(&self, condition: impl Fn(&Usage) -> bool) -> bool {
         self.usage.send_if_modified(|usage| {
@@ -98,7 +103,7 @@ impl Mount {
     /// Waits briefly for all files to be closed. If they are, starts closing and returns true.
     pub async fn stop_if_files_closed(&self) -> bool {
         let has_no_files = |usage: &Usage| usage.open_file_count == 0;
-        drop(timeout(RELEASE_TIMEOUT, self.wait_for_usage(has_no_files)).await);
+        self.wait_for_release(has_no_files).await;
         self.start_closing_if(has_no_files) && self.count_open_files() == 0
     }
 

@@ -13,6 +13,7 @@ use crate::MountConfig;
 use crate::handles::Handle;
 use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
+use crate::open_databases::ReadWriteHandles;
 use crate::spill::SpillTree;
 use crate::wal_replay::ReplayTracker;
 
@@ -28,10 +29,13 @@ pub enum Role {
 /// A running mount.
 pub struct Mount {
     pub(crate) config: MountConfig,
+    /// Random, so that it differs from that of every other mount.
+    pub(crate) id: u64,
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) handles: Mutex<HashMap<u64, Handle>>,
     pub(crate) next_handle: AtomicU64,
     pub(crate) replays: ReplayTracker,
+    pub(crate) read_write_handles: ReadWriteHandles,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -41,11 +45,13 @@ pub struct Mount {
 impl Mount {
     pub(crate) fn new(config: MountConfig) -> Self {
         Self {
+            id: config.volume.get_store().get_platform().generate_random(),
             config,
             inodes: Mutex::default(),
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
             replays: ReplayTracker::default(),
+            read_write_handles: ReadWriteHandles::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

@@ -2,14 +2,16 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use fuser::{Errno, FileAttr, FileType, INodeNo};
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo};
 use pailfs_engine::Version;
 use pailfs_engine::format::MAX_CHUNK_BYTES;
-use pailfs_vfs::{FileRecord, WritableDirectory};
+use pailfs_vfs::{FileRecord, WritableDirectory, WritableFile};
 use rustix::process::{getegid, geteuid};
 
 use crate::error::FuseResult;
+use crate::handles::Handle;
 use crate::inodes::{ControlFile, DataDirectory, Node, SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
+use crate::open_databases::Change;
 use crate::{Mount, Role};
 
 /// Longer than any link target. Programs use a link's size only to size their buffer.
@@ -22,7 +24,14 @@ fn format_writer_name(directory: &WritableDirectory) -> String {
 }
 
 impl Mount {
-    fn list_root(&self) -> Vec<(&'static str, Node)> {
+    /// `ATTACH OR REPLACE` keeps a database whose resolved path is unchanged. With a plain path, a
+    /// client would keep the descriptors of a dead mount until the writer's next commit.
+    fn format_snapshots_name(&self) -> String {
+        format!("snapshots-{:016x}", self.id)
+    }
+
+    fn list_root(&self) -> Vec<(String, Node)> {
+        let snapshots_name = self.format_snapshots_name();
         let mut entries = vec![
             ("latest", Node::LatestLink),
             ("keepalive", Node::Control(ControlFile::Keepalive)),
@@ -31,22 +40,22 @@ impl Mount {
         match self.get_role() {
             Role::Writer(_) => entries.push(("writers", Node::Container)),
             Role::Reader(_) => entries.extend([
-                ("snapshots", Node::Container),
+                ("snapshots", Node::SnapshotsLink),
+                (&snapshots_name, Node::Container),
                 ("refresh", Node::RefreshLink),
                 ("freshness.json", Node::Control(ControlFile::Freshness)),
             ]),
         }
-        entries
+        entries.into_iter().map(|(name, node)| (name.to_owned(), node)).collect()
     }
 
     pub(crate) fn list_children(&self, parent: Node) -> FuseResult<Vec<(String, Node)>> {
         let mut entries: Vec<(String, Node)> = match (parent, self.get_role()) {
-            (Node::Root, _) => {
-                self.list_root().into_iter().map(|(name, node)| (name.into(), node)).collect()
-            }
-            (Node::Container, Role::Writer(directory)) => {
-                vec![(format_writer_name(directory), Node::Directory(DataDirectory::Writer))]
-            }
+            (Node::Root, _) => self.list_root(),
+            // A recursive delete follows no link, so this keeps it away from the volume's files.
+            // An empty listing would let a recursive copy succeed without them, and after EACCES
+            // Python's `TemporaryDirectory` changes the mode and retries without end.
+            (Node::Container, Role::Writer(_)) => return Err(Errno::EOPNOTSUPP.into()),
             (Node::Container, Role::Reader(snapshots)) => {
                 let versions = snapshots.get_freshness().staleness_seconds.into_keys();
                 versions
@@ -80,6 +89,12 @@ impl Mount {
         match (parent, self.get_role()) {
             (Node::Root, _) if name == SHUTDOWN_FILE_NAME => {
                 Ok(Node::Control(ControlFile::Shutdown))
+            }
+            (Node::Container, Role::Writer(directory)) => {
+                let is_own_name = name == format_writer_name(directory);
+                Ok(is_own_name
+                    .then_some(Node::Directory(DataDirectory::Writer))
+                    .ok_or(Errno::ENOENT)?)
             }
             (Node::Container, Role::Reader(snapshots)) => {
                 let version =
@@ -117,7 +132,9 @@ impl Mount {
                 let metadata = self.spill.lock().get_file(id)?.metadata()?;
                 (metadata.len(), metadata.modified()?)
             }
-            (Node::LatestLink | Node::RefreshLink, _) => (LINK_SIZE, self.config.started_at),
+            (Node::LatestLink | Node::RefreshLink | Node::SnapshotsLink, _) => {
+                (LINK_SIZE, self.config.started_at)
+            }
             _ => (0, self.config.started_at),
         };
         let kind = node.get_file_type();
@@ -152,6 +169,7 @@ impl Mount {
             (Node::LatestLink, Role::Writer(directory)) => {
                 return Ok(format!("writers/{}", format_writer_name(directory)));
             }
+            (Node::SnapshotsLink, _) => return Ok(self.format_snapshots_name()),
             (Node::LatestLink, Role::Reader(snapshots)) => snapshots.wait_for_latest().await,
             (Node::RefreshLink, Role::Reader(snapshots)) => {
                 snapshots.wait_for_snapshot(Duration::ZERO).await
@@ -172,13 +190,43 @@ impl Mount {
         }
     }
 
-    pub(crate) fn create_file(&self, parent: Node, name: &str) -> FuseResult<Node> {
+    /// Also returns a volume's file as open, since an idle publish omits it only while it is.
+    pub(crate) async fn create_file(
+        &self,
+        parent: Node,
+        name: &str,
+        thread_id: u32,
+    ) -> FuseResult<(Node, Option<WritableFile>)> {
         if let Node::SpillDirectory(_) = parent {
-            return self.spill.lock().create_file(parent, name, &self.config.spill_directory);
+            let node = self.spill.lock().create_file(parent, name, &self.config.spill_directory)?;
+            return Ok((node, None));
         }
-        Ok(Node::WriterFile(
-            self.get_writable_directory(parent)?.create_file(name)?.get_record().id,
-        ))
+        self.check_change(parent, name, Change::Name, thread_id).await?;
+        let file = self.get_writable_directory(parent)?.create_file(name)?;
+        Ok((Node::WriterFile(file.get_record().id), Some(file)))
+    }
+
+    /// Sets the size of the file `number`, through `handle` or by path.
+    pub(crate) async fn truncate_file(
+        &self,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        size: u64,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let file = self.open_file(number, true).await?;
+        if let (Handle::Writable(file), Role::Writer(directory)) = (&file, self.get_role())
+            && let Some(name) = directory.find_name(file.get_record().id)
+        {
+            let parent = Node::Directory(DataDirectory::Writer);
+            self.check_change(parent, &name, Change::Truncation(handle), thread_id).await?;
+        }
+        file.set_size(size).await?;
+        if handle.is_none() {
+            // No close follows a truncation by path.
+            file.flush().await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn create_directory(&self, parent: Node, name: &str) -> FuseResult<Node> {
@@ -193,7 +241,13 @@ impl Mount {
         spill.create_directory(parent, name)
     }
 
-    pub(crate) fn remove_child(&self, parent: Node, name: &str) -> FuseResult<()> {
+    pub(crate) async fn remove_child(
+        &self,
+        parent: Node,
+        name: &str,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        self.check_change(parent, name, Change::Name, thread_id).await?;
         match self.find_child(parent, name)? {
             Node::SpillDirectory(_) | Node::SpillFile(_) => {
                 self.spill.lock().remove_child(parent, name)
@@ -202,13 +256,16 @@ impl Mount {
         }
     }
 
-    pub(crate) fn rename_child(
+    pub(crate) async fn rename_child(
         &self,
         parent: Node,
         name: &str,
         new_parent: Node,
         new_name: &str,
+        thread_id: u32,
     ) -> FuseResult<()> {
+        self.check_change(parent, name, Change::Name, thread_id).await?;
+        self.check_change(new_parent, new_name, Change::Name, thread_id).await?;
         match (self.find_child(parent, name)?, new_parent) {
             (Node::SpillFile(_), Node::SpillDirectory(_)) => {
                 self.spill.lock().rename_file(parent, name, new_parent, new_name)

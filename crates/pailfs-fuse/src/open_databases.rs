@@ -1,0 +1,138 @@
+//! Refuses the changes of names and sizes that would damage a database that is open for writing.
+//!
+//! | While a database has a read-write handle | Allowed for |
+//! |---|---|
+//! | Unlinking, renaming or replacing it | No one |
+//! | Truncating it | Its only handle, or one that has written a header, as a checkpoint does first |
+//! | Creating, unlinking, renaming or truncating one of its WALs | A process that has such a handle |
+//!
+//! DuckDB must never be refused, because it can take a failed unlink for a missing file. So a
+//! process that cannot be identified is allowed, and so is a second one that has opened the
+//! database: the kernel keeps the file locks, which would show the one that owns it.
+
+use std::collections::HashMap;
+use std::fs;
+use std::sync::{Arc, LazyLock};
+
+use fuser::{Errno, FileHandle};
+use pailfs_engine::FileId;
+use pailfs_vfs::duckdb::{is_database_header, is_wal_of};
+use pailfs_vfs::{Grid, WritableDirectory};
+use parking_lot::Mutex;
+
+use crate::error::FuseResult;
+use crate::inodes::Node;
+use crate::{Mount, Role};
+
+/// Whether `/proc` belongs to this process's PID namespace, in which requests name their threads.
+static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
+    fs::read_link("/proc/self")
+        .is_ok_and(|link| link.as_os_str() == &*std::process::id().to_string())
+});
+
+/// Returns the process of `thread_id`. All threads outside the PID namespace have the id 0.
+fn find_process_id(thread_id: u32) -> Option<u32> {
+    if thread_id == 0 || !*IS_PROC_USABLE {
+        return (thread_id == 0).then_some(0);
+    }
+    let status = fs::read_to_string(format!("/proc/{thread_id}/status")).ok()?;
+    status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
+}
+
+struct ReadWriteHandle {
+    file_id: FileId,
+    process_id: Option<u32>,
+    has_written_header: bool,
+}
+
+/// The handles that are open for both reading and writing, which is how DuckDB opens a database.
+#[derive(Default)]
+pub(crate) struct ReadWriteHandles(Mutex<HashMap<FileHandle, ReadWriteHandle>>);
+
+impl ReadWriteHandles {
+    pub fn record_open(&self, handle_id: FileHandle, file_id: FileId, thread_id: u32) {
+        let process_id = find_process_id(thread_id);
+        let handle = ReadWriteHandle { file_id, process_id, has_written_header: false };
+        self.0.lock().insert(handle_id, handle);
+    }
+
+    pub fn record_write(&self, handle_id: FileHandle, offset: u64) {
+        if Grid::default().find_index(offset) == 0 {
+            self.0.lock().entry(handle_id).and_modify(|handle| handle.has_written_header = true);
+        }
+    }
+
+    pub fn record_release(&self, handle_id: FileHandle) {
+        self.0.lock().remove(&handle_id);
+    }
+
+    /// Whether a handle of `file_id` forbids `change` of that file.
+    fn forbids_file_change(&self, file_id: FileId, change: Change) -> bool {
+        let handles = self.0.lock();
+        let Change::Truncation(Some(own_id)) = change else {
+            return handles.values().any(|handle| handle.file_id == file_id);
+        };
+        !handles.get(&own_id).is_some_and(|handle| handle.has_written_header)
+            && handles.iter().any(|(&id, handle)| id != own_id && handle.file_id == file_id)
+    }
+
+    /// Whether `file_id` has handles, and all are known to belong to other processes.
+    fn is_held_by_others(&self, file_id: FileId, process_id: Option<u32>) -> bool {
+        let handles = self.0.lock();
+        let mut holders = handles.values().filter(|handle| handle.file_id == file_id).peekable();
+        holders.peek().is_some()
+            && holders.all(|handle| handle.process_id.zip(process_id).is_some_and(|(a, b)| a != b))
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Change {
+    /// The name is created, unlinked, or the source or target of a rename.
+    Name,
+    /// The size is set through this handle, or by path.
+    Truncation(Option<FileHandle>),
+}
+
+async fn is_database(directory: &Arc<WritableDirectory>, file_id: FileId) -> FuseResult<bool> {
+    let file = directory.open_file(file_id)?;
+    let header = file.read_at(0, Grid::default().header_bytes as usize).await?;
+    Ok(is_database_header(&header.concat()))
+}
+
+impl Mount {
+    /// Fails with `EBUSY` if `thread_id` may not apply `change` to the file `name` in `parent`.
+    pub(crate) async fn check_change(
+        &self,
+        parent: Node,
+        name: &str,
+        change: Change,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let (Node::Directory(_), Role::Writer(directory)) = (parent, self.get_role()) else {
+            return Ok(());
+        };
+        let (handles, process_id) = (&self.read_write_handles, find_process_id(thread_id));
+        for (database, record) in directory.list_files() {
+            let is_forbidden = || match database == name {
+                true => handles.forbids_file_change(record.id, change),
+                false => {
+                    is_wal_of(name, &database) && handles.is_held_by_others(record.id, process_id)
+                }
+            };
+            if is_forbidden()
+                && is_database(directory, record.id).await?
+                && !self.wait_for_release(|_| !is_forbidden()).await
+            {
+                tracing::warn!(
+                    name,
+                    ?change,
+                    process_id,
+                    database,
+                    "refused a change, because the database is open for writing"
+                );
+                return Err(Errno::EBUSY.into());
+            }
+        }
+        Ok(())
+    }
+}
