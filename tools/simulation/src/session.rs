@@ -121,7 +121,7 @@ impl Session {
             files: listing.iter().map(create_model).collect(),
         };
         let state = session.collect_flushed_state();
-        node.get_world().checker.lock().start_writer(node.get_id(), session.epoch, state);
+        node.get_world().checker.lock().start_writer(node.get_id(), manifest, state);
         Ok(session)
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pailfs_engine::format::Manifest;
 use pailfs_engine::{Epoch, Error::Fenced, FileId, Version};
 use pailfs_vfs::{Error, Namespace, Result};
 
@@ -29,6 +30,7 @@ pub(super) struct WriterHistory {
     /// No later version may have an earlier state.
     published_index: usize,
     published: FlushedState,
+    published_version: Version,
     /// The syncs that are running, or whose outcome the writer could not learn.
     pending_syncs: BTreeMap<SyncId, PendingSync>,
     sync_count: usize,
@@ -63,6 +65,19 @@ impl WriterHistory {
             Some((name.clone(), file.clone()))
         };
         state.iter().filter_map(select_file).collect()
+    }
+
+    /// Completes the pending syncs if the last state is published. It can be, although a sync has
+    /// changes: a later operation can undo them.
+    fn record_unchanged_state(&mut self) {
+        let list_files = |state: &FlushedState| -> Vec<_> {
+            state.iter().map(|(name, file)| (name.clone(), file.id, file.revision)).collect()
+        };
+        if self.states.last().map(list_files) == Some(list_files(&self.published)) {
+            for sync in self.pending_syncs.values_mut() {
+                sync.landed_version.get_or_insert(self.published_version);
+            }
+        }
     }
 
     /// Returns the index and the files of the first state that can be published as `namespace`.
@@ -100,9 +115,10 @@ impl Checker {
         self.writers.get_mut(&process_id).expect("the process has opened a writer")
     }
 
-    pub fn start_writer(&mut self, process_id: u64, epoch: Epoch, state: FlushedState) {
+    pub fn start_writer(&mut self, process_id: u64, manifest: &Manifest, state: FlushedState) {
         let history = WriterHistory {
-            epoch,
+            epoch: manifest.epoch,
+            published_version: manifest.sync_version,
             states: vec![state.clone()],
             published_index: 0,
             published: state,
@@ -113,25 +129,24 @@ impl Checker {
     }
 
     pub fn record_state(&mut self, process_id: u64, state: FlushedState) {
-        self.get_history(process_id).states.push(state);
+        let history = self.get_history(process_id);
+        history.states.push(state);
+        history.record_unchanged_state();
     }
 
     /// Registers a sync of the last recorded state.
     pub fn start_sync(&mut self, process_id: u64) -> SyncId {
-        let head = &self.head.manifest;
-        let (epoch, version) = (head.epoch, head.sync_version);
-        let namespace = Namespace::decode(head).expect("a stored namespace decodes");
+        let epoch = self.head.manifest.epoch;
         let history = self.get_history(process_id);
-        let state_index = history.states.len() - 1;
-        let is_published = has_same_files(&history.states[state_index], &namespace);
         let sync = PendingSync {
-            state_index,
+            state_index: history.states.len() - 1,
             started_after_takeover: epoch > history.epoch,
-            landed_version: is_published.then_some(version),
+            landed_version: None,
             must_succeed: false,
         };
         history.sync_count += 1;
         history.pending_syncs.insert(history.sync_count, sync);
+        history.record_unchanged_state();
         history.sync_count
     }
 
@@ -160,6 +175,7 @@ impl Checker {
         let is_idle = history.pending_syncs.is_empty();
         let has_exclusion = !has_same_files(&history.states[index], namespace);
         (history.published_index, history.published) = (index, state);
+        history.published_version = version;
         self.synced_files.insert(version, Arc::new(files));
         let events = [
             ("idle publish", is_idle),
