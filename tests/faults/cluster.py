@@ -21,6 +21,10 @@ from zinfandel.workload import DATABASE_FILE_NAME
 
 SMALL_WORKLOAD = ("--batch-size=200", "--customers=500", "--document-bytes=512")
 STEADY_INGEST = ("--commit-interval=1", "--checkpoint-every=4")
+# Four more connections. DuckDB's size estimate exceeds this threshold only for their large commits.
+CONCURRENT_WORKLOAD = ("--depots=4", "--set=checkpoint_threshold=2MB")
+# Without it, DuckDB can acknowledge a commit that skipped the WAL after another one's sync failed.
+MOUNT_WRITER_RECIPE = "--set=auto_checkpoint_skip_wal_threshold=1000000000000"
 # Compaction and collection run constantly, with a lease that outlasts every test.
 FAST_MAINTENANCE = ("--maintenance-interval=2s",)
 EIO_MESSAGE = os.strerror(errno.EIO)

@@ -3,15 +3,17 @@
 import json
 import subprocess
 import sys
-from dataclasses import asdict
+from dataclasses import asdict, replace
 
 import pytest
 
 from promises.checks import find_violations
+from zinfandel.depots import list_depots
 from zinfandel.oracle import compute_expected_rows
 from zinfandel.workload import Workload
 
 WORKLOAD = Workload(batch_size=10, customer_count=10)
+DEPOT_WORKLOAD = replace(WORKLOAD, depot_count=2)
 
 
 class ForgedHistory:
@@ -199,3 +201,54 @@ def test_command_line(history, tmp_path, query_time, exit_status, expected_text)
     )
     assert result.returncode == exit_status
     assert expected_text in result.stdout + result.stderr
+
+
+@pytest.fixture
+def depot_history():
+    """Adds two depots. Commit 1 of depot 0 is acknowledged at time 7, and that of depot 1 at 9."""
+    history = ForgedHistory()
+    for record in history.records:
+        if record["type"] == "open":
+            record["workload"] = asdict(DEPOT_WORKLOAD)
+    history.records[-1]["depots"] = build_depot_states(0, 0)
+    for depot, time in enumerate([6, 8]):
+        fields = {"depot": depot, "first_commit_number": 1, "commit_number": 1}
+        history.add_record("depot_commit_start", "a", time, **fields)
+        history.add_record("depot_commit", "a", time, commit_sent_at=time, **fields)
+    return history
+
+
+def build_depot_states(*numbers):
+    return [
+        {"commit_number": number, "writer_name": "a", "rows": depot.compute_expected_rows(number)}
+        for depot, number in zip(list_depots(DEPOT_WORKLOAD), numbers, strict=True)
+    ]
+
+
+@pytest.mark.parametrize(("number", "expected"), [(1, []), (0, ["durability", "fencing"])])
+def test_later_writer_finds_acknowledged_depot_commit(depot_history, number, expected):
+    fields = {"workload": asdict(DEPOT_WORKLOAD), "depots": build_depot_states(1, number)}
+    depot_history.add_writer("b", 10, "a", 1, **fields)
+    assert depot_history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(
+    ("time", "numbers", "expected"),
+    [
+        (10, (1, 1), []),
+        (10, (1, 0), []),
+        (10, (0, 1), ["atomicity"]),
+        (10, (2, 1), ["atomicity"]),
+        (30, (1, 0), ["freshness"]),
+    ],
+)
+def test_snapshot_has_a_recent_prefix_of_the_depot_commits(depot_history, time, numbers, expected):
+    depot_history.add_query(time, "a", 1, depots=build_depot_states(*numbers))
+    assert depot_history.list_failed_checks() == expected
+
+
+def test_depot_rows_are_compared_with_the_oracle(depot_history):
+    states = build_depot_states(1, 1)
+    states[0]["rows"][-1][0] = None
+    depot_history.add_query(10, "a", 1, depots=states)
+    assert depot_history.list_failed_checks() == ["atomicity"]

@@ -9,6 +9,8 @@ import time
 
 import pytest
 
+from faults.cluster import CONCURRENT_WORKLOAD, MOUNT_WRITER_RECIPE
+
 SEEDS = [int(seed) for seed in os.environ.get("PAILFS_FAULT_SEEDS", "1,2").split(",")]
 STEP_COUNT = 16
 REPLY_FAULTS = ("apply_then_drop", "apply_then_error", "apply_late", "truncate_body", "pause")
@@ -17,8 +19,9 @@ REPLY_FAULTS = ("apply_then_drop", "apply_then_error", "apply_late", "truncate_b
 class FaultInjector:
     """Each `inject_` method starts one fault. None of them permits a reader's request to fail."""
 
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, writer_arguments):
         self.cluster = cluster
+        self.writer_arguments = writer_arguments
         self.generator = random.Random(seed)
         self.frozen_mounts = []
         self.writer_count = 0
@@ -29,7 +32,7 @@ class FaultInjector:
         batch_count = self.generator.choice([1, 1, 10])
         arguments = ("--commit-interval=0.2", f"--batches-per-commit={batch_count}")
         self.ingest = self.cluster.start_writer(
-            f"writer-{self.writer_count}", *arguments, mount=mount
+            f"writer-{self.writer_count}", *arguments, *self.writer_arguments, mount=mount
         )
 
     def inject_duckdb_crash(self):
@@ -63,9 +66,14 @@ class FaultInjector:
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_sequence_of_faults(cluster, seed):
+@pytest.mark.parametrize(
+    "writer_arguments",
+    [(), (*CONCURRENT_WORKLOAD, MOUNT_WRITER_RECIPE)],
+    ids=["one_connection", "five_connections"],
+)
+def test_random_sequence_of_faults(cluster, seed, writer_arguments):
     cluster.mount_options = ("--maintenance-interval=1s",)
-    injector = FaultInjector(cluster, seed)
+    injector = FaultInjector(cluster, seed, writer_arguments)
     readers = cluster.start_readers()
     names = [name for name in dir(injector) if name.startswith("inject_")]
     for name in injector.generator.choices(names, k=STEP_COUNT):

@@ -3,6 +3,7 @@
 | Module | Job |
 |---|---|
 | `timeline` | Record types, and the index of a history that the checks share |
+| `streams` | One history for each writer connection |
 | `checks` | One function for each promise |
 | `__main__` | `python -m promises HISTORY...` |
 """

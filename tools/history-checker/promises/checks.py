@@ -4,8 +4,9 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
+from promises.streams import INGEST_STREAM, split_streams
 from promises.timeline import Commit, Takeover, Timeline
 from zinfandel.checker import find_wrong_answers
 from zinfandel.history import Record, select_successes
@@ -75,11 +76,10 @@ def check_durability(timeline: Timeline) -> Iterator[str]:
 
 
 def check_atomicity(timeline: Timeline) -> Iterator[str]:
-    """Every answer is that of one whole transaction, and index lookups agree with scans."""
-    yield from find_wrong_answers(timeline.records)
+    """Every answer is that of a whole transaction whose COMMIT had been sent."""
     sent_times: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
     sent_times |= {(item.writer_name, item.last_number): item.sent_at for item in timeline.commits}
-    for record in [*timeline.reads, *timeline.writer_opens.values()]:
+    for record in timeline.observations:
         author, number = record["writer_name"], record["commit_number"]
         sent_at = sent_times[author, number]
         if number >= 0 and sent_at > record["ended_at"]:
@@ -87,6 +87,22 @@ def check_atomicity(timeline: Timeline) -> Iterator[str]:
                 f"{record['process']} saw commit {number} of {author}, "
                 "which is not the end of a transaction whose COMMIT had been sent"
             )
+
+
+def check_commit_order(timelines: dict[str, Timeline]) -> Iterator[str]:
+    """A snapshot with a commit has every commit that was acknowledged before that one was sent."""
+    for (name, timeline), (other_name, other) in itertools.permutations(timelines.items(), 2):
+        sent_times = {
+            (item.writer_name, item.last_number): item.sent_at for item in timeline.commits
+        }
+        acknowledged = _HighestCommit(_list_acknowledgements(other))
+        for record, other_record in zip(timeline.observations, other.observations, strict=True):
+            sent_at = sent_times.get((record["writer_name"], record["commit_number"]), -math.inf)
+            if other_record["commit_number"] < (expected := acknowledged.get_number(sent_at)):
+                yield (
+                    f"{record['process']} saw commit {record['commit_number']} of {name} "
+                    f"without the earlier commit {expected} of {other_name}"
+                )
 
 
 def check_monotonicity(timeline: Timeline) -> Iterator[str]:
@@ -166,13 +182,26 @@ def find_violations(
     records: Iterable[Record], lease_seconds: float = LEASE_SECONDS
 ) -> dict[str, list[str]]:
     """Return the violations in `records` by check name. Checks that pass are omitted."""
-    timeline = Timeline(records)
+    timelines = {name: Timeline(stream) for name, stream in split_streams(list(records)).items()}
+    ingest = timelines[INGEST_STREAM]
+
+    def check_streams(check: Callable[[Timeline], Iterator[str]]) -> list[str]:
+        return [
+            text if timeline is ingest else f"{name}: {text}"
+            for name, timeline in timelines.items()
+            for text in check(timeline)
+        ]
+
     results = {
-        "durability": list(check_durability(timeline)),
-        "atomicity": list(check_atomicity(timeline)),
-        "monotonicity": list(check_monotonicity(timeline)),
-        "freshness": list(check_freshness(timeline)),
-        "fencing": list(check_fencing(timeline)),
-        "lease": list(check_lease(timeline, lease_seconds)),
+        "durability": check_streams(check_durability),
+        "atomicity": [
+            *find_wrong_answers(ingest.records),
+            *check_streams(check_atomicity),
+            *check_commit_order(timelines),
+        ],
+        "monotonicity": check_streams(check_monotonicity),
+        "freshness": check_streams(check_freshness),
+        "fencing": check_streams(check_fencing),
+        "lease": list(check_lease(ingest, lease_seconds)),
     }
     return {name: violations for name, violations in results.items() if violations}

@@ -4,6 +4,8 @@
 |---|---|
 | `workload` | Parameters and constants that define the data |
 | `ingest` | Schema, and the SQL of each commit |
+| `depots`, `depot_writer` | Further writer connections, with DDL, rollbacks and large commits |
+| `transactions` | A commit and its records |
 | `dashboards` | The SQL of each query |
 | `oracle` | The expected answer of each query, computed without DuckDB |
 | `audit` | Constraint and index checks on an open database |

@@ -1,7 +1,8 @@
 """Compares the answers in a history with the oracle."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
+from zinfandel.depots import list_depots
 from zinfandel.history import Record
 from zinfandel.oracle import compute_expected_rows
 from zinfandel.workload import Workload
@@ -18,6 +19,18 @@ class AnswerChecker:
         """Describe what is wrong with `record`. An operation that failed gave no wrong answer."""
         if record.get("error"):
             return []
+        return [*self._check_ingest(record), *self._check_depots(record)]
+
+    def _check_depots(self, record: Record) -> Iterator[str]:
+        if "depots" not in record:
+            return
+        depots = list_depots(self._workloads[record["process"]])
+        for depot, state in zip(depots, record["depots"], strict=True):
+            expected_rows = depot.compute_expected_rows(state["commit_number"])
+            if state["rows"] != expected_rows:
+                yield f"{record['process']}: {depot.schema} has {state}, expected {expected_rows}"
+
+    def _check_ingest(self, record: Record) -> list[str]:
         process = record["process"]
         if record["type"] == "open":
             self._workloads[process] = Workload(**record["workload"])

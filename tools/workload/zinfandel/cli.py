@@ -24,6 +24,7 @@ _WRITE_OPTIONS: list[tuple[str, str, type, str]] = [
     ("--batch-size", "batch_size", int, "shipments in each batch of a new database"),
     ("--customers", "customer_count", int, "customers of a new database"),
     ("--document-bytes", "document_bytes", int, "incompressible bytes in each shipment"),
+    ("--depots", "depot_count", int, "further writer connections of a new database"),
     ("--initial-rows", "initial_row_count", int, "bulk load up to this many shipments first"),
     ("--row-group-size", "row_group_size", int, "rows in each row group; TARGET must be a path"),
     ("--commit-interval", "commit_interval_seconds", float, "seconds between commits"),

@@ -112,6 +112,12 @@ def open_writer_connection(target: Target, row_group_size: int | None = None) ->
     return connection
 
 
+def open_cursor(connection: DuckDBPyConnection) -> DuckDBPyConnection:
+    """Return another connection with the same default database as `connection`."""
+    [(name,)] = connection.execute("SELECT current_database()").fetchall()
+    return connection.cursor().execute(f"USE {quote_string(name)}")
+
+
 def find_database_path(connection: DuckDBPyConnection) -> Path:
     """Return the resolved path of the connection's database file."""
     [(path,)] = connection.execute(

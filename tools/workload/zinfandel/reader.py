@@ -20,6 +20,7 @@ from zinfandel.connections import (
     find_database_path,
     open_snapshot_source,
 )
+from zinfandel.depots import read_depot_fields
 from zinfandel.history import HistoryWriter, read_clock
 
 _OPEN_RETRY_SECONDS = 0.5
@@ -50,6 +51,7 @@ class Reader:
                 with self._source.cursor() as cursor:
                     self.workload = ingest.read_workload(cursor)
                     self.commit_number, writer_name = ingest.read_latest_commit(cursor)
+                    record.update(read_depot_fields(cursor, self.workload))
                     record.update(describe_mount(find_database_path(cursor)))
                 record.update(
                     workload=dataclasses.asdict(self.workload),
@@ -82,7 +84,7 @@ class Reader:
                 duration_seconds=duration_seconds,
                 wait=stop_event.wait,
             )
-            record.update(vars(answer))
+            record.update(vars(answer), **read_depot_fields(cursor, self.workload))
             self.commit_number = answer.commit_number
 
     def close(self) -> None:

@@ -43,6 +43,7 @@ class Workload:
     batch_size: int = 5_000
     customer_count: int = 10_000
     document_bytes: int = 0
+    depot_count: int = 0
 
     def __post_init__(self) -> None:
         if not 0 <= self.seed < HASH_MODULUS:
@@ -53,6 +54,7 @@ class Workload:
             ("batch_size", self.batch_size, DELAY_STRIDE, DELAY_STRIDE),
             ("customer_count", self.customer_count, 1, 1),
             ("document_bytes", self.document_bytes, WORD_BYTES, 0),
+            ("depot_count", self.depot_count, 1, 0),
         ):
             if value < minimum or value % divisor:
                 raise ValueError(

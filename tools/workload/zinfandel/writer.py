@@ -8,7 +8,10 @@ from pathlib import Path
 
 from zinfandel import audit, ingest
 from zinfandel.connections import Target, describe_mount, find_database_path, open_writer_connection
+from zinfandel.depot_writer import run_depots
+from zinfandel.depots import list_depots, read_depot_fields
 from zinfandel.history import HistoryWriter, read_clock
+from zinfandel.transactions import commit_transaction
 from zinfandel.workload import Workload
 
 # Limits of one bulk transaction. They bound the memory that DuckDB needs for indexes and rows.
@@ -43,6 +46,7 @@ class Writer:
             if ingest.has_schema(self.connection):
                 self.workload = ingest.read_workload(self.connection)
                 self.commit_number, writer_name = ingest.read_latest_commit(self.connection)
+                record.update(read_depot_fields(self.connection, self.workload))
             self.database_path = find_database_path(self.connection)
             record.update(
                 describe_mount(self.database_path),
@@ -51,10 +55,7 @@ class Writer:
                 writer_name=writer_name,
             )
         if self.commit_number < 0:
-            self._run_transaction(
-                0,
-                lambda: ingest.create_schema(self.connection, self.workload, history.process_name),
-            )
+            self._run_transaction(0, self._create_schema)
 
     def commit_batches(self, batch_count: int = 1) -> None:
         """Apply the next `batch_count` commit numbers in one transaction."""
@@ -75,9 +76,11 @@ class Writer:
             self.run_checkpoint()
 
     def run_checkpoint(self) -> None:
-        """Force a checkpoint."""
+        """Run a checkpoint, which waits for the depots' open transactions."""
         with self._history.record_operation("checkpoint"):
-            self.connection.execute("CHECKPOINT")
+            self.connection.execute(
+                "FORCE CHECKPOINT" if self.workload.depot_count else "CHECKPOINT"
+            )
 
     def run_audit(self) -> None:
         """Check the constraints and indexes, and record each failure."""
@@ -92,16 +95,21 @@ class Writer:
         with self._history.record_operation("close"):
             self.connection.close()
 
+    def _create_schema(self) -> None:
+        ingest.create_schema(self.connection, self.workload, self._history.process_name)
+        for depot in list_depots(self.workload):
+            self.connection.execute(depot.build_schema_statements(self._history.process_name))
+
     def _run_transaction(self, last_commit: int, execute_statements: Callable[[], object]) -> None:
-        numbers = {"first_commit_number": self.commit_number + 1, "commit_number": last_commit}
-        self._history.append_record("commit_start", **numbers, started_at=read_clock())
-        with self._history.record_operation("commit", **numbers) as record:
-            self.connection.execute("BEGIN")
+        with commit_transaction(
+            self.connection,
+            self._history,
+            "commit",
+            self.commit_number + 1,
+            last_commit,
+            lambda: {"wal_bytes": self.get_wal_size()},
+        ):
             execute_statements()
-            record["commit_sent_at"] = read_clock()
-            self.connection.execute("COMMIT")
-            record["ended_at"] = read_clock()
-            record["wal_bytes"] = self.get_wal_size()
         self.commit_number = last_commit
 
     def get_wal_size(self) -> int | None:
@@ -132,6 +140,17 @@ def run_writer(
     if options.audit:
         writer.run_audit()
     writer.load_rows(options.initial_row_count, stop_event)
+    with run_depots(writer.connection, writer.workload, history, stop_event):
+        _commit_on_schedule(writer, options, stop_event, after_commit)
+    writer.close()
+
+
+def _commit_on_schedule(
+    writer: Writer,
+    options: WriterOptions,
+    stop_event: threading.Event,
+    after_commit: CommitCallback | None,
+) -> None:
     started_at = read_clock()
     commit_count = 0
     while commit_count != options.commit_count:
@@ -145,4 +164,3 @@ def run_writer(
             writer.run_checkpoint()
         if after_commit:
             after_commit(writer)
-    writer.close()
