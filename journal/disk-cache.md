@@ -73,6 +73,4 @@ an 8 MiB tmpfs, all 31 entries that remained after 500 inserts were among the ne
 - A value occupies a whole slot. Values of 33 to 255 KiB waste capacity, and once the large slab is
   full, small values compete for a sixteenth of it. Reconsider the ring if chunks become compressed.
 - Access frequencies are not persisted, so eviction order is arbitrary after a restart.
-- The capacity applies to each process, and the subdirectory of an exited process is reused but
-  never deleted.
-- The cache does not reserve free space: it fills a disk that is smaller than its capacity.
+- The capacity applied to each process, and no free space was reserved. `cache-space.md` replaces both.

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use pailfs_engine::DiskCache;
+use pailfs_engine::{CacheOwner, DiskCache};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const CAPACITY_BYTES: u64 = 4 << 20;
@@ -32,14 +32,20 @@ fn write_slab(directory: &Path, slot_bytes: u32, (records, file_lengths): &Slab)
     }
 }
 
+async fn open_cache(directory: &Path) -> DiskCache {
+    let owner = CacheOwner { volume: "volume".into(), role: "reader" };
+    DiskCache::open(directory, owner, CAPACITY_BYTES).await.unwrap()
+}
+
 /// The caller verifies values, so a wrong one is allowed until it has been replaced.
 async fn check_cache(directory: &Path) {
-    let cache = DiskCache::open(directory, CAPACITY_BYTES).await.unwrap();
+    let cache = open_cache(directory).await;
     for key in 0..KEY_COUNT {
         let found = cache.get(key.into()).await;
         assert!(found.is_none_or(|value| value.len() <= SLOT_SIZES[1] as usize));
         let expected = Bytes::from(vec![key; 10_000 * usize::from(key + 1)]);
         cache.remove(key.into());
+        cache.run_maintenance().await;
         cache.insert(key.into(), expected.clone()).await;
         assert!(cache.get(key.into()).await.is_none_or(|value| value == expected));
     }
@@ -48,11 +54,11 @@ async fn check_cache(directory: &Path) {
 
 libfuzzer_sys::fuzz_target!(|slabs: [Slab; 2]| {
     let directory = tempfile::tempdir().unwrap();
-    let subdirectory = directory.path().join("0");
-    fs::create_dir(&subdirectory).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(async { open_cache(directory.path()).await.close().await });
+    let subdirectory = directory.path().read_dir().unwrap().next().unwrap().unwrap().path();
     for (slot_bytes, slab) in SLOT_SIZES.into_iter().zip(&slabs) {
         write_slab(&subdirectory, slot_bytes, slab);
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     runtime.block_on(check_cache(directory.path()));
 });

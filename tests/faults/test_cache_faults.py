@@ -7,6 +7,8 @@ import subprocess
 
 import pytest
 
+from e2e.disk_space import fill_disk, get_cache_usage
+from e2e.support import wait_until
 from faults.block_file import BlockFile
 
 CACHE_DISK_BYTES = 4 * 2**20
@@ -33,10 +35,18 @@ def test_full_cache_disk(cluster):
     mount = cluster.start_mount("reader", SMALL_MEMORY, cache_directory=disk)
     reader = cluster.start_reader("reader", mount=mount)
     archive = BlockFile(ingest.mount.latest / "archive.bin", ARCHIVE_BLOCK_COUNT)
-    for _ in range(2):
-        is_equal = read_archive(mount) == archive.content
-        assert is_equal
-        cluster.wait_for_progress(ingest, [reader], commit_count=4)
+
+    def check_reads_and_commits():
+        for _ in range(2):
+            is_equal = read_archive(mount) == archive.content
+            assert is_equal
+            cluster.wait_for_progress(ingest, [reader], commit_count=4)
+
+    check_reads_and_commits()
+    # The caches leave a reserve free, so the disk is full only once they have no space to return.
+    wait_until(lambda: fill_disk(disk) or get_cache_usage(disk) < 2**17)
+    fill_disk(disk)
+    check_reads_and_commits()
     assert shutil.disk_usage(disk).free < 2**18
     cluster.check_promises()
 

@@ -105,6 +105,9 @@ def test_mounts_and_commands_stay_within_their_limits(cluster):
         assert is_equal
     peaks = {name: future.result() for name, future in futures.items()}
     restored_commit = scan_export(cluster, "named")
+    # Both caches drop the archive's chunks once it is unlinked.
+    for mount in (ingest.mount, reader_mount):
+        assert CACHE_BYTES / 2 < get_disk_usage(mount.cache_directory / "chunks") <= CACHE_BYTES
     archive_path.unlink()
     write_file(ingest.mount.latest / "later", b"not in the snapshot")
     cluster.wait_for_progress(ingest, [reader])
@@ -114,7 +117,7 @@ def test_mounts_and_commands_stay_within_their_limits(cluster):
     peaks["reader mount"] = get_peak_rss(reader_mount.pid)
     print({name: f"{peak_rss // MIB} MiB" for name, peak_rss in peaks.items()})
     for mount in (ingest.mount, reader_mount):
-        assert CACHE_BYTES / 2 < get_disk_usage(mount.cache_directory / "chunks") <= CACHE_BYTES
+        assert get_disk_usage(mount.cache_directory / "chunks") <= CACHE_BYTES
     assert all(0 < peak_rss <= LIMIT_BYTES + ALLOWANCE_BYTES for peak_rss in peaks.values()), peaks
     cluster.audit_volume()
     check_branches(cluster.read_records(), restore, restored_commit)

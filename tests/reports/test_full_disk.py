@@ -8,6 +8,7 @@ import urllib.error
 
 import pytest
 
+from e2e.disk_space import fill_disk
 from e2e.support import wait_until
 from reports.sql_client import QueryError
 from reports.support import (
@@ -36,15 +37,6 @@ def create_small_disk(cleanup, tmp_path):
         return path
 
     return create
-
-
-def fill_disk(directory):
-    with (
-        (directory / "filler").open("ab", buffering=0) as file,
-        pytest.raises(OSError, match=NO_SPACE_MESSAGE),
-    ):
-        while True:
-            file.write(bytes(1 << 20))
 
 
 def choose_free_address():

@@ -5,15 +5,20 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, IsTerminal};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf, absolute};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use pailfs_engine::is_disk_full;
+use parking_lot::Mutex;
 use tracing::Level;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
+
+use crate::cache_directory::create_private_directories;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum LogFormat {
@@ -21,10 +26,46 @@ pub enum LogFormat {
     Json,
 }
 
-/// Opens `path` for appending, private to the user. Several mounts can share the file.
-pub fn open_log_file(path: &Path) -> Result<File> {
-    let file = OpenOptions::new().create(true).append(true).mode(0o600).open(path);
-    file.with_context(|| format!("cannot open log file {path:?}"))
+/// A file that is opened for appending, private to the user. Several mounts can share it.
+pub struct LogFile {
+    path: PathBuf,
+    /// The file, and whether it is `/dev/null` because the disk was too full to create `path`.
+    current: Mutex<(Arc<File>, bool)>,
+}
+
+impl LogFile {
+    /// Opens `path`. If its disk is full, messages are discarded until it can be created.
+    pub fn open(path: &Path) -> Result<Arc<Self>> {
+        let (file, is_discarding) = match open_for_append(path) {
+            Err(error) if is_disk_full(&error) => (open_for_append("/dev/null".as_ref())?, true),
+            result => (result.with_context(|| format!("cannot open log file {path:?}"))?, false),
+        };
+        let current = Mutex::new((Arc::new(file), is_discarding));
+        Ok(Arc::new(Self { path: absolute(path)?, current }))
+    }
+
+    /// Returns the file, and first tries to create it if it is absent or has been deleted.
+    pub fn get_file(&self) -> Arc<File> {
+        let (file, is_discarding) = &mut *self.current.lock();
+        let is_deleted = file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
+        if (*is_discarding || is_deleted)
+            && let Ok(new_file) = open_for_append(&self.path)
+        {
+            (*file, *is_discarding) = (Arc::new(new_file), false);
+        }
+        file.clone()
+    }
+}
+
+/// Creates `path` and its directory if they are absent.
+fn open_for_append(path: &Path) -> io::Result<File> {
+    let open_file = || OpenOptions::new().create(true).append(true).mode(0o600).open(path);
+    match (open_file(), path.parent()) {
+        (Err(error), Some(parent)) if error.kind() == io::ErrorKind::NotFound => {
+            create_private_directories(parent).and_then(|()| open_file())
+        }
+        (result, _) => result,
+    }
 }
 
 /// Logs warnings to standard error.
@@ -33,7 +74,7 @@ pub fn start_command_logging() {
 }
 
 /// Logs to `file`, or to standard error.
-pub fn start_logging(default_level: Level, format: LogFormat, file: Option<File>) {
+pub fn start_logging(default_level: Level, format: LogFormat, file: Option<Arc<LogFile>>) {
     let level = std::env::var("PAILFS_LOG")
         .ok()
         .and_then(|level| level.parse().ok())
@@ -44,8 +85,15 @@ pub fn start_logging(default_level: Level, format: LogFormat, file: Option<File>
         .with_target("fuser", Level::ERROR)
         .with_target("pailfs", level);
     let use_color = file.is_none() && io::stderr().is_terminal();
-    let writer = file.map_or_else(|| BoxMakeWriter::new(io::stderr), BoxMakeWriter::new);
-    let layer = tracing_subscriber::fmt::layer().with_writer(writer).with_ansi(use_color);
+    let writer = match file {
+        Some(file) => BoxMakeWriter::new(move || file.get_file()),
+        None => BoxMakeWriter::new(io::stderr),
+    };
+    // Reporting a failed write would panic if standard error is on the same full disk.
+    let layer = tracing_subscriber::fmt::layer()
+        .with_writer(writer)
+        .with_ansi(use_color)
+        .log_internal_errors(false);
     let layer = match format {
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),

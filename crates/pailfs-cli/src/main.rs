@@ -1,6 +1,7 @@
 //! The `pailfs` command.
 
 mod allocator;
+mod cache_directory;
 mod commands;
 mod connection;
 mod daemon;

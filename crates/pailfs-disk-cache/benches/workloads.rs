@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 
 use common::*;
 use futures::{StreamExt, stream};
-use pailfs_disk_cache::DiskCache;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;
 
@@ -46,7 +45,7 @@ where
 /// Inserts a checkpoint, reads it one block at a time, then scans it concurrently.
 async fn measure_checkpoint() {
     let directory = tempdir().unwrap();
-    let cache = Arc::new(DiskCache::open(directory.path(), 20 * GIB).await.unwrap());
+    let cache = Arc::new(open_cache(directory.path(), 20 * GIB).await.unwrap());
     for (first_index, concurrency) in [(0, 1), (CHECKPOINT_BLOCK_COUNT, 16)] {
         let throughput = measure_throughput(CHECKPOINT_BLOCK_COUNT, concurrency, |offset| {
             let (cache, index) = (cache.clone(), first_index + offset);
@@ -83,7 +82,7 @@ async fn measure_eviction() {
     const REQUEST_COUNT: u64 = 20_000;
     const KEY_COUNT: u64 = 4096;
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), 256 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 256 * MIB).await.unwrap();
     let mut random = StdRng::seed_from_u64(1);
     let mut hit_count = 0;
     for unread_index in KEY_COUNT..KEY_COUNT + REQUEST_COUNT {
@@ -102,14 +101,14 @@ async fn measure_eviction() {
 async fn measure_open() {
     for (capacity_bytes, entry_count) in [(2_000_000_000_000, 0), (20 * GIB, 81_920)] {
         let directory = tempdir().unwrap();
-        let cache = DiskCache::open(directory.path(), capacity_bytes).await.unwrap();
+        let cache = open_cache(directory.path(), capacity_bytes).await.unwrap();
         insert_values(&cache, 0..entry_count, 16 << 10).await;
         cache.close().await;
         drop(cache);
         tokio::time::sleep(Duration::from_millis(100)).await;
 
         let start = Instant::now();
-        let cache = DiskCache::open(directory.path(), capacity_bytes).await.unwrap();
+        let cache = open_cache(directory.path(), capacity_bytes).await.unwrap();
         let elapsed = start.elapsed();
         assert_eq!(count_hits(&cache, 0..entry_count, 16 << 10).await, entry_count);
         println!("open, capacity {capacity_bytes}, {entry_count} entries: {elapsed:.1?}");

@@ -1,40 +1,112 @@
-//! Exclusive ownership of one numbered subdirectory of a shared cache directory.
+//! Exclusive ownership of one subdirectory of a shared cache directory.
+//!
+//! A subdirectory is named `<hash of the volume>-<role>-<number>`. Its owner holds an exclusive
+//! `flock` on it. Other processes take a shared one while they inspect or truncate it, so an owner
+//! that is starting can tell them from a running owner.
 
-use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, openat, renameat_with};
+use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_SUBDIRECTORY_COUNT: u32 = 4096;
+/// A starting owner waits 2 s for the shared locks of other processes.
+const MAX_LOCK_ATTEMPT_COUNT: u32 = 200;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A subdirectory that no other cache uses until this value is dropped or the process exits.
+/// Selects the subdirectory of a cache, so that a restarted process finds its previous contents.
+#[derive(Clone)]
+pub struct CacheOwner {
+    /// Identifies the cached data. Caches of different volumes never use the same subdirectory.
+    pub volume: String,
+    /// Distinguishes processes of one volume that read different parts of it.
+    pub role: &'static str,
+}
+
+/// A `flock` on a subdirectory, held until this value is dropped or the process exits.
 pub(crate) struct LockedDirectory {
-    path: PathBuf,
-    lock: File,
+    pub(crate) path: PathBuf,
+    pub(crate) lock: File,
 }
 
 impl LockedDirectory {
-    /// Locks the lowest-numbered free subdirectory of `parent`, and creates it if necessary.
-    pub(crate) fn lock_first_free(parent: &Path) -> io::Result<Self> {
-        for number in 0..MAX_SUBDIRECTORY_COUNT {
-            let path = parent.join(number.to_string());
-            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-            let lock = File::open(&path)?;
-            match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, lock }),
-                Err(TryLockError::WouldBlock) => {}
-                Err(TryLockError::Error(error)) => return Err(error),
+    /// Locks a free subdirectory of `owner` in `parent`. If there is none, adopts a free one of
+    /// another role of the same volume, or creates one.
+    pub(crate) fn lock_for_owner(parent: &Path, owner: &CacheOwner) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
+        let volume_prefix = format!("{:016x}-", xxh3_64(owner.volume.as_bytes()));
+        let role_prefix = format!("{volume_prefix}{}-", owner.role);
+        let mut role_paths =
+            (0..MAX_SUBDIRECTORY_COUNT).map(|number| parent.join(format!("{role_prefix}{number}")));
+
+        let mut names = list_subdirectories(parent)?;
+        names.retain(|name| name.starts_with(&volume_prefix));
+        names.sort_by_key(|name| (!name.starts_with(&role_prefix), name.clone()));
+        for name in names {
+            let Some(mut directory) = Self::lock_exclusive(parent.join(&name))? else { continue };
+            // If the rename fails, the subdirectory is equally usable under its current name.
+            if !name.starts_with(&role_prefix)
+                && let Some(path) = role_paths.find(|path| !path.exists())
+                && renameat_with(CWD, &directory.path, CWD, &path, RenameFlags::NOREPLACE).is_ok()
+            {
+                directory.path = path;
+            }
+            return Ok(directory);
+        }
+        for path in role_paths {
+            match DirBuilder::new().mode(0o700).create(&path) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
+                result => result?,
+            }
+            if let Some(directory) = Self::lock_exclusive(path)? {
+                return Ok(directory);
             }
         }
         Err(io::Error::other(format!("all {MAX_SUBDIRECTORY_COUNT} subdirectories are locked")))
     }
 
+    /// Prevents an owner from starting in `path`. Returns `None` if one is running.
+    pub(crate) fn lock_shared(path: PathBuf) -> io::Result<Option<Self>> {
+        let lock = File::open(&path)?;
+        Ok(is_acquired(lock.try_lock_shared())?.then(|| Self { path, lock }))
+    }
+
+    /// Returns `None` if `path` has a running owner, or another process has removed it.
+    fn lock_exclusive(path: PathBuf) -> io::Result<Option<Self>> {
+        let directory = match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => Self { lock: result?, path },
+        };
+        for _ in 0..MAX_LOCK_ATTEMPT_COUNT {
+            if is_acquired(directory.lock.try_lock())? {
+                return Ok(directory.is_linked().then_some(directory));
+            }
+            if !is_acquired(directory.lock.try_lock_shared())? {
+                break;
+            }
+            directory.lock.unlock()?;
+            std::thread::sleep(LOCK_RETRY_INTERVAL);
+        }
+        Ok(None)
+    }
+
+    /// Returns whether `path` still refers to the locked directory.
+    pub(crate) fn is_linked(&self) -> bool {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let identities = [fs::metadata(&self.path), self.lock.metadata()];
+        matches!(identities.map(|result| result.map(get_identity)), [Ok(a), Ok(b)] if a == b)
+    }
+
     /// Opens the file `name`, creates it if it is absent, and truncates it to `max_bytes`.
     /// Returns the file and its length.
     pub(crate) fn open_file(&self, name: &str, max_bytes: u64) -> io::Result<(File, u64)> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).mode(0o600);
-        let file = options.open(self.path.join(name))?;
+        // Relative to the descriptor: after a recursive delete, `path` can have another owner.
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
+        let file = File::from(openat(&self.lock, name, flags, Mode::RUSR | Mode::WUSR)?);
         let length = file.metadata()?.len();
         if length > max_bytes {
             file.set_len(max_bytes)?;
@@ -47,5 +119,30 @@ impl Drop for LockedDirectory {
     fn drop(&mut self) {
         // Closing is not sufficient: a child process shares the lock between `fork` and `exec`.
         let _ = self.lock.unlock();
+    }
+}
+
+/// Returns the names of the directories in `parent`, without following symbolic links.
+pub(crate) fn list_subdirectories(parent: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(parent)?.flatten();
+    let directories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+    Ok(directories.filter_map(|entry| entry.file_name().into_string().ok()).collect())
+}
+
+/// Returns whether `name` has the form that `lock_for_owner` creates.
+pub(crate) fn is_cache_name(name: &str) -> bool {
+    matches!(name.split('-').collect::<Vec<_>>()[..], [hash, _, number]
+        if hash.len() == 16 && u64::from_str_radix(hash, 16).is_ok() && is_number(number))
+}
+
+pub(crate) fn is_number(text: &str) -> bool {
+    text.parse::<u32>().is_ok()
+}
+
+fn is_acquired(result: Result<(), TryLockError>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
     }
 }

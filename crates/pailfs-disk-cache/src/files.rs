@@ -12,21 +12,24 @@
 //! A write clears the record, writes the value and then writes the record, so a killed process
 //! never leaves a valid record for a partial value. Nothing is synced: after a power loss a record
 //! can refer to incorrect bytes, which the caller's verification detects.
+//!
+//! A released slot is a hole in its data file, and its record has the length `u32::MAX`.
 
 use std::fs::File;
 use std::io::{self, BufReader, IoSliceMut, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
-use rustix::fs::{FsWord, fstatfs};
+use rustix::fs::{FallocateFlags, FsWord, fallocate, fstatfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::directory::LockedDirectory;
-use crate::index::{Entry, Index};
+use crate::directory::{LockedDirectory, is_number};
+use crate::index::{Entry, Index, StoredSlot};
 
 /// Linux serializes buffered writes to one file, so consecutive slots are in different files.
 pub(crate) const STRIPE_COUNT: u32 = 4;
 const RECORD_BYTES: u64 = 16;
+const RELEASED_ENTRY: Entry = Entry { key_hash: 0, length: u32::MAX };
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 /// Whether a read may wait for the disk.
@@ -66,15 +69,19 @@ impl SlabFiles {
         let files = Self { slot_bytes, records, stripes, is_tmpfs };
 
         let mut reader = BufReader::with_capacity(1 << 20, &files.records);
-        let entries = (0..(records_length / RECORD_BYTES) as u32).map_while(|number| {
+        let stored_slots = (0..(records_length / RECORD_BYTES) as u32).map_while(|number| {
             let mut record = [0; RECORD_BYTES as usize];
             reader.read_exact(&mut record).ok()?;
             let (stripe, offset) = files.locate_slot(number);
             let max_length = stripe_lengths[stripe].saturating_sub(offset).min(slot_bytes.into());
-            let entry = decode_record(number, record);
-            Some(entry.filter(|entry| u64::from(entry.length) <= max_length))
+            Some(match decode_record(number, record) {
+                Some(entry) if u64::from(entry.length) <= max_length => StoredSlot::Entry(entry),
+                Some(RELEASED_ENTRY) => StoredSlot::Released,
+                _ if max_length == 0 => StoredSlot::Released,
+                _ => StoredSlot::Free,
+            })
         });
-        let index = Index::new(slot_count, entries);
+        let index = Index::new(stored_slots);
         Ok((files, index))
     }
 
@@ -100,10 +107,31 @@ impl SlabFiles {
 
     pub(crate) fn write_slot(&self, number: u32, entry: Entry, value: &[u8]) -> io::Result<()> {
         let (stripe, offset) = self.locate_slot(number);
-        let record_offset = u64::from(number) * RECORD_BYTES;
-        self.records.write_all_at(&[0; RECORD_BYTES as usize], record_offset)?;
+        self.write_record(number, None)?;
         self.stripes[stripe].write_all_at(value, offset)?;
-        self.records.write_all_at(&encode_record(number, entry), record_offset)
+        self.write_record(number, Some(entry))
+    }
+
+    /// Returns the disk space of slot `number` to the file system.
+    pub(crate) fn release_slot(&self, number: u32) -> io::Result<()> {
+        let (stripe, offset) = self.locate_slot(number);
+        // On a full disk, a write of the record can fail until the hole has freed some space.
+        drop(self.write_record(number, None));
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        fallocate(&self.stripes[stripe], flags, offset, self.slot_bytes.into())?;
+        drop(self.write_record(number, Some(RELEASED_ENTRY)));
+        Ok(())
+    }
+
+    /// Returns whether any of the files has been deleted.
+    pub(crate) fn has_deleted_file(&self) -> bool {
+        let mut files = self.stripes.iter().chain([&self.records]);
+        files.any(|file| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0))
+    }
+
+    fn write_record(&self, number: u32, entry: Option<Entry>) -> io::Result<()> {
+        let record = entry.map(|entry| encode_record(number, entry)).unwrap_or_default();
+        self.records.write_all_at(&record, u64::from(number) * RECORD_BYTES)
     }
 
     /// Returns the stripe of slot `number` and its offset in that stripe.
@@ -111,6 +139,14 @@ impl SlabFiles {
         let offset = u64::from(number / STRIPE_COUNT) * u64::from(self.slot_bytes);
         ((number % STRIPE_COUNT) as usize, offset)
     }
+}
+
+pub(crate) fn is_data_file(name: &str) -> bool {
+    name.split_once(".data").is_some_and(|(size, stripe)| is_number(size) && is_number(stripe))
+}
+
+pub(crate) fn is_index_file(name: &str) -> bool {
+    name.strip_suffix(".index").is_some_and(is_number)
 }
 
 fn encode_record(number: u32, entry: Entry) -> [u8; RECORD_BYTES as usize] {

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A slot is in `table` if and only if its state is not `Unindexed`.
-//! - A slot is in `free_slots` if and only if it is `Unindexed` and not pinned.
+//! - A slot is in either `free_slots` or `released_slots` if and only if it is `Unindexed` and not
+//!   pinned. Only a released slot occupies no disk space.
 //! - A pinned slot is never allocated, so no read overlaps a write of the same slot.
 //!
 //! Eviction is CLOCK with a saturating frequency counter. The newest quarter of the entries is
@@ -15,10 +16,17 @@ use hashbrown::HashTable;
 const MAX_FREQUENCY: u8 = 3;
 
 /// The 64-bit hash of a key, and the length of its value.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Entry {
     pub(crate) key_hash: u64,
     pub(crate) length: u32,
+}
+
+/// The content of a slot when its slab is opened.
+pub(crate) enum StoredSlot {
+    Entry(Entry),
+    Free,
+    Released,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -39,41 +47,44 @@ struct Slot {
     state: SlotState,
 }
 
+#[derive(Default)]
 pub(crate) struct Index {
-    /// Grows on demand up to `max_slot_count`.
+    /// Grows on demand.
     slots: Vec<Slot>,
-    max_slot_count: usize,
     /// Slot numbers, hashed by `Slot::key_hash`.
     table: HashTable<u32>,
     free_slots: Vec<u32>,
+    released_slots: Vec<u32>,
     /// The most recently written slots, oldest first.
     recent_slots: VecDeque<u32>,
     clock_hand: usize,
 }
 
 impl Index {
-    /// Builds the index from the entry of each slot, in slot order.
-    pub(crate) fn new(max_slot_count: u32, entries: impl Iterator<Item = Option<Entry>>) -> Self {
-        let to_slot = |entry: Entry| Slot {
-            key_hash: entry.key_hash,
-            length: entry.length,
-            state: SlotState::Evictable,
-            ..Slot::default()
-        };
-        let slots: Vec<Slot> =
-            entries.map(|entry| entry.map(to_slot).unwrap_or_default()).collect();
-        let mut index = Self {
-            max_slot_count: max_slot_count as usize,
-            table: HashTable::with_capacity(slots.len()),
-            free_slots: Vec::new(),
-            recent_slots: VecDeque::new(),
-            // With a fixed start, short-lived processes would always evict the same slots.
-            clock_hand: rand::random_range(0..=slots.len()),
-            slots,
-        };
-        for number in (0..index.slots.len() as u32).rev() {
+    /// Builds the index from the content of each slot, in slot order.
+    pub(crate) fn new(stored_slots: impl Iterator<Item = StoredSlot>) -> Self {
+        let mut index = Self::default();
+        for (number, stored_slot) in (0..).zip(stored_slots) {
+            let mut slot = Slot::default();
+            match stored_slot {
+                StoredSlot::Entry(entry) => {
+                    (slot.key_hash, slot.length) = (entry.key_hash, entry.length);
+                    slot.state = SlotState::Evictable;
+                }
+                StoredSlot::Free => index.free_slots.push(number),
+                StoredSlot::Released => index.released_slots.push(number),
+            }
+            index.slots.push(slot);
+        }
+        index.table = HashTable::with_capacity(index.count_allocated_slots());
+        // With a fixed start, short-lived processes would always evict the same slots.
+        index.clock_hand = rand::random_range(0..=index.slots.len());
+        for number in 0..index.slots.len() as u32 {
             let slot = &index.slots[number as usize];
-            if slot.state == SlotState::Unindexed || index.find_slot(slot.key_hash).is_some() {
+            if slot.state == SlotState::Unindexed {
+                continue;
+            }
+            if index.find_slot(slot.key_hash).is_some() {
                 index.slots[number as usize].state = SlotState::Unindexed;
                 index.free_slots.push(number);
             } else {
@@ -83,9 +94,18 @@ impl Index {
         index
     }
 
-    /// Returns the number of entries that can be added without an eviction.
-    pub(crate) fn count_unused_slots(&self) -> usize {
-        self.max_slot_count - self.table.len()
+    pub(crate) fn count_entries(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Returns the number of slots that occupy disk space.
+    pub(crate) fn count_allocated_slots(&self) -> usize {
+        self.slots.len() - self.released_slots.len()
+    }
+
+    pub(crate) fn list_key_hashes(&self) -> Vec<u64> {
+        let indexed_slots = self.slots.iter().filter(|slot| slot.state != SlotState::Unindexed);
+        indexed_slots.map(|slot| slot.key_hash).collect()
     }
 
     pub(crate) fn find_slot(&self, key_hash: u64) -> Option<u32> {
@@ -106,17 +126,39 @@ impl Index {
         slot.frequency = MAX_FREQUENCY.min(slot.frequency + 1);
     }
 
-    /// Returns a pinned, unindexed slot. Evicts an entry only if no slot is unused.
-    pub(crate) fn allocate_slot(&mut self) -> Option<u32> {
-        if self.free_slots.is_empty() && self.slots.len() < self.max_slot_count {
-            self.free_slots.push(self.slots.len() as u32);
-            self.slots.push(Slot::default());
+    /// Returns a pinned, unindexed slot that already occupies disk space.
+    pub(crate) fn pin_free_slot(&mut self) -> Option<u32> {
+        let number = self.free_slots.pop()?;
+        self.slots[number as usize].pin_count = 1;
+        Some(number)
+    }
+
+    /// Returns a pinned, unindexed slot that occupied no disk space, unless `max_slot_count` slots
+    /// are allocated.
+    pub(crate) fn allocate_slot(&mut self, max_slot_count: usize) -> Option<u32> {
+        if self.count_allocated_slots() >= max_slot_count {
+            return None;
         }
-        self.pin_free_slot().or_else(|| self.evict_entry())
+        let number = self.released_slots.pop().unwrap_or_else(|| {
+            self.slots.push(Slot::default());
+            self.slots.len() as u32 - 1
+        });
+        self.slots[number as usize].pin_count = 1;
+        Some(number)
+    }
+
+    /// Unpins the unindexed slot `number`, which no longer occupies disk space.
+    pub(crate) fn release_slot(&mut self, number: u32) {
+        self.slots[number as usize].pin_count = 0;
+        self.released_slots.push(number);
     }
 
     /// Evicts an entry and returns its slot, pinned. Returns `None` if no entry is evictable.
     pub(crate) fn evict_entry(&mut self) -> Option<u32> {
+        if self.table.is_empty() {
+            return None;
+        }
+        self.expire_recent_slots();
         for _ in 0..self.slots.len() * usize::from(MAX_FREQUENCY + 1) {
             self.clock_hand = (self.clock_hand + 1) % self.slots.len();
             let slot = &mut self.slots[self.clock_hand];
@@ -139,6 +181,11 @@ impl Index {
         (slot.frequency, slot.state) = (0, SlotState::Recent);
         self.link_slot(number);
         self.recent_slots.push_back(number);
+        self.expire_recent_slots();
+    }
+
+    /// Makes all but the newest quarter of the entries evictable.
+    fn expire_recent_slots(&mut self) {
         let excess_count = self.recent_slots.len().saturating_sub(self.table.len() / 4);
         for number in self.recent_slots.drain(..excess_count) {
             let slot = &mut self.slots[number as usize];
@@ -168,12 +215,6 @@ impl Index {
         self.table.insert_unique(get_hash(&number), number, get_hash);
     }
 
-    fn pin_free_slot(&mut self) -> Option<u32> {
-        let number = self.free_slots.pop()?;
-        self.slots[number as usize].pin_count = 1;
-        Some(number)
-    }
-
     fn free_slot_if_unused(&mut self, number: u32) {
         let slot = &self.slots[number as usize];
         if slot.state == SlotState::Unindexed && slot.pin_count == 0 {
@@ -187,26 +228,30 @@ mod tests {
     use super::*;
 
     fn make_index(key_hashes: &[u64]) -> Index {
-        let entries = key_hashes.iter().map(|&key_hash| Some(Entry { key_hash, length: 1 }));
-        Index::new(key_hashes.len() as u32, entries)
+        let to_stored_slot = |&key_hash| StoredSlot::Entry(Entry { key_hash, length: 1 });
+        Index::new(key_hashes.iter().map(to_stored_slot))
+    }
+
+    fn pin_only_slot(index: &mut Index) -> Option<u32> {
+        index.pin_free_slot().or_else(|| index.allocate_slot(1)).or_else(|| index.evict_entry())
     }
 
     #[test]
     fn a_pinned_slot_is_not_allocated_even_after_its_entry_is_removed() {
         let mut index = make_index(&[7]);
         let (number, _) = index.pin_entry(7).unwrap();
-        assert_eq!(index.allocate_slot(), None);
+        assert_eq!(pin_only_slot(&mut index), None);
         index.remove_entry(number);
-        assert_eq!(index.allocate_slot(), None);
+        assert_eq!(pin_only_slot(&mut index), None);
         index.unpin_slot(number);
-        assert_eq!(index.allocate_slot(), Some(number));
-        assert_eq!(index.allocate_slot(), None);
+        assert_eq!(pin_only_slot(&mut index), Some(number));
+        assert_eq!(pin_only_slot(&mut index), None);
     }
 
     #[test]
     fn a_duplicate_key_is_indexed_once() {
         let mut index = make_index(&[7, 7]);
-        assert_eq!(index.count_unused_slots(), 1);
+        assert_eq!(index.count_entries(), 1);
         index.remove_entry(index.find_slot(7).unwrap());
         assert_eq!(index.find_slot(7), None);
     }

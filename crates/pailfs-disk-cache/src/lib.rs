@@ -3,16 +3,21 @@
 //! The caller must verify each returned value against its key. Values have no checksum here, so
 //! damaged files, a power loss or a collision of 64-bit key hashes can return incorrect bytes.
 //!
-//! Each open cache locks one numbered subdirectory, and the capacity applies to that subdirectory.
-//! It holds two slabs of fixed-size slots, one for values of up to 32 KiB and one for values of up
-//! to 256 KiB. `journal/disk-cache.md` compares this design with the alternatives.
+//! Each open cache locks one subdirectory. It holds two slabs of fixed-size slots, one for values
+//! of up to 32 KiB and one for values of up to 256 KiB. `docs/cache.md` describes how caches share
+//! a directory and a disk, and `journal/disk-cache.md` compares this design with the alternatives.
 
+mod claim;
 mod directory;
 mod files;
 mod index;
+mod neighbors;
 mod pool;
+mod quota;
 mod slab;
+mod storage;
 
+use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,21 +27,19 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
-use directory::LockedDirectory;
+pub use directory::CacheOwner;
 use files::{ReadMode, STRIPE_COUNT};
 use pool::ThreadPool;
 use slab::Slab;
+use storage::Storage;
 
 const MIN_CAPACITY_BYTES: u64 = 1 << 20;
 /// Bounds the memory of the index.
 const MAX_CAPACITY_BYTES: u64 = 2 << 40;
 const SMALL_SLOT_BYTES: u32 = 32 << 10;
 const LARGE_SLOT_BYTES: u32 = 256 << 10;
-const MAX_SMALL_SLAB_BYTES: u64 = 16 << 30;
 /// Capacity reserved for the partial last block of each file.
 const FIXED_OVERHEAD_BYTES: u64 = 64 << 10;
-/// Capacity reserved for the record and the file system's extents of each slot.
-const SLOT_OVERHEAD_BYTES: u64 = 128;
 /// At most 32 MiB of values wait to be written.
 const MAX_QUEUED_WRITE_COUNT: u32 = 128;
 const MAX_READ_THREAD_COUNT: usize = 16;
@@ -44,40 +47,71 @@ const MAX_READ_THREAD_COUNT: usize = 16;
 /// A bounded cache of values of up to 256 KiB in a local directory.
 pub struct DiskCache {
     directory: PathBuf,
+    owner: CacheOwner,
     capacity_bytes: u64,
-    /// In ascending order of slot size. Empty if the cache is disabled or closed.
-    slabs: RwLock<Vec<Arc<Slab>>>,
+    /// `None` if the cache is disabled or closed, or its subdirectory could not be created.
+    storage: RwLock<Option<Storage>>,
+    /// Locked while `storage` is maintained, so that a closed cache is not opened again.
+    is_closed: tokio::sync::Mutex<bool>,
     read_pool: ThreadPool,
     write_pool: ThreadPool,
     write_permits: Arc<Semaphore>,
     last_error: Arc<Mutex<Option<io::Error>>>,
 }
 
+/// The keys that a cache held at one time.
+pub struct KeySet(HashSet<u64>);
+
+impl KeySet {
+    /// Removes `key` from the set, if it is present.
+    pub fn remove_key(&mut self, key: u128) {
+        self.0.remove(&hash_key(key));
+    }
+}
+
 impl DiskCache {
-    /// Opens a cache in the first subdirectory of `directory` that no other cache has locked.
+    /// Opens the cache of `owner` in a subdirectory of `directory`.
     ///
     /// A `capacity_bytes` below 1 MiB disables the cache, and at most 2 TiB are used. If the disk
-    /// is too full to create empty files, the cache is disabled and `get_last_error` reports it.
-    pub async fn open(directory: &Path, capacity_bytes: u64) -> io::Result<DiskCache> {
+    /// is too full to create empty files, `get_last_error` reports it, and the cache stays empty
+    /// until a call of `run_maintenance` can create them.
+    pub async fn open(
+        directory: &Path,
+        owner: CacheOwner,
+        capacity_bytes: u64,
+    ) -> io::Result<Self> {
         let cache = DiskCache {
             directory: directory.to_owned(),
-            capacity_bytes,
-            slabs: RwLock::default(),
+            owner,
+            capacity_bytes: capacity_bytes.min(MAX_CAPACITY_BYTES),
+            storage: RwLock::default(),
+            is_closed: false.into(),
             read_pool: ThreadPool::new("cache-read", MAX_READ_THREAD_COUNT)?,
             write_pool: ThreadPool::new("cache-write", STRIPE_COUNT as usize)?,
             write_permits: Arc::new(Semaphore::new(MAX_QUEUED_WRITE_COUNT as usize)),
             last_error: Arc::default(),
         };
-        if capacity_bytes < MIN_CAPACITY_BYTES {
+        if !cache.is_enabled() {
             return Ok(cache);
         }
-        let parent = directory.to_owned();
-        match cache.read_pool.spawn_job(move || open_slabs(&parent, capacity_bytes)).await? {
-            Ok(slabs) => *cache.slabs.write() = slabs,
+        match cache.open_storage().await {
+            Ok(()) => cache.run_maintenance().await,
             Err(error) if is_disk_full(&error) => *cache.last_error.lock() = Some(error),
             Err(error) => return Err(io::Error::new(error.kind(), cache.format_error(&error))),
         }
         Ok(cache)
+    }
+
+    /// Returns the space of removed entries to the file system, shrinks the cache if its disk or
+    /// its directory is too full, and recreates deleted files. Call it about once a second.
+    pub async fn run_maintenance(&self) {
+        let is_closed = self.is_closed.lock().await;
+        if self.is_enabled()
+            && !*is_closed
+            && let Err(error) = self.maintain_storage().await
+        {
+            *self.last_error.lock() = Some(error);
+        }
     }
 
     /// Returns the value of `key`, or `None` on a miss or a read error.
@@ -101,9 +135,24 @@ impl DiskCache {
         self.find_slab(hash_key(key)).is_some()
     }
 
-    /// Returns the capacity that the cache was opened with, or 0 if it is disabled.
+    /// Returns whether the cache was opened with a capacity of at least 1 MiB.
+    pub fn is_enabled(&self) -> bool {
+        self.capacity_bytes >= MIN_CAPACITY_BYTES
+    }
+
+    /// Returns the size that the cache can currently grow to, or 0 if it is disabled.
     pub fn get_capacity(&self) -> u64 {
-        if self.slabs.read().is_empty() { 0 } else { self.capacity_bytes }
+        self.storage.read().as_ref().map_or(0, |storage| storage.quota.get_target_bytes())
+    }
+
+    /// Returns the number of keys whose values have been written.
+    pub fn count_keys(&self) -> usize {
+        self.list_slabs().map(|slab| slab.count_keys()).sum()
+    }
+
+    /// Returns the keys whose values have been written.
+    pub fn list_keys(&self) -> KeySet {
+        KeySet(self.list_slabs().flat_map(|slab| slab.list_key_hashes()).collect())
     }
 
     /// Queues `value` for writing, and waits while the queue is full. The value is readable when
@@ -126,11 +175,16 @@ impl DiskCache {
         });
     }
 
-    /// Removes `key`, for example after its value failed verification. Does no I/O: the entry
-    /// reappears after a restart unless a later insert has reused its slot.
+    /// Removes `key`, for example after its value failed verification. Does no I/O: the removal
+    /// becomes persistent with the next `run_maintenance`.
     pub fn remove(&self, key: u128) {
-        for slab in self.slabs.read().iter() {
-            slab.remove_key(hash_key(key));
+        self.list_slabs().for_each(|slab| slab.remove_key(hash_key(key)));
+    }
+
+    /// Removes each of `keys`, as `remove` does.
+    pub fn remove_keys(&self, keys: &KeySet) {
+        for slab in self.list_slabs() {
+            keys.0.iter().for_each(|&key_hash| slab.remove_key(key_hash));
         }
     }
 
@@ -141,19 +195,60 @@ impl DiskCache {
 
     /// Completes the queued writes and releases the subdirectory. The cache is then disabled.
     pub async fn close(&self) {
+        *self.is_closed.lock().await = true;
+        self.take_storage().await;
+    }
+
+    async fn open_storage(&self) -> io::Result<()> {
+        let (parent, owner) = (self.directory.clone(), self.owner.clone());
+        let capacity_bytes = self.capacity_bytes;
+        let job = self.read_pool.spawn_job(move || Storage::open(&parent, &owner, capacity_bytes));
+        let storage = job.await??;
+        *self.storage.write() = Some(storage);
+        *self.last_error.lock() = None;
+        Ok(())
+    }
+
+    /// Completes the queued writes, and leaves the cache without storage.
+    async fn take_storage(&self) -> Option<Storage> {
         let _all_permits = self.write_permits.acquire_many(MAX_QUEUED_WRITE_COUNT).await;
-        self.slabs.write().clear();
+        self.storage.write().take()
+    }
+
+    async fn maintain_storage(&self) -> io::Result<()> {
+        if self.run_storage_job(Storage::is_deleted).await?.unwrap_or(true) {
+            // Closing a deleted file frees its blocks, which can take seconds.
+            let storage = self.take_storage().await;
+            self.read_pool.spawn_job(move || drop(storage)).await?;
+            self.open_storage().await?;
+        }
+        self.run_storage_job(Storage::reclaim_space).await?.unwrap_or(Ok(()))
+    }
+
+    /// Runs `job` in the read pool. Returns `None` if the cache has no storage.
+    async fn run_storage_job<T: Send + 'static>(
+        &self,
+        job: fn(&Storage) -> T,
+    ) -> io::Result<Option<T>> {
+        let storage = self.storage.read().clone();
+        Ok(self.read_pool.spawn_job(move || storage.map(|storage| job(&storage))).await?)
+    }
+
+    fn list_slabs(&self) -> impl Iterator<Item = Arc<Slab>> {
+        let slabs = self.storage.read().as_ref().map(|storage| storage.slabs.clone());
+        slabs.into_iter().flatten()
     }
 
     fn find_slab(&self, key_hash: u64) -> Option<Arc<Slab>> {
-        self.slabs.read().iter().find(|slab| slab.contains_key(key_hash)).cloned()
+        self.storage.read().as_ref()?.slabs.iter().find(|slab| slab.contains_key(key_hash)).cloned()
     }
 
     /// Selects the slab with the smallest sufficient slots, or a larger one if that avoids an
     /// eviction.
     fn select_slab(&self, length: usize) -> Option<Arc<Slab>> {
-        let slabs = self.slabs.read();
-        let mut candidates = slabs.iter().filter(|slab| slab.accepts_length(length));
+        let storage = self.storage.read();
+        let mut candidates =
+            storage.as_ref()?.slabs.iter().filter(|slab| slab.accepts_length(length));
         candidates.clone().find(|slab| slab.has_unused_slot()).or(candidates.next()).cloned()
     }
 
@@ -162,24 +257,11 @@ impl DiskCache {
     }
 }
 
-/// Opens both slabs. The small one gets a sixteenth of `capacity_bytes`.
-fn open_slabs(parent: &Path, capacity_bytes: u64) -> io::Result<Vec<Arc<Slab>>> {
-    let directory = Arc::new(LockedDirectory::lock_first_free(parent)?);
-    let total_bytes = capacity_bytes.min(MAX_CAPACITY_BYTES) - FIXED_OVERHEAD_BYTES;
-    let small_bytes = (total_bytes / 16).min(MAX_SMALL_SLAB_BYTES);
-    [(SMALL_SLOT_BYTES, small_bytes), (LARGE_SLOT_BYTES, total_bytes - small_bytes)]
-        .into_iter()
-        .map(|(slot_bytes, slab_bytes)| {
-            let slot_count = slab_bytes / (u64::from(slot_bytes) + SLOT_OVERHEAD_BYTES);
-            Slab::open(directory.clone(), slot_bytes, slot_count as u32).map(Arc::new)
-        })
-        .collect()
-}
-
 fn hash_key(key: u128) -> u64 {
     xxh3_64(&key.to_le_bytes())
 }
 
-fn is_disk_full(error: &io::Error) -> bool {
+/// Returns whether `error` is `ENOSPC` or `EDQUOT`.
+pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

@@ -9,15 +9,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::directory::LockedDirectory;
 use crate::files::{ReadMode, SlabFiles};
 use crate::index::{Entry, Index};
+use crate::quota::Quota;
+use crate::{FIXED_OVERHEAD_BYTES, SMALL_SLOT_BYTES};
+
+const MAX_SMALL_SLAB_BYTES: u64 = 16 << 30;
+/// Capacity reserved for the record and the file system's extents of each slot.
+const SLOT_OVERHEAD_BYTES: u64 = 128;
 
 pub(crate) struct Slab {
     files: SlabFiles,
     state: Mutex<SlabState>,
-    /// Keeps the directory locked until the last I/O operation on this slab has finished.
-    _directory: Arc<LockedDirectory>,
+    quota: Arc<Quota>,
 }
 
 struct SlabState {
@@ -40,14 +44,29 @@ impl SlabState {
 }
 
 impl Slab {
+    /// Opens the slab, and truncates it to its part of `capacity_bytes`.
     pub(crate) fn open(
-        directory: Arc<LockedDirectory>,
+        quota: Arc<Quota>,
         slot_bytes: u32,
-        slot_count: u32,
+        capacity_bytes: u64,
     ) -> io::Result<Self> {
-        let (files, index) = SlabFiles::open(&directory, slot_bytes, slot_count)?;
+        let slot_count = count_slots(slot_bytes, capacity_bytes) as u32;
+        let (files, index) = SlabFiles::open(&quota.directory, slot_bytes, slot_count)?;
+        quota.add_existing_bytes(index.count_allocated_slots() as u64 * get_slot_cost(slot_bytes));
         let state = Mutex::new(SlabState { index, queued_values: HashMap::new() });
-        Ok(Self { files, state, _directory: directory })
+        Ok(Self { files, state, quota })
+    }
+
+    pub(crate) fn has_deleted_file(&self) -> bool {
+        self.files.has_deleted_file()
+    }
+
+    pub(crate) fn count_keys(&self) -> usize {
+        self.state.lock().index.count_entries()
+    }
+
+    pub(crate) fn list_key_hashes(&self) -> Vec<u64> {
+        self.state.lock().index.list_key_hashes()
     }
 
     pub(crate) fn accepts_length(&self, length: usize) -> bool {
@@ -56,7 +75,7 @@ impl Slab {
 
     pub(crate) fn has_unused_slot(&self) -> bool {
         let state = self.state.lock();
-        state.index.count_unused_slots() > state.queued_values.len()
+        state.index.count_entries() + state.queued_values.len() < self.get_slot_limit()
     }
 
     pub(crate) fn contains_key(&self, key_hash: u64) -> bool {
@@ -103,25 +122,78 @@ impl Slab {
         Some(value)
     }
 
-    /// Writes and dequeues `value`. If the write fails, the value replaces an existing entry, whose
-    /// disk space is already allocated, so that the contents stay current on a full disk. The
-    /// result is that of the first write.
+    /// Writes and dequeues `value`. If the slab cannot grow or the write fails, the value replaces
+    /// an existing entry, whose disk space is already allocated, so that the contents stay current
+    /// on a full disk. The result is that of the first attempt.
     pub(crate) fn write_queued_value(&self, key_hash: u64, value: &Arc<Bytes>) -> io::Result<()> {
-        let result = self.write_to_slot(key_hash, value, Index::allocate_slot);
-        if result.is_err() {
-            let _ = self.write_to_slot(key_hash, value, Index::evict_entry);
+        let is_written = self.pin_unused_slot().and_then(|slot| match slot {
+            Some(number) => self.write_to_slot(number, key_hash, value).map(|()| true),
+            None => self.quota.check_free_space().map(|()| false),
+        });
+        let mut replacement = Ok(());
+        if !matches!(is_written, Ok(true)) {
+            let evicted_slot = self.state.lock().index.evict_entry();
+            if let Some(number) = evicted_slot {
+                replacement = self.write_to_slot(number, key_hash, value);
+            }
         }
         self.state.lock().dequeue_value(key_hash, value);
-        result
+        is_written.and(replacement)
     }
 
-    fn write_to_slot(
-        &self,
-        key_hash: u64,
-        value: &Arc<Bytes>,
-        select_slot: fn(&mut Index) -> Option<u32>,
-    ) -> io::Result<()> {
-        let Some(number) = select_slot(&mut self.state.lock().index) else { return Ok(()) };
+    /// Returns the disk space of the free slots to the file system, and evicts entries until the
+    /// slab is within its part of the quota's target.
+    pub(crate) fn release_excess_slots(&self) -> io::Result<()> {
+        // Bounded, since concurrent removals can free slots as fast as they are released.
+        let allocated_count = self.state.lock().index.count_allocated_slots();
+        for _ in 0..allocated_count {
+            let Some(number) = self.pin_excess_slot() else { break };
+            if let Err(error) = self.files.release_slot(number) {
+                self.state.lock().index.unpin_slot(number);
+                // On a file system without holes, later inserts reuse the slot.
+                return if error.kind() == io::ErrorKind::Unsupported {
+                    Ok(())
+                } else {
+                    Err(error)
+                };
+            }
+            self.state.lock().index.release_slot(number);
+            self.quota.release_bytes(get_slot_cost(self.files.slot_bytes));
+        }
+        Ok(())
+    }
+
+    fn get_slot_limit(&self) -> usize {
+        count_slots(self.files.slot_bytes, self.quota.get_target_bytes())
+    }
+
+    fn pin_excess_slot(&self) -> Option<u32> {
+        let index = &mut self.state.lock().index;
+        let is_too_large = index.count_allocated_slots() > self.get_slot_limit();
+        index.pin_free_slot().or_else(|| is_too_large.then(|| index.evict_entry())?)
+    }
+
+    /// Returns a free slot, or a newly allocated one if the quota allows it.
+    fn pin_unused_slot(&self) -> io::Result<Option<u32>> {
+        let mut state = self.state.lock();
+        let free_slot = state.index.pin_free_slot();
+        if free_slot.is_some() || state.index.count_allocated_slots() >= self.get_slot_limit() {
+            return Ok(free_slot);
+        }
+        drop(state);
+        let slot_cost = get_slot_cost(self.files.slot_bytes);
+        if !self.quota.try_allocate_bytes(slot_cost)? {
+            return Ok(None);
+        }
+        let new_slot = self.state.lock().index.allocate_slot(self.get_slot_limit());
+        if new_slot.is_none() {
+            self.quota.release_bytes(slot_cost);
+        }
+        Ok(new_slot)
+    }
+
+    /// Writes `value` to the pinned slot `number`, and unpins it.
+    fn write_to_slot(&self, number: u32, key_hash: u64, value: &Arc<Bytes>) -> io::Result<()> {
         let entry = Entry { key_hash, length: value.len() as u32 };
         let result = self.files.write_slot(number, entry, value);
         let mut state = self.state.lock();
@@ -131,4 +203,19 @@ impl Slab {
         state.index.unpin_slot(number);
         result
     }
+}
+
+/// Returns the bytes of the quota that one slot takes.
+fn get_slot_cost(slot_bytes: u32) -> u64 {
+    u64::from(slot_bytes) + SLOT_OVERHEAD_BYTES
+}
+
+/// Returns the number of slots of `slot_bytes` in a cache of `capacity_bytes`. The small slab gets
+/// a sixteenth.
+fn count_slots(slot_bytes: u32, capacity_bytes: u64) -> usize {
+    let total_bytes = capacity_bytes.saturating_sub(FIXED_OVERHEAD_BYTES);
+    let small_bytes = (total_bytes / 16).min(MAX_SMALL_SLAB_BYTES);
+    let is_small = slot_bytes == SMALL_SLOT_BYTES;
+    let slab_bytes = if is_small { small_bytes } else { total_bytes - small_bytes };
+    (slab_bytes / get_slot_cost(slot_bytes)) as usize
 }

@@ -16,14 +16,14 @@ use tempfile::tempdir;
 async fn values_of_every_size_survive_a_restart() {
     let directory = tempdir().unwrap();
     let lengths = [1, 4095, 4096, 4097, 20_000, BLOCK_BYTES - 1, BLOCK_BYTES];
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     for (index, length) in (0..).zip(lengths) {
         insert_values(&cache, index..index + 1, length).await;
         assert_eq!(count_hits(&cache, index..index + 1, length).await, 1);
     }
     cache.close().await;
 
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     for (index, length) in (0..).zip(lengths) {
         assert_eq!(count_hits(&cache, index..index + 1, length).await, 1, "length {length}");
     }
@@ -32,11 +32,11 @@ async fn values_of_every_size_survive_a_restart() {
 #[tokio::test(flavor = "multi_thread")]
 async fn remove_affects_only_its_key() {
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     insert_values(&cache, 0..2, 100).await;
     cache.close().await;
 
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     cache.remove(make_key(0));
     assert!(!cache.contains(make_key(0)));
     assert_eq!(cache.get(make_key(0)).await, None);
@@ -46,7 +46,7 @@ async fn remove_affects_only_its_key() {
 #[tokio::test(flavor = "multi_thread")]
 async fn zero_capacity_disables_the_cache() {
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), 0).await.unwrap();
+    let cache = open_cache(directory.path(), 0).await.unwrap();
     insert_values(&cache, 0..1, 100).await;
     assert_eq!(count_hits(&cache, 0..1, 100).await, 0);
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
@@ -55,7 +55,7 @@ async fn zero_capacity_disables_the_cache() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_burst_of_inserts_loses_nothing() {
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), GIB).await.unwrap();
+    let cache = open_cache(directory.path(), GIB).await.unwrap();
     let inserts =
         (0..1000).map(|index| cache.insert(make_key(index), make_value(index, BLOCK_BYTES)));
     futures::future::join_all(inserts).await;
@@ -66,7 +66,7 @@ async fn a_burst_of_inserts_loses_nothing() {
 async fn files_and_directories_are_private() {
     let parent = tempdir().unwrap();
     let directory = parent.path().join("cache");
-    let cache = DiskCache::open(&directory, 64 * MIB).await.unwrap();
+    let cache = open_cache(&directory, 64 * MIB).await.unwrap();
     insert_values(&cache, 0..1, 100).await;
     cache.close().await;
 
@@ -82,7 +82,7 @@ async fn files_and_directories_are_private() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removed_key_accepts_a_new_value() {
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), GIB).await.unwrap();
+    let cache = open_cache(directory.path(), GIB).await.unwrap();
     for index in 0..500 {
         cache.insert(make_key(index), Bytes::from_static(b"incorrect")).await;
         cache.remove(make_key(index));
@@ -94,7 +94,7 @@ async fn a_removed_key_accepts_a_new_value() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_oversized_value_is_ignored() {
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     insert_values(&cache, 0..1, BLOCK_BYTES + 1).await;
     assert!(!cache.contains(make_key(0)));
 }
@@ -102,7 +102,7 @@ async fn an_oversized_value_is_ignored() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_closed_cache_is_disabled() {
     let directory = tempdir().unwrap();
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     insert_values(&cache, 0..1, 100).await;
     cache.close().await;
     cache.close().await;
@@ -113,7 +113,7 @@ async fn a_closed_cache_is_disabled() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_error_for_an_unusable_directory_names_it() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let error = DiskCache::open(file.path(), 64 * MIB).await.err().unwrap();
+    let error = open_cache(file.path(), 64 * MIB).await.err().unwrap();
     assert!(error.to_string().contains(file.path().to_str().unwrap()), "{error}");
 }
 
@@ -127,14 +127,14 @@ async fn values_outside_the_page_cache_are_readable() {
         // The first 64 KiB stay cached, so the non-blocking read of the first slot is partial.
         fadvise(&file, 64 << 10, None, Advice::DontNeed).unwrap();
     }
-    let cache = DiskCache::open(directory.path(), 64 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 64 * MIB).await.unwrap();
     assert_eq!(count_hits(&cache, 0..40, BLOCK_BYTES).await, 40);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_eviction_never_returns_incorrect_bytes() {
     let directory = tempdir().unwrap();
-    let cache = Arc::new(DiskCache::open(directory.path(), 4 * MIB).await.unwrap());
+    let cache = Arc::new(open_cache(directory.path(), 4 * MIB).await.unwrap());
     let run_client = |cache: Arc<DiskCache>| async move {
         let mut hit_count = 0;
         for _ in 0..2000 {

@@ -7,7 +7,6 @@ use std::fs;
 use std::path::Path;
 
 use common::*;
-use pailfs_disk_cache::DiskCache;
 use tempfile::tempdir;
 
 const BLOCK_COUNT: u64 = 20;
@@ -19,7 +18,7 @@ async fn check_recovery(damage: fn(&Path, usize), allows_incorrect_bytes: bool) 
         for reopens_after_damage in [false, true] {
             let directory = tempdir().unwrap();
             fill_directory(directory.path(), 16 * MIB, BLOCK_COUNT).await;
-            let mut cache = DiskCache::open(directory.path(), 16 * MIB).await.unwrap();
+            let mut cache = open_cache(directory.path(), 16 * MIB).await.unwrap();
             for path in list_files(directory.path()) {
                 if path.extension().unwrap().to_str().unwrap().starts_with(prefix) {
                     damage(&path, path.metadata().unwrap().len() as usize);
@@ -27,7 +26,7 @@ async fn check_recovery(damage: fn(&Path, usize), allows_incorrect_bytes: bool) 
             }
             if reopens_after_damage {
                 cache.close().await;
-                cache = DiskCache::open(directory.path(), 16 * MIB).await.unwrap();
+                cache = open_cache(directory.path(), 16 * MIB).await.unwrap();
             }
             for index in 0..BLOCK_COUNT {
                 let expected = make_value(index, BLOCK_BYTES);
@@ -73,9 +72,9 @@ async fn overwritten_files_are_repaired_by_remove_and_insert() {
 async fn a_second_cache_in_a_recreated_directory_is_independent() {
     let directory = tempdir().unwrap();
     fill_directory(directory.path(), 16 * MIB, BLOCK_COUNT).await;
-    let cache = DiskCache::open(directory.path(), 16 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 16 * MIB).await.unwrap();
     fs::remove_dir_all(directory.path()).unwrap();
-    let second_cache = DiskCache::open(directory.path(), 16 * MIB).await.unwrap();
+    let second_cache = open_cache(directory.path(), 16 * MIB).await.unwrap();
     insert_values(&second_cache, 100..200, BLOCK_BYTES).await;
     second_cache.close().await;
     assert_eq!(count_hits(&cache, 0..BLOCK_COUNT, BLOCK_BYTES).await, BLOCK_COUNT);

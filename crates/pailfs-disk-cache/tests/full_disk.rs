@@ -3,7 +3,6 @@
 mod common;
 
 use common::*;
-use pailfs_disk_cache::DiskCache;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tempfile::tempdir;
 use tokio::signal::unix::{SignalKind, signal};
@@ -17,7 +16,7 @@ async fn a_full_disk_is_reported_and_the_cache_keeps_the_newest_values() {
     let reduced_limit = Rlimit { current: Some(4 * MIB + 1000), ..original_limit };
     setrlimit(Resource::Fsize, reduced_limit).unwrap();
     fill_directory(directory.path(), GIB, 500).await;
-    let cache = DiskCache::open(directory.path(), GIB).await.unwrap();
+    let cache = open_cache(directory.path(), GIB).await.unwrap();
     let old_hit_count = count_hits(&cache, 0..400, BLOCK_BYTES).await;
     let new_hit_count = count_hits(&cache, 400..500, BLOCK_BYTES).await;
     assert!(new_hit_count >= 32, "{new_hit_count}");

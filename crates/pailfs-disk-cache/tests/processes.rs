@@ -9,7 +9,6 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use common::*;
-use pailfs_disk_cache::DiskCache;
 use tempfile::tempdir;
 
 const DIRECTORY_VARIABLE: &str = "PAILFS_TEST_CACHE_DIRECTORY";
@@ -20,7 +19,7 @@ const READY_MESSAGE: &str = "the cache is full";
 /// Overwrites the cache continuously. Ends if the parent process has exited.
 async fn run_child(directory: &Path) {
     let parent_id = std::os::unix::process::parent_id();
-    let cache = DiskCache::open(directory, CAPACITY_BYTES).await.unwrap();
+    let cache = open_cache(directory, CAPACITY_BYTES).await.unwrap();
     while std::os::unix::process::parent_id() == parent_id {
         insert_values(&cache, 0..CHILD_KEY_COUNT, BLOCK_BYTES).await;
         println!("{READY_MESSAGE}");
@@ -46,12 +45,13 @@ async fn processes_are_isolated_and_contents_survive_sigkill() {
     let parent_indexes = CHILD_KEY_COUNT..CHILD_KEY_COUNT + 40;
     for _ in 0..10 {
         let mut child = start_child(directory.path());
-        let second_cache = DiskCache::open(directory.path(), CAPACITY_BYTES).await.unwrap();
+        // The largest capacity bounds the directory, so this one leaves room for both caches.
+        let second_cache = open_cache(directory.path(), 2 * CAPACITY_BYTES).await.unwrap();
         insert_values(&second_cache, parent_indexes.clone(), BLOCK_BYTES).await;
         child.kill().unwrap();
         child.wait().unwrap();
 
-        let cache = DiskCache::open(directory.path(), CAPACITY_BYTES).await.unwrap();
+        let cache = open_cache(directory.path(), CAPACITY_BYTES).await.unwrap();
         // Of 59 slots, each of the 4 write threads loses at most one.
         assert!(count_hits(&cache, 0..CHILD_KEY_COUNT, BLOCK_BYTES).await >= 55);
         assert_eq!(count_hits(&cache, parent_indexes.clone(), BLOCK_BYTES).await, 0);

@@ -4,7 +4,6 @@ mod common;
 
 use common::*;
 use futures::{StreamExt, stream};
-use pailfs_disk_cache::DiskCache;
 use tempfile::tempdir;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -15,7 +14,7 @@ async fn resource_usage_is_bounded_under_load() {
     let initial_thread_count = read_process_status("Threads");
     let initial_memory_kib = read_process_status("VmHWM");
 
-    let cache = DiskCache::open(directory.path(), 256 * MIB).await.unwrap();
+    let cache = open_cache(directory.path(), 256 * MIB).await.unwrap();
     let value = make_value(0, BLOCK_BYTES);
     for index in 0..4000 {
         cache.insert(make_key(index), value.to_vec().into()).await;

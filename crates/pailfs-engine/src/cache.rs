@@ -4,8 +4,8 @@
 //! snapshots, and can never stand in for other bytes, such as those of a fenced writer.
 
 use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,9 +13,11 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
+use crate::cache_sweep::LiveRoots;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table, VolumeId};
-use crate::{DiskCache, Options};
+use crate::{DiskCache, Options, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
 const HOT_FRACTION: f64 = 0.7;
@@ -76,13 +78,18 @@ impl CacheMetrics {
 
 pub(crate) struct ChunkCache {
     memory: MemoryCache<ContentHash, Bytes>,
-    disk: Option<DiskCache>,
+    disk: Option<Arc<DiskCache>>,
+    /// Stays empty without a disk cache, since only its sweep discards dropped references.
+    pub roots: LiveRoots,
+    /// Ends the maintenance of the disk cache.
+    pub shutdown: CancellationToken,
+    disk_inserts: AtomicU64,
     memory_hits: AtomicU64,
     disk_hits: AtomicU64,
     misses: AtomicU64,
 }
 
-fn to_disk_key(hash: ContentHash) -> u128 {
+pub(crate) fn to_disk_key(hash: ContentHash) -> u128 {
     u128::from_le_bytes(hash.0)
 }
 
@@ -91,7 +98,10 @@ impl ChunkCache {
         let has_disk = disk.as_ref().is_some_and(|disk| disk.get_capacity() > options.memory_limit);
         Self {
             memory: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
-            disk,
+            disk: disk.filter(DiskCache::is_enabled).map(Arc::new),
+            roots: LiveRoots::default(),
+            shutdown: CancellationToken::new(),
+            disk_inserts: AtomicU64::new(0),
             memory_hits: AtomicU64::new(0),
             disk_hits: AtomicU64::new(0),
             misses: AtomicU64::new(0),
@@ -99,7 +109,29 @@ impl ChunkCache {
     }
 
     pub fn get_capacity(&self) -> u64 {
-        self.memory.capacity().max(self.disk.as_ref().map_or(0, DiskCache::get_capacity))
+        self.memory.capacity().max(self.disk.as_ref().map_or(0, |disk| disk.get_capacity()))
+    }
+
+    pub fn get_disk(&self) -> Option<&Arc<DiskCache>> {
+        self.disk.as_ref()
+    }
+
+    pub fn count_disk_inserts(&self) -> u64 {
+        self.disk_inserts.load(Relaxed)
+    }
+
+    /// Exempts the chunks of `snapshot` from sweeps until its last clone is dropped.
+    pub fn protect_snapshot(&self, snapshot: &Snapshot) {
+        if self.disk.is_some() {
+            self.roots.add_snapshot(snapshot.downgrade());
+        }
+    }
+
+    /// Exempts the unpublished chunk `hash` from sweeps until `owner` is dropped.
+    pub fn protect_staged_chunk(&self, hash: ContentHash, owner: &Arc<impl Send + Sync + 'static>) {
+        if self.disk.is_some() {
+            self.roots.add_staged_chunk(hash, Arc::downgrade(owner) as Weak<_>);
+        }
     }
 
     pub fn contains(&self, hash: ContentHash) -> bool {
@@ -140,6 +172,7 @@ impl ChunkCache {
     /// Queues a write to the disk cache. Waits only while the queue is full.
     pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes) {
         if let Some(disk) = &self.disk {
+            self.disk_inserts.fetch_add(1, Relaxed);
             timeout(DISK_TIMEOUT, disk.insert(to_disk_key(hash), content)).await.unwrap_or(());
         }
     }
@@ -157,6 +190,7 @@ impl ChunkCache {
     }
 
     pub async fn close(&self) {
+        self.shutdown.cancel();
         if let Some(disk) = &self.disk {
             disk.close().await;
         }

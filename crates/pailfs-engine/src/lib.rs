@@ -6,6 +6,7 @@
 
 mod bulk;
 mod cache;
+mod cache_sweep;
 mod catalog;
 mod collector;
 mod error;
@@ -36,7 +37,7 @@ pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
 pub use named_snapshot::{NamedSnapshotInfo, SnapshotName};
 pub use options::Options;
-pub use pailfs_disk_cache::DiskCache;
+pub use pailfs_disk_cache::{CacheOwner, DiskCache, is_disk_full};
 pub use pailfs_store::Priority;
 pub use reader::{Head, Reader};
 pub use snapshot::Snapshot;

@@ -1,7 +1,7 @@
 //! Snapshots: reads at one version, and the record of which versions are in use.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +30,15 @@ impl VersionPins {
 /// reader or writer that it came from is open.
 #[derive(Clone)]
 pub struct Snapshot(Arc<PinnedManifest>);
+
+/// A reference to a [`Snapshot`] that does not keep its version in use.
+pub(crate) struct WeakSnapshot(Weak<PinnedManifest>);
+
+impl WeakSnapshot {
+    pub fn upgrade(&self) -> Option<Snapshot> {
+        self.0.upgrade().map(Snapshot)
+    }
+}
 
 struct PinnedManifest {
     volume: Arc<Volume>,
@@ -62,8 +71,15 @@ impl Snapshot {
         lease_term: Option<Arc<LeaseTerm>>,
     ) -> Self {
         *pins.0.lock().entry(manifest.version).or_default() += 1;
-        let (volume, pins) = (volume.clone(), pins.clone());
-        Self(Arc::new(PinnedManifest { volume, manifest, pins, lease_term }))
+        let pinned =
+            PinnedManifest { volume: volume.clone(), manifest, pins: pins.clone(), lease_term };
+        let snapshot = Self(Arc::new(pinned));
+        volume.cache.protect_snapshot(&snapshot);
+        snapshot
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakSnapshot {
+        WeakSnapshot(Arc::downgrade(&self.0))
     }
 
     /// Creates a snapshot that no lease covers. Its reads fail if an object has been collected.

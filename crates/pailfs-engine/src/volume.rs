@@ -43,7 +43,7 @@ impl Volume {
         disk_cache: Option<DiskCache>,
         host: String,
     ) -> Arc<Self> {
-        Arc::new(Self {
+        let volume = Arc::new(Self {
             cache: ChunkCache::new(&options, disk_cache),
             tables: create_memory_cache(options.get_table_cache_bytes()),
             downloads: Downloads::new(options.get_download_buffer_bytes()),
@@ -54,7 +54,9 @@ impl Volume {
             store,
             options,
             host,
-        })
+        });
+        volume.start_cache_maintenance();
+        volume
     }
 
     /// Returns the settings.

@@ -1,13 +1,11 @@
 //! `pailfs mount`.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{PathBuf, absolute};
+use std::path::absolute;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use pailfs_engine::{DiskCache, Volume};
+use pailfs_engine::Volume;
 use pailfs_fuse::{MountConfig, PendingMount, Role};
 use pailfs_vfs::{SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
@@ -15,6 +13,7 @@ use tokio::time::timeout;
 use tracing::Level;
 
 pub use super::mount_arguments::Arguments;
+use crate::cache_directory::{create_cache_directory, open_disk_cache};
 use crate::connection::{connect_volume, parse_url};
 use crate::output::format_json;
 use crate::status::MountStatus;
@@ -35,19 +34,12 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         .log_file
         .clone()
         .or(default_log_path)
-        .map(|path| logging::open_log_file(&path))
+        .map(|path| logging::LogFile::open(&path))
         .transpose()?;
-    logging::start_logging(
-        Level::INFO,
-        arguments.log_format,
-        log_file.as_ref().map(|file| file.try_clone()).transpose()?,
-    );
+    logging::start_logging(Level::INFO, arguments.log_format, log_file.clone());
     let mut signals = TerminationSignals::new()?;
 
-    let disk_cache =
-        DiskCache::open(&cache_directory.join("chunks"), arguments.cache_size.as_u64()).await;
-    let disk_cache =
-        disk_cache.with_context(|| format!("cannot open the cache in {cache_directory:?}"))?;
+    let disk_cache = open_disk_cache(&cache_directory, &url, &arguments).await?;
     let volume = connect_volume(&url, options, Some(disk_cache)).await?;
     let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
     let mountpoint = absolute(&arguments.mountpoint)?.to_string_lossy().into_owned();
@@ -81,7 +73,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     if arguments.foreground {
         notify_supervisor(NotifyState::Ready)?;
     } else if let Some(log_file) = log_file {
-        daemon::report_ready(&log_file)?;
+        daemon::report_ready(&log_file.get_file())?;
     }
 
     // A file that is still open, or whose process was killed, can be in the middle of a commit.
@@ -99,15 +91,6 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
 
 fn notify_supervisor(state: NotifyState) -> Result<()> {
     sd_notify::notify(&[state]).context("cannot write to NOTIFY_SOCKET")
-}
-
-fn create_cache_directory(arguments: &Arguments) -> Result<PathBuf> {
-    let directory = arguments.cache_dir.clone().or_else(|| Some(dirs::cache_dir()?.join("pailfs")));
-    let directory =
-        absolute(directory.context("this user has no home directory; set --cache-dir")?)?;
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
-    created.with_context(|| format!("cannot create cache directory {directory:?}"))?;
-    Ok(directory)
 }
 
 async fn open_role(volume: &Arc<Volume>, arguments: &Arguments) -> Result<Role> {

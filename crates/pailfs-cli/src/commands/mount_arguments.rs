@@ -41,7 +41,8 @@ pub struct Arguments {
     /// Holds the disk cache, spill files and logs [default: ~/.cache/pailfs]
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser())]
     pub cache_dir: Option<PathBuf>,
-    /// The size of this mount's disk cache; 0 disables it
+    /// The size limit of the disk cache; 0 disables it. Mounts with one cache directory share the
+    /// largest of their limits
     #[arg(long, value_name = "SIZE", default_value = "20GiB", value_parser = parse_size)]
     pub cache_size: ByteSize,
     /// The memory for caches and upload buffers

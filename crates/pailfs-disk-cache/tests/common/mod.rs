@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pailfs_disk_cache::DiskCache;
+use pailfs_disk_cache::{CacheOwner, DiskCache};
 
 pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
@@ -23,6 +23,14 @@ pub fn make_value(index: u64, length: usize) -> Bytes {
     Bytes::from(make_key(index).to_le_bytes().repeat(length.div_ceil(16))).slice(..length)
 }
 
+pub fn make_owner(volume: &str, role: &'static str) -> CacheOwner {
+    CacheOwner { volume: volume.into(), role }
+}
+
+pub async fn open_cache(directory: &Path, capacity_bytes: u64) -> std::io::Result<DiskCache> {
+    DiskCache::open(directory, make_owner("volume", "reader"), capacity_bytes).await
+}
+
 pub async fn insert_values(cache: &DiskCache, indexes: Range<u64>, length: usize) {
     for index in indexes {
         cache.insert(make_key(index), make_value(index, length)).await;
@@ -31,7 +39,7 @@ pub async fn insert_values(cache: &DiskCache, indexes: Range<u64>, length: usize
 
 /// Opens a cache, inserts the blocks `0..block_count` and closes it.
 pub async fn fill_directory(directory: &Path, capacity_bytes: u64, block_count: u64) {
-    let cache = DiskCache::open(directory, capacity_bytes).await.unwrap();
+    let cache = open_cache(directory, capacity_bytes).await.unwrap();
     insert_values(&cache, 0..block_count, BLOCK_BYTES).await;
     cache.close().await;
 }
@@ -57,7 +65,7 @@ pub async fn count_hits(cache: &DiskCache, indexes: Range<u64>, length: usize) -
     hit_count
 }
 
-/// Lists the files in the numbered subdirectories of `directory`.
+/// Lists the files in the subdirectories of `directory`.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let list = |path: &Path| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
     list(directory).flat_map(|subdirectory| list(&subdirectory)).collect()

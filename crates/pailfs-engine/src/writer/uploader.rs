@@ -74,6 +74,7 @@ impl ChunkSlot {
             let volume = &uploader.state.volume;
             let hash = ContentHash::compute(volume.get_id(), &content);
             let (length, stored) = (content.len() as u32, compress_chunk(&content));
+            volume.cache.protect_staged_chunk(hash, &location);
             volume.cache.insert_in_memory(hash, content.clone());
             volume.cache.insert_on_disk(hash, content).await;
             if let Some(previous_append) = previous_append {
