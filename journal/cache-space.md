@@ -23,6 +23,18 @@ Only the chosen options were built. The others were rejected by reasoning, witho
 After 20 rewrites of an 8 MiB file, the writer's and the reader's caches each fall below 26 MiB, for
 24 MiB of live content, which is then read without a miss.
 
+`cargo bench -p pailfs-disk-cache -- checkpoint`, in alternating runs on a shared 32-core VM (load average
+10 to 20). The new code was slower in the first three pairs, so five more were run in the opposite order.
+The benchmark does not call `run_maintenance`, so it does not time hits during hole punching.
+
+| | Before | After |
+|---|---|---|
+| Single read, median, µs | 16, 18, 17, 19, 21, 16, 25, 26 | 20, 19, 23, 16, 21, 22, 25, 26 |
+| Single read, p99, µs | 62, 65, 60, 75, 71, 52, 80, 79 | 63, 66, 71, 57, 61, 71, 74, 66 |
+| 256 concurrent reads, GB/s | 40, 42, 37, 41, 41, 42, 41, 43 | 39, 24, 36, 40, 39, 43, 40, 45 |
+| Insert, 1 task, GB/s | 4.8, 5.8, 4.0 | 5.0, 5.1, 5.5 |
+| Insert, 16 tasks, GB/s | 6.2, 6.1, 5.2 | 5.5, 5.3, 5.8 |
+
 ## Tests whose expectations were the fault
 
 - `test_full_cache_disk` required that the cache fill its disk. A filler file now does that.
