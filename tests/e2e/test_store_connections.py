@@ -65,8 +65,10 @@ def test_silent_connections_are_replaced_before_any_request_times_out(store, mou
     def transfer_file(seed):
         content, name = generate_database_bytes(512, seed), f"{seed}.duckdb"
         write_file(writer.latest / name, content)
-        wait_until((reader.latest / name).exists)
-        assert (reader.latest / name).read_bytes() == content
+        # The sync of another file can publish the name before the content.
+        path = reader.latest / name
+        wait_until(lambda: path.exists() and path.stat().st_size == len(content))
+        assert path.read_bytes() == content
 
     # Fills both connection pools.
     with ThreadPoolExecutor() as pool:

@@ -250,6 +250,9 @@ impl Executor {
             Err(error) if !error.is_definite() => {}
             _ => {
                 limiter.record_success();
+                if !progress.is_data && !call.is_write {
+                    self.downloads.window.record_poll_reply();
+                }
                 let has_queued = progress.is_data
                     && progress.direction.window.get_link_state() == LinkState::Saturated;
                 if call.expected_bytes <= MAX_LATENCY_SAMPLE_BYTES && !was_paused && !has_queued {

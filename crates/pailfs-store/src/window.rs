@@ -18,6 +18,10 @@ const DRAIN_TIME: Duration = Duration::from_secs(2);
 const RATE_TIME_CONSTANT: Duration = Duration::from_millis(400);
 /// Applies until the link has been measured: 32 blocks of DuckDB's default size, or 4 log objects.
 const INITIAL_LIMIT_BYTES: u64 = 8 << 20;
+/// Until the first slow request the limit is this many times higher, to open a fast link sooner.
+const STARTUP_GAIN: u64 = 4;
+/// Below this rate the requests in flight wait for the store, and not for the link.
+const IDLE_BYTES_PER_SECOND: f64 = 50e3;
 /// A larger request counts as this size, since it is still one connection. It is also the lowest
 /// limit.
 const MAX_REQUEST_COST: u64 = 2 << 20;
@@ -68,16 +72,27 @@ struct State {
     /// An exponentially weighted average, as of `measured_at`.
     bytes_per_second: f64,
     measured_at: Instant,
+    admitted_at: Instant,
     slow_request_at: Option<Instant>,
 }
 
 impl State {
+    fn get_rate(&self, now: Instant) -> f64 {
+        self.bytes_per_second
+            * (-(now - self.measured_at).div_duration_f64(RATE_TIME_CONSTANT)).exp()
+    }
+
+    fn get_gain(&self) -> u64 {
+        if self.slow_request_at.is_none() { STARTUP_GAIN } else { 1 }
+    }
+
     fn try_admit(&mut self, queue_index: usize, cost: u64) -> bool {
         let is_admitted = self.waiter_counts[..queue_index].iter().all(|&count| count == 0)
             && self.in_flight_bytes[..=queue_index].iter().sum::<u64>() < self.limit_bytes;
         if is_admitted {
             self.in_flight_bytes[queue_index] += cost;
             self.request_count += 1;
+            self.admitted_at = Instant::now();
         }
         is_admitted
     }
@@ -112,6 +127,7 @@ impl Default for Window {
             waiter_counts: [0; QUEUE_COUNT],
             bytes_per_second: 0.0,
             measured_at: Instant::now(),
+            admitted_at: Instant::now(),
             slow_request_at: None,
         };
         Self { state: Mutex::new(state), queue_heads: Default::default(), changed: Notify::new() }
@@ -144,15 +160,14 @@ impl Window {
     pub fn record_transfer(&self, byte_count: u64, is_slow: bool) {
         let mut state = self.state.lock();
         let now = Instant::now();
-        let decay = (-(now - state.measured_at).div_duration_f64(RATE_TIME_CONSTANT)).exp();
         state.bytes_per_second =
-            state.bytes_per_second * decay + byte_count as f64 / RATE_TIME_CONSTANT.as_secs_f64();
+            state.get_rate(now) + byte_count as f64 / RATE_TIME_CONSTANT.as_secs_f64();
         state.measured_at = now;
-        let limit_bytes =
-            MAX_REQUEST_COST + (state.bytes_per_second * DRAIN_TIME.as_secs_f64()) as u64;
         if is_slow {
             state.slow_request_at = Some(now);
         }
+        let drained_bytes = (state.bytes_per_second * DRAIN_TIME.as_secs_f64()) as u64;
+        let limit_bytes = MAX_REQUEST_COST + drained_bytes * state.get_gain();
         if limit_bytes > state.limit_bytes {
             state.limit_bytes = limit_bytes;
             drop(state);
@@ -162,11 +177,26 @@ impl Window {
         }
     }
 
+    /// Records the reply to a poll. If the link works and is idle although the window is mostly
+    /// full, the store is holding those requests, and they must not keep others waiting.
+    pub fn record_poll_reply(&self) {
+        let mut state = self.state.lock();
+        if state.in_flight_bytes.iter().sum::<u64>() > state.limit_bytes / 2
+            && state.admitted_at.elapsed() > RATE_TIME_CONSTANT
+            && state.get_rate(Instant::now()) < IDLE_BYTES_PER_SECOND
+        {
+            state.limit_bytes *= 4;
+            drop(state);
+            self.changed.notify_waiters();
+        }
+    }
+
     pub fn get_link_state(&self) -> LinkState {
         let state = self.state.lock();
-        let is_busy = state.in_flight_bytes.iter().sum::<u64>() > state.limit_bytes / 4
+        let drained_bytes = state.limit_bytes / state.get_gain();
+        let is_busy = state.in_flight_bytes.iter().sum::<u64>() > drained_bytes / 4
             && state.measured_at.elapsed() < RATE_TIME_CONSTANT;
-        let bytes_per_second = state.limit_bytes as f64 / DRAIN_TIME.as_secs_f64();
+        let bytes_per_second = drained_bytes as f64 / DRAIN_TIME.as_secs_f64();
         if is_busy || state.slow_request_at.is_some_and(|at| at.elapsed() < SLOW_REQUEST_LIFETIME) {
             LinkState::Saturated
         } else if bytes_per_second >= f64::from(state.request_count + 1) * FAST_BYTES_PER_SECOND {
@@ -219,7 +249,7 @@ mod tests {
         transfer_for_seconds(&window, 100 << 20, false).await;
         sleep(Duration::from_secs(60)).await;
         window.record_transfer(1, false);
-        assert!((100..105).contains(&fill_queue(&window, Queue::Foreground).len()));
+        assert!((400..410).contains(&fill_queue(&window, Queue::Foreground).len()));
         assert_eq!(window.get_link_state(), LinkState::Fast);
         transfer_for_seconds(&window, 625_000, true).await;
         assert_eq!(fill_queue(&window, Queue::Foreground).len(), 2);
