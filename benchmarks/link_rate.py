@@ -1,7 +1,7 @@
 """Transfers over a link that `tc tbf` limits, against the time of their bytes at the link's rate.
 
 Each rate has its own network namespace, so this needs root. Both directions share the link, whose
-queue holds 400 ms. TCP/IP headers and acknowledgements take 5 to 9% of it. The bytes are those
+queue holds 400 ms. TCP/IP headers and acknowledgements take about 5% of it. The bytes are those
 of the imported volume. A slow link carries 60 s of data, and a fast one 8 GB.
 """
 
@@ -28,6 +28,11 @@ _MAX_BYTES = 8000 * MEGABYTE
 _COLUMN_COUNT = 4
 _MAX_RATIO = 1.15
 _COMMAND_TIMEOUT_SECONDS = 900
+# As in the Python package. Without them, each thread has one read in flight, on any link.
+_PREFETCH_SETTINGS = """
+    SET storage_block_prefetch = 'ALWAYS_PREFETCH';
+    SET async_threads = 256;
+    SET read_ahead_depth = 128"""
 _CHECKSUM_QUERY = "SELECT count(*), sum(hash(items)) FROM items"
 
 
@@ -98,6 +103,7 @@ class _Run:
             self._measure("scan"),
             _connect(mount.latest / "loaded.duckdb", read_only=True) as connection,
         ):
+            connection.execute(_PREFETCH_SETTINGS)
             rows = connection.execute(_CHECKSUM_QUERY).fetchall()
         if rows != expected_rows:
             raise RuntimeError(f"the volume has the checksum {rows}, expected {expected_rows}")
