@@ -7,6 +7,7 @@ COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 # Cargo reads the manifest of every workspace member.
 COPY benchmarks benchmarks
+COPY extension extension
 COPY tools tools
 RUN cargo install --locked --path crates/pailfs-cli --root /output
 

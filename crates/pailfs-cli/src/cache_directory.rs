@@ -9,10 +9,10 @@ use anyhow::{Context, Result};
 use pailfs_engine::{CacheOwner, DiskCache, is_disk_full};
 use pailfs_store::VolumeUrl;
 
-use crate::commands::mount::Arguments;
+use crate::commands::daemon_arguments::DaemonArguments;
 
 /// Returns the absolute path. If the disk is full, the disk cache creates the directory later.
-pub fn create_cache_directory(arguments: &Arguments) -> Result<PathBuf> {
+pub fn create_cache_directory(arguments: &DaemonArguments) -> Result<PathBuf> {
     let directory = arguments.cache_dir.clone().or_else(|| Some(dirs::cache_dir()?.join("pailfs")));
     let directory =
         absolute(directory.context("this user has no home directory; set --cache-dir")?)?;
@@ -30,7 +30,7 @@ pub fn create_private_directories(path: &Path) -> io::Result<()> {
 pub async fn open_disk_cache(
     cache_directory: &Path,
     url: &VolumeUrl,
-    arguments: &Arguments,
+    arguments: &DaemonArguments,
 ) -> Result<DiskCache> {
     let owner = CacheOwner {
         // A mount of a named snapshot would sweep the chunks of all other versions from a cache.

@@ -21,6 +21,8 @@ pub fn is_daemon() -> bool {
 
 /// Runs this command again in the background, and returns once it is ready.
 pub fn start_daemon() -> Result<()> {
+    // The daemon would otherwise keep the pipes, sockets and locks of its starter open.
+    close_fds::set_fds_cloexec_threadsafe(3, &[]);
     let mut child = Command::new(std::env::current_exe()?)
         .args(std::env::args_os().skip(1))
         .env(DAEMON_VARIABLE, "1")

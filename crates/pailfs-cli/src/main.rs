@@ -11,6 +11,8 @@ mod metrics;
 mod mount_table;
 mod output;
 mod session;
+mod socket_table;
+mod startup;
 mod status;
 mod termination;
 mod writer_id_file;
@@ -19,7 +21,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{export, gc, import, mount, restore, snapshot, unmount, verify};
+use commands::{
+    export, extension_path, gc, import, mount, restore, serve, snapshot, unmount, verify,
+};
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
 /// More threads than this add memory and no throughput.
@@ -59,10 +63,15 @@ enum Command {
     Snapshot(snapshot::Command),
     /// Publish the files of a named snapshot as the newest version
     Restore(restore::Arguments),
+    /// Print the path of the DuckDB extension, for LOAD or INSTALL
+    ExtensionPath,
+    /// Serve a volume on a Unix socket; the extension runs this command
+    #[command(hide = true)]
+    Serve(serve::Arguments),
 }
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
-    if !matches!(command, Command::Mount(_)) {
+    if !matches!(command, Command::Mount(_) | Command::Serve(_)) {
         logging::start_command_logging();
     }
     match command {
@@ -73,6 +82,8 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(arguments) => export::run_export(arguments).await,
         Command::Verify(arguments) => verify::run_verify(arguments).await,
         Command::Restore(arguments) => restore::run_restore(arguments).await,
+        Command::Serve(arguments) => serve::run_serve(arguments).await,
+        Command::ExtensionPath => extension_path::print_extension_path(),
         Command::Gc(arguments) => gc::run_gc(arguments).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
     }

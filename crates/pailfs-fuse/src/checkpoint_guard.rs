@@ -11,9 +11,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::FileHandle;
 use memchr::memmem;
+use pailfs_duckdb::database_file::{
+    WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_database_header,
+};
 use pailfs_engine::Error;
 use pailfs_vfs::WritableDirectory;
-use pailfs_vfs::duckdb::{WAL_INDEX_ENTRY_PREFIX, has_secondary_index, is_database_header};
 
 use crate::duckdb_release::is_duckdb_2_0_0;
 use crate::error::FuseResult;

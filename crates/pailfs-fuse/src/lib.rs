@@ -26,6 +26,7 @@ mod wal_replay;
 
 pub use error::MountError;
 pub use inodes::{SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
-pub use mount::{Mount, Role};
+pub use mount::Mount;
 pub use mountpoint::{MountpointState, detach_mount, inspect_mountpoint};
+use pailfs_vfs::Role;
 pub use session::{Attachment, MountConfig, PendingMount};

@@ -120,18 +120,11 @@ impl Mount {
         self.start_closing_if(|_| true);
         let shut_down = async || {
             let mut result = Ok(());
-            match self.get_role() {
-                Role::Reader(snapshots) => snapshots.close().await,
-                Role::Writer(directory) => {
-                    if publish_files {
-                        result = directory
-                            .sync_all_files()
-                            .await
-                            .map_err(|error| format!("the final sync failed: {error}"));
-                    }
-                    directory.get_writer().close().await;
-                }
+            if let (Role::Writer(directory), true) = (self.get_role(), publish_files) {
+                let sync_result = directory.sync_all_files().await;
+                result = sync_result.map_err(|error| format!("the final sync failed: {error}"));
             }
+            self.get_role().close().await;
             self.get_volume().close_cache().await;
             result
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use pailfs_engine::Volume;
-use pailfs_vfs::{FileRecord, SnapshotSet, WritableDirectory};
+use pailfs_vfs::Role;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -16,15 +16,6 @@ use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
 use crate::spill::SpillTree;
 use crate::wal_replay::ReplayTracker;
-
-/// What a mount shows.
-#[derive(Clone)]
-pub enum Role {
-    /// The files of the volume's writer.
-    Writer(Arc<WritableDirectory>),
-    /// A reader's snapshots.
-    Reader(Arc<SnapshotSet>),
-}
 
 /// A running mount.
 pub struct Mount {
@@ -77,17 +68,5 @@ impl Mount {
             self.get_volume().record_outcome("read", &result);
         }
         result
-    }
-}
-
-impl Role {
-    /// Returns the writer's files, or those of the reader's latest snapshot.
-    pub fn list_files(&self) -> Vec<(String, FileRecord)> {
-        match self {
-            Self::Writer(directory) => directory.list_files(),
-            Self::Reader(snapshots) => {
-                snapshots.get_latest().namespace.files.clone().into_iter().collect()
-            }
-        }
     }
 }

@@ -15,8 +15,9 @@ use std::fs;
 use std::sync::{Arc, LazyLock};
 
 use fuser::{Errno, FileHandle};
+use pailfs_duckdb::database_file::is_database_header;
+use pailfs_duckdb::file_names::is_wal_of;
 use pailfs_engine::FileId;
-use pailfs_vfs::duckdb::{is_database_header, is_wal_of};
 use pailfs_vfs::{Grid, WritableDirectory};
 use parking_lot::Mutex;
 

@@ -8,12 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::Errno;
+use pailfs_duckdb::file_names::SPILL_SUFFIX;
 
 use crate::error::FuseResult;
 use crate::inodes::Node;
-
-/// DuckDB appends this to the database's path.
-const SPILL_SUFFIX: &str = ".tmp";
 
 #[derive(Default)]
 pub(crate) struct SpillTree {

@@ -6,9 +6,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use fuser::FileHandle;
+use pailfs_duckdb::file_names::is_wal_of;
 use pailfs_engine::FileId;
 use pailfs_vfs::FileRecord;
-use pailfs_vfs::duckdb::is_wal_of;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 

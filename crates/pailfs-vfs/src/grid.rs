@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, read_block_sizes};
+use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::format::MAX_CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
-
-use crate::duckdb::{HEADER_BYTES, is_database_header, is_wal_name, read_block_sizes};
 
 const MIN_BLOCK_BYTES: u64 = 16 << 10;
 /// A commit uploads the last chunk of the write-ahead log again, so its chunks are small.

@@ -3,13 +3,12 @@
 //! A [`WritableDirectory`] is the writer's view, and a [`SnapshotSet`] holds a reader's immutable
 //! [`SnapshotDirectory`]s. `docs/file-semantics.md` states what a sync publishes.
 
-mod database_size;
-pub mod duckdb;
 mod error;
 mod grid;
 mod namespace;
 mod prefetch;
 mod reader;
+mod role;
 pub mod transfer;
 mod writer;
 
@@ -18,4 +17,5 @@ pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
 pub use prefetch::{ChunkList, PrefetchHints};
 pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
+pub use role::Role;
 pub use writer::{WritableDirectory, WritableFile};

@@ -1,11 +1,13 @@
 //! One module for each subcommand.
 
+pub mod daemon_arguments;
 pub mod export;
+pub mod extension_path;
 pub mod gc;
 pub mod import;
 pub mod mount;
-mod mount_arguments;
 pub mod restore;
+pub mod serve;
 pub mod snapshot;
 pub mod status;
 mod transfer_arguments;

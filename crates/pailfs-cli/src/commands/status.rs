@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
+use pailfs_client::{ErrorKind, request_status};
 use pailfs_engine::Options;
 use pailfs_fuse::{MountpointState, STATUS_FILE_NAME, inspect_mountpoint};
 use serde_json::json;
@@ -14,6 +15,7 @@ use crate::connection::{connect_volume, parse_url};
 use crate::local_path::resolve_path;
 use crate::mount_table::list_own_mountpoints;
 use crate::output::{format_json, print_text};
+use crate::socket_table::list_own_sockets;
 use crate::status::{BucketStatus, MountStatus, write_row};
 
 /// A mount answers from memory, so one that takes longer is paused.
@@ -21,7 +23,7 @@ const MOUNT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Arguments {
-    /// A volume (s3://bucket/prefix) or a mountpoint [default: all mounts of this user]
+    /// A volume (s3://bucket/prefix) or a mountpoint [default: all mounts and daemons of this user]
     #[arg(value_name = "URL|MOUNTPOINT")]
     target: Option<String>,
     /// Print JSON
@@ -38,19 +40,32 @@ pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
         let status = status.with_context(|| format!("cannot read {url}"))?;
         if json { format_json(&status) } else { status.to_string() }
     } else {
-        let status = read_mount_status(&resolve_path(target.into())?).await?;
+        let status = match target.strip_prefix('@') {
+            Some(name) => parse_daemon_status(request_status(name, MOUNT_TIMEOUT))?,
+            None => read_mount_status(&resolve_path(target.into())?).await?,
+        };
         if json { format_json(&status) } else { status.to_string() }
     };
     print_text(text)
 }
 
-/// Includes the mounts of the Python package, whose mountpoints have random names.
+/// Includes the daemons of the extension and the Python package, named `@` and their socket.
 async fn print_all_mounts(as_json: bool) -> Result<()> {
-    let (mut text, mut entries) = (String::new(), BTreeMap::new());
+    let (mut text, mut entries, mut results) = (String::new(), BTreeMap::new(), Vec::new());
     for mountpoint in list_own_mountpoints()? {
         let name = mountpoint.to_string_lossy().into_owned();
-        write_row(&mut text, "mountpoint", name.escape_debug())?;
-        let entry = match read_mount_status(&mountpoint).await {
+        results.push(("mountpoint", name, read_mount_status(&mountpoint).await));
+    }
+    for name in list_own_sockets()? {
+        match request_status(&name, MOUNT_TIMEOUT) {
+            // The daemon has exited since the listing.
+            Err(error) if error.kind == ErrorKind::Disconnected => {}
+            result => results.push(("socket", format!("@{name}"), parse_daemon_status(result))),
+        }
+    }
+    for (label, name, result) in results {
+        write_row(&mut text, label, name.escape_debug())?;
+        let entry = match result {
             Ok(status) => {
                 text += &status.to_string();
                 json!(status)
@@ -67,6 +82,10 @@ async fn print_all_mounts(as_json: bool) -> Result<()> {
         return print_text(format_json(&entries));
     }
     print_text(text.strip_suffix('\n').unwrap_or("this user has no pailfs mount\n"))
+}
+
+fn parse_daemon_status(reply: pailfs_client::Result<String>) -> Result<MountStatus> {
+    Ok(serde_json::from_str(&reply.map_err(|error| anyhow!(error.message))?)?)
 }
 
 async fn read_mount_status(mountpoint: &Path) -> Result<MountStatus> {

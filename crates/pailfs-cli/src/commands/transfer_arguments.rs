@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use pailfs_engine::{Options, Volume};
 
-use super::mount_arguments::{check_memory_limit, parse_size};
+use super::daemon_arguments::{check_memory_limit, parse_size};
 use crate::connection::connect_with_options;
 
 #[derive(Args)]

@@ -29,18 +29,32 @@ pub fn parse_address(text: &str) -> Result<SocketAddr> {
 pub async fn bind_listener(address: Option<SocketAddr>) -> Result<Option<TcpListener>> {
     let Some(address) = address else { return Ok(None) };
     let listener = TcpListener::bind(address).await;
-    listener.map(Some).with_context(|| format!("cannot listen on --metrics-address {address}"))
+    let listener =
+        listener.with_context(|| format!("cannot listen on --metrics-address {address}"))?;
+    tracing::info!(address = %listener.local_addr()?, "serving metrics");
+    Ok(Some(listener))
 }
 
-/// Serves requests in the background, until the process ends.
+/// Serves requests in the background, until the process ends. `collect_status` returns `None`
+/// while no volume is open.
 pub fn start_server(
     listener: TcpListener,
-    collect_status: impl Fn() -> MountStatus + Clone + Send + Sync + 'static,
+    collect_status: impl Fn() -> Option<MountStatus> + Clone + Send + Sync + 'static,
 ) {
     let collect_health = collect_status.clone();
     let router = Router::new()
-        .route("/metrics", get(move || async move { render_metrics(&collect_status()) }))
-        .route("/health", get(move || async move { render_health(&collect_health()) }));
+        .route(
+            "/metrics",
+            get(move || async move {
+                collect_status().as_ref().map(render_metrics).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+            }),
+        )
+        .route(
+            "/health",
+            get(move || async move {
+                collect_health().as_ref().map(render_health).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+            }),
+        );
     tokio::spawn(axum::serve(listener, router).into_future());
 }
 

@@ -8,9 +8,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Version, Volume};
-use pailfs_fuse::{Mount, Role};
 use pailfs_store::StoreMetrics;
-use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot};
+use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::display::write_row;
@@ -161,8 +160,8 @@ fn describe_imminent_release(snapshot: OpenSnapshot, lease_duration: Duration) -
 }
 
 impl MountStatus {
-    pub fn collect(mount: &Mount, url: &str) -> Self {
-        let (role, snapshot, error, snapshots) = match mount.get_role() {
+    pub fn collect(volume: &Volume, role: &Role, open_files: usize, url: &str) -> Self {
+        let (role_name, snapshot, error, snapshots) = match role {
             Role::Writer(directory) => {
                 let writer = directory.get_writer();
                 ("writer", writer.get_snapshot(), writer.check_failure().err(), None)
@@ -172,7 +171,6 @@ impl MountStatus {
                 ("reader", snapshots.get_latest_snapshot(), error, Some(snapshots))
             }
         };
-        let volume = mount.get_volume();
         let store = volume.get_store();
         let freshness = snapshots.map(|snapshots| snapshots.get_freshness());
         let staleness_seconds =
@@ -204,7 +202,7 @@ impl MountStatus {
         let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
         Self {
-            role: role.to_owned(),
+            role: role_name.to_owned(),
             pid: std::process::id(),
             state,
             error: message,
@@ -216,12 +214,12 @@ impl MountStatus {
             lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),
             oldest_open_snapshot_age_seconds: oldest_open.map(|open| open.age.as_secs_f64()),
             last_read_error: task_errors.remove("read").map(|error| error.message),
-            open_files: mount.count_open_files(),
-            unsynced_bytes: match mount.get_role() {
+            open_files,
+            unsynced_bytes: match role {
                 Role::Writer(directory) => Some(directory.count_unsynced_bytes()),
                 Role::Reader(_) => None,
             },
-            volume: VolumeStatus::new(url, snapshot.get_manifest(), mount.get_role().list_files()),
+            volume: VolumeStatus::new(url, snapshot.get_manifest(), role.list_files()),
             leases,
             lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),
             cache: CacheStatus::new(volume.get_cache_metrics()),

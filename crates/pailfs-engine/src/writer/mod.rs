@@ -192,6 +192,12 @@ impl Writer {
         self.state.check_failure()
     }
 
+    /// Waits for the error that ends this writer, which is [`Error::Closed`] after a close.
+    pub async fn wait_for_failure(&self) -> Error {
+        self.state.shutdown.cancelled().await;
+        self.state.fail(Error::Closed)
+    }
+
     /// Fails the writer permanently, because the caller's unsynced data may be inconsistent.
     pub fn fail(&self, error: Error) -> Error {
         self.state.fail(error)

@@ -19,6 +19,7 @@ use download::{Downloader, find_candidates};
 use futures::future::{try_join, try_join3};
 use futures::poll;
 pub use hints::{ChunkList, PrefetchHints};
+use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{FileId, Priority, Result, Snapshot, Version, Volume};
 use parking_lot::Mutex;
@@ -28,7 +29,6 @@ pub(crate) use recorder::AccessRecorder;
 use selection::{HintSelection, NewHints};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::duckdb::is_wal_name;
 use crate::grid::Span;
 use crate::{FileRecord, Namespace};
 

@@ -1,9 +1,9 @@
 //! The writer's record of its accesses to one file, from which it derives the hints.
 
+use pailfs_duckdb::database_file::BlockLists;
 use std::collections::BTreeSet;
 
 use super::hints::{ChunkList, PrefetchHints};
-use crate::duckdb::BlockLists;
 
 const MAX_READ_COUNT: usize = 64 << 10;
 const MAX_CARRIED_COUNT: usize = 4 << 10;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_engine::{ChunkKey, Snapshot, Version};
+use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::RwLock;
+use xxhash_rust::xxh3::Xxh3;
 
-use crate::duckdb::is_wal_name;
 use crate::grid::slice_spans;
 use crate::prefetch::Prefetcher;
 use crate::{Error, FileRecord, Namespace, Result};
@@ -58,6 +59,24 @@ impl SnapshotDirectory {
         let read =
             self.prefetcher.observe_read(&snapshot, file, &spans, snapshot.read_chunks(&keys));
         Ok(slice_spans(&spans, &read.await?))
+    }
+
+    /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
+    /// Only the last chunk is read: the index has the hashes of the others.
+    pub async fn digest_prefix(&self, file: &FileRecord, length: u64) -> Result<u128> {
+        let length = length.min(file.size);
+        let last_index = file.grid.find_index(length);
+        let keys: Vec<ChunkKey> = (0..last_index).map(|index| file.get_chunk_key(index)).collect();
+        let snapshot = self.get_snapshot()?;
+        let mut hasher = Xxh3::with_seed(snapshot.get_manifest().volume_id.0);
+        hasher.update(&length.to_le_bytes());
+        for chunk in snapshot.find_chunks(&keys, Priority::Foreground).await? {
+            hasher.update(&chunk.map_or([0; 16], |chunk| chunk.hash.0));
+        }
+        let start = file.grid.get_chunk_range(last_index).start;
+        let segments = self.read_at(file, start, (length - start) as usize).await?;
+        segments.iter().for_each(|segment| hasher.update(segment));
+        Ok(hasher.digest128())
     }
 
     /// Reads through `candidate` from now on, if it has the same content, and a newer manifest

@@ -12,12 +12,12 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use pailfs_duckdb::file_names::{WAL_SUFFIXES, is_wal_name};
 use pailfs_engine::Snapshot;
 use tempfile::TempPath;
 
 use super::output_file::OutputFile;
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
-use crate::duckdb::{WAL_SUFFIXES, is_wal_name};
 use crate::{FileRecord, Namespace};
 
 const TEMPORARY_PREFIX: &str = ".pailfs-export-";

@@ -10,17 +10,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::executor::block_on;
 use futures::{StreamExt, stream};
+use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, read_block_lists};
+use pailfs_duckdb::file_names::WAL_SUFFIXES;
 use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
 use pailfs_engine::{SortedBatch, Writer};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
-use crate::database_size::is_truncated_database;
-use crate::duckdb::{HEADER_BYTES, WAL_SUFFIXES, is_database_header, read_block_lists};
 use crate::namespace::{MAX_FILE_BYTES, validate_name};
 use crate::prefetch::AccessRecorder;
 use crate::{Error, FileRecord, Grid, Namespace, PrefetchHints};
+use pailfs_duckdb::database_size::is_truncated_database;
 
 /// A multiple of every chunk size.
 const READ_BATCH_BYTES: u64 = 4 << 20;

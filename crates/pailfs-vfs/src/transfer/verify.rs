@@ -8,9 +8,9 @@ use pailfs_engine::{ChunkKey, Snapshot, Version};
 use serde::Serialize;
 
 use super::Progress;
-use crate::database_size::is_truncated_database;
 use crate::grid::slice_spans;
 use crate::{FileRecord, Namespace, Result};
+use pailfs_duckdb::database_size::is_truncated_database;
 
 const CONCURRENT_FILE_CHECKS: usize = 32;
 

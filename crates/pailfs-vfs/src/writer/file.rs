@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
+use pailfs_duckdb::database_file::{is_database_header, read_block_lists};
 use pailfs_engine::{ChunkKey, ChunkSlot, FileId, Snapshot};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
 use super::WritableDirectory;
 use super::changes::{ChunkSource, FileState};
-use crate::duckdb::{is_database_header, read_block_lists};
 use crate::grid::{Span, slice_spans};
 use crate::namespace::MAX_FILE_BYTES;
 use crate::{Error, FileRecord, Grid, Result};

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
+use pailfs_duckdb::database_file::{BlockLists, has_secondary_index, read_block_lists};
 use pailfs_engine::format::{
     ChunkRef, ContentHash, Envelope, FORMAT_VERSION, Index, Key, LeaseRecord, LogIndex,
     MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord,
@@ -17,7 +18,6 @@ use pailfs_engine::format::{
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
-use pailfs_vfs::duckdb::{BlockLists, has_secondary_index, read_block_lists};
 use xxhash_rust::xxh3::xxh3_128;
 
 const KEY: &str = "key";

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-
-use crate::duckdb::{
+use crate::database_file::{
     BLOCK_SIZE_OFFSET, HEADER_BYTES, find_database_header, is_database_header, read_block_lists,
     read_field,
 };
+use bytes::Bytes;
+use parking_lot::Mutex;
 
 /// In the main header.
 const FLAGS_OFFSET: usize = 20;
@@ -21,7 +20,7 @@ const MAX_BLOCK_BYTES: u64 = 256 << 10;
 
 /// Whether the file of `size` bytes is a database that lacks a block which its last checkpoint
 /// uses. A file in an unknown format is not truncated.
-pub(crate) async fn is_truncated_database<E, F: Future<Output = Result<Bytes, E>>>(
+pub async fn is_truncated_database<E, F: Future<Output = Result<Bytes, E>>>(
     size: u64,
     read_range: impl Fn(Range<u64>) -> F,
 ) -> Result<bool, E> {

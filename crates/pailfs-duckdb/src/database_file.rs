@@ -1,4 +1,4 @@
-//! What this crate knows about DuckDB's files. When a file is encrypted or its format has changed,
+//! The headers and block lists of a database file. When a file is encrypted or its format has changed,
 //! the parsers return `None`. No file's content depends on them.
 
 use std::collections::BTreeSet;
@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 
 /// Three headers precede the first block: the main header, and two alternating database headers.
-pub(crate) const HEADER_BYTES: u32 = 12_288;
+pub const HEADER_BYTES: u32 = 12_288;
 const DATABASE_HEADER_OFFSETS: [usize; 2] = [4_096, 8_192];
 const MAGIC_RANGE: Range<usize> = 8..12;
 const ITERATION_OFFSET: usize = 8;
@@ -24,18 +24,6 @@ const MAX_CHAIN_SLOTS: usize = 4096;
 const INDEX_ENTRY_PREFIX: [u8; 9] = [99, 0, 4, 100, 0, 1, 100, 0, 4];
 /// Starts the WAL entry that creates such an index: WAL entry type 23, then catalog entry type 4.
 pub const WAL_INDEX_ENTRY_PREFIX: [u8; 9] = [100, 0, 23, 101, 0, 1, 100, 0, 4];
-/// What DuckDB appends to the name of a database to name its write-ahead logs.
-pub(crate) const WAL_SUFFIXES: [&str; 3] = [".wal", ".wal.checkpoint", ".wal.recovery"];
-
-/// Whether `name` is one of DuckDB's write-ahead logs.
-pub(crate) fn is_wal_name(name: &str) -> bool {
-    WAL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
-}
-
-/// Whether `name` is a write-ahead log of the database `database_name`.
-pub fn is_wal_of(name: &str, database_name: &str) -> bool {
-    name.strip_prefix(database_name).is_some_and(|suffix| WAL_SUFFIXES.contains(&suffix))
-}
 
 /// Whether a file that starts with `header` is a DuckDB database.
 pub fn is_database_header(header: &[u8]) -> bool {
@@ -53,8 +41,15 @@ pub(crate) fn find_database_header(header: &[u8]) -> Option<&[u8]> {
     header.get(offset..).filter(|_| is_database_header(header))
 }
 
+/// Returns the number and the root metadata block of the last checkpoint.
+pub(crate) fn read_last_checkpoint(header: &[u8]) -> Option<(u64, u64)> {
+    let database_header = find_database_header(header)?;
+    let iteration = read_field(database_header, ITERATION_OFFSET)?;
+    Some((iteration, read_field(database_header, CATALOG_OFFSET)?))
+}
+
 /// Returns the block size field of each database header.
-pub(crate) fn read_block_sizes(header: &[u8]) -> impl Iterator<Item = u64> {
+pub fn read_block_sizes(header: &[u8]) -> impl Iterator<Item = u64> {
     let read = |offset: usize| read_field(header, offset + BLOCK_SIZE_OFFSET);
     DATABASE_HEADER_OFFSETS.into_iter().filter_map(read)
 }

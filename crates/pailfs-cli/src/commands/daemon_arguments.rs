@@ -1,4 +1,4 @@
-//! The options of `pailfs mount`.
+//! The options of `pailfs mount`, which `pailfs serve` takes too.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -19,12 +19,7 @@ const MIN_CACHE_SIZE: ByteSize = ByteSize::kib(256);
 const MAX_SIZE: ByteSize = ByteSize::pib(1);
 
 #[derive(Args)]
-pub struct Arguments {
-    /// The volume: s3://bucket/prefix
-    pub url: String,
-    /// An empty directory; it is created if it does not exist
-    #[arg(value_parser = create_path_parser())]
-    pub mountpoint: PathBuf,
+pub struct DaemonArguments {
     /// Open as the writer: create the volume if it is absent, and fence all older writers
     #[arg(long)]
     pub writer: bool,
@@ -100,7 +95,7 @@ fn parse_duration(text: &str) -> Result<Duration> {
     duration.ok_or_else(|| anyhow!("expected a duration such as 90s or 5m, from 100ms to 24h"))
 }
 
-impl Arguments {
+impl DaemonArguments {
     pub fn build_options(&self) -> Result<Options> {
         ensure!(
             self.lease_duration >= Duration::from_secs(3),

@@ -1,0 +1,107 @@
+//! What a mount and a socket daemon both do before they serve.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use pailfs_engine::{Options, Volume};
+use pailfs_store::VolumeUrl;
+use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
+use sd_notify::NotifyState;
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use tracing::Level;
+
+use crate::cache_directory::{create_cache_directory, open_disk_cache};
+use crate::commands::daemon_arguments::DaemonArguments;
+use crate::connection::connect_volume;
+use crate::logging::LogFile;
+use crate::termination::TerminationSignals;
+use crate::writer_id_file::resume_writer;
+use crate::{daemon, logging, metrics};
+
+const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The local resources of a daemon. Opening a writer fences the previous one, so all of them are
+/// acquired first.
+pub struct Startup {
+    pub volume: Arc<Volume>,
+    pub cache_directory: PathBuf,
+    pub metrics_listener: Option<TcpListener>,
+    pub signals: TerminationSignals,
+    /// `None` with `--foreground`.
+    background_log_file: Option<Arc<LogFile>>,
+}
+
+impl Startup {
+    /// Starts logging, and opens the cache. Sends no request to the store.
+    pub async fn prepare(
+        url: &VolumeUrl,
+        options: Options,
+        arguments: &DaemonArguments,
+    ) -> Result<Self> {
+        let cache_directory = create_cache_directory(arguments)?;
+        let default_log_path = (!arguments.foreground).then(|| cache_directory.join("pailfs.log"));
+        let log_path = arguments.log_file.clone().or(default_log_path);
+        let log_file = log_path.map(|path| LogFile::open(&path)).transpose()?;
+        logging::start_logging(Level::INFO, arguments.log_format, log_file.clone());
+        let signals = TerminationSignals::new()?;
+        let disk_cache = open_disk_cache(&cache_directory, url, arguments).await?;
+        let volume = connect_volume(url, options, Some(disk_cache)).await?;
+        let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
+        if arguments.foreground {
+            // Tests the socket. An empty status is the initial one.
+            notify_supervisor(NotifyState::Status(""))?;
+        }
+        let background_log_file = log_file.filter(|_| !arguments.foreground);
+        Ok(Self { volume, cache_directory, metrics_listener, signals, background_log_file })
+    }
+
+    /// Waits for `operation`, unless a termination signal arrives first.
+    pub async fn run_until_signal<T>(
+        &mut self,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            result = operation => result,
+            () = self.signals.wait_for_signal() => Err(anyhow!("interrupted by a signal")),
+        }
+    }
+
+    /// Tells the supervisor, or the starting command, that the daemon serves requests.
+    pub fn report_ready(&self) -> Result<()> {
+        match &self.background_log_file {
+            Some(log_file) => daemon::report_ready(&log_file.get_file()),
+            None => notify_supervisor(NotifyState::Ready),
+        }
+    }
+}
+
+fn notify_supervisor(state: NotifyState) -> Result<()> {
+    sd_notify::notify(&[state]).context("cannot write to NOTIFY_SOCKET")
+}
+
+/// Opens the volume in the role that `arguments` ask for.
+pub async fn open_role(volume: &Arc<Volume>, arguments: &DaemonArguments) -> Result<Role> {
+    Ok(match &arguments.snapshot {
+        Some(name) => Role::Reader(SnapshotSet::open_named(volume, name).await?),
+        None if arguments.writer => Role::Writer(open_writer(volume, arguments).await?),
+        None => Role::Reader(SnapshotSet::open(volume).await?),
+    })
+}
+
+/// Fences all older writers.
+pub async fn open_writer(
+    volume: &Arc<Volume>,
+    arguments: &DaemonArguments,
+) -> Result<Arc<WritableDirectory>> {
+    let directory = match &arguments.writer_id_file {
+        Some(path) => resume_writer(volume, path).await?,
+        None => WritableDirectory::open(volume).await?,
+    };
+    // `import` and `restore` recognize a running writer by its lease. The epoch is taken, so a
+    // failure must not end the daemon; the renewals keep trying.
+    drop(timeout(FIRST_LEASE_TIMEOUT, directory.get_writer().wait_for_lease()).await);
+    Ok(directory)
+}

@@ -1,0 +1,18 @@
+//! The protocol of the daemon's Unix socket, and a blocking client that runs in DuckDB's process.
+//!
+//! The client starts no thread, installs no signal handler and changes no limit of its process.
+
+mod connection;
+mod error;
+mod launcher;
+pub mod protocol;
+mod session;
+mod snapshot;
+mod writable_file;
+
+pub use connection::InterruptCheck;
+pub use error::{Error, ErrorKind, Result};
+pub use launcher::{DaemonAddress, DaemonCommand, DaemonRole};
+pub use session::{Session, request_status};
+pub use snapshot::{FreshnessReport, Snapshot, read_clock};
+pub use writable_file::WritableFile;

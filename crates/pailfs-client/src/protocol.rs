@@ -1,0 +1,212 @@
+//! The messages on the daemon's socket.
+//!
+//! A frame is two little-endian `u32` lengths, a postcard message, and a payload of raw bytes. A
+//! connection starts with [`Request::Hello`], and then carries one request and its reply at a
+//! time. Each reply is a `Result<T>`, where the request's documentation gives `T`.
+//!
+//! A session belongs to its first connection. When that one closes, or its process exits, the
+//! daemon releases the session's handles and closes its other connections.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, ErrorKind, Result};
+
+/// Changes with any change of a message.
+pub const PROTOCOL_VERSION: u32 = 1;
+/// The two lengths that start a frame.
+pub const FRAME_PREFIX_BYTES: usize = 8;
+/// Fits the list of a volume's 1,000 files.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// A longer read or write is split.
+pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+/// The environment variable that gives a new daemon the token of [`Request::Hello`].
+pub const TOKEN_VARIABLE: &str = "PAILFS_SOCKET_TOKEN";
+
+/// The error of a daemon that finds its socket name bound.
+pub const SOCKET_IN_USE_MESSAGE: &str = "another daemon listens on the socket";
+
+/// Returns what the abstract socket names of all daemons of this user start with.
+pub fn get_socket_name_prefix() -> String {
+    format!("pailfs/{}/", rustix::process::geteuid().as_raw())
+}
+
+/// What a client asks for.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Returns the daemon's status, as a `String` of JSON. Needs no [`Request::Hello`].
+    GetStatus,
+    /// Starts a session, or joins `session_id`. Returns the session's id, a `u64`.
+    Hello {
+        /// The client's [`PROTOCOL_VERSION`].
+        protocol_version: u32,
+        /// Proves that the client has the configuration that the daemon was started with.
+        token: String,
+        /// The session to join.
+        session_id: Option<u64>,
+    },
+    /// Returns [`Freshness`] once `version` is superseded, or after half a second.
+    WaitForChange {
+        /// The newest version that the client knows.
+        version: u64,
+    },
+    /// Polls the bucket, unless the latest snapshot meets both bounds. Returns [`Freshness`].
+    Poll {
+        /// The lowest acceptable version.
+        min_version: u64,
+        /// The highest acceptable staleness.
+        max_staleness: Duration,
+    },
+    /// Retains the latest snapshot. Returns an `Option<SnapshotInfo>`, which is `None` from a
+    /// writer's daemon that has no snapshot to show.
+    OpenSnapshot,
+    /// Returns a `u128` that identifies the first `length` bytes of a snapshot's file.
+    DigestPrefix {
+        /// The snapshot.
+        handle: u64,
+        /// The file.
+        file_id: u64,
+        /// The length of the prefix.
+        length: u64,
+    },
+    /// Returns up to `length` bytes as the payload.
+    Read {
+        /// A snapshot or a writable file.
+        handle: u64,
+        /// The file of a snapshot. Ignored for a writable file.
+        file_id: u64,
+        /// The first byte.
+        offset: u64,
+        /// The number of bytes.
+        length: u32,
+    },
+    /// Releases a snapshot, or closes a writable file.
+    Close {
+        /// The snapshot or file.
+        handle: u64,
+    },
+    /// Opens the volume as its writer, which fences all older writers.
+    Fence,
+    /// Returns the writer's files, as a `Vec<FileInfo>`.
+    ListFiles,
+    /// Opens a writer's file. Returns its handle and size as an `Option<(u64, u64)>`.
+    OpenFile {
+        /// The file name.
+        name: String,
+        /// Whether to create a file that does not exist.
+        may_create: bool,
+    },
+    /// Writes the payload.
+    Write {
+        /// The file.
+        handle: u64,
+        /// The first byte.
+        offset: u64,
+    },
+    /// Truncates or extends a file.
+    SetSize {
+        /// The file.
+        handle: u64,
+        /// The new size.
+        size: u64,
+    },
+    /// Returns once the file's writes are durable in the bucket.
+    Sync {
+        /// The file.
+        handle: u64,
+    },
+    /// Unlinks a file. Returns whether it existed, as a `bool`.
+    RemoveFile {
+        /// The file name.
+        name: String,
+    },
+    /// Renames a file, replacing any file called `new_name`.
+    RenameFile {
+        /// The current name.
+        name: String,
+        /// The new name.
+        new_name: String,
+    },
+    /// Returns the version of the writer's last sync, as a `u64`.
+    GetVersion,
+    /// Returns only with an error: the permanent failure of the writer.
+    WaitForFailure,
+    /// Publishes the writer's pending names, and releases its lease.
+    CloseWriter,
+}
+
+/// How current the daemon's snapshots are.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Freshness {
+    /// Distinguishes the volume from an earlier or later one under the same URL.
+    pub volume_id: u64,
+    /// The latest version.
+    pub version: u64,
+    /// Whether the store answers requests.
+    pub is_reachable: bool,
+    /// Each retained version includes every sync that completed more than this long ago.
+    pub staleness: Vec<(u64, Duration)>,
+    /// How long the daemon may still hand out snapshots without renewing its lease.
+    pub lease_remaining: Option<Duration>,
+    /// The time from the arrival of the request to the measurement of the other fields.
+    pub elapsed: Duration,
+}
+
+/// One state of a file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileInfo {
+    /// The file name.
+    pub name: String,
+    /// Stays the same across renames.
+    pub id: u64,
+    /// The size in bytes.
+    pub size: u64,
+}
+
+/// A retained snapshot.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    /// Names the snapshot in later requests of the session.
+    pub handle: u64,
+    /// See [`Freshness::volume_id`].
+    pub volume_id: u64,
+    /// The version of the sync that the snapshot shows.
+    pub version: u64,
+    /// The writer that made that sync.
+    pub writer_id: u64,
+    /// The files.
+    pub files: Vec<FileInfo>,
+}
+
+/// Returns the bytes of a frame that precede its payload.
+pub fn encode_frame(message: &impl Serialize, payload_length: usize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; FRAME_PREFIX_BYTES])
+        .expect("every message has a postcard encoding");
+    let message_length = (frame.len() - FRAME_PREFIX_BYTES) as u64;
+    let prefix = message_length | (payload_length as u64) << 32;
+    frame[..FRAME_PREFIX_BYTES].copy_from_slice(&prefix.to_le_bytes());
+    frame
+}
+
+/// Returns the lengths of a frame's message and payload.
+pub fn decode_frame_prefix(prefix: [u8; FRAME_PREFIX_BYTES]) -> Result<(usize, usize)> {
+    let prefix = u64::from_le_bytes(prefix);
+    let (message_length, payload_length) = (prefix as u32 as usize, (prefix >> 32) as usize);
+    if message_length > MAX_MESSAGE_BYTES || payload_length > MAX_PAYLOAD_BYTES {
+        let message = format!(
+            "a frame has a message of {message_length} bytes and a payload of {payload_length}; \
+             the limits are {MAX_MESSAGE_BYTES} and {MAX_PAYLOAD_BYTES}"
+        );
+        return Err(Error::new(ErrorKind::InvalidArgument, message));
+    }
+    Ok((message_length, payload_length))
+}
+
+/// Decodes the message of a frame.
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        Error::new(ErrorKind::InvalidArgument, format!("a frame has a malformed message: {error}"))
+    })
+}

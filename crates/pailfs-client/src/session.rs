@@ -1,0 +1,170 @@
+//! A session with a daemon: a pool of connections, and the lifetime of the client's handles.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use crate::connection::Connection;
+use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
+use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
+
+/// Each thread that waits has a connection. This many stay open for later calls.
+const MAX_IDLE_CONNECTIONS: usize = 64;
+
+/// A client's connections to one daemon process. Safe to use from several threads.
+pub struct Session {
+    address: DaemonAddress,
+    id: u64,
+    process_id: u32,
+    /// Owns the session, and carries a pending [`Request::WaitForFailure`].
+    control: Connection,
+    failure_reception: Mutex<()>,
+    idle_connections: Mutex<Vec<Connection>>,
+    /// Once set, every call fails with it.
+    failure: OnceLock<Error>,
+    check_interrupt: InterruptCheck,
+}
+
+/// Returns the JSON status of the daemon on the abstract socket `name`.
+pub fn request_status(name: &str, timeout: Duration) -> Result<String> {
+    let check_wait = |blocked_for| {
+        let message = format!("the daemon did not answer within {timeout:?}");
+        if blocked_for > timeout {
+            Err(Error::new(ErrorKind::DaemonFailed, message))
+        } else {
+            Ok(())
+        }
+    };
+    connect_to_daemon(name)?.call(&Request::GetStatus, &check_wait)
+}
+
+fn connect_to_daemon(name: &str) -> Result<Connection> {
+    Connection::connect(name).map_err(|error| {
+        // Any other error, such as EMFILE, says nothing about the daemon.
+        let is_gone = error.kind() == std::io::ErrorKind::ConnectionRefused;
+        let kind = if is_gone { ErrorKind::Disconnected } else { ErrorKind::DaemonFailed };
+        Error::new(kind, format!("cannot connect to the daemon's socket @{name}: {error}"))
+    })
+}
+
+fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
+    Request::Hello { protocol_version: PROTOCOL_VERSION, token: address.token.clone(), session_id }
+}
+
+impl Session {
+    /// Starts a session with the daemon at `address`.
+    pub fn connect(address: &DaemonAddress, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
+        let control = connect_to_daemon(&address.name)?;
+        let id = control.call(&create_hello(address, None), &check_interrupt)?;
+        control.send_request(&Request::WaitForFailure, &[], &check_interrupt)?;
+        Ok(Arc::new(Self {
+            address: address.clone(),
+            id,
+            process_id: std::process::id(),
+            control,
+            failure_reception: Mutex::default(),
+            idle_connections: Mutex::default(),
+            failure: OnceLock::new(),
+            check_interrupt,
+        }))
+    }
+
+    /// Whether this process inherited the session through a fork, and so must not use it.
+    pub fn is_inherited(&self) -> bool {
+        self.process_id != std::process::id()
+    }
+
+    /// Returns the session's permanent failure, if the daemon has reported one or has exited.
+    pub fn check_failure(&self) -> Result<()> {
+        if self.is_inherited() {
+            return Err(Error::describe_fork());
+        }
+        if self.failure.get().is_none() && self.control.is_readable() {
+            let _guard = self.failure_reception.lock();
+            if self.failure.get().is_none() {
+                let reply = self.control.receive_reply::<()>(&mut [], &|_| Ok(()));
+                reply.flatten().map_err(|error| self.fail(error))?;
+            }
+        }
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Ends the session, unless it has ended. Returns its first failure, which all later calls
+    /// return too.
+    pub fn fail(&self, error: Error) -> Error {
+        let failure = self.failure.get_or_init(|| error).clone();
+        if !self.is_inherited() {
+            self.control.shut_down();
+        }
+        failure
+    }
+
+    /// Ends the session and its blocked calls.
+    pub fn close(&self) {
+        self.fail(Error::describe_detach());
+    }
+
+    /// Sends a request that has no payload in either direction, and returns its reply.
+    pub fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        self.exchange_payloads(request, &[], &mut [])
+    }
+
+    /// Fills `buffer` from `offset` of the file that `handle` and `file_id` name.
+    pub(crate) fn read_at(
+        &self,
+        handle: u64,
+        file_id: u64,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<()> {
+        let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
+        offsets.zip(buffer.chunks_mut(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, output)| {
+            let request = Request::Read { handle, file_id, offset, length: output.len() as u32 };
+            self.exchange_payloads(&request, &[], output)
+        })
+    }
+
+    pub(crate) fn exchange_payloads<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        payload: &[u8],
+        output: &mut [u8],
+    ) -> Result<T> {
+        self.check_failure()?;
+        let check_wait = |blocked_for| {
+            self.check_failure()?;
+            (self.check_interrupt)(blocked_for)
+        };
+        let mut exchange = || {
+            let idle_connection = self.idle_connections.lock().pop();
+            let connection = idle_connection.map_or_else(|| self.join_session(&check_wait), Ok)?;
+            connection.send_request(request, payload, &check_wait)?;
+            let reply = connection.receive_reply(output, &check_wait)?;
+            let mut idle_connections = self.idle_connections.lock();
+            if idle_connections.len() < MAX_IDLE_CONNECTIONS {
+                idle_connections.push(connection);
+            }
+            reply
+        };
+        exchange().map_err(|error| match error.kind {
+            ErrorKind::Disconnected => {
+                self.check_failure().err().unwrap_or_else(|| self.fail(error))
+            }
+            _ => error,
+        })
+    }
+
+    fn join_session(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<Connection> {
+        let connection = connect_to_daemon(&self.address.name)?;
+        connection.call::<u64>(&create_hello(&self.address, Some(self.id)), check_wait)?;
+        Ok(connection)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

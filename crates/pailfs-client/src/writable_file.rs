@@ -1,0 +1,128 @@
+//! A writer's open file.
+//!
+//! Any failed change ends the session, because its outcome is unknown: no later sync may publish
+//! a part of it, or a commit that builds on it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::protocol::{MAX_PAYLOAD_BYTES, Request};
+use crate::{Error, ErrorKind, Result, Session};
+
+/// DuckDB appends to its WAL 4 KiB at a time. Appends are sent once they reach this size.
+const APPEND_BUFFER_BYTES: usize = 1 << 20;
+
+/// An open file of the volume's writer. A file has at most one handle that writes to it.
+pub struct WritableFile {
+    session: Arc<Session>,
+    handle: u64,
+    end: Mutex<FileEnd>,
+}
+
+struct FileEnd {
+    /// The size that the daemon knows.
+    sent_size: u64,
+    unsent_bytes: Vec<u8>,
+}
+
+impl Session {
+    /// Opens the writer's file `name`. Returns `None` if it does not exist and `may_create` is false.
+    pub fn open_file(
+        self: &Arc<Self>,
+        name: &str,
+        may_create: bool,
+    ) -> Result<Option<WritableFile>> {
+        let reply: Option<(u64, u64)> =
+            self.call(&Request::OpenFile { name: name.to_owned(), may_create })?;
+        Ok(reply.map(|(handle, sent_size)| WritableFile {
+            session: self.clone(),
+            handle,
+            end: Mutex::new(FileEnd { sent_size, unsent_bytes: Vec::new() }),
+        }))
+    }
+}
+
+impl WritableFile {
+    /// Returns the size, including all writes.
+    pub fn get_size(&self) -> u64 {
+        let end = self.end.lock();
+        end.sent_size + end.unsent_bytes.len() as u64
+    }
+
+    /// Fills `buffer` from `offset`.
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.send_appends(&mut self.end.lock())?;
+        self.session.read_at(self.handle, 0, offset, buffer)
+    }
+
+    /// Writes `data` at `offset`. Calls on several threads run concurrently.
+    pub fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.send_appends(&mut self.end.lock())?;
+        self.send_write(offset, data)?;
+        let mut end = self.end.lock();
+        end.sent_size = end.sent_size.max(offset + data.len() as u64);
+        Ok(())
+    }
+
+    /// Writes `data` at the end of the file.
+    pub fn append(&self, data: &[u8]) -> Result<()> {
+        let mut end = self.end.lock();
+        end.unsent_bytes.extend_from_slice(data);
+        if end.unsent_bytes.len() >= APPEND_BUFFER_BYTES {
+            self.send_appends(&mut end)?;
+        }
+        Ok(())
+    }
+
+    /// Truncates the file, or extends it with zeros.
+    pub fn set_size(&self, size: u64) -> Result<()> {
+        let mut end = self.end.lock();
+        self.send_appends(&mut end)?;
+        self.send_change(&Request::SetSize { handle: self.handle, size }, &[])?;
+        end.sent_size = size;
+        Ok(())
+    }
+
+    /// Returns once the writes so far are durable in the bucket.
+    pub fn sync(&self) -> Result<()> {
+        self.send_appends(&mut self.end.lock())?;
+        self.send_change(&Request::Sync { handle: self.handle }, &[])
+    }
+
+    fn send_appends(&self, end: &mut FileEnd) -> Result<()> {
+        let unsent_bytes = std::mem::take(&mut end.unsent_bytes);
+        self.send_write(end.sent_size, &unsent_bytes)?;
+        end.sent_size += unsent_bytes.len() as u64;
+        Ok(())
+    }
+
+    fn send_write(&self, offset: u64, data: &[u8]) -> Result<()> {
+        let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
+        offsets.zip(data.chunks(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, payload)| {
+            self.send_change(&Request::Write { handle: self.handle, offset }, payload)
+        })
+    }
+
+    fn send_change(&self, request: &Request, payload: &[u8]) -> Result<()> {
+        self.session.exchange_payloads(request, payload, &mut []).map_err(|error| {
+            let message = "a write was interrupted, so the outcome of its commit is unknown, and \
+                           the writer must be opened again";
+            let is_interrupted = error.kind == ErrorKind::Interrupted;
+            self.session.fail(if is_interrupted {
+                Error::new(ErrorKind::Storage, message)
+            } else {
+                error
+            })
+        })
+    }
+}
+
+impl Drop for WritableFile {
+    fn drop(&mut self) {
+        // Only a sync promises anything, and after an error no further sync succeeds.
+        if !self.session.is_inherited() && self.send_appends(&mut self.end.lock()).is_ok() {
+            self.send_change(&Request::Close { handle: self.handle }, &[]).unwrap_or(());
+        }
+    }
+}

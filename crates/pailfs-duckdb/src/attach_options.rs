@@ -1,0 +1,250 @@
+//! The path and the options of `ATTACH 'pailfs:URL?name=value&...'`.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, Result};
+use percent_encoding::percent_decode_str;
+
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// One replica serves requests while another advances.
+const MIN_REPLICAS: usize = 2;
+
+/// A validated request to attach a volume.
+#[derive(Debug, Clone)]
+pub struct AttachOptions {
+    /// Finds or starts the daemon.
+    pub command: DaemonCommand,
+    /// The file name. The default is the volume's only database.
+    pub database: Option<String>,
+    /// A transaction fails instead of reading older data.
+    pub max_staleness: Duration,
+    /// A reader stops advancing after this long without a transaction.
+    pub idle_timeout: Duration,
+    /// Overrides the limit that follows from `memory_limit`.
+    pub max_replicas: Option<usize>,
+    /// Whether to name the database after its file, and make it every connection's default.
+    pub is_main_database: bool,
+    /// Whether SIGINT ends a call that blocks the main thread.
+    pub is_interrupted_by_sigint: bool,
+}
+
+fn report_invalid<T>(message: String) -> Result<T> {
+    Err(Error::new(ErrorKind::InvalidArgument, message))
+}
+
+fn parse_boolean(name: &str, value: &str) -> Result<bool> {
+    match value.trim().to_lowercase().as_str() {
+        "true" | "yes" | "on" | "1" => Ok(true),
+        "false" | "no" | "off" | "0" => Ok(false),
+        _ => report_invalid(format!("{name} must be true or false, not '{value}'")),
+    }
+}
+
+/// Parses a number of seconds, or a duration such as `90s`.
+fn parse_duration(name: &str, value: &str) -> Result<Duration> {
+    let duration = match value.trim().parse::<f64>() {
+        Ok(seconds) if seconds >= 0.0 => {
+            Duration::try_from_secs_f64(seconds).ok().or(Some(Duration::MAX))
+        }
+        _ => humantime::parse_duration(value.trim()).ok(),
+    };
+    let message = format!("{name} must be at least 0 seconds, such as 2.5 or 90s, not '{value}'");
+    duration.map_or_else(|| report_invalid(message), Ok)
+}
+
+fn parse_query(query: &str) -> Result<Vec<(String, String)>> {
+    let parse_parameter = |parameter: &str| {
+        // A name without a value is a flag.
+        let (name, value) = parameter.split_once('=').unwrap_or((parameter, "true"));
+        match percent_decode_str(value).decode_utf8() {
+            Ok(value) => Ok((name.trim().to_lowercase(), value.into_owned())),
+            Err(error) => report_invalid(format!("the value of {name} is not UTF-8: {error}")),
+        }
+    };
+    query.split('&').filter(|parameter| !parameter.is_empty()).map(parse_parameter).collect()
+}
+
+/// Returns `url` in the spelling that lets readers share a daemon. The daemon validates it.
+fn normalize_url(url: &str) -> Result<String> {
+    let (scheme, location) = url.trim().split_once("://").unwrap_or_default();
+    // A URL with credentials must not reach the daemon's command line, which all users can read.
+    if scheme.is_empty() || location.split('/').next().is_some_and(|host| host.contains([':', '@']))
+    {
+        let message =
+            "the volume URL must have the form s3://bucket/prefix, with no credentials or port";
+        return Err(Error::new(ErrorKind::DaemonFailed, message));
+    }
+    Ok(format!("{}://{}", scheme.to_lowercase(), location.trim_end_matches('/')))
+}
+
+impl AttachOptions {
+    /// The names of the query parameters, which are also accepted as options of `ATTACH`.
+    pub const NAMES: [&str; 12] = [
+        "writer",
+        "database",
+        "snapshot",
+        "cache_directory",
+        "max_staleness",
+        "idle_timeout",
+        "max_replicas",
+        "mount_options",
+        "url",
+        "environment",
+        "main_database",
+        "interrupt_on_sigint",
+    ];
+
+    /// Parses `path`, which follows `pailfs:`, and the `options` of the statement. A list has one
+    /// pair for each element. The daemon's binary is looked for beside `extension_path`.
+    pub fn parse(
+        path: &str,
+        options: Vec<(String, String)>,
+        extension_path: &Path,
+    ) -> Result<Self> {
+        let (url, query) = path.split_once('?').unwrap_or((path, ""));
+        let mut parsed = Self {
+            command: DaemonCommand {
+                binary: extension_path.with_file_name("pailfs"),
+                url: url.to_owned(),
+                role: DaemonRole::Reader,
+                arguments: Vec::new(),
+                environment: BTreeMap::new(),
+            },
+            database: None,
+            max_staleness: Duration::MAX,
+            idle_timeout: DEFAULT_IDLE_TIMEOUT,
+            max_replicas: None,
+            is_main_database: false,
+            is_interrupted_by_sigint: false,
+        };
+        let mut cache_directory = None;
+        for (name, value) in parse_query(query)?.into_iter().chain(options) {
+            match name.as_str() {
+                "cache_directory" => cache_directory = Some(PathBuf::from(value)),
+                _ => parsed.set_option(&name, value)?,
+            }
+        }
+        parsed.complete_command(cache_directory)?;
+        Ok(parsed)
+    }
+
+    fn set_option(&mut self, name: &str, value: String) -> Result<()> {
+        match name {
+            "writer" if parse_boolean(name, &value)? => self.set_role(DaemonRole::Writer)?,
+            "writer" => {}
+            "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
+            "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
+                report_invalid(format!("database must be a file name, not '{value}'"))?;
+            }
+            "database" => self.database = Some(value),
+            "max_staleness" => self.max_staleness = parse_duration(name, &value)?,
+            "idle_timeout" => self.idle_timeout = parse_duration(name, &value)?,
+            "max_replicas" => match value.trim().parse() {
+                Ok(count @ MIN_REPLICAS..) => self.max_replicas = Some(count),
+                _ => report_invalid(format!(
+                    "{name} must be at least {MIN_REPLICAS}, not '{value}'"
+                ))?,
+            },
+            "mount_options" if value == "--writer" || value.starts_with("--snapshot") => {
+                report_invalid(format!(
+                    "{name} must not contain {value}: it is an option of its own"
+                ))?;
+            }
+            "mount_options" => self.command.arguments.push(value.into()),
+            "url" => self.command.url = value,
+            "environment" => {
+                let (variable, content) = value.split_once('=').unwrap_or((&value, ""));
+                self.command.environment.insert(variable.into(), content.into());
+            }
+            "main_database" => self.is_main_database = parse_boolean(name, &value)?,
+            "interrupt_on_sigint" => self.is_interrupted_by_sigint = parse_boolean(name, &value)?,
+            _ => report_invalid(format!(
+                "unknown option '{name}'; the options are {}",
+                Self::NAMES.join(", ")
+            ))?,
+        }
+        Ok(())
+    }
+
+    fn set_role(&mut self, role: DaemonRole) -> Result<()> {
+        if self.command.role != DaemonRole::Reader && self.command.role != role {
+            return report_invalid("give either writer=true or one snapshot, not both".into());
+        }
+        self.command.role = role;
+        Ok(())
+    }
+
+    /// Fixes everything that depends on this process now, so that a restarted daemon is the same.
+    fn complete_command(&mut self, cache_directory: Option<PathBuf>) -> Result<()> {
+        let command = &mut self.command;
+        command.url = normalize_url(&command.url)?;
+        if command.environment.is_empty() {
+            command.environment = std::env::vars_os().collect();
+        }
+        let get_path = |name: &str| {
+            let value = command.environment.get(&OsString::from(name));
+            value.filter(|value| !value.is_empty()).map(PathBuf::from)
+        };
+        let beside_extension = Some(command.binary.clone()).filter(|binary| binary.is_file());
+        command.binary = get_path("PAILFS_BINARY").or(beside_extension).unwrap_or("pailfs".into());
+        let user_cache =
+            get_path("XDG_CACHE_HOME").or(get_path("HOME").map(|home| home.join(".cache")));
+        if let Some(mut directory) = cache_directory.or(user_cache.map(|path| path.join("pailfs")))
+        {
+            // The daemon expands a leading `~`.
+            if !directory.starts_with("~") {
+                directory = std::path::absolute(&directory).or_else(|error| {
+                    report_invalid(format!("cache_directory {directory:?}: {error}"))
+                })?;
+            }
+            let directory: PathBuf = directory.components().collect();
+            command.arguments.splice(..0, ["--cache-dir".into(), directory.into()]);
+        }
+        Ok(())
+    }
+
+    /// Whether the attachment is the volume's writer.
+    pub fn is_writer(&self) -> bool {
+        self.command.role == DaemonRole::Writer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(path: &str) -> Result<AttachOptions> {
+        AttachOptions::parse(path, Vec::new(), Path::new("/absent/pailfs.duckdb_extension"))
+    }
+
+    #[test]
+    fn parses_query_parameters_as_users_type_them() {
+        let options =
+            parse(" S3://b/v/?Writer=True&cache_directory=/a%26b+c/&max_staleness=2s").unwrap();
+        assert!(options.is_writer());
+        assert_eq!(options.command.url, "s3://b/v");
+        assert_eq!(options.command.arguments, ["--cache-dir", "/a&b+c"]);
+        assert_eq!(options.max_staleness, Duration::from_secs(2));
+        assert!(!parse("s3://b/v").unwrap().is_writer());
+    }
+
+    #[test]
+    fn names_the_invalid_parameter() {
+        for (query, expected) in [
+            ("write=true", "unknown option 'write'"),
+            ("writer=maybe", "writer must be true or false"),
+            ("writer=true&snapshot=s", "not both"),
+            ("max_staleness=-1", "max_staleness must be at least 0"),
+            ("max_staleness=nan", "max_staleness must be at least 0"),
+            ("database=a/b", "database must be a file name"),
+            ("mount_options=--writer", "must not contain --writer"),
+        ] {
+            let message = parse(&format!("s3://b/v?{query}")).unwrap_err().message;
+            assert!(message.contains(expected), "{message}");
+        }
+        assert!(!parse("s3://key:secret@b/v").unwrap_err().message.contains("secret"));
+    }
+}

@@ -1,0 +1,98 @@
+//! The names of DuckDB's files, and the choice of a volume's database.
+
+use pailfs_client::{Error, ErrorKind, Result};
+
+use crate::database_file::{HEADER_BYTES, is_database_header};
+use crate::wal::FileSource;
+
+/// The write-ahead log.
+pub const WAL_SUFFIX: &str = ".wal";
+/// Receives the commits that overlap a checkpoint.
+pub const CHECKPOINT_WAL_SUFFIX: &str = ".wal.checkpoint";
+/// A recovery writes a new WAL here, and then renames it.
+pub const RECOVERY_WAL_SUFFIX: &str = ".wal.recovery";
+/// What DuckDB appends to the name of a database to name its write-ahead logs.
+pub const WAL_SUFFIXES: [&str; 3] = [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX];
+/// What DuckDB appends to the name of a database to name its spill directory.
+pub const SPILL_SUFFIX: &str = ".tmp";
+/// The database that a writer creates in an empty volume.
+const DEFAULT_DATABASE: &str = "pailfs.duckdb";
+
+/// Whether `name` is one of DuckDB's write-ahead logs.
+pub fn is_wal_name(name: &str) -> bool {
+    WAL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+}
+
+/// Whether `name` is a write-ahead log of the database `database_name`.
+pub fn is_wal_of(name: &str, database_name: &str) -> bool {
+    name.strip_prefix(database_name).is_some_and(|suffix| WAL_SUFFIXES.contains(&suffix))
+}
+
+fn list_databases(files: &dyn FileSource) -> Result<Vec<&str>> {
+    let mut names = Vec::new();
+    for file in files.list_files() {
+        if !is_wal_name(&file.name) && file.size >= HEADER_BYTES.into() {
+            let mut header = [0; 16];
+            files.read_at(file, 0, &mut header)?;
+            names.extend(is_database_header(&header).then_some(file.name.as_str()));
+        }
+    }
+    Ok(names)
+}
+
+fn report_not_found<T>(message: String) -> Result<T> {
+    Err(Error::new(ErrorKind::DatabaseNotFound, message))
+}
+
+/// Returns the database that a reader opens: `requested`, or else the only one.
+pub(crate) fn choose_existing_database(
+    url: &str,
+    files: &dyn FileSource,
+    requested: Option<&str>,
+) -> Result<String> {
+    if let Some(name) = requested {
+        if files.find_file(name).is_some() {
+            return Ok(name.to_owned());
+        }
+        let names: Vec<&str> = files.list_files().iter().map(|file| &*file.name).collect();
+        let names = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
+        return report_not_found(format!("{url} has no database '{name}' (files: {names})"));
+    }
+    match list_databases(files)?[..] {
+        [name] => Ok(name.to_owned()),
+        [] => report_not_found(format!("{url} has no database yet: a writer must create one")),
+        ref names => report_not_found(format!(
+            "{url} has several databases ({}): pass one as `database`",
+            names.join(", ")
+        )),
+    }
+}
+
+/// Returns the database that a writer opens or creates. A new name that differs from an existing
+/// one only in its case, surrounding spaces or extension is a mistake.
+pub(crate) fn choose_writable_database(
+    url: &str,
+    files: &dyn FileSource,
+    requested: Option<&str>,
+) -> Result<String> {
+    let existing_names = list_databases(files)?;
+    let Some(name) = requested.filter(|name| files.find_file(name).is_none()) else {
+        return if requested.is_none() && existing_names.is_empty() {
+            Ok(DEFAULT_DATABASE.to_owned())
+        } else {
+            choose_existing_database(url, files, requested)
+        };
+    };
+    match existing_names.iter().find(|other| normalize_name(other) == normalize_name(name)) {
+        Some(other) => report_not_found(format!(
+            "{url} has no database '{name}', but it has '{other}': pass that name as `database`"
+        )),
+        None => Ok(name.to_owned()),
+    }
+}
+
+fn normalize_name(name: &str) -> String {
+    let name = name.trim().to_lowercase();
+    let stem = [".duckdb", ".ddb", ".db"].iter().find_map(|extension| name.strip_suffix(extension));
+    stem.unwrap_or(&name).to_owned()
+}

@@ -1,0 +1,91 @@
+//! The files of one attached database, as DuckDB's file system sees them.
+
+use std::sync::Arc;
+
+use pailfs_client::{Error, ErrorKind, Result};
+
+/// DuckDB replays a WAL in reads of 4 KiB, each of which would cost a round trip to the daemon.
+const READ_BUFFER_BYTES: u64 = 1 << 20;
+
+fn report_read_only<T>() -> Result<T> {
+    Err(Error::new(ErrorKind::InvalidArgument, "a reader's files cannot be changed"))
+}
+
+/// A database file and its WALs. Each is named by the suffix that follows the database's name.
+pub trait DatabaseFiles: Send + Sync {
+    /// Returns `None` if the file does not exist and `may_create` is false.
+    fn open_file(self: Arc<Self>, suffix: &str, may_create: bool) -> Result<Option<Box<dyn File>>>;
+
+    /// Returns whether the file existed.
+    fn remove_file(&self, _suffix: &str) -> Result<bool> {
+        report_read_only()
+    }
+
+    /// Replaces the file `_new_suffix`, if it exists.
+    fn rename_file(&self, _suffix: &str, _new_suffix: &str) -> Result<()> {
+        report_read_only()
+    }
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Returns the size in bytes.
+    fn get_size(&self) -> Result<u64>;
+
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
+
+    /// Writes all of `_data`.
+    fn write_at(&self, _offset: u64, _data: &[u8]) -> Result<()> {
+        report_read_only()
+    }
+
+    /// Writes all of `_data` at the end of the file.
+    fn append(&self, _data: &[u8]) -> Result<()> {
+        report_read_only()
+    }
+
+    /// Truncates or extends the file.
+    fn set_size(&self, _size: u64) -> Result<()> {
+        report_read_only()
+    }
+
+    /// Returns once the writes so far are durable.
+    fn sync(&self) -> Result<()> {
+        report_read_only()
+    }
+}
+
+/// A position for buffered sequential reads of a file that does not change meanwhile.
+#[derive(Default)]
+pub struct FileCursor {
+    /// The offset of the next read.
+    pub offset: u64,
+    buffer_offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl FileCursor {
+    /// Fills `output` as far as the file's `size` allows, and returns the number of bytes.
+    pub fn read_bytes(
+        &mut self,
+        size: u64,
+        read_at: impl Fn(u64, &mut [u8]) -> Result<()>,
+        output: &mut [u8],
+    ) -> Result<usize> {
+        let length = size.saturating_sub(self.offset).min(output.len() as u64);
+        let buffer_end = self.buffer_offset + self.buffer.len() as u64;
+        if length > 0 {
+            if self.offset < self.buffer_offset || self.offset + length > buffer_end {
+                let mut buffer = std::mem::take(&mut self.buffer);
+                buffer.resize((size - self.offset).min(READ_BUFFER_BYTES).max(length) as usize, 0);
+                read_at(self.offset, &mut buffer)?;
+                (self.buffer_offset, self.buffer) = (self.offset, buffer);
+            }
+            let available = &self.buffer[(self.offset - self.buffer_offset) as usize..];
+            output[..length as usize].copy_from_slice(&available[..length as usize]);
+        }
+        self.offset += length;
+        Ok(length as usize)
+    }
+}

@@ -1,0 +1,14 @@
+//! What pailfs knows about DuckDB: its files, its write-ahead log (WAL), and the policies of the
+//! extension. This crate links no DuckDB code.
+
+mod attach_options;
+pub mod database_file;
+pub mod database_size;
+pub mod file_names;
+mod files;
+pub mod reader;
+pub mod wal;
+pub mod writer;
+
+pub use attach_options::AttachOptions;
+pub use files::{DatabaseFiles, File, FileCursor};

@@ -1,0 +1,333 @@
+//! The requests of a reader's transactions and connections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_client::protocol::Request;
+use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, read_clock};
+use parking_lot::{Condvar, Mutex, MutexGuard, ReentrantMutex};
+use serde::Serialize;
+
+use super::ReplicaHost;
+use super::freshness::{FRESHNESS_BOUND, FreshnessLog, Requirements};
+use super::replica_set::{HeldVersion, Replica, ReplicaSet};
+use super::source::Source;
+use super::worker::Worker;
+use crate::AttachOptions;
+use crate::file_names::choose_existing_database;
+
+/// How often a waiting request checks for its cancellation.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a request that waits for a replica asks the daemon whether an outage has begun.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A waiting request fails after this many failed advances, since one can be a daemon's restart.
+const MAX_FAILURE_COUNT: u64 = 2;
+/// DuckDB's binder recurses, so the background thread gets the stack of a main thread.
+const STACK_BYTES: usize = 8 << 20;
+
+/// Follows the versions of one database.
+pub struct Follower {
+    pub(super) options: AttachOptions,
+    pub(super) database: String,
+    pub(super) source: Arc<Source>,
+    pub(super) state: Mutex<State>,
+    pub(super) state_changed: Condvar,
+    /// Held by the background thread while it runs DuckDB's code.
+    pub(super) host_lock: ReentrantMutex<()>,
+    process_id: u32,
+    check_interrupt: InterruptCheck,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub replicas: ReplicaSet,
+    pub freshness: FreshnessLog,
+    pub status: ReaderStatus,
+    pub last_request_at: Duration,
+    pub waiter_count: usize,
+    /// The error of the last round of the background thread.
+    pub last_error: Option<Error>,
+    pub is_stopped: bool,
+}
+
+/// What a reader has done since it was attached.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct ReaderStatus {
+    /// The newest version that has been current.
+    pub version: u64,
+    /// The replicas that transactions can reach.
+    pub replica_count: usize,
+    /// Opens of a replica.
+    pub open_count: u64,
+    /// Replays of new commits on an open replica.
+    pub replay_count: u64,
+    /// Failed rounds of the background thread.
+    pub failure_count: u64,
+    /// The error of the last round, if it failed.
+    pub error: Option<String>,
+}
+
+/// Keeps a replica from changing, for one transaction.
+pub struct Pin {
+    follower: Arc<Follower>,
+    /// The replica.
+    pub replica_id: u64,
+    /// Its version.
+    pub version: u64,
+}
+
+/// Retains a version for the transactions of one connection.
+pub struct Hold {
+    follower: Arc<Follower>,
+    /// The version.
+    pub version: u64,
+}
+
+impl Follower {
+    /// Connects to the daemon, and chooses the database. Opens no replica yet.
+    pub fn connect(options: AttachOptions, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
+        let arrived_at = read_clock();
+        let source = Source::connect(options.command.clone(), check_interrupt)?;
+        // A daemon that has just started has polled already.
+        let max_staleness = read_clock() - arrived_at;
+        let report = source.request_freshness(&Request::Poll { min_version: 0, max_staleness })?;
+        let (url, requested) = (&options.command.url, options.database.as_deref());
+        let database = choose_existing_database(url, &*source.open_snapshot()?, requested)?;
+        let mut state = State { last_request_at: read_clock(), ..State::default() };
+        state.freshness.record_report(&report);
+        Ok(Arc::new(Self {
+            options,
+            database,
+            source: Arc::new(source),
+            state: Mutex::new(state),
+            state_changed: Condvar::new(),
+            host_lock: ReentrantMutex::new(()),
+            process_id: std::process::id(),
+            check_interrupt,
+        }))
+    }
+
+    /// Starts the background thread, and waits for the first replica.
+    pub fn start(self: &Arc<Self>, host: Box<dyn ReplicaHost>) -> Result<()> {
+        let worker = Worker::new(self.clone(), host);
+        let thread =
+            std::thread::Builder::new().name("pailfs-reader".into()).stack_size(STACK_BYTES);
+        thread.spawn(move || worker.run()).map_err(|error| {
+            Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
+        })?;
+        self.pin_newest(self.get_requirements()).map(drop)
+    }
+
+    /// Ends the background thread, and returns once it has left DuckDB's code.
+    pub fn stop(&self) {
+        if !self.is_inherited() {
+            self.state.lock().is_stopped = true;
+            self.state_changed.notify_all();
+            self.source.close();
+            drop(self.host_lock.lock());
+        }
+    }
+
+    /// Whether this process is a forked child, in which another thread can have left any lock held.
+    pub fn is_inherited(&self) -> bool {
+        self.process_id != std::process::id()
+    }
+
+    /// Returns the file name of the database.
+    pub fn get_database(&self) -> &str {
+        &self.database
+    }
+
+    /// Returns the requirements of a request that states none.
+    pub fn get_requirements(&self) -> Requirements {
+        Requirements { min_version: 0, max_staleness: self.options.max_staleness }
+    }
+
+    /// Returns the counters, and the daemon's status as JSON.
+    pub fn get_status(&self) -> Result<(ReaderStatus, String)> {
+        let state = self.lock_state()?;
+        let replica_count = state.replicas.count_replicas();
+        let error = state.last_error.as_ref().map(Error::to_string);
+        let status = ReaderStatus { replica_count, error, ..state.status.clone() };
+        drop(state);
+        Ok((status, self.source.get_session().call(&Request::GetStatus)?))
+    }
+
+    /// `version` includes every commit that completed more than this long ago.
+    pub fn get_staleness(&self, version: u64) -> Result<Duration> {
+        let staleness = self.lock_state()?.freshness.get_staleness(version, read_clock());
+        Ok(if self.source.is_named_snapshot() { Duration::ZERO } else { staleness })
+    }
+
+    /// Returns why the reader does not keep up with the writer, if it does not.
+    pub fn find_warning(&self) -> Result<Option<String>> {
+        let (state, now) = (self.lock_state()?, read_clock());
+        let (url, version) = (&self.options.command.url, state.status.version);
+        let staleness = state.freshness.get_staleness(version, now);
+        Ok(match &state.last_error {
+            Some(error) => Some(format!("advancing the reader of {url} failed: {error}")),
+            None if staleness > FRESHNESS_BOUND && state.freshness.is_outage(now) => Some(format!(
+                "the reader of {url} is {:.0} s behind at version {version}: the bucket is \
+                 unreachable, or refuses its requests",
+                staleness.as_secs_f64()
+            )),
+            None => None,
+        })
+    }
+
+    fn lock_state(&self) -> Result<MutexGuard<'_, State>> {
+        if self.is_inherited() {
+            return Err(Error::describe_fork());
+        }
+        Ok(self.state.lock())
+    }
+
+    /// Pins the current replica, after waiting for one that meets `requirements`.
+    pub fn pin_newest(self: &Arc<Self>, requirements: Requirements) -> Result<Pin> {
+        let (arrived_at, mut state) = (read_clock(), self.lock_state()?);
+        // After an idle period, the daemon may be polling at a tenth of its rate.
+        let mut must_poll = state.replicas.current.is_none() && state.status.version > 0;
+        state.last_request_at = arrived_at;
+        let (failure_count, mut next_poll_at) = (state.status.failure_count, arrived_at);
+        let mut polled_version = 0;
+        loop {
+            let State { replicas, freshness, .. } = &mut *state;
+            if let Some(current) = replicas.current.as_mut().filter(|_| !must_poll)
+                && (current.version >= polled_version || freshness.is_outage(arrived_at))
+                && freshness.accepts_version(current.version, requirements, arrived_at)?
+            {
+                return Ok(self.pin_replica(current));
+            }
+            self.check_wait(&state, arrived_at, failure_count)?;
+            if read_clock() >= next_poll_at {
+                let bound = if must_poll { Duration::ZERO } else { FRESHNESS_BOUND };
+                let max_staleness = requirements.max_staleness.min(bound);
+                self.poll_daemon(
+                    &mut state,
+                    Requirements { max_staleness, ..requirements },
+                    arrived_at,
+                )?;
+                if std::mem::take(&mut must_poll) {
+                    polled_version = state.freshness.latest_version;
+                }
+                next_poll_at = read_clock() + POLL_INTERVAL;
+            } else {
+                self.wait_for_worker(&mut state);
+            }
+        }
+    }
+
+    /// Makes the daemon confirm a version that meets `requirements` as of `arrived_at`.
+    fn poll_daemon(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        requirements: Requirements,
+        arrived_at: Duration,
+    ) -> Result<()> {
+        let Requirements { min_version, max_staleness } = requirements;
+        // The background thread stays active, and advances while the poll is in flight.
+        state.waiter_count += 1;
+        self.state_changed.notify_all();
+        let max_staleness = max_staleness.saturating_add(read_clock() - arrived_at);
+        let request = Request::Poll { min_version, max_staleness };
+        let report = MutexGuard::unlocked(state, || self.source.request_freshness(&request));
+        state.waiter_count -= 1;
+        state.last_request_at = read_clock();
+        state.freshness.record_report(&report?);
+        state.freshness.check_min_version(min_version, arrived_at)
+    }
+
+    fn wait_for_worker(&self, state: &mut MutexGuard<'_, State>) {
+        state.waiter_count += 1;
+        self.state_changed.wait_for(state, CHECK_INTERVAL);
+        state.waiter_count -= 1;
+        state.last_request_at = read_clock();
+    }
+
+    /// Fails a request that is cancelled, or for which the background thread keeps failing.
+    fn check_wait(&self, state: &State, arrived_at: Duration, failure_count: u64) -> Result<()> {
+        match &state.last_error {
+            _ if state.is_stopped => {
+                Err(state.last_error.clone().unwrap_or_else(Error::describe_detach))
+            }
+            Some(error) if state.status.failure_count >= failure_count + MAX_FAILURE_COUNT => {
+                Err(error.clone())
+            }
+            _ => (self.check_interrupt)(read_clock() - arrived_at),
+        }
+    }
+
+    fn pin_replica(self: &Arc<Self>, replica: &mut Replica) -> Pin {
+        replica.pin_count += 1;
+        Pin { follower: self.clone(), replica_id: replica.id, version: replica.version }
+    }
+
+    /// Retains `version`, which must be pinned or held already.
+    pub fn hold_version(self: &Arc<Self>, version: u64) -> Result<Hold> {
+        let mut state = self.lock_state()?;
+        let replica = state
+            .replicas
+            .find_replica(|replica| replica.version == version && replica.pin_count > 0);
+        if let Some(files) = replica.map(|replica| replica.files.clone()) {
+            let create = || HeldVersion {
+                hold_count: 0,
+                snapshot: files.get_exact_snapshot(),
+                waiter_count: 0,
+            };
+            state.replicas.held_versions.entry(version).or_insert_with(create).hold_count += 1;
+        } else {
+            let held =
+                state.replicas.held_versions.get_mut(&version).filter(|held| held.hold_count > 0);
+            let message = format!("no connection holds version {version}");
+            held.ok_or(Error::new(ErrorKind::InvalidArgument, message))?.hold_count += 1;
+        }
+        Ok(Hold { follower: self.clone(), version })
+    }
+}
+
+impl Hold {
+    /// Pins a replica of the held version, after waiting for its open if it has none.
+    pub fn pin_replica(&self) -> Result<Pin> {
+        let follower = &self.follower;
+        let (arrived_at, mut state) = (read_clock(), follower.lock_state()?);
+        let failure_count = state.status.failure_count;
+        loop {
+            if let Some(replica) =
+                state.replicas.find_replica(|replica| replica.version == self.version)
+            {
+                replica.last_used_at = arrived_at;
+                return Ok(follower.pin_replica(replica));
+            }
+            follower.check_wait(&state, arrived_at, failure_count)?;
+            self.update_held_version(&mut state, |held| held.waiter_count += 1);
+            follower.wait_for_worker(&mut state);
+            self.update_held_version(&mut state, |held| held.waiter_count -= 1);
+        }
+    }
+
+    fn update_held_version(&self, state: &mut State, update: impl FnOnce(&mut HeldVersion)) {
+        state.replicas.held_versions.entry(self.version).and_modify(update);
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        // The background thread releases the snapshot, so that a paused daemon blocks no close.
+        if let Ok(mut state) = self.follower.lock_state() {
+            self.update_held_version(&mut state, |held| held.hold_count -= 1);
+            self.follower.state_changed.notify_all();
+        }
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.follower.lock_state()
+            && let Some(replica) =
+                state.replicas.find_replica(|replica| replica.id == self.replica_id)
+        {
+            replica.pin_count -= 1;
+            self.follower.state_changed.notify_all();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Decides whether a version may serve a request. All times are [`pailfs_client::read_clock`] values.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pailfs_client::{Error, ErrorKind, FreshnessReport, Result};
+
+/// The promise is 15 s. The remainder covers the time before a request reads the clock.
+pub(super) const FRESHNESS_BOUND: Duration = Duration::from_secs(14);
+/// How long a report that the bucket is unreachable exempts requests from the bound.
+const OUTAGE_REPORT_VALIDITY: Duration = Duration::from_secs(1);
+/// The daemon reports the bucket as unreachable after two failed requests. That counts as an
+/// outage only once no poll has succeeded for this long, so sporadic errors fail no request.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+
+/// What one request demands of its snapshot, besides the promised bound.
+#[derive(Debug, Clone, Copy)]
+pub struct Requirements {
+    /// The lowest acceptable version.
+    pub min_version: u64,
+    /// The request fails instead of reading older data.
+    pub max_staleness: Duration,
+}
+
+/// What the daemon has reported.
+#[derive(Default)]
+pub(super) struct FreshnessLog {
+    /// The daemon's latest version.
+    pub latest_version: u64,
+    /// Each version includes every sync that completed before its time.
+    confirmations: BTreeMap<u64, Duration>,
+    last_report_at: Duration,
+    is_outage: bool,
+    lease_ends_at: Duration,
+}
+
+impl FreshnessLog {
+    pub fn record_report(&mut self, report: &FreshnessReport) {
+        let FreshnessReport { freshness, measured_at } = report;
+        for &(version, staleness) in &freshness.staleness {
+            let confirmed_at = self.confirmations.entry(version).or_default();
+            *confirmed_at = measured_at.saturating_sub(staleness).max(*confirmed_at);
+        }
+        // Replies to different threads can arrive in any order.
+        if *measured_at >= self.last_report_at || freshness.version > self.latest_version {
+            self.last_report_at = *measured_at;
+            self.latest_version = freshness.version;
+            self.is_outage = !freshness.is_reachable
+                && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
+            let lease_remaining = freshness.lease_remaining.unwrap_or(Duration::MAX);
+            self.lease_ends_at = measured_at.saturating_add(lease_remaining);
+        }
+    }
+
+    /// Forgets the versions before `current_version`, except those that `is_used` selects.
+    pub fn remove_old_versions(&mut self, current_version: u64, is_used: impl Fn(u64) -> bool) {
+        self.confirmations.retain(|&version, _| version >= current_version || is_used(version));
+    }
+
+    /// `version` includes every sync that completed more than this long before `time`.
+    pub fn get_staleness(&self, version: u64, time: Duration) -> Duration {
+        // A later version includes whatever an earlier one does.
+        let confirmed_at = self.confirmations.range(..=version).next_back();
+        time.saturating_sub(confirmed_at.map_or(Duration::ZERO, |(_, &time)| time))
+    }
+
+    /// Whether the bucket was unreachable shortly before `time`, or since.
+    pub fn is_outage(&self, time: Duration) -> bool {
+        self.is_outage && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
+    }
+
+    /// Returns whether `version` may serve a request that arrived at `arrived_at`. Fails if it may
+    /// not, and waiting cannot help because the bucket is unreachable.
+    pub fn accepts_version(
+        &self,
+        version: u64,
+        requirements: Requirements,
+        arrived_at: Duration,
+    ) -> Result<bool> {
+        if version < requirements.min_version || arrived_at >= self.lease_ends_at {
+            return Ok(false);
+        }
+        let staleness = self.get_staleness(version, arrived_at);
+        if !self.is_outage(arrived_at) {
+            return Ok(staleness <= requirements.max_staleness.min(FRESHNESS_BOUND));
+        }
+        if staleness > requirements.max_staleness {
+            let message = format!(
+                "the bucket is unreachable, and the staleness of version {version} is {:.1} s, \
+                 above max_staleness={}",
+                staleness.as_secs_f64(),
+                requirements.max_staleness.as_secs_f64()
+            );
+            return Err(Error::new(ErrorKind::StaleSnapshot, message));
+        }
+        Ok(true)
+    }
+
+    /// Fails if a poll that was sent after `arrived_at` has shown that `min_version` is unavailable.
+    pub fn check_min_version(&self, min_version: u64, arrived_at: Duration) -> Result<()> {
+        let version = self.latest_version;
+        let cause = match version < min_version {
+            true if self.get_staleness(version, arrived_at).is_zero() => "no later version exists",
+            true if self.is_outage(arrived_at) => "the bucket is unreachable",
+            _ => return Ok(()),
+        };
+        let message = format!("version {version} is below min_version={min_version}, and {cause}");
+        Err(Error::new(ErrorKind::StaleSnapshot, message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pailfs_client::protocol::Freshness;
+
+    use super::*;
+
+    const ANY: Requirements = Requirements { min_version: 0, max_staleness: Duration::MAX };
+
+    fn create_log(measured_at: u64, staleness: u64, is_reachable: bool) -> FreshnessLog {
+        let freshness = Freshness {
+            volume_id: 1,
+            version: 7,
+            is_reachable,
+            staleness: vec![(7, Duration::from_secs(staleness))],
+            lease_remaining: Some(Duration::from_secs(100)),
+            elapsed: Duration::ZERO,
+        };
+        let mut log = FreshnessLog::default();
+        log.record_report(&FreshnessReport {
+            freshness,
+            measured_at: Duration::from_secs(measured_at),
+        });
+        log
+    }
+
+    #[test]
+    fn refuses_a_version_that_is_older_than_the_bound() {
+        let log = create_log(1000, 1, true);
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1013)), Ok(true));
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1014)), Ok(false));
+        assert_eq!(log.accepts_version(6, ANY, Duration::from_secs(1000)), Ok(false));
+    }
+
+    #[test]
+    fn accepts_an_old_version_only_while_an_outage_is_being_reported() {
+        let log = create_log(1000, 60, false);
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1000)), Ok(true));
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1002)), Ok(false));
+        let strict = Requirements { max_staleness: Duration::from_secs(30), ..ANY };
+        let error = log.accepts_version(7, strict, Duration::from_secs(1000)).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::StaleSnapshot);
+    }
+}

@@ -1,0 +1,59 @@
+//! The left-right reader: which replica a transaction gets, and how replicas advance.
+//!
+//! A **replica** is a read-only DuckDB attachment of one checkpoint. A transaction **pins** one.
+//! A background thread replays new commits on an unpinned **standby**, and makes it current. A
+//! connection can **hold** a version across transactions, which retains its snapshot but not
+//! necessarily its replica.
+//!
+//! Invariants:
+//!
+//! - Only the background thread opens, changes or closes a replica. It first takes the replica out
+//!   of the set, so that no transaction can reach it.
+//! - A replica is discarded after any error in a replay.
+//! - The current version never decreases.
+//! - A request that the current replica satisfies does not access the daemon.
+
+mod follower;
+mod freshness;
+mod replica_files;
+mod replica_set;
+mod source;
+mod worker;
+
+use std::sync::Arc;
+
+pub use follower::{Follower, Hold, Pin, ReaderStatus};
+pub use freshness::Requirements;
+use pailfs_client::Result;
+pub use replica_files::ReplicaFiles;
+
+/// The calls of DuckDB's internal API that the background thread needs.
+pub trait ReplicaHost: Send + Sync {
+    /// Keeps the DuckDB instance alive until [`ReplicaHost::release_instance`]. Returns false if
+    /// it is being destroyed.
+    fn retain_instance(&self) -> bool;
+
+    /// Can destroy the instance, which calls [`Follower::stop`] on this thread.
+    fn release_instance(&self);
+
+    /// Attaches `files` as the replica `id`, and replays their WAL. Returns the replayed bytes.
+    fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64>;
+
+    /// Replays the WAL of the replica's files. Returns the replayed bytes.
+    fn replay_wal(&self, id: u64) -> Result<u64>;
+
+    /// Loads what recent queries have loaded in the replica `reference_id`, until `should_stop`.
+    fn warm_up_replica(&self, id: u64, reference_id: u64, should_stop: &dyn Fn() -> bool);
+
+    /// Destroys the replica, if it exists.
+    fn close_replica(&self, id: u64);
+
+    /// Returns the size of the replica's metadata blocks.
+    fn get_metadata_bytes(&self, id: u64) -> u64;
+
+    /// Returns DuckDB's `memory_limit`.
+    fn get_memory_limit(&self) -> u64;
+
+    /// Writes a warning to DuckDB's log.
+    fn log_warning(&self, message: &str);
+}

@@ -1,0 +1,195 @@
+//! What DuckDB sees of one replica: the database file of a snapshot, and the WAL to replay next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_client::protocol::{FileInfo, Request};
+use pailfs_client::{Error, ErrorKind, Result, Snapshot};
+use parking_lot::Mutex;
+
+use super::source::Source;
+use crate::file_names::WAL_SUFFIX;
+use crate::files::{DatabaseFiles, File};
+use crate::wal::{CheckpointId, FileSource, Position, Tail};
+
+/// The files of one replica.
+pub struct ReplicaFiles {
+    database: String,
+    /// `None` for a replica that is opened once, and never queried.
+    source: Option<Arc<Source>>,
+    state: Mutex<State>,
+}
+
+#[derive(Clone)]
+struct State {
+    /// `None` while the reader is idle.
+    snapshot: Option<Arc<Snapshot>>,
+    /// The version that the replica shows. `snapshot` can be a later one with the same blocks.
+    version: u64,
+    /// `None` if the WAL is opaque, so that DuckDB gets the WAL files as they are stored.
+    position: Option<Position>,
+    /// Set from the staging of a replay to its end.
+    tail: Option<Arc<Tail>>,
+    is_replaying: bool,
+}
+
+impl ReplicaFiles {
+    /// Stages the whole WAL of `database` in `snapshot`, for a new replica.
+    pub(crate) fn stage_open(snapshot: Arc<Snapshot>, database: &str) -> Result<Self> {
+        let start = CheckpointId::read(&*snapshot, database)?.into();
+        let tail = Tail::find(snapshot.clone(), database, &start)?;
+        let state = State::stage_replay(snapshot, tail);
+        Ok(Self { database: database.to_owned(), source: None, state: Mutex::new(state) })
+    }
+
+    /// Lets reads continue on a later snapshot of `source` if theirs is lost.
+    pub(super) fn with_source(self, source: Arc<Source>) -> Self {
+        Self { source: Some(source), ..self }
+    }
+
+    /// Stages the commits up to `snapshot`. Returns false if it does not continue the replica.
+    pub(super) fn stage_advance(&self, snapshot: &Arc<Snapshot>) -> Result<bool> {
+        let Some(position) = self.state.lock().position.clone() else { return Ok(false) };
+        let Some(tail) = Tail::find(snapshot.clone(), &self.database, &position)? else {
+            return Ok(false);
+        };
+        self.update_state(|state| *state = State::stage_replay(snapshot.clone(), Some(tail)));
+        Ok(true)
+    }
+
+    /// Returns the size of the staged WAL, or `None` if it is opaque.
+    pub(super) fn count_staged_bytes(&self) -> Option<u64> {
+        self.state.lock().tail.as_ref().map(|tail| tail.count_bytes())
+    }
+
+    /// Whether DuckDB cannot replay the staged WAL in its stored order.
+    pub(crate) fn is_reordered(&self) -> bool {
+        self.state.lock().tail.as_ref().is_some_and(|tail| tail.is_reordered)
+    }
+
+    /// Checks that DuckDB has replayed all staged bytes: it takes an entry that it cannot
+    /// deserialize for the torn end of the WAL.
+    pub fn finish_replay(&self, replayed_bytes: u64) -> Result<()> {
+        if let Some(staged_bytes) = self.count_staged_bytes().filter(|&size| size != replayed_bytes)
+        {
+            let message = format!("DuckDB replayed {replayed_bytes} of {staged_bytes} WAL bytes");
+            return Err(Error::new(ErrorKind::Storage, message));
+        }
+        self.update_state(|state| (state.tail, state.is_replaying) = (None, false));
+        Ok(())
+    }
+
+    /// Returns the checkpoint under which the replica can advance, if it can.
+    pub(super) fn get_checkpoint(&self) -> Option<CheckpointId> {
+        self.state.lock().position.as_ref().map(|position| position.checkpoint.clone())
+    }
+
+    /// Returns the snapshot of the replica's version, unless it has been released or replaced.
+    pub(super) fn get_exact_snapshot(&self) -> Option<Arc<Snapshot>> {
+        let state = self.state.lock();
+        state.snapshot.clone().filter(|snapshot| snapshot.get_info().version == state.version)
+    }
+
+    /// The replica cannot be read until it advances.
+    pub(super) fn release_snapshot(&self) {
+        self.update_state(|state| state.snapshot = None);
+    }
+
+    /// Drops the old state outside the lock, because releasing a snapshot waits for the daemon.
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        let old_state = state.clone();
+        update(&mut state);
+        drop(state);
+        drop(old_state);
+    }
+
+    fn find_file(&self, suffix: &str) -> Result<(Arc<Snapshot>, Option<FileInfo>)> {
+        let snapshot = self.state.lock().snapshot.clone().ok_or_else(|| {
+            Error::new(ErrorKind::SnapshotExpired, "the reader was idle, and has released it")
+        })?;
+        let file = snapshot.find_file(&format!("{}{suffix}", self.database)).cloned();
+        Ok((snapshot, file))
+    }
+
+    /// Moves to the daemon's latest snapshot, if that has the blocks of the replica's version.
+    /// This lets running queries survive a restart of the daemon. Returns whether it moved.
+    fn recover_snapshot(&self) -> Result<bool> {
+        let State { version, position, is_replaying, .. } = self.state.lock().clone();
+        let Some(source) = self.source.as_ref().filter(|_| !is_replaying) else { return Ok(false) };
+        source
+            .request_freshness(&Request::Poll { min_version: 0, max_staleness: Duration::MAX })?;
+        let snapshot = source.open_snapshot()?;
+        let has_same_blocks = match position {
+            _ if snapshot.get_info().version == version => true,
+            Some(position) => Tail::find(snapshot.clone(), &self.database, &position)?.is_some(),
+            None => false,
+        };
+        if has_same_blocks {
+            self.update_state(|state| state.snapshot = Some(snapshot));
+        }
+        Ok(has_same_blocks)
+    }
+}
+
+impl State {
+    fn stage_replay(snapshot: Arc<Snapshot>, tail: Option<Tail>) -> Self {
+        Self {
+            version: snapshot.get_info().version,
+            snapshot: Some(snapshot),
+            position: tail.as_ref().map(|tail| tail.end.clone()),
+            tail: tail.map(Arc::new),
+            is_replaying: true,
+        }
+    }
+}
+
+impl DatabaseFiles for ReplicaFiles {
+    fn open_file(self: Arc<Self>, suffix: &str, _: bool) -> Result<Option<Box<dyn File>>> {
+        let State { position, tail, .. } = self.state.lock().clone();
+        if position.is_some() && !suffix.is_empty() {
+            let tail = tail.filter(|tail| suffix == WAL_SUFFIX && tail.count_bytes() > 0);
+            return Ok(tail.map(|tail| Box::new(tail) as _));
+        }
+        let file = SnapshotFile { files: self.clone(), suffix: suffix.to_owned() };
+        Ok(self.find_file(suffix)?.1.map(|_| Box::new(file) as _))
+    }
+}
+
+/// A file of whichever snapshot the replica has: a bulk commit adds blocks to the database file.
+struct SnapshotFile {
+    files: Arc<ReplicaFiles>,
+    suffix: String,
+}
+
+impl SnapshotFile {
+    fn locate_file(&self) -> Result<(Arc<Snapshot>, FileInfo)> {
+        let (snapshot, file) = self.files.find_file(&self.suffix)?;
+        let describe_absence = || {
+            let name = format!("{}{}", self.files.database, self.suffix);
+            Error::new(ErrorKind::Storage, format!("the snapshot has no file '{name}'"))
+        };
+        Ok((snapshot, file.ok_or_else(describe_absence)?))
+    }
+}
+
+impl File for SnapshotFile {
+    fn get_size(&self) -> Result<u64> {
+        Ok(self.locate_file()?.1.size)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let mut read = || {
+            let (snapshot, file) = self.locate_file()?;
+            snapshot.read_at(&file, offset, buffer)
+        };
+        match read() {
+            Err(Error { kind: ErrorKind::Disconnected | ErrorKind::SnapshotExpired, .. })
+                if self.files.recover_snapshot().unwrap_or(false) =>
+            {
+                read()
+            }
+            result => result,
+        }
+    }
+}

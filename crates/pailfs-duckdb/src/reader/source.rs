@@ -1,0 +1,105 @@
+//! A reader's connection to its daemon, which is started again if it has exited.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+
+use pailfs_client::protocol::Request;
+use pailfs_client::{
+    DaemonCommand, DaemonRole, Error, ErrorKind, FreshnessReport, InterruptCheck, Result, Session,
+    Snapshot,
+};
+use parking_lot::Mutex;
+
+/// For a call whose daemon exits before it answers.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+pub(super) struct Source {
+    command: DaemonCommand,
+    check_interrupt: InterruptCheck,
+    session: Mutex<Arc<Session>>,
+    /// Held while a daemon starts, which can take as long as an outage.
+    reconnection: Mutex<()>,
+    /// The first volume id and version that a daemon reported.
+    first_state: OnceLock<(u64, u64)>,
+    is_closed: AtomicBool,
+}
+
+impl Source {
+    pub fn connect(command: DaemonCommand, check_interrupt: InterruptCheck) -> Result<Self> {
+        Ok(Self {
+            session: Mutex::new(command.open_session(check_interrupt)?),
+            command,
+            check_interrupt,
+            reconnection: Mutex::default(),
+            first_state: OnceLock::new(),
+            is_closed: AtomicBool::new(false),
+        })
+    }
+
+    /// Whether the source shows one version forever.
+    pub fn is_named_snapshot(&self) -> bool {
+        matches!(self.command.role, DaemonRole::NamedSnapshot(_))
+    }
+
+    /// Returns the last session, which may have ended.
+    pub fn get_session(&self) -> Arc<Session> {
+        self.session.lock().clone()
+    }
+
+    /// Sends [`Request::Poll`] or [`Request::WaitForChange`], to a new daemon if necessary.
+    pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
+        let mut result = self.get_session().request_freshness(request);
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Disconnected) {
+                break;
+            }
+            result = self.reconnect().and_then(|session| session.request_freshness(request));
+        }
+        let report = result?;
+        self.check_identity(report.freshness.volume_id, report.freshness.version)?;
+        Ok(report)
+    }
+
+    fn reconnect(&self) -> Result<Arc<Session>> {
+        let _guard = self.reconnection.lock();
+        if self.get_session().check_failure().is_err() && !self.is_closed.load(SeqCst) {
+            let session = self.command.open_session(self.check_interrupt)?;
+            *self.session.lock() = session;
+            if self.is_closed.load(SeqCst) {
+                self.close();
+            }
+        }
+        Ok(self.get_session())
+    }
+
+    /// Retains the latest snapshot of the last session's daemon.
+    pub fn open_snapshot(&self) -> Result<Arc<Snapshot>> {
+        let snapshot = self.get_session().open_snapshot()?;
+        let snapshot = snapshot
+            .ok_or_else(|| Error::new(ErrorKind::DaemonFailed, "the daemon is not a reader's"))?;
+        self.check_identity(snapshot.get_info().volume_id, snapshot.get_info().version)?;
+        Ok(snapshot)
+    }
+
+    /// A new daemon resolves the URL and the snapshot's name again.
+    fn check_identity(&self, volume_id: u64, version: u64) -> Result<()> {
+        let &(first_volume_id, first_version) =
+            self.first_state.get_or_init(|| (volume_id, version));
+        let message = match &self.command.role {
+            _ if volume_id != first_volume_id => {
+                format!("{} was deleted and replaced, so open it again", self.command.url)
+            }
+            DaemonRole::NamedSnapshot(name) if version != first_version => {
+                format!("the snapshot '{name}' had version {first_version}, and now has {version}")
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::new(ErrorKind::DaemonFailed, message))
+    }
+
+    /// Ends the session and its blocked calls, permanently.
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+        self.get_session().close();
+    }
+}

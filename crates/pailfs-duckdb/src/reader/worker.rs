@@ -1,0 +1,369 @@
+//! The background thread of a reader, which opens, advances and closes its replicas.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_client::protocol::Request;
+use pailfs_client::{Error, ErrorKind, Result, Snapshot, read_clock};
+
+use super::follower::State;
+use super::replica_set::Replica;
+use super::{Follower, ReplicaFiles, ReplicaHost};
+use crate::wal::CheckpointId;
+
+/// The interval between rounds of an idle reader, and after a failure.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after its last use a busy standby is waited for, at least, before another is opened.
+const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A warm-up delays a new checkpoint's commits by at most this, within the freshness bound.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(6);
+/// The limits of the replica count that follows from `memory_limit`.
+const REPLICA_LIMIT_RANGE: (u64, u64) = (4, 64);
+const MIN_REPLICA_BYTES: u64 = 8 << 20;
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) struct Worker {
+    follower: Arc<Follower>,
+    host: Box<dyn ReplicaHost>,
+    next_replica_id: u64,
+    last_open_duration: Duration,
+    /// The checkpoint of the newest version, if replicas can advance under it.
+    checkpoint: Option<CheckpointId>,
+    /// Whether commits are arriving through the WAL, so that a second replica pays.
+    needs_standby: bool,
+    is_last_advance_incremental: bool,
+    next_warning_at: Duration,
+}
+
+impl Worker {
+    pub fn new(follower: Arc<Follower>, host: Box<dyn ReplicaHost>) -> Self {
+        Self {
+            follower,
+            host,
+            next_replica_id: 0,
+            last_open_duration: Duration::ZERO,
+            checkpoint: None,
+            needs_standby: false,
+            is_last_advance_incremental: false,
+            next_warning_at: Duration::ZERO,
+        }
+    }
+
+    pub fn run(mut self) {
+        if catch_unwind(AssertUnwindSafe(|| while self.run_round() {})).is_err() {
+            let error = Error::new(ErrorKind::Storage, "the reader's background thread panicked");
+            self.follower.state.lock().last_error = Some(error);
+            self.follower.stop();
+            self.host.release_instance();
+        }
+    }
+
+    /// Waits for something to do, and does it. Returns false once the reader has stopped.
+    fn run_round(&mut self) -> bool {
+        let follower = self.follower.clone();
+        let is_idle = self.wait_while_idle();
+        let wait_result = if is_idle { Ok(()) } else { self.wait_for_change() };
+        let host_guard = follower.host_lock.lock();
+        if follower.state.lock().is_stopped || !self.host.retain_instance() {
+            return false;
+        }
+        let result =
+            wait_result.and_then(|()| if is_idle { Ok(()) } else { self.update_replicas() });
+        self.release_unneeded(is_idle);
+        self.record_result(&result);
+        self.host.release_instance();
+        drop(host_guard);
+        if result.is_err() {
+            let mut state = follower.state.lock();
+            let should_wait = |state: &mut State| state.waiter_count == 0 && !state.is_stopped;
+            follower.state_changed.wait_while_for(&mut state, should_wait, ROUND_INTERVAL);
+        }
+        true
+    }
+
+    /// Returns whether no request has arrived for `idle_timeout`, nor in a further round interval.
+    fn wait_while_idle(&self) -> bool {
+        let follower = &self.follower;
+        let is_idle = |state: &mut State| {
+            let idle_duration = read_clock().saturating_sub(state.last_request_at);
+            idle_duration > follower.options.idle_timeout
+                && state.waiter_count == 0
+                && !state.is_stopped
+                && !follower.source.is_named_snapshot()
+        };
+        let mut state = follower.state.lock();
+        if is_idle(&mut state) {
+            state.replicas.replace_current(None, read_clock());
+        }
+        follower.state_changed.wait_while_for(&mut state, is_idle, ROUND_INTERVAL).timed_out()
+    }
+
+    fn wait_for_change(&self) -> Result<()> {
+        let state = self.follower.state.lock();
+        let version = match &state.replicas.current {
+            // During an outage the reader does not advance, so a newer version is no change.
+            Some(_) if state.freshness.is_outage(read_clock()) => state.freshness.latest_version,
+            Some(current) => current.version,
+            None => 0,
+        };
+        drop(state);
+        let report = self.follower.source.request_freshness(&Request::WaitForChange { version })?;
+        self.follower.state.lock().freshness.record_report(&report);
+        self.follower.state_changed.notify_all();
+        Ok(())
+    }
+
+    fn record_result(&mut self, result: &Result<()>) {
+        let mut state = self.follower.state.lock();
+        state.status.failure_count += u64::from(result.is_err());
+        state.last_error = result.clone().err();
+        drop(state);
+        self.follower.state_changed.notify_all();
+        if read_clock() >= self.next_warning_at
+            && let Ok(Some(warning)) = self.follower.find_warning()
+        {
+            self.next_warning_at = read_clock() + WARNING_INTERVAL;
+            self.host.log_warning(&warning);
+        }
+    }
+
+    fn update_replicas(&mut self) -> Result<()> {
+        let state = self.follower.state.lock();
+        // During an outage, the blocks of a newer snapshot may be unavailable.
+        let is_outage = state.freshness.is_outage(read_clock());
+        let should_advance =
+            state.replicas.current.as_ref().is_none_or(|current| {
+                current.version != state.freshness.latest_version && !is_outage
+            });
+        drop(state);
+        if should_advance {
+            self.advance_current()?;
+        }
+        self.open_held_version()?;
+        if is_outage { Ok(()) } else { self.prepare_standby() }
+    }
+
+    fn advance_current(&mut self) -> Result<()> {
+        let snapshot = self.follower.source.open_snapshot()?;
+        let version = snapshot.get_info().version;
+        let state = self.follower.state.lock();
+        if version < state.status.version {
+            let (url, highest_version) = (&self.follower.options.command.url, state.status.version);
+            let message = format!(
+                "{url} went back from version {highest_version} to {version}: the volume was \
+                 replaced, so open it again"
+            );
+            return Err(Error::new(ErrorKind::DaemonFailed, message));
+        }
+        if state.replicas.current.as_ref().is_some_and(|current| current.version == version) {
+            return Ok(());
+        }
+        drop(state);
+        let checkpoint = CheckpointId::read(&*snapshot, &self.follower.database)?;
+        let is_incremental =
+            self.checkpoint.replace(checkpoint.clone()).as_ref() == Some(&checkpoint);
+        // Frees the old checkpoint's standby before the new replica takes its memory.
+        self.release_unneeded(false);
+        let standby = self.wait_for_standby(&checkpoint);
+        let replica = self.advance_replica(standby, &snapshot)?;
+        self.checkpoint = replica.checkpoint.clone();
+        self.needs_standby = is_incremental || self.is_last_advance_incremental;
+        self.is_last_advance_incremental = is_incremental;
+        let mut state = self.follower.state.lock();
+        state.status.version = version;
+        state.replicas.replace_current(Some(replica), read_clock());
+        drop(state);
+        self.follower.state_changed.notify_all();
+        Ok(())
+    }
+
+    /// Takes a free standby of `checkpoint`. Waits for a busy one as long as an open would take.
+    fn wait_for_standby(&self, checkpoint: &CheckpointId) -> Option<Replica> {
+        let mut state = self.follower.state.lock();
+        let timeout = self.last_open_duration.max(MIN_STANDBY_TIMEOUT);
+        let deadline = state.replicas.find_last_use(checkpoint)? + timeout;
+        loop {
+            let standby = state.replicas.take_free_standby(checkpoint);
+            let remaining = deadline.saturating_sub(read_clock());
+            // A request that waits for this version is served sooner by a fast open.
+            let is_open_faster = state.waiter_count > 0 && self.last_open_duration < remaining;
+            if standby.is_some() || remaining.is_zero() || is_open_faster || state.is_stopped {
+                return standby;
+            }
+            self.follower.state_changed.wait_for(&mut state, remaining);
+        }
+    }
+
+    /// Returns a replica of `snapshot`: `standby` if it can advance, or else a new one.
+    fn advance_replica(
+        &mut self,
+        standby: Option<Replica>,
+        snapshot: &Arc<Snapshot>,
+    ) -> Result<Replica> {
+        let max_replicas = self.get_max_replicas();
+        let standby = standby
+            .or_else(|| self.follower.state.lock().replicas.reclaim_held_standby(max_replicas));
+        if let Some(mut replica) = standby {
+            let result = self.replay_commits(&mut replica, snapshot);
+            if result == Ok(true) {
+                return Ok(replica);
+            }
+            self.host.close_replica(replica.id);
+            result?;
+        }
+        if self.follower.state.lock().replicas.count_replicas() >= max_replicas {
+            let message = format!(
+                "open transactions use all {max_replicas} replicas, so the reader cannot open \
+                 version {}: end some of them, or raise max_replicas or memory_limit",
+                snapshot.get_info().version
+            );
+            return Err(Error::new(ErrorKind::StaleSnapshot, message));
+        }
+        self.open_replica(snapshot)
+    }
+
+    /// Returns false if `snapshot` does not continue `replica`.
+    fn replay_commits(&self, replica: &mut Replica, snapshot: &Arc<Snapshot>) -> Result<bool> {
+        if !replica.files.stage_advance(snapshot)? {
+            return Ok(false);
+        }
+        let has_commits = replica.files.count_staged_bytes() != Some(0);
+        let replayed_bytes = if has_commits { self.host.replay_wal(replica.id)? } else { 0 };
+        replica.files.finish_replay(replayed_bytes)?;
+        replica.version = snapshot.get_info().version;
+        replica.wal_bytes += replayed_bytes;
+        self.follower.state.lock().status.replay_count += u64::from(has_commits);
+        Ok(true)
+    }
+
+    fn open_replica(&mut self, snapshot: &Arc<Snapshot>) -> Result<Replica> {
+        let started_at = read_clock();
+        let files = ReplicaFiles::stage_open(snapshot.clone(), &self.follower.database)?;
+        let files = Arc::new(files.with_source(self.follower.source.clone()));
+        self.next_replica_id += 1;
+        let id = self.next_replica_id;
+        let wal_bytes = self
+            .host
+            .open_replica(id, files.clone())
+            .and_then(|wal_bytes| files.finish_replay(wal_bytes).map(|()| wal_bytes))
+            .inspect_err(|_| self.host.close_replica(id))?;
+        self.warm_up_replica(id);
+        self.follower.state.lock().status.open_count += 1;
+        let (version, checkpoint) = (snapshot.get_info().version, files.get_checkpoint());
+        let last_used_at = read_clock();
+        self.last_open_duration = last_used_at - started_at;
+        Ok(Replica { id, files, version, checkpoint, wal_bytes, pin_count: 0, last_used_at })
+    }
+
+    fn warm_up_replica(&self, id: u64) {
+        let reference_id =
+            self.follower.state.lock().replicas.current.as_ref().map(|current| current.id);
+        let deadline = read_clock() + WARM_UP_TIMEOUT;
+        let should_stop = || {
+            let state = self.follower.state.lock();
+            state.waiter_count > 0 || state.is_stopped || read_clock() > deadline
+        };
+        if let Some(reference_id) = reference_id {
+            self.host.warm_up_replica(id, reference_id, &should_stop);
+        }
+    }
+
+    /// DuckDB's `memory_limit` does not cover a replica's loaded metadata, which takes about twice
+    /// its stored size, nor all that a replay allocates. So the replica count follows from it.
+    fn get_max_replicas(&self) -> usize {
+        let current = self
+            .follower
+            .state
+            .lock()
+            .replicas
+            .current
+            .as_ref()
+            .map(|replica| (replica.id, replica.wal_bytes));
+        self.follower.options.max_replicas.unwrap_or_else(|| {
+            let replica_bytes = current
+                .map_or(0, |(id, wal_bytes)| 2 * self.host.get_metadata_bytes(id) + 4 * wal_bytes);
+            let count = self.host.get_memory_limit() / replica_bytes.max(MIN_REPLICA_BYTES);
+            count.clamp(REPLICA_LIMIT_RANGE.0, REPLICA_LIMIT_RANGE.1) as usize
+        })
+    }
+
+    /// Opens a replica for a held version whose own was reused, if a transaction waits for one.
+    fn open_held_version(&mut self) -> Result<()> {
+        let mut state = self.follower.state.lock();
+        let held_versions = state.replicas.held_versions.values();
+        let awaited: Vec<Arc<Snapshot>> = held_versions
+            .filter(|held| held.waiter_count > 0)
+            .filter_map(|held| held.snapshot.clone())
+            .collect();
+        let snapshot = awaited.iter().find(|snapshot| {
+            state
+                .replicas
+                .find_replica(|replica| replica.version == snapshot.get_info().version)
+                .is_none()
+        });
+        drop(state);
+        if let Some(snapshot) = snapshot {
+            let replica = self.advance_replica(None, snapshot)?;
+            self.add_standby(Replica { last_used_at: read_clock(), ..replica });
+        }
+        Ok(())
+    }
+
+    fn add_standby(&self, replica: Replica) {
+        self.follower.state.lock().replicas.standbys.push(replica);
+        self.follower.state_changed.notify_all();
+    }
+
+    /// Brings a standby to the current version, so that the next advance has one commit to replay.
+    fn prepare_standby(&mut self) -> Result<()> {
+        let mut state = self.follower.state.lock();
+        let replicas = &mut state.replicas;
+        let snapshot =
+            replicas.current.as_ref().and_then(|current| current.files.get_exact_snapshot());
+        let (Some(checkpoint), Some(snapshot)) = (&self.checkpoint, snapshot) else {
+            return Ok(());
+        };
+        // While an older replica is in use, a further one would raise the peak of memory.
+        let may_open =
+            self.needs_standby && replicas.standbys.iter().all(|replica| replicas.is_free(replica));
+        let standby = replicas.take_free_standby(checkpoint);
+        drop(state);
+        let replica = match standby {
+            Some(replica)
+                if replica
+                    .files
+                    .get_exact_snapshot()
+                    .is_some_and(|own| Arc::ptr_eq(&own, &snapshot)) =>
+            {
+                replica
+            }
+            None if !may_open => return Ok(()),
+            standby => {
+                self.release_unneeded(false);
+                self.advance_replica(standby, &snapshot)?
+            }
+        };
+        self.warm_up_replica(replica.id);
+        self.add_standby(replica);
+        Ok(())
+    }
+
+    /// Closes replicas and releases snapshots. An idle reader keeps one replica, and no snapshot.
+    fn release_unneeded(&self, is_idle: bool) {
+        let mut state = self.follower.state.lock();
+        let State { replicas, freshness, status, .. } = &mut *state;
+        let released_holds: Vec<_> =
+            replicas.held_versions.extract_if(.., |_, held| held.hold_count == 0).collect();
+        let unneeded =
+            replicas.take_unneeded_standbys(self.checkpoint.as_ref(), !is_idle, read_clock());
+        freshness.remove_old_versions(status.version, |version| replicas.is_version_used(version));
+        let free_standbys =
+            replicas.standbys.iter().filter(|replica| is_idle && replicas.is_free(replica));
+        let idle_files: Vec<_> = free_standbys.map(|replica| replica.files.clone()).collect();
+        drop(state);
+        drop(released_holds);
+        unneeded.iter().for_each(|replica| self.host.close_replica(replica.id));
+        idle_files.iter().for_each(|files| files.release_snapshot());
+    }
+}

@@ -1,0 +1,262 @@
+//! Finds the commits that a replica must replay to reach a snapshot.
+//!
+//! A checkpoint ends `.wal` with a marker, and sends later commits to `.wal.checkpoint`. A snapshot's
+//! commits are therefore those of:
+//!
+//! - `.wal`, if it has no marker;
+//! - `.wal.checkpoint`, if the database's header has the marker's root block;
+//! - both, otherwise.
+//!
+//! DuckDB detects neither a gap nor a repeat in what it replays. So a [`Position`] is continued
+//! only if the digests of its bytes are unchanged, and only under the same [`CheckpointId`].
+
+mod scan;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pailfs_client::protocol::FileInfo;
+use pailfs_client::{Error, ErrorKind, Result, Snapshot};
+use scan::{WalHeader, read_wal_header, scan_commits};
+
+use crate::database_file::{HEADER_BYTES, read_last_checkpoint};
+use crate::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX};
+use crate::files::File;
+
+/// The files of a volume, which do not change.
+pub trait FileSource: Send + Sync {
+    /// Returns all files.
+    fn list_files(&self) -> &[FileInfo];
+
+    /// Fills `buffer` from `offset` of `file`.
+    fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()>;
+
+    /// Returns a digest of the first `length` bytes of `file`.
+    fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128>;
+
+    /// Returns the writer that published the files.
+    fn get_writer_id(&self) -> u64;
+
+    /// Returns the file `name`.
+    fn find_file(&self, name: &str) -> Option<&FileInfo> {
+        self.list_files().iter().find(|file| file.name == name)
+    }
+}
+
+impl FileSource for Snapshot {
+    fn list_files(&self) -> &[FileInfo] {
+        &self.get_info().files
+    }
+
+    fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        Snapshot::read_at(self, file, offset, buffer)
+    }
+
+    fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
+        Snapshot::digest_prefix(self, file, length)
+    }
+
+    fn get_writer_id(&self) -> u64 {
+        self.get_info().writer_id
+    }
+}
+
+/// Identifies the checkpoint that a replica was opened from.
+///
+/// Two checkpoints that descend from one restored snapshot can have equal headers and different
+/// blocks. A restore is a new writer, so the writer is part of the identity.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckpointId {
+    writer_id: u64,
+    file_id: u64,
+    header: Arc<[u8]>,
+}
+
+impl CheckpointId {
+    /// Reads the identity of the last checkpoint of `database`.
+    pub fn read(files: &dyn FileSource, database: &str) -> Result<Self> {
+        let file = files.find_file(database).ok_or_else(|| {
+            let message = format!("the volume no longer has the database '{database}'");
+            Error::new(ErrorKind::DatabaseNotFound, message)
+        })?;
+        let mut header = vec![0; file.size.min(HEADER_BYTES.into()) as usize];
+        files.read_at(file, 0, &mut header)?;
+        Ok(Self { writer_id: files.get_writer_id(), file_id: file.id, header: header.into() })
+    }
+}
+
+/// The part of one WAL file that has been replayed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Prefix {
+    length: u64,
+    digest: u128,
+}
+
+/// The state of a replica: a checkpoint, and the commits that it has replayed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Position {
+    /// The checkpoint.
+    pub checkpoint: CheckpointId,
+    /// For the first and the second file that has commits to replay; `None` before its first.
+    prefixes: [Option<Prefix>; 2],
+}
+
+impl From<CheckpointId> for Position {
+    fn from(checkpoint: CheckpointId) -> Self {
+        Self { checkpoint, prefixes: [None; 2] }
+    }
+}
+
+/// A WAL that consists of a header and the whole commits that follow a [`Position`].
+pub struct Tail {
+    files: Arc<dyn FileSource>,
+    header: Vec<u8>,
+    ranges: Vec<(FileInfo, Range<u64>)>,
+    /// Whether entries have been moved, because DuckDB cannot replay them in the stored order.
+    pub is_reordered: bool,
+    /// The position after a replay.
+    pub end: Position,
+}
+
+/// The commits of one file that follow a prefix.
+struct FileTail {
+    file: FileInfo,
+    header: WalHeader,
+    /// `None` if the file was scanned from its first commit.
+    start: Option<Prefix>,
+    commits: scan::Commits,
+}
+
+/// The result of reading one WAL file.
+enum FileScan {
+    Absent,
+    /// Encrypted, or of an unknown format.
+    Opaque,
+    /// The database's header is newer.
+    Checkpointed,
+    Commits(FileTail),
+}
+
+fn scan_file(
+    files: &dyn FileSource,
+    name: &str,
+    prefix: Option<Prefix>,
+    iteration: u64,
+) -> Result<FileScan> {
+    let Some(file) = files.find_file(name).filter(|file| file.size > 0) else {
+        return Ok(FileScan::Absent);
+    };
+    let Some(header) = read_wal_header(files, file)? else { return Ok(FileScan::Opaque) };
+    // Spares the download of a WAL of any size, only to find its marker.
+    if header.iteration.is_some_and(|number| Some(number) == iteration.checked_sub(1)) {
+        return Ok(FileScan::Checkpointed);
+    }
+    let mut start = prefix.filter(|prefix| prefix.length <= file.size);
+    if let Some(Prefix { length, digest }) = start
+        && files.digest_prefix(file, length)? != digest
+    {
+        start = None;
+    }
+    let offset = start.map_or(header.bytes.len() as u64, |prefix| prefix.length);
+    let commits = scan_commits(files, file, offset)?;
+    Ok(FileScan::Commits(FileTail { file: file.clone(), header, start, commits }))
+}
+
+/// Returns the files whose commits belong to the snapshot, or `None` if one is opaque.
+fn scan_files(
+    files: &dyn FileSource,
+    database: &str,
+    start: &Position,
+) -> Result<Option<Vec<FileTail>>> {
+    let (iteration, root_block) =
+        read_last_checkpoint(&start.checkpoint.header).unwrap_or_default();
+    let scan = |suffix, index: usize| {
+        scan_file(files, &format!("{database}{suffix}"), start.prefixes[index], iteration)
+    };
+    let mut tails = Vec::new();
+    match scan(WAL_SUFFIX, 0)? {
+        FileScan::Absent => return Ok(Some(tails)),
+        FileScan::Opaque => return Ok(None),
+        FileScan::Checkpointed => {}
+        FileScan::Commits(tail) => match tail.commits.marker_root_block {
+            None => return Ok(Some(vec![tail])),
+            Some(block) => tails.extend((block != root_block).then_some(tail)),
+        },
+    }
+    match scan(CHECKPOINT_WAL_SUFFIX, tails.len())? {
+        FileScan::Absent => {}
+        FileScan::Opaque | FileScan::Checkpointed => return Ok(None),
+        FileScan::Commits(tail) => tails.push(tail),
+    }
+    Ok(Some(tails))
+}
+
+impl Tail {
+    /// Returns the commits of `database` after `start`. Returns `None` if `files` does not
+    /// continue `start`, or if its WAL is encrypted or of an unknown format.
+    pub fn find(
+        files: Arc<dyn FileSource>,
+        database: &str,
+        start: &Position,
+    ) -> Result<Option<Self>> {
+        if CheckpointId::read(&*files, database)? != start.checkpoint {
+            return Ok(None);
+        }
+        let Some(tails) = scan_files(&*files, database, start)? else { return Ok(None) };
+        let get_start = |index: usize| tails.get(index).and_then(|tail| tail.start);
+        let has_first_file_grown =
+            tails.first().is_some_and(|tail| !tail.commits.ranges.is_empty());
+        if [get_start(0), get_start(1)] != start.prefixes
+            || (start.prefixes[1].is_some() && has_first_file_grown)
+        {
+            return Ok(None);
+        }
+        let (mut ranges, mut end) = (Vec::new(), start.clone());
+        for (tail, prefix) in tails.iter().zip(&mut end.prefixes) {
+            if let Some(length) = tail.commits.ranges.iter().map(|range| range.end).max() {
+                *prefix = Some(Prefix { length, digest: files.digest_prefix(&tail.file, length)? });
+            }
+            ranges
+                .extend(tail.commits.ranges.iter().map(|range| (tail.file.clone(), range.clone())));
+        }
+        // The first file's header has the iteration of the database's header.
+        let first = tails.first().filter(|_| !ranges.is_empty());
+        let header = first.map(|tail| tail.header.bytes.clone()).unwrap_or_default();
+        let is_reordered = tails.iter().any(|tail| tail.commits.is_reordered);
+        Ok(Some(Self { files, header, ranges, is_reordered, end }))
+    }
+
+    /// Returns the size in bytes, which is 0 if there is no commit.
+    pub fn count_bytes(&self) -> u64 {
+        let commit_bytes: u64 = self.ranges.iter().map(|(_, range)| range.end - range.start).sum();
+        self.header.len() as u64 + commit_bytes
+    }
+}
+
+impl File for Arc<Tail> {
+    fn get_size(&self) -> Result<u64> {
+        Ok(self.count_bytes())
+    }
+
+    fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> Result<()> {
+        let header = self.header.get(offset as usize..).unwrap_or_default();
+        let (output, rest) = buffer.split_at_mut(header.len().min(buffer.len()));
+        output.copy_from_slice(&header[..output.len()]);
+        (offset, buffer) = (offset.saturating_sub(self.header.len() as u64), rest);
+        for (file, range) in &self.ranges {
+            let available_length = (range.end - range.start).saturating_sub(offset);
+            let (output, rest) = buffer.split_at_mut(buffer.len().min(available_length as usize));
+            if !output.is_empty() {
+                self.files.read_at(file, range.start + offset, output)?;
+            }
+            (offset, buffer) = (offset.saturating_sub(range.end - range.start), rest);
+        }
+        if !buffer.is_empty() {
+            let message = format!("a read ends {} bytes after the end of the WAL", buffer.len());
+            return Err(Error::new(ErrorKind::Storage, message));
+        }
+        Ok(())
+    }
+}

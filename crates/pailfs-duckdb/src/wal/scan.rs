@@ -1,0 +1,135 @@
+//! Parses one WAL file of version 2.
+//!
+//! The header is a bare object. Each later entry is a `u64` size, a `u64` checksum, and an object.
+//! An object is a list of fields, each a `u16` id and a value; integers are LEB128. DuckDB verifies
+//! the checksums when it replays the entries.
+
+use std::ops::Range;
+
+use bytes::Buf;
+use pailfs_client::Result;
+use pailfs_client::protocol::FileInfo;
+
+use super::FileSource;
+use crate::files::FileCursor;
+
+const PLAIN_WAL_VERSION: u64 = 2;
+const END_OF_OBJECT: u16 = u16::MAX;
+const MAX_HEADER_BYTES: u64 = 128;
+const ENTRY_PREFIX_BYTES: u64 = 16;
+/// Covers an entry's type, and a checkpoint marker's root block.
+const PARSED_ENTRY_BYTES: usize = 40;
+
+const DROP_SEQUENCE: u64 = 9;
+/// Drops of tables, views, macros, types, table macros, indexes and triggers.
+const OTHER_DROPS: [u64; 7] = [2, 6, 12, 14, 22, 24, 31];
+const WAL_VERSION: u64 = 98;
+const CHECKPOINT: u64 = 99;
+const COMMIT: u64 = 100;
+
+pub(super) struct WalHeader {
+    pub bytes: Vec<u8>,
+    /// The checkpoint that the WAL follows. Storage formats before 1.3 do not record it.
+    pub iteration: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Commits {
+    /// The entries of whole commits, in the order in which to replay them.
+    pub ranges: Vec<Range<u64>>,
+    pub is_reordered: bool,
+    /// The root block of the checkpoint whose marker ends the file.
+    pub marker_root_block: Option<u64>,
+}
+
+fn parse_integer(bytes: &mut &[u8]) -> Option<u64> {
+    let length = 1 + bytes.iter().take(10).position(|byte| byte & 0x80 == 0)?;
+    let digits = bytes.split_off(..length)?.iter().rev();
+    Some(digits.fold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)))
+}
+
+/// Consumes the id of the next field, if it is `field_id`.
+fn skip_field_id(bytes: &mut &[u8], field_id: u16) -> Option<()> {
+    *bytes = bytes.strip_prefix(&field_id.to_le_bytes())?;
+    Some(())
+}
+
+fn parse_field(bytes: &mut &[u8], field_id: u16) -> Option<u64> {
+    skip_field_id(bytes, field_id)?;
+    parse_integer(bytes)
+}
+
+fn parse_header(content: &[u8]) -> Option<WalHeader> {
+    let rest = &mut &*content;
+    if (parse_field(rest, 100)?, parse_field(rest, 101)?) != (WAL_VERSION, PLAIN_WAL_VERSION) {
+        return None;
+    }
+    for _ in 0..parse_field(rest, 102).unwrap_or(0) {
+        parse_integer(rest)?; // A byte of the database's identifier.
+    }
+    let iteration = parse_field(rest, 103);
+    skip_field_id(rest, END_OF_OBJECT)?;
+    Some(WalHeader { bytes: content[..content.len() - rest.len()].to_vec(), iteration })
+}
+
+/// Returns `None` if the file is encrypted, or of an unknown format.
+pub(super) fn read_wal_header(
+    files: &dyn FileSource,
+    file: &FileInfo,
+) -> Result<Option<WalHeader>> {
+    let mut content = vec![0; file.size.min(MAX_HEADER_BYTES) as usize];
+    files.read_at(file, 0, &mut content)?;
+    Ok(parse_header(&content))
+}
+
+fn append_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>) {
+    match ranges.last_mut() {
+        Some(last) if last.end == range.start => last.end = range.end,
+        _ => ranges.push(range),
+    }
+}
+
+/// Returns the whole commits that start at or after `offset`, which is the start of a commit.
+///
+/// DuckDB logs the drop of a sequence before the drop of the table that owns it, and cannot replay
+/// that if the table also uses the sequence. So such a drop moves behind the drops that follow it.
+pub(super) fn scan_commits(
+    files: &dyn FileSource,
+    file: &FileInfo,
+    mut offset: u64,
+) -> Result<Commits> {
+    let (mut commits, mut cursor) = (Commits::default(), FileCursor::default());
+    let (mut pending_ranges, mut sequence_drops) = (Vec::new(), Vec::new());
+    loop {
+        let mut content = [0; PARSED_ENTRY_BYTES];
+        cursor.offset = offset;
+        let read_at = |offset, buffer: &mut [u8]| files.read_at(file, offset, buffer);
+        let length = cursor.read_bytes(file.size, read_at, &mut content)?;
+        let rest = &mut &content[..length];
+        let (Ok(size), Ok(_checksum)) = (rest.try_get_u64_le(), rest.try_get_u64_le()) else {
+            break;
+        };
+        let end = (offset + ENTRY_PREFIX_BYTES).saturating_add(size);
+        let Some(entry_type) = parse_field(rest, 100).filter(|_| end <= file.size) else { break };
+        if entry_type == CHECKPOINT {
+            // The block number is omitted if it is 0.
+            commits.marker_root_block =
+                skip_field_id(rest, 101).map(|()| parse_field(rest, 100).unwrap_or(0));
+            break;
+        } else if entry_type == DROP_SEQUENCE {
+            sequence_drops.push(offset..end);
+        } else {
+            if OTHER_DROPS.contains(&entry_type) {
+                commits.is_reordered |= !sequence_drops.is_empty();
+            } else {
+                sequence_drops.drain(..).for_each(|range| append_range(&mut pending_ranges, range));
+            }
+            append_range(&mut pending_ranges, offset..end);
+        }
+        if entry_type == COMMIT {
+            pending_ranges.drain(..).for_each(|range| append_range(&mut commits.ranges, range));
+        }
+        offset = end;
+    }
+    Ok(commits)
+}

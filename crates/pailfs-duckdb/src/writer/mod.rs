@@ -1,0 +1,193 @@
+//! The extension's writer: the order of its open, its files, and when it checkpoints.
+//!
+//! Invariants:
+//!
+//! - Nothing is fenced until the database has been chosen, and has opened read-only.
+//! - The first failure is permanent. A writer never starts a second daemon, which would fence.
+
+mod checkpoint_gate;
+
+use std::sync::Arc;
+
+pub use checkpoint_gate::{CheckpointGate, Pause};
+use pailfs_client::protocol::{FileInfo, Request};
+use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
+
+use crate::AttachOptions;
+use crate::file_names::{
+    CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,
+};
+use crate::files::{DatabaseFiles, File};
+use crate::reader::ReplicaFiles;
+use crate::wal::{CheckpointId, FileSource, Tail};
+
+const COPY_BUFFER_BYTES: usize = 1 << 20;
+
+/// A writer from its first contact with the daemon to its close.
+pub struct Writer {
+    session: Arc<Session>,
+    options: AttachOptions,
+    database: String,
+    /// Whether DuckDB cannot replay the WAL in its stored order.
+    is_wal_reordered: bool,
+}
+
+impl Writer {
+    /// Starts a daemon and chooses the database, without fencing. Also returns the database's
+    /// files, if it exists: the caller must open them read-only before [`Writer::fence_writers`].
+    pub fn connect(
+        options: AttachOptions,
+        check_interrupt: InterruptCheck,
+    ) -> Result<(Self, Option<ReplicaFiles>)> {
+        let session = options.command.open_session(check_interrupt)?;
+        let snapshot = session.open_snapshot()?;
+        let no_files = WriterFiles { session: session.clone(), files: Vec::new() };
+        let files = snapshot.as_deref().map_or(&no_files as &dyn FileSource, |snapshot| snapshot);
+        let database =
+            choose_writable_database(&options.command.url, files, options.database.as_deref())?;
+        let snapshot = snapshot
+            .filter(|snapshot| snapshot.find_file(&database).is_some_and(|file| file.size > 0));
+        let trial_files =
+            snapshot.map(|snapshot| ReplicaFiles::stage_open(snapshot, &database)).transpose()?;
+        let is_wal_reordered = trial_files.as_ref().is_some_and(ReplicaFiles::is_reordered);
+        Ok((Self { session, options, database, is_wal_reordered }, trial_files))
+    }
+
+    /// Fences all older writers, and prepares the files for DuckDB's recovery.
+    pub fn fence_writers(&self) -> Result<()> {
+        self.session.call::<()>(&Request::Fence)?;
+        let files = self.session.call(&Request::ListFiles)?;
+        let files = Arc::new(WriterFiles { session: self.session.clone(), files });
+        let (url, requested) = (&self.options.command.url, self.options.database.as_deref());
+        let database = choose_writable_database(url, &*files, requested)?;
+        if database != self.database {
+            let message =
+                format!("another writer has just created '{database}' in {url}: open it again");
+            return Err(Error::new(ErrorKind::DatabaseNotFound, message));
+        }
+        // A writer that died while it created the database can leave an empty file.
+        if files.find_file(&database).is_some_and(|file| file.size == 0) {
+            self.remove_file("")?;
+        }
+        if self.is_wal_reordered { self.rewrite_wal(files) } else { Ok(()) }
+    }
+
+    /// Replaces the WAL files with one that DuckDB can replay.
+    fn rewrite_wal(&self, files: Arc<WriterFiles>) -> Result<()> {
+        let start = CheckpointId::read(&*files, &self.database)?.into();
+        let Some(tail) = Tail::find(files, &self.database, &start)?.map(Arc::new) else {
+            return Ok(());
+        };
+        self.remove_file(RECOVERY_WAL_SUFFIX)?;
+        let name = self.format_name(RECOVERY_WAL_SUFFIX)?;
+        let Some(file) = self.session.open_file(&name, true)? else { return Ok(()) };
+        let size = tail.count_bytes();
+        for offset in (0..size).step_by(COPY_BUFFER_BYTES) {
+            let mut buffer = vec![0; COPY_BUFFER_BYTES.min((size - offset) as usize)];
+            tail.read_at(offset, &mut buffer)?;
+            file.append(&buffer)?;
+        }
+        file.sync()?;
+        // The new WAL has no checkpoint marker, so the other file is ignored from this rename on.
+        self.rename_file(RECOVERY_WAL_SUFFIX, WAL_SUFFIX)?;
+        self.remove_file(CHECKPOINT_WAL_SUFFIX).map(drop)
+    }
+
+    /// Returns the file name of the database.
+    pub fn get_database(&self) -> &str {
+        &self.database
+    }
+
+    /// Returns the session, whose failure is the writer's.
+    pub fn get_session(&self) -> &Session {
+        &self.session
+    }
+
+    fn format_name(&self, suffix: &str) -> Result<String> {
+        if !suffix.is_empty() && !WAL_SUFFIXES.contains(&suffix) {
+            let message = format!("'{}{suffix}' is not a file of the database", self.database);
+            return Err(Error::new(ErrorKind::InvalidArgument, message));
+        }
+        Ok(format!("{}{suffix}", self.database))
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // Every commit has been synced. After a failure, the next writer recovers from the WAL.
+        self.session.call(&Request::CloseWriter).unwrap_or(());
+    }
+}
+
+impl DatabaseFiles for Writer {
+    fn open_file(self: Arc<Self>, suffix: &str, may_create: bool) -> Result<Option<Box<dyn File>>> {
+        let file = self.session.open_file(&self.format_name(suffix)?, may_create)?;
+        Ok(file.map(|file| Box::new(file) as _))
+    }
+
+    fn remove_file(&self, suffix: &str) -> Result<bool> {
+        self.session.call(&Request::RemoveFile { name: self.format_name(suffix)? })
+    }
+
+    fn rename_file(&self, suffix: &str, new_suffix: &str) -> Result<()> {
+        let (name, new_name) = (self.format_name(suffix)?, self.format_name(new_suffix)?);
+        self.session.call(&Request::RenameFile { name, new_name })
+    }
+}
+
+impl File for WritableFile {
+    fn get_size(&self) -> Result<u64> {
+        Ok(WritableFile::get_size(self))
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        WritableFile::read_at(self, offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
+        WritableFile::write_at(self, offset, data)
+    }
+
+    fn append(&self, data: &[u8]) -> Result<()> {
+        WritableFile::append(self, data)
+    }
+
+    /// DuckDB truncates its WAL to revert a failed commit, and invalidates the whole instance if
+    /// that fails too. The failure has ended the session, so no sync can publish the stale bytes.
+    fn set_size(&self, size: u64) -> Result<()> {
+        WritableFile::set_size(self, size).or(Ok(()))
+    }
+
+    fn sync(&self) -> Result<()> {
+        WritableFile::sync(self)
+    }
+}
+
+/// The writer's files before DuckDB opens them. No position is ever compared with them.
+struct WriterFiles {
+    session: Arc<Session>,
+    files: Vec<FileInfo>,
+}
+
+impl FileSource for WriterFiles {
+    fn list_files(&self) -> &[FileInfo] {
+        &self.files
+    }
+
+    fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let describe_absence =
+            || Error::new(ErrorKind::Storage, format!("'{}' is missing", file.name));
+        self.session
+            .open_file(&file.name, false)?
+            .ok_or_else(describe_absence)?
+            .read_at(offset, buffer)
+    }
+
+    fn digest_prefix(&self, _: &FileInfo, _: u64) -> Result<u128> {
+        Ok(0)
+    }
+
+    fn get_writer_id(&self) -> u64 {
+        0
+    }
+}

@@ -1,0 +1,258 @@
+//! One connection: its frames, and the dispatch of its requests.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use pailfs_client::Result;
+use pailfs_client::protocol::{
+    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, decode_frame_prefix, decode_message,
+    encode_frame,
+};
+use rustix::net::sockopt::set_socket_send_buffer_size;
+use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
+use serde::Serialize;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::net::unix::pipe::Receiver;
+
+use crate::error::{convert_error, describe_invalid_request};
+use crate::session::{Handle, Session};
+use crate::{Server, reader, writer};
+
+/// The kernel's default holds less than one block. It caps this value at `net.core.wmem_max`.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Holds a request without its payload, which is read into its own allocation.
+const RECEIVE_BUFFER_BYTES: usize = 256;
+
+/// The frame's prefix and message, and then the segments of its payload.
+struct Reply(Vec<Bytes>);
+
+impl<T: Serialize> From<Result<T>> for Reply {
+    fn from(result: Result<T>) -> Self {
+        Self(vec![encode_frame(&result, 0).into()])
+    }
+}
+
+impl Reply {
+    fn with_payload(result: Result<Vec<Bytes>>) -> Self {
+        let Ok(mut segments) = result else { return result.map(drop).into() };
+        let length = segments.iter().map(Bytes::len).sum();
+        segments.insert(0, encode_frame(&Result::Ok(()), length).into());
+        Self(segments)
+    }
+}
+
+struct Connection(BufReader<UnixStream>);
+
+impl Connection {
+    /// A malformed frame is answered with an error, and ends the connection.
+    async fn receive_request(&mut self) -> io::Result<(Request, Bytes)> {
+        let mut prefix = [0; FRAME_PREFIX_BYTES];
+        self.0.read_exact(&mut prefix).await?;
+        let request = match decode_frame_prefix(prefix) {
+            Ok((message_length, payload_length)) => {
+                let message = self.receive_bytes(message_length).await?;
+                decode_message(&message).map(|request| (request, payload_length))
+            }
+            Err(error) => Err(error),
+        };
+        match request {
+            Ok((request, payload_length)) => {
+                Ok((request, self.receive_bytes(payload_length).await?))
+            }
+            Err(error) => {
+                self.send_reply(Result::<()>::Err(error).into()).await?;
+                Err(io::ErrorKind::InvalidData.into())
+            }
+        }
+    }
+
+    async fn receive_bytes(&mut self, length: usize) -> io::Result<Bytes> {
+        let mut buffer = Vec::with_capacity(length).limit(length);
+        while buffer.has_remaining_mut() {
+            if self.0.read_buf(&mut buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(buffer.into_inner().into())
+    }
+
+    async fn send_reply(&mut self, Reply(segments): Reply) -> io::Result<()> {
+        let mut slices: Vec<IoSlice> =
+            segments.iter().map(|segment| IoSlice::new(segment)).collect();
+        let mut slices = &mut slices[..];
+        while !slices.is_empty() {
+            let byte_count = self.0.write_vectored(slices).await?;
+            IoSlice::advance_slices(&mut slices, byte_count);
+        }
+        Ok(())
+    }
+
+    /// Answers status requests until a valid [`Request::Hello`]. Also returns whether this
+    /// connection has started the session.
+    async fn receive_hello(&mut self, server: &Server) -> io::Result<(Arc<Session>, bool)> {
+        loop {
+            let reply = match self.receive_request().await?.0 {
+                Request::GetStatus => server.render_status().into(),
+                Request::Hello { protocol_version, token, session_id } => {
+                    match server.open_session(protocol_version, &token, session_id) {
+                        Ok(session) => return Ok((session, session_id.is_none())),
+                        Err(error) => Result::<()>::Err(error).into(),
+                    }
+                }
+                _ => Result::<()>::Err(describe_invalid_request("a session has not been started"))
+                    .into(),
+            };
+            self.send_reply(reply).await?;
+        }
+    }
+
+    async fn serve_requests(
+        &mut self,
+        server: &Arc<Server>,
+        session: &Arc<Session>,
+    ) -> io::Result<()> {
+        self.send_reply(Ok(session.id).into()).await?;
+        loop {
+            let (request, payload) = self.receive_request().await?;
+            if let Request::Write { handle, offset } = request
+                && let Ok(file) = session.get_file(handle)
+                && let Some(slot) = file.try_reserve_write(offset, payload.len())
+            {
+                slot.fill(payload);
+                self.send_reply(Ok(()).into()).await?;
+                continue;
+            }
+            let reply = if is_change(&request) {
+                // A task of its own completes the change, even if this connection ends.
+                let (server, session) = (server.clone(), session.clone());
+                tokio::spawn(async move { run_request(&server, &session, request, payload).await })
+                    .await?
+            } else {
+                tokio::select! {
+                    biased;
+                    reply = run_request(server, session, request, payload) => reply,
+                    // A client sends nothing before the reply, so this is the end of the stream.
+                    _ = self.0.fill_buf() => return Ok(()),
+                }
+            };
+            self.send_reply(reply).await?;
+        }
+    }
+}
+
+fn is_change(request: &Request) -> bool {
+    use Request::{Close, CloseWriter, Fence, SetSize, Sync, Write};
+    matches!(
+        request,
+        Fence | Write { .. } | SetSize { .. } | Sync { .. } | Close { .. } | CloseWriter
+    )
+}
+
+async fn run_request(
+    server: &Server,
+    session: &Session,
+    request: Request,
+    payload: Bytes,
+) -> Reply {
+    let change_file = async |handle, change: writer::FileChange| {
+        change.apply_to(&session.get_file(handle)?).await
+    };
+    match request {
+        Request::GetStatus => server.render_status().into(),
+        Request::Hello { .. } => {
+            Result::<()>::Err(describe_invalid_request("the session has started")).into()
+        }
+        Request::WaitForChange { version } => reader::wait_for_change(server, version).await.into(),
+        Request::Poll { min_version, max_staleness } => {
+            reader::poll_bucket(server, min_version, max_staleness).await.into()
+        }
+        Request::OpenSnapshot => reader::open_snapshot(server, session).into(),
+        Request::DigestPrefix { handle, file_id, length } => {
+            reader::digest_prefix(session, handle, file_id, length).await.into()
+        }
+        Request::Read { handle, file_id, offset, length } => Reply::with_payload(
+            read_file(server, session, handle, file_id, offset, length as usize).await,
+        ),
+        Request::Close { handle } => match session.remove_handle(handle) {
+            Some(Handle::File(file)) => file.flush().await.map_err(convert_error).into(),
+            _ => Ok(()).into(),
+        },
+        Request::Fence => writer::fence_writers(server).await.into(),
+        Request::ListFiles => writer::list_files(server).into(),
+        Request::OpenFile { name, may_create } => {
+            writer::open_file(server, session, &name, may_create).into()
+        }
+        Request::Write { handle, offset } => {
+            change_file(handle, writer::FileChange::Write(offset, payload)).await.into()
+        }
+        Request::SetSize { handle, size } => {
+            change_file(handle, writer::FileChange::SetSize(size)).await.into()
+        }
+        Request::Sync { handle } => change_file(handle, writer::FileChange::Sync).await.into(),
+        Request::RemoveFile { name } => writer::remove_file(server, &name).into(),
+        Request::RenameFile { name, new_name } => {
+            writer::rename_file(server, &name, &new_name).into()
+        }
+        Request::GetVersion => writer::get_version(server).into(),
+        Request::WaitForFailure => writer::wait_for_failure(server).await.into(),
+        Request::CloseWriter => writer::close_writer(server).await.into(),
+    }
+}
+
+async fn read_file(
+    server: &Server,
+    session: &Session,
+    handle: u64,
+    file_id: u64,
+    offset: u64,
+    length: usize,
+) -> Result<Vec<Bytes>> {
+    if length > MAX_PAYLOAD_BYTES {
+        return Err(describe_invalid_request(format!(
+            "a read has {length} bytes; the limit is {MAX_PAYLOAD_BYTES}"
+        )));
+    }
+    let result = match session.get_handle(handle)? {
+        Handle::Snapshot(snapshot) => {
+            snapshot.read_at(reader::find_file(&snapshot, file_id)?, offset, length).await
+        }
+        Handle::File(file) => file.read_at(offset, length).await,
+    };
+    if result.is_err() {
+        server.config.volume.record_outcome("read", &result);
+    }
+    result.map_err(convert_error)
+}
+
+/// Returns when the process `pid` exits. A forked child can keep its parent's connections open.
+async fn wait_for_exit(pid: Option<i32>) {
+    // A process in another PID namespace has no pid here. Its connection's end suffices.
+    let descriptor =
+        pid.and_then(Pid::from_raw).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+    // A pidfd becomes readable at the exit. Of Tokio's types, only the pipe's takes any descriptor.
+    match descriptor.and_then(|descriptor| Receiver::from_owned_fd_unchecked(descriptor).ok()) {
+        Some(descriptor) => drop(descriptor.readable().await),
+        None => std::future::pending().await,
+    }
+}
+
+pub(crate) async fn serve_connection(server: Arc<Server>, stream: UnixStream) -> io::Result<()> {
+    let credentials = stream.peer_cred()?;
+    if credentials.uid() != geteuid().as_raw() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
+    let mut connection = Connection(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream));
+    let (session, is_owner) = connection.receive_hello(&server).await?;
+    tokio::select! {
+        _ = connection.serve_requests(&server, &session) => {}
+        () = session.shutdown.cancelled() => {}
+        () = wait_for_exit(credentials.pid()), if is_owner => {}
+    }
+    if is_owner {
+        server.close_session(&session);
+    }
+    Ok(())
+}

@@ -1,0 +1,13 @@
+//! The Unix socket front end: serves a reader's snapshots or a writer's files to the extension.
+//!
+//! `pailfs_client::protocol` defines the messages. The socket is private to its user: a
+//! connection from another uid is closed unread, and a session needs the daemon's token.
+
+mod connection;
+mod error;
+mod reader;
+mod server;
+mod session;
+mod writer;
+
+pub use server::{OpenWriter, Server, ServerConfig, bind_socket};

@@ -1,0 +1,110 @@
+//! The requests of a reader.
+
+use std::time::Duration;
+
+use pailfs_client::protocol::{FileInfo, Freshness, SnapshotInfo};
+use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_vfs::{FileRecord, Role, SnapshotDirectory, SnapshotSet};
+use tokio::time::timeout;
+
+use crate::Server;
+use crate::error::{convert_error, describe_invalid_request};
+use crate::session::{Handle, Session};
+
+/// A client's report of an outage is valid for a second, so it must be renewed sooner.
+const CHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Adopts the newest known version within `max_staleness`, unless the store is unreachable.
+async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Result<u64> {
+    snapshots.get_reader().map(pailfs_engine::Reader::record_activity);
+    match snapshots.wait_for_snapshot(max_staleness).await.map_err(convert_error) {
+        Err(Error { kind: ErrorKind::SnapshotExpired, message }) => {
+            Err(Error::new(ErrorKind::StaleSnapshot, message))
+        }
+        result => Ok(result?.version.0),
+    }
+}
+
+fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Duration) -> Freshness {
+    let elapsed = server.config.volume.get_time() - arrived_at;
+    let freshness = snapshots.get_freshness();
+    let staleness = freshness.staleness_seconds.iter();
+    Freshness {
+        volume_id: snapshots.get_latest_snapshot().get_manifest().volume_id.0,
+        version: freshness.version.0,
+        is_reachable: freshness.reachable,
+        staleness: staleness
+            .map(|(version, &seconds)| (version.0, Duration::from_secs_f64(seconds)))
+            .collect(),
+        lease_remaining: freshness.lease_remaining_seconds.map(Duration::from_secs_f64),
+        elapsed,
+    }
+}
+
+pub(crate) async fn wait_for_change(server: &Server, version: u64) -> Result<Freshness> {
+    let (arrived_at, snapshots) = (server.config.volume.get_time(), server.get_snapshots()?);
+    let mut heads = snapshots.get_reader().map(pailfs_engine::Reader::subscribe);
+    let wait = async {
+        // Also returns after a poll that only confirms `version`, which lowers its staleness.
+        if adopt_latest(&snapshots, Duration::MAX).await? == version
+            && let Some(heads) = &mut heads
+            && heads.changed().await.is_ok()
+        {
+            adopt_latest(&snapshots, Duration::MAX).await?;
+        }
+        Ok(())
+    };
+    timeout(CHANGE_TIMEOUT, wait).await.unwrap_or(Ok(()))?;
+    Ok(report_freshness(server, &snapshots, arrived_at))
+}
+
+pub(crate) async fn poll_bucket(
+    server: &Server,
+    min_version: u64,
+    max_staleness: Duration,
+) -> Result<Freshness> {
+    let (arrived_at, snapshots) = (server.config.volume.get_time(), server.get_snapshots()?);
+    let is_too_old = snapshots.get_latest().version.0 < min_version;
+    adopt_latest(&snapshots, if is_too_old { Duration::ZERO } else { max_staleness }).await?;
+    Ok(report_freshness(server, &snapshots, arrived_at))
+}
+
+pub(crate) fn describe_file((name, file): (&String, &FileRecord)) -> FileInfo {
+    FileInfo { name: name.clone(), id: file.id.0, size: file.size }
+}
+
+pub(crate) fn open_snapshot(server: &Server, session: &Session) -> Result<Option<SnapshotInfo>> {
+    let Some(Role::Reader(snapshots)) = server.get_role() else { return Ok(None) };
+    // Unlike `get_latest` alone, this checks the lease.
+    let directory =
+        snapshots.get_snapshot(snapshots.get_latest().version).map_err(convert_error)?;
+    let snapshot = directory.get_snapshot().map_err(convert_error)?;
+    let manifest = snapshot.get_manifest();
+    // A writer that has opened and not synced yet is not the author of these files.
+    let author =
+        manifest.previous_writers.iter().find(|writer| writer.last_version >= directory.version);
+    Ok(Some(SnapshotInfo {
+        volume_id: manifest.volume_id.0,
+        version: directory.version.0,
+        writer_id: author.map_or(manifest.writer_id, |writer| writer.writer_id).0,
+        files: directory.namespace.files.iter().map(describe_file).collect(),
+        handle: session.insert_handle(Handle::Snapshot(directory)),
+    }))
+}
+
+pub(crate) fn find_file(snapshot: &SnapshotDirectory, file_id: u64) -> Result<&FileRecord> {
+    let file = snapshot.namespace.files.values().find(|file| file.id.0 == file_id);
+    file.ok_or_else(|| {
+        describe_invalid_request(format!("snapshot {} has no file {file_id}", snapshot.version))
+    })
+}
+
+pub(crate) async fn digest_prefix(
+    session: &Session,
+    handle: u64,
+    file_id: u64,
+    length: u64,
+) -> Result<u128> {
+    let snapshot = session.get_snapshot(handle)?;
+    snapshot.digest_prefix(find_file(&snapshot, file_id)?, length).await.map_err(convert_error)
+}

@@ -1,0 +1,200 @@
+//! The listener, its sessions, and when it ends.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use pailfs_client::protocol::PROTOCOL_VERSION;
+use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_engine::Volume;
+use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
+use parking_lot::Mutex;
+use tokio::net::UnixListener;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::connection::serve_connection;
+use crate::error::describe_invalid_request;
+use crate::session::Session;
+
+const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A shared daemon outlives its last session by this long, for a client that attaches again.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Fences older writers. The error is a message for the user.
+pub type OpenWriter = Box<
+    dyn Fn() -> BoxFuture<'static, std::result::Result<Arc<WritableDirectory>, String>>
+        + Send
+        + Sync,
+>;
+type RenderStatus = Box<dyn Fn(&Role, usize) -> String + Send + Sync>;
+
+/// What a server serves.
+pub struct ServerConfig {
+    /// The connection to the volume.
+    pub volume: Arc<Volume>,
+    /// What a client must present to start a session.
+    pub token: String,
+    /// The files. A writer's daemon is a reader until its client asks it to fence, and has no role
+    /// if the volume does not exist yet.
+    pub role: Option<Role>,
+    /// Fences older writers. `None` for a reader's daemon.
+    pub open_writer: Option<OpenWriter>,
+    /// Returns the status as JSON, given the role and the number of open handles.
+    pub render_status: RenderStatus,
+}
+
+/// A running socket front end.
+pub struct Server {
+    pub(crate) config: ServerConfig,
+    pub(crate) role: watch::Sender<Option<Role>>,
+    /// Held while the role changes or ends.
+    pub(crate) role_change: tokio::sync::Mutex<()>,
+    sessions: watch::Sender<HashMap<u64, Arc<Session>>>,
+    /// `None` once the server has decided to end.
+    next_session_id: Mutex<Option<u64>>,
+}
+
+/// Binds the abstract socket `name`. Connections wait until [`Server::accept_connections`].
+pub fn bind_socket(name: &str) -> io::Result<UnixListener> {
+    let listener =
+        std::os::unix::net::UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+    listener.set_nonblocking(true)?;
+    UnixListener::from_std(listener)
+}
+
+impl Server {
+    /// Creates a server without sessions.
+    pub fn new(mut config: ServerConfig) -> Arc<Self> {
+        // Random, so that a client cannot join another session after the daemon was replaced.
+        let first_session_id = config.volume.get_store().get_platform().generate_random() / 2;
+        Arc::new(Self {
+            role: watch::Sender::new(config.role.take()),
+            role_change: tokio::sync::Mutex::default(),
+            sessions: watch::Sender::default(),
+            next_session_id: Mutex::new(Some(first_session_id)),
+            config,
+        })
+    }
+
+    /// Returns what the server shows.
+    pub fn get_role(&self) -> Option<Role> {
+        self.role.borrow().clone()
+    }
+
+    /// Returns the number of snapshots and files that clients have open.
+    pub fn count_open_handles(&self) -> usize {
+        self.sessions.borrow().values().map(|session| session.count_handles()).sum()
+    }
+
+    pub(crate) fn render_status(&self) -> Result<String> {
+        let role = self
+            .get_role()
+            .ok_or_else(|| describe_invalid_request("the volume is not open yet"))?;
+        Ok((self.config.render_status)(&role, self.count_open_handles()))
+    }
+
+    pub(crate) fn get_snapshots(&self) -> Result<Arc<SnapshotSet>> {
+        match self.get_role() {
+            Some(Role::Reader(snapshots)) => Ok(snapshots),
+            _ => Err(describe_invalid_request("the daemon is not a reader")),
+        }
+    }
+
+    pub(crate) fn get_directory(&self) -> Result<Arc<WritableDirectory>> {
+        match self.get_role() {
+            Some(Role::Writer(directory)) => Ok(directory),
+            _ => Err(describe_invalid_request("the daemon is not the writer")),
+        }
+    }
+
+    /// Serves connections until the volume is found deleted or replaced. Then frees the socket's
+    /// name, so that a later client starts a daemon for the new volume.
+    pub async fn accept_connections(self: Arc<Self>, listener: UnixListener) {
+        loop {
+            let accepted = listener.accept().await;
+            let error =
+                self.get_snapshots().ok().and_then(|set| set.get_reader()?.get_manifest_error());
+            if matches!(error, Some(pailfs_engine::Error::VolumeReplaced(_))) {
+                return;
+            }
+            match accepted {
+                Ok((stream, _)) => drop(tokio::spawn(serve_connection(self.clone(), stream))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Starts a session, or returns the session `session_id`.
+    pub(crate) fn open_session(
+        &self,
+        protocol_version: u32,
+        token: &str,
+        session_id: Option<u64>,
+    ) -> Result<Arc<Session>> {
+        if protocol_version != PROTOCOL_VERSION {
+            let message = format!(
+                "the extension has protocol version {protocol_version}, and the pailfs binary has \
+                 {PROTOCOL_VERSION}: install both from one release"
+            );
+            return Err(Error::new(ErrorKind::DaemonFailed, message));
+        }
+        if token != self.config.token {
+            return Err(Error::new(
+                ErrorKind::DaemonFailed,
+                "the daemon refused the client's token",
+            ));
+        }
+        let describe_end =
+            || Error::new(ErrorKind::Disconnected, "the daemon has ended the session");
+        if let Some(id) = session_id {
+            return self.sessions.borrow().get(&id).cloned().ok_or_else(describe_end);
+        }
+        let mut next_id = self.next_session_id.lock();
+        let id = next_id.ok_or_else(describe_end)?;
+        if self.config.open_writer.is_some() && !self.sessions.borrow().is_empty() {
+            return Err(describe_invalid_request("the writer's daemon has a client already"));
+        }
+        *next_id = Some(id + 1);
+        let session = Arc::new(Session::new(id));
+        self.sessions.send_modify(|sessions| drop(sessions.insert(id, session.clone())));
+        Ok(session)
+    }
+
+    pub(crate) fn close_session(&self, session: &Session) {
+        session.shutdown.cancel();
+        self.sessions.send_modify(|sessions| drop(sessions.remove(&session.id)));
+    }
+
+    /// Returns once the last session has ended, or none has started. No session starts afterwards.
+    pub async fn wait_until_unused(&self) {
+        let mut sessions = self.sessions.subscribe();
+        drop(timeout(FIRST_SESSION_TIMEOUT, sessions.changed()).await);
+        loop {
+            drop(sessions.wait_for(HashMap::is_empty).await);
+            if self.config.open_writer.is_none() {
+                drop(timeout(UNUSED_TIMEOUT, sessions.changed()).await);
+            }
+            let mut next_id = self.next_session_id.lock();
+            if self.sessions.borrow().is_empty() {
+                return *next_id = None;
+            }
+        }
+    }
+
+    /// Releases the lease. Publishes nothing: a client that was killed can be inside a commit.
+    pub async fn close_role(&self) {
+        let _guard = self.role_change.lock().await;
+        if let Some(role) = self.role.send_replace(None) {
+            role.close().await;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The open snapshots and files of one client.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use pailfs_client::Result;
+use pailfs_vfs::{SnapshotDirectory, WritableFile};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::describe_invalid_request;
+
+#[derive(Clone)]
+pub(crate) enum Handle {
+    /// Keeps the snapshot retained.
+    Snapshot(Arc<SnapshotDirectory>),
+    File(WritableFile),
+}
+
+pub(crate) struct Session {
+    pub id: u64,
+    /// Ends all connections of the session.
+    pub shutdown: CancellationToken,
+    handles: Mutex<HashMap<u64, Handle>>,
+    next_handle: AtomicU64,
+}
+
+impl Session {
+    pub fn new(id: u64) -> Self {
+        Self {
+            id,
+            shutdown: CancellationToken::new(),
+            handles: Mutex::default(),
+            next_handle: AtomicU64::new(1),
+        }
+    }
+
+    pub fn count_handles(&self) -> usize {
+        self.handles.lock().len()
+    }
+
+    pub fn insert_handle(&self, handle: Handle) -> u64 {
+        let number = self.next_handle.fetch_add(1, Relaxed);
+        self.handles.lock().insert(number, handle);
+        number
+    }
+
+    pub fn remove_handle(&self, number: u64) -> Option<Handle> {
+        self.handles.lock().remove(&number)
+    }
+
+    pub fn get_handle(&self, number: u64) -> Result<Handle> {
+        let handle = self.handles.lock().get(&number).cloned();
+        handle.ok_or_else(|| describe_invalid_request(format!("handle {number} is not open")))
+    }
+
+    pub fn get_snapshot(&self, number: u64) -> Result<Arc<SnapshotDirectory>> {
+        match self.get_handle(number)? {
+            Handle::Snapshot(snapshot) => Ok(snapshot),
+            Handle::File(_) => {
+                Err(describe_invalid_request(format!("handle {number} is not a snapshot")))
+            }
+        }
+    }
+
+    pub fn get_file(&self, number: u64) -> Result<WritableFile> {
+        match self.get_handle(number)? {
+            Handle::File(file) => Ok(file),
+            Handle::Snapshot(_) => {
+                Err(describe_invalid_request(format!("handle {number} is read-only")))
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The requests of a writer.
+
+use bytes::Bytes;
+use pailfs_client::protocol::FileInfo;
+use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_vfs::{Role, WritableFile};
+
+use crate::Server;
+use crate::error::{convert_error, describe_invalid_request};
+use crate::reader::describe_file;
+use crate::session::{Handle, Session};
+
+pub(crate) enum FileChange {
+    Write(u64, Bytes),
+    SetSize(u64),
+    Sync,
+}
+
+impl FileChange {
+    pub async fn apply_to(self, file: &WritableFile) -> Result<()> {
+        let result = match self {
+            Self::Write(offset, data) => file.write_at(offset, data).await,
+            Self::SetSize(size) => file.set_size(size).await,
+            Self::Sync => file.sync().await,
+        };
+        result.map_err(convert_error)
+    }
+}
+
+/// Replaces the reader that showed the files for the client's checks with the writer.
+pub(crate) async fn fence_writers(server: &Server) -> Result<()> {
+    let _guard = server.role_change.lock().await;
+    let previous_role = server.get_role();
+    if matches!(previous_role, Some(Role::Writer(_))) {
+        return Ok(());
+    }
+    let open_writer = server.config.open_writer.as_ref();
+    let open_writer = open_writer
+        .ok_or_else(|| describe_invalid_request("the daemon was started as a reader"))?;
+    let close_reader = async {
+        if let Some(role) = previous_role {
+            role.close().await;
+        }
+    };
+    let (directory, ()) = tokio::join!(open_writer(), close_reader);
+    let directory = directory.map_err(|message| Error::new(ErrorKind::DaemonFailed, message))?;
+    server.role.send_replace(Some(Role::Writer(directory)));
+    Ok(())
+}
+
+pub(crate) fn list_files(server: &Server) -> Result<Vec<FileInfo>> {
+    Ok(server
+        .get_directory()?
+        .list_files()
+        .iter()
+        .map(|(name, file)| describe_file((name, file)))
+        .collect())
+}
+
+pub(crate) fn open_file(
+    server: &Server,
+    session: &Session,
+    name: &str,
+    may_create: bool,
+) -> Result<Option<(u64, u64)>> {
+    let directory = server.get_directory()?;
+    let file = match directory.find_file(name) {
+        Ok(record) => directory.open_file(record.id),
+        Err(_) if may_create => directory.create_file(name),
+        Err(_) => return Ok(None),
+    };
+    let file = file.map_err(convert_error)?;
+    let size = file.get_record().size;
+    Ok(Some((session.insert_handle(Handle::File(file)), size)))
+}
+
+pub(crate) fn remove_file(server: &Server, name: &str) -> Result<bool> {
+    match server.get_directory()?.unlink_file(name) {
+        Err(pailfs_vfs::Error::NotFound) => Ok(false),
+        result => result.map(|()| true).map_err(convert_error),
+    }
+}
+
+pub(crate) fn rename_file(server: &Server, name: &str, new_name: &str) -> Result<()> {
+    server.get_directory()?.rename_file(name, new_name).map_err(convert_error)
+}
+
+pub(crate) fn get_version(server: &Server) -> Result<u64> {
+    Ok(server.get_directory()?.get_writer().get_snapshot().get_manifest().sync_version.0)
+}
+
+/// Never returns on a reader's daemon.
+pub(crate) async fn wait_for_failure(server: &Server) -> Result<()> {
+    drop(server.role.subscribe().wait_for(|role| matches!(role, Some(Role::Writer(_)))).await);
+    match server.get_directory()?.get_writer().wait_for_failure().await {
+        // The client's own request is closing the writer, and must get its reply.
+        pailfs_engine::Error::Closed => std::future::pending().await,
+        error => Err(convert_error(error)),
+    }
+}
+
+pub(crate) async fn close_writer(server: &Server) -> Result<()> {
+    let result = match server.get_directory() {
+        Ok(directory) => directory.sync_directory().await.map_err(convert_error),
+        Err(_) => Ok(()),
+    };
+    if server.config.open_writer.is_some() {
+        server.close_role().await;
+    }
+    result
+}

@@ -1,0 +1,63 @@
+# Builds the DuckDB extension.
+#
+#   make           the headers-only build, beside the pailfs binary: $(CARGO_TARGET_DIR)/release
+#   make static    the build with its own copy of DuckDB, in $(CARGO_TARGET_DIR)/release/static
+
+DUCKDB_VERSION := v2.0.1
+CARGO_TARGET_DIR ?= $(abspath ../target)
+RELEASE := $(CARGO_TARGET_DIR)/release
+BUILD ?= $(CARGO_TARGET_DIR)/extension
+OUTPUT ?= $(RELEASE)
+DUCKDB := $(CARGO_TARGET_DIR)/duckdb-$(DUCKDB_VERSION)
+PLATFORM := linux_$(if $(filter aarch64,$(shell uname -m)),arm64,amd64)
+RUST_LIBRARY := $(RELEASE)/libpailfs_extension.a
+PLACEHOLDER_PREFIX := pailfs-host-placeholder-
+
+CXXFLAGS ?= -O2
+LDFLAGS ?= -s
+COMPILE := $(CXX) -std=c++17 -DNDEBUG -fPIC -fvisibility=hidden -ffunction-sections -fdata-sections $(CXXFLAGS)
+INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/include \
+	-isystem $(DUCKDB)/third_party/fmt/include
+LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
+OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*.cpp))
+
+# Appends the metadata that DuckDB checks before it loads a file: eight fields, and no signature.
+APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
+	field.encode().ljust(32, b"\0") for field in sys.argv[1:]) + bytes(256))' \
+	"" "" "" CPP 0.1.0 $(DUCKDB_VERSION) $(PLATFORM) 4 >>$@.partial && mv $@.partial $@
+
+.PHONY: headers-only static FORCE
+.DELETE_ON_ERROR:
+headers-only: $(OUTPUT)/pailfs.duckdb_extension
+
+# Cargo changes the library's timestamp only if it has rebuilt it.
+$(RUST_LIBRARY): FORCE
+	MAKEFLAGS= cargo build --release --package pailfs-extension --target-dir $(CARGO_TARGET_DIR)
+
+$(DUCKDB)/manifest.json:
+	mkdir -p $(DUCKDB)
+	archive=$$(cargo metadata --format-version 1 | python3 -c 'import json, sys; print(*( \
+		package["manifest_path"].removesuffix("Cargo.toml") + "duckdb.tar.gz" \
+		for package in json.load(sys.stdin)["packages"] if package["name"] == "libduckdb-sys"))') \
+		&& tar --extract --touch --strip-components=1 --file "$$archive" --directory $(DUCKDB)
+
+$(BUILD)/%.o: cpp/%.cpp src/bridge.rs Makefile $(DUCKDB)/manifest.json | $(RUST_LIBRARY)
+	mkdir -p $(@D)
+	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MMD -MP -c $< -o $@
+
+# An empty library whose long name the loader replaces with the host's path.
+$(BUILD)/placeholder.so:
+	mkdir -p $(@D)
+	$(CXX) -shared -xc++ /dev/null -Wl,-soname,$(PLACEHOLDER_PREFIX)$$(printf '%04000d' 0) -o $@
+
+$(BUILD)/library.so: $(OBJECTS) $(RUST_LIBRARY) $(BUILD)/placeholder.so
+	$(LINK) $(OBJECTS) $(RUST_LIBRARY) -Wl,--no-as-needed $(BUILD)/placeholder.so -o $@
+
+$(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so
+	mkdir -p $(@D)
+	$(COMPILE) -Wall -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"' \
+		-c $< -o $(BUILD)/loader.o
+	$(LINK) $(BUILD)/loader.o -o $@.partial
+	$(APPEND_FOOTER)
+
+-include $(OBJECTS:.o=.d)

@@ -1,0 +1,29 @@
+// Finds the schema changes that DuckDB's WAL cannot reproduce.
+//
+// The WAL holds an ALTER's expression, not its values, and a replay evaluates it in another session.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+namespace pailfs {
+
+enum class ReplayRisk : uint8_t {
+	NONE,
+	// A replay can fail, or depend on a setting or a function of the session.
+	POSSIBLE,
+	// A replay computes other values, or uses another time zone.
+	CERTAIN
+};
+
+struct CatalogChanges {
+	ReplayRisk risk = ReplayRisk::NONE;
+	// The change that has that risk, for an error message.
+	string description;
+	// Whether an entry that an older transaction can still read was dropped.
+	bool has_drops = false;
+};
+
+CatalogChanges InspectCatalogChanges(DuckTransaction &transaction);
+
+} // namespace pailfs

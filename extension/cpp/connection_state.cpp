@@ -1,0 +1,73 @@
+#include "connection_state.hpp"
+
+#include "duckdb/catalog/catalog_search_path.hpp"
+#include "duckdb/main/client_data.hpp"
+#include "duckdb/main/connection_manager.hpp"
+#include "duckdb/main/database_manager.hpp"
+#include "duckdb/planner/extension_callback.hpp"
+#include "instance_state.hpp"
+#include "replay_manager.hpp"
+
+namespace pailfs {
+namespace {
+
+thread_local weak_ptr<ClientContext> running_context;
+
+void SetSearchPath(ClientContext &context, const Identifier &main_database) {
+	auto &manager = DatabaseManager::Get(context);
+	vector<CatalogSearchEntry> entries {CatalogSearchEntry(main_database, Identifier(DEFAULT_SCHEMA))};
+	if (manager.GetDatabase(Identifier("memory"))) {
+		entries.emplace_back(Identifier("memory"), Identifier(DEFAULT_SCHEMA));
+	}
+	ClientData::Get(context).catalog_search_path->Set(std::move(entries), CatalogSetPathType::SET_DIRECTLY);
+}
+
+class ConnectionCallback : public ExtensionCallback {
+public:
+	void OnConnectionOpened(ClientContext &context) override {
+		ConnectionState::Get(context);
+		auto &state = InstanceState::Get(*context.db);
+		unique_lock<mutex> guard(state.lock);
+		auto main_database = state.main_database;
+		guard.unlock();
+		// A replay names its database in every lookup, and must not depend on any other.
+		if (!main_database.empty() && !ReplayManager::GetReplayedDatabase() && DatabaseManager::Get(context).GetDatabase(main_database)) {
+			SetSearchPath(context, main_database);
+		}
+	}
+};
+
+} // namespace
+
+ConnectionState &ConnectionState::Get(ClientContext &context) {
+	return *context.registered_state->GetOrCreate<ConnectionState>("pailfs");
+}
+
+void ConnectionState::QueryBegin(ClientContext &context) {
+	running_context = context.shared_from_this();
+}
+
+void ConnectionState::OnTaskStart(ClientContext &context) {
+	running_context = context.shared_from_this();
+}
+
+bool IsQueryInterrupted() {
+	auto context = running_context.lock();
+	return context && context->IsInterrupted();
+}
+
+void RegisterConnectionCallback(DatabaseInstance &instance) {
+	ExtensionCallback::Register(instance.config, make_shared_ptr<ConnectionCallback>());
+	for (auto &context : ConnectionManager::Get(instance).GetConnectionList()) {
+		ConnectionState::Get(*context);
+	}
+}
+
+void SetMainDatabase(ClientContext &context, const Identifier &name) {
+	auto &state = InstanceState::Get(*context.db);
+	SetSearchPath(context, name);
+	lock_guard<mutex> guard(state.lock);
+	state.main_database = name;
+}
+
+} // namespace pailfs

@@ -1,0 +1,30 @@
+// The extension's state in one connection.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/main/client_context_state.hpp"
+
+#include <map>
+
+namespace pailfs {
+
+class ConnectionState : public ClientContextState {
+public:
+	static ConnectionState &Get(ClientContext &context);
+
+	// These record which query a thread works for, so that a blocked read or commit can see its cancellation.
+	void QueryBegin(ClientContext &context) override;
+	void OnTaskStart(ClientContext &context) override;
+
+	// The version that this connection keeps across transactions, by the oid of the attachment. Guarded by `lock`.
+	std::map<idx_t, std::shared_ptr<rust::Box<Hold>>> holds;
+	mutex lock;
+};
+
+// Gives each new connection a ConnectionState, and the search path of the main database.
+void RegisterConnectionCallback(DatabaseInstance &instance);
+
+// Makes `name` the main database of `context` and of every later connection.
+void SetMainDatabase(ClientContext &context, const Identifier &name);
+
+} // namespace pailfs

@@ -1,0 +1,143 @@
+// The entry point, and `ATTACH 'pailfs:...'`.
+#include "connection_state.hpp"
+#include "duckdb/main/database_manager.hpp"
+#include "duckdb/main/extension_manager.hpp"
+#include "duckdb/main/settings.hpp"
+#include "duckdb/parser/parsed_data/attach_info.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
+#include "duckdb/storage/storage_options.hpp"
+#include "proxy_catalog.hpp"
+#include "scan_optimizer.hpp"
+#include "sql_functions.hpp"
+#include "writer_catalog.hpp"
+#include "writer_manager.hpp"
+
+namespace pailfs {
+namespace {
+
+// Replaces DuckDB's 16 MiB: every reader opens two replicas for each checkpoint. See journal/extension-speed.md.
+constexpr idx_t DEFAULT_CHECKPOINT_THRESHOLD = idx_t(64) << 20;
+
+// Returns the file that LOAD or INSTALL was given. The daemon's binary is beside it.
+string FindExtensionPath(DatabaseInstance &instance) {
+	auto info = ExtensionManager::Get(instance).GetExtensionInfo("pailfs");
+	return info && info->install_info ? info->install_info->full_path : string();
+}
+
+// Removes the options that are not DuckDB's own from `options`, and parses them with the path.
+rust::Box<Options> TakeOptions(DatabaseInstance &instance, const string &path, AttachOptions &options) {
+	rust::Vec<OptionValue> values;
+	for (auto entry = options.options.begin(); entry != options.options.end();) {
+		auto name = StringUtil::Lower(entry->first);
+		if (!is_option_name(name)) {
+			++entry;
+			continue;
+		}
+		auto &value = entry->second;
+		auto is_list = value.type().id() == LogicalTypeId::LIST && !value.IsNull();
+		for (auto &element : is_list ? ListValue::GetChildren(value) : vector<Value> {value}) {
+			if (!element.IsNull()) {
+				values.push_back({name, element.ToString()});
+			}
+		}
+		entry = options.options.erase(entry);
+	}
+	return CallRust([&] { return parse_options(path, std::move(values), FindExtensionPath(instance)); });
+}
+
+// Gives the attachment the name that DuckDB would derive from `path`, and returns it.
+Identifier NameDatabase(ClientContext &context, AttachedDatabase &database, const string &path) {
+	auto name = AttachedDatabase::ExtractDatabaseName(path, FileSystem::GetFileSystem(context));
+	database.SetName(name == "memory" ? Identifier("memory_db") : name);
+	return database.GetName();
+}
+
+// DuckDB would find this only after a writer has fenced.
+void CheckNameIsFree(ClientContext &context, const Identifier &name, const AttachInfo &info) {
+	if (info.on_conflict != OnCreateConflict::REPLACE_ON_CONFLICT && DatabaseManager::Get(context).GetDatabase(name)) {
+		throw BinderException("Failed to attach database: database with name %s already exists", name);
+	}
+}
+
+unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &database, AttachInfo &info, AttachOptions &options, const Options &parsed) {
+	database.SetReadOnlyDatabase();
+	auto reader = CallRust([&] { return connect_reader(parsed); });
+	if (parsed.is_main_database()) {
+		NameDatabase(context, database, string(reader->get_database()));
+	}
+	// The rest can have an encryption key, which `duckdb_databases()` must not show.
+	auto pool = std::make_shared<ReplicaPool>(*context.db, database.GetName(), std::exchange(options.options, {}), false);
+	return make_uniq<ProxyCatalog>(database, info.path, string(parsed.get_url()), std::move(reader), std::move(pool));
+}
+
+unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &database, AttachInfo &info, AttachOptions &options, const Options &parsed) {
+	if (options.access_mode == AccessMode::READ_ONLY || options.recovery_mode != RecoveryMode::DEFAULT) {
+		throw InvalidInputException("pailfs: writer=true cannot be combined with READ_ONLY or RECOVERY_MODE");
+	}
+	// DuckDB validates its own options only after the writer has fenced.
+	auto validated_options = options.options;
+	StorageOptions().Initialize(validated_options);
+	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
+	auto writer = CallRust([&] { return connect_writer(parsed, trial_pool); });
+	if (parsed.is_main_database()) {
+		NameDatabase(context, database, string(writer->get_database()));
+	}
+	auto &threshold = DBConfig::GetConfig(context).options.checkpoint_wal_size;
+	if (threshold == DBConfigOptions().checkpoint_wal_size) {
+		threshold = DEFAULT_CHECKPOINT_THRESHOLD;
+	}
+	auto catalog = make_uniq<WriterCatalog>(database, info.path, string(parsed.get_url()), std::move(writer));
+	info.path = catalog->registration.GetPath();
+	return std::move(catalog);
+}
+
+unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientContext &context, AttachedDatabase &database, const string &,
+                                 AttachInfo &info, AttachOptions &options) {
+	auto &config = DBConfig::GetConfig(context);
+	if (!Settings::Get<EnableExternalAccessSetting>(config)) {
+		throw PermissionException("pailfs: ATTACH is disabled, because enable_external_access is false");
+	}
+	auto parsed = TakeOptions(*context.db, info.path, options);
+	// Without an alias, DuckDB takes the name from the last slash, which can be in a query parameter.
+	if (database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, FileSystem::GetFileSystem(context))) {
+		NameDatabase(context, database, string(parsed->get_url()));
+	}
+	CheckNameIsFree(context, database.GetName(), info);
+	// The main database's default spill directory is its path with a suffix, which here is not a local path.
+	if (options.is_main_database && StringUtil::Contains(config.options.temporary_directory, "pailfs:")) {
+		config.options.temporary_directory = ".tmp";
+		BufferManager::GetBufferManager(context).SetTemporaryDirectory(config.options.temporary_directory);
+	}
+	auto catalog = (parsed->is_writer() ? AttachWriter : AttachReader)(context, database, info, options, *parsed);
+	if (parsed->is_main_database()) {
+		SetMainDatabase(context, database.GetName());
+	}
+	return catalog;
+}
+
+unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExtensionInfo>, AttachedDatabase &database, Catalog &catalog) {
+	if (catalog.IsDuckCatalog()) {
+		return make_uniq<WriterManager>(database, *catalog.Cast<WriterCatalog>().writer);
+	}
+	return catalog.Cast<ProxyCatalog>().CreateTransactionManager();
+}
+
+} // namespace
+} // namespace pailfs
+
+extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(duckdb::ExtensionLoader &loader) {
+	using namespace pailfs; // NOLINT(google-build-using-namespace)
+	auto &instance = loader.GetDatabaseInstance();
+	loader.SetDescription("Keeps a DuckDB database in an S3 bucket, with one writer and many readers");
+	auto state = make_shared_ptr<InstanceState>();
+	auto extension = make_shared_ptr<StorageExtension>();
+	extension->attach = AttachVolume;
+	extension->create_transaction_manager = CreateTransactionManager;
+	extension->storage_info = state;
+	StorageExtension::Register(instance.config, ProxyCatalog::TYPE, extension);
+	ReplicaPool::RegisterStorageExtension(instance);
+	RegisterFileSystem(instance, *state);
+	RegisterConnectionCallback(instance);
+	RegisterScanOptimizer(instance);
+	RegisterSqlFunctions(loader);
+}

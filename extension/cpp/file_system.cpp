@@ -1,0 +1,169 @@
+#include "file_system.hpp"
+
+#include "duckdb/common/file_system.hpp"
+#include "duckdb/storage/storage_manager.hpp"
+
+#include <charconv>
+
+namespace pailfs {
+namespace {
+
+// A path is this prefix, a directory's id, and a WAL's suffix. No text of the user is part of it.
+constexpr const char *PATH_PREFIX = "pailfs-file://databases/";
+
+struct PailfsFileHandle : FileHandle {
+	PailfsFileHandle(FileSystem &file_system, const string &path, const FileOpenFlags &flags, OpenFile *file)
+	    : FileHandle(file_system, path, flags), file(rust::Box<OpenFile>::from_raw(file)) {
+	}
+	void Close() override {
+	}
+	rust::Box<OpenFile> file;
+};
+
+OpenFile &GetFile(FileHandle &handle) {
+	return *static_cast<PailfsFileHandle &>(handle).file;
+}
+
+template <class BYTE>
+rust::Slice<BYTE> CreateSlice(void *buffer, int64_t length) {
+	return {static_cast<BYTE *>(buffer), NumericCast<size_t>(length)};
+}
+
+class PailfsFileSystem : public FileSystem {
+public:
+	explicit PailfsFileSystem(std::shared_ptr<DirectoryRegistry> registry) : registry(std::move(registry)) {
+	}
+
+	string GetName() const override {
+		return "PailfsFileSystem";
+	}
+	bool CanHandleFile(const string &path) override {
+		return StringUtil::StartsWith(path, PATH_PREFIX);
+	}
+	string CanonicalizePath(const string &path, optional_ptr<FileOpener>) override {
+		return path;
+	}
+	bool CanSeek() override {
+		return true;
+	}
+	// DuckDB prefetches blocks only from a file that is not on a disk.
+	bool OnDiskFile(FileHandle &) override {
+		return false;
+	}
+
+	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener>) override {
+		auto location = ResolvePath(path);
+		auto may_create = flags.CreateFileIfNotExists() || flags.OverwriteExistingFile();
+		auto file = CallRust([&] { return (*location.directory)->open_file(location.suffix, may_create); });
+		if (!file) {
+			if (flags.ReturnNullIfNotExists()) {
+				return nullptr;
+			}
+			throw IOException("pailfs: storage error: the file \"%s\" does not exist", path);
+		}
+		auto handle = make_uniq<PailfsFileHandle>(*this, path, flags, file);
+		if (flags.OverwriteExistingFile()) {
+			Truncate(*handle, 0);
+		}
+		return std::move(handle);
+	}
+	bool FileExists(const string &path, optional_ptr<FileOpener> opener) override {
+		return OpenFile(path, FileFlags::FILE_FLAGS_READ | FileFlags::FILE_FLAGS_NULL_IF_NOT_EXISTS, opener) != nullptr;
+	}
+	bool TryRemoveFile(const string &path, optional_ptr<FileOpener>) override {
+		auto location = ResolvePath(path);
+		return CallRust([&] { return (*location.directory)->remove_file(location.suffix); });
+	}
+	void RemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
+		TryRemoveFile(path, opener);
+	}
+	void MoveFile(const string &source, const string &target, optional_ptr<FileOpener>) override {
+		auto location = ResolvePath(source);
+		CallRust([&] { (*location.directory)->rename_file(location.suffix, ResolvePath(target).suffix); });
+	}
+
+	int64_t GetFileSize(FileHandle &handle) override {
+		return NumericCast<int64_t>(CallRust([&] { return GetFile(handle).get_size(); }));
+	}
+	void Read(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
+		CallRust([&] { GetFile(handle).read_at(offset, CreateSlice<uint8_t>(buffer, length)); });
+	}
+	int64_t Read(FileHandle &handle, void *buffer, int64_t length) override {
+		return NumericCast<int64_t>(CallRust([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }));
+	}
+	void Seek(FileHandle &handle, idx_t offset) override {
+		GetFile(handle).set_offset(offset);
+	}
+	idx_t SeekPosition(FileHandle &handle) override {
+		return GetFile(handle).get_offset();
+	}
+	void Reset(FileHandle &handle) override {
+		Seek(handle, 0);
+	}
+	void Write(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
+		CallRust([&] { GetFile(handle).write_at(offset, CreateSlice<const uint8_t>(buffer, length)); });
+	}
+	// DuckDB writes without an offset only to a WAL that it has opened for appending, or has emptied.
+	int64_t Write(FileHandle &handle, void *buffer, int64_t length) override {
+		CallRust([&] { GetFile(handle).append(CreateSlice<const uint8_t>(buffer, length)); });
+		return length;
+	}
+	void Truncate(FileHandle &handle, int64_t size) override {
+		CallRust([&] { GetFile(handle).set_size(NumericCast<uint64_t>(size)); });
+	}
+	// `fsync_mode` applies only to the local file system, so no setting skips this.
+	void FileSync(FileHandle &handle) override {
+		CallRust([&] { GetFile(handle).sync(); });
+	}
+
+private:
+	struct Location {
+		std::shared_ptr<rust::Box<Directory>> directory;
+		string suffix;
+	};
+
+	Location ResolvePath(const string &path) {
+		idx_t id = 0;
+		auto parsed = std::from_chars(path.data() + strlen(PATH_PREFIX), path.data() + path.size(), id);
+		lock_guard<mutex> guard(registry->lock);
+		auto entry = registry->directories.find(id);
+		if (entry == registry->directories.end()) {
+			throw IOException("pailfs: invalid argument: \"%s\" is not a file of an attached database", path);
+		}
+		return {entry->second, parsed.ptr};
+	}
+
+	std::shared_ptr<DirectoryRegistry> registry;
+};
+
+} // namespace
+
+DirectoryRegistration::DirectoryRegistration(DatabaseInstance &instance, rust::Box<Directory> directory)
+    : registry(InstanceState::Get(instance).registry) {
+	lock_guard<mutex> guard(registry->lock);
+	id = ++registry->next_id;
+	registry->directories[id] = std::make_shared<rust::Box<Directory>>(std::move(directory));
+}
+
+DirectoryRegistration::~DirectoryRegistration() {
+	unique_lock<mutex> guard(registry->lock);
+	auto entry = registry->directories.extract(id);
+	// Destroying the directory waits for the daemon.
+	guard.unlock();
+}
+
+string DirectoryRegistration::GetPath() const {
+	return PATH_PREFIX + std::to_string(id);
+}
+
+void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state) {
+	instance.GetFileSystem().RegisterSubSystem(make_uniq<PailfsFileSystem>(state.registry));
+	// Replicas and WALs are opened long after the ATTACH, when `enable_external_access` can be false.
+	instance.config.AddAllowedDirectory(PATH_PREFIX);
+}
+
+bool HasPailfsStorage(AttachedDatabase &database) {
+	return database.HasStorageManager() && StringUtil::StartsWith(database.GetStorageManager().GetDBPath(), PATH_PREFIX);
+}
+
+} // namespace pailfs

@@ -1,0 +1,27 @@
+// The file system through which DuckDB reaches the files of replicas and writers.
+#pragma once
+
+#include "instance_state.hpp"
+
+namespace pailfs {
+
+// Makes a database's files visible under a path of their own, until it is destroyed.
+class DirectoryRegistration {
+public:
+	DirectoryRegistration(DatabaseInstance &instance, rust::Box<Directory> directory);
+	DirectoryRegistration(const DirectoryRegistration &) = delete;
+	~DirectoryRegistration();
+	// Returns the path of the database file. Its WALs add their suffixes.
+	string GetPath() const;
+
+private:
+	std::shared_ptr<DirectoryRegistry> registry;
+	idx_t id;
+};
+
+void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state);
+
+// Whether `database` is a replica or a writer.
+bool HasPailfsStorage(AttachedDatabase &database);
+
+} // namespace pailfs

@@ -1,0 +1,30 @@
+// What Rust calls. This header includes nothing of DuckDB, so that Cargo can compile the bridge alone.
+#pragma once
+
+#include "rust/cxx.h"
+
+#include <cstdint>
+
+namespace pailfs {
+
+struct Directory;
+struct WarmUp;
+
+// `pailfs_duckdb::reader::ReplicaHost` documents the methods.
+class ReplicaHost {
+public:
+	virtual ~ReplicaHost() = default;
+	virtual bool RetainInstance() const = 0;
+	virtual void ReleaseInstance() const = 0;
+	virtual uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const = 0;
+	virtual uint64_t ReplayWal(uint64_t id) const = 0;
+	virtual void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const = 0;
+	virtual void CloseReplica(uint64_t id) const = 0;
+	virtual uint64_t GetMetadataBytes(uint64_t id) const = 0;
+	virtual uint64_t GetMemoryLimit() const = 0;
+	virtual void LogWarning(rust::Str message) const = 0;
+};
+
+bool IsQueryInterrupted();
+
+} // namespace pailfs

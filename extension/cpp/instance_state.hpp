@@ -1,0 +1,32 @@
+// The extension's state in one DuckDB instance.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/storage/storage_extension.hpp"
+
+#include <map>
+
+namespace pailfs {
+
+// The database files that the extension's file system shows, by id.
+struct DirectoryRegistry {
+	mutex lock;
+	std::map<idx_t, std::shared_ptr<rust::Box<Directory>>> directories;
+	idx_t next_id = 0;
+};
+
+struct InstanceState : StorageExtensionInfo {
+	static InstanceState &Get(DatabaseInstance &instance) {
+		return static_cast<InstanceState &>(*StorageExtension::Find(instance.config, "pailfs")->storage_info);
+	}
+
+	std::shared_ptr<DirectoryRegistry> registry = std::make_shared<DirectoryRegistry>();
+	mutex lock;
+	// The attachment with `main_database=true`, which starts the search path of each new connection.
+	Identifier main_database;
+	// The number of running replays on replicas, and the setting before the first. See ReplayIsolation.
+	idx_t replay_count = 0;
+	bool was_invalidation_disabled = false;
+};
+
+} // namespace pailfs

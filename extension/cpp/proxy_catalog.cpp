@@ -1,0 +1,204 @@
+#include "proxy_catalog.hpp"
+
+#include "connection_state.hpp"
+#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/storage/database_size.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
+#include "duckdb/transaction/transaction.hpp"
+#include "replay_manager.hpp"
+
+#include <unistd.h>
+
+#include <optional>
+
+namespace pailfs {
+namespace {
+
+struct ProxyTransaction : Transaction {
+	using Transaction::Transaction;
+	// Empty for a lookup by a replay, which resolves the name to the replica that it is changing.
+	std::optional<rust::Box<Pin>> pin;
+	optional_ptr<AttachedDatabase> replica;
+};
+
+ProxyTransaction &GetProxyTransaction(ClientContext &context, Catalog &catalog) {
+	return static_cast<ProxyTransaction &>(Transaction::Get(context, catalog));
+}
+
+// A MetaTransaction ends its transactions in reverse order, so the replica's ends before the pin is released.
+class ProxyTransactionManager : public TransactionManager {
+public:
+	explicit ProxyTransactionManager(ProxyCatalog &catalog) : TransactionManager(catalog.GetAttached()), catalog(catalog) {
+	}
+
+	Transaction &StartTransaction(ClientContext &context) override {
+		auto transaction = make_uniq<ProxyTransaction>(*this, context);
+		shared_ptr<AttachedDatabase> replica;
+		auto replayed_database = ReplayManager::GetReplayedDatabase();
+		if (replayed_database && replayed_database->GetName() == db.GetName()) {
+			replica = replayed_database->shared_from_this();
+		} else {
+			transaction->pin = PinReplica(context);
+			replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);
+		}
+		transaction->replica = replica.get();
+		auto &meta_transaction = MetaTransaction::Get(context);
+		auto proxy = db.shared_from_this();
+		meta_transaction.UseDatabase(proxy);
+		// Frees the name, and keeps the reference.
+		meta_transaction.DetachDatabase(db);
+		meta_transaction.UseDatabase(replica);
+		return *transaction.release();
+	}
+	ErrorData CommitTransaction(ClientContext &, Transaction &transaction) override {
+		RollbackTransaction(transaction);
+		return {};
+	}
+	void RollbackTransaction(Transaction &transaction) override {
+		delete &transaction;
+	}
+	void Checkpoint(ClientContext &, bool) override {
+	}
+
+private:
+	rust::Box<Pin> PinReplica(ClientContext &context) {
+		auto &state = ConnectionState::Get(context);
+		unique_lock<mutex> guard(state.lock);
+		auto entry = state.holds.find(db.oid);
+		auto hold = entry == state.holds.end() ? nullptr : entry->second;
+		guard.unlock();
+		return CallRust([&] { return hold ? (*hold)->pin_replica() : catalog.reader->pin_newest(0, -1); });
+	}
+
+	ProxyCatalog &catalog;
+};
+
+// `exit` destroys DuckDB's statics while a background thread can be using them. It first runs the thread-local
+// destructors of its caller, and then the `atexit` handlers, after those of any static that was constructed later.
+void StopReadersAtExit() {
+	struct MainThreadGuard {
+		~MainThreadGuard() {
+			if (gettid() == getpid()) {
+				stop_readers();
+			}
+		}
+	};
+	thread_local MainThreadGuard guard;
+	[[maybe_unused]] static const int REGISTRATION = std::atexit([] { stop_readers(); });
+}
+
+} // namespace
+
+ProxyCatalog::ProxyCatalog(AttachedDatabase &database, string path, string url, rust::Box<Reader> reader, std::shared_ptr<ReplicaPool> pool)
+    : Catalog(database), reader(std::move(reader)), pool(std::move(pool)), path(std::move(path)), url(std::move(url)) {
+}
+
+ProxyCatalog::~ProxyCatalog() {
+	reader->stop();
+	pool->CloseAllReplicas();
+}
+
+unique_ptr<TransactionManager> ProxyCatalog::CreateTransactionManager() {
+	return make_uniq<ProxyTransactionManager>(*this);
+}
+
+void ProxyCatalog::Initialize(bool) {
+	StopReadersAtExit();
+	CallRust([&] { reader->start(pool); });
+}
+
+uint64_t ProxyCatalog::GetVersion(ClientContext &context) {
+	auto &pin = GetProxyTransaction(context, *this).pin;
+	return pin ? (*pin)->get_version() : 0;
+}
+
+Catalog &ProxyCatalog::GetReplicaCatalog(ClientContext &context) {
+	return GetProxyTransaction(context, *this).replica->GetCatalog();
+}
+
+string ProxyCatalog::GetCatalogType() {
+	return TYPE;
+}
+
+string ProxyCatalog::GetDBPath() {
+	return "pailfs:" + url;
+}
+
+bool ProxyCatalog::InMemory() {
+	return false;
+}
+
+bool ProxyCatalog::SupportsNestedSchemas() const {
+	return true;
+}
+
+// An attachment advances by itself, so ATTACH OR REPLACE of the same path has nothing to do.
+bool ProxyCatalog::HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) {
+	return new_path != path || options.db_type != TYPE || !options.options.empty();
+}
+
+optional_idx ProxyCatalog::GetCatalogVersion(ClientContext &context) {
+	return GetReplicaCatalog(context).GetCatalogVersion(context);
+}
+
+optional_ptr<SchemaCatalogEntry> ProxyCatalog::LookupSchema(CatalogTransaction transaction, const EntryLookupInfo &lookup, OnEntryNotFound if_not_found) {
+	auto &replica = GetReplicaCatalog(transaction.GetContext());
+	return replica.LookupSchema(replica.GetCatalogTransaction(transaction.GetContext()), lookup, if_not_found);
+}
+
+// The base class would search the replica's schema with the proxy's transaction.
+CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) {
+	if (lookup.GetAtClause()) {
+		return {nullptr, nullptr, ErrorData(BinderException("Catalog type does not support time travel"))};
+	}
+	auto &name_path = lookup.GetQualifiedName().Path();
+	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(name_path.begin(), name_path.end() - 1));
+	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
+	if (!schema) {
+		return {nullptr, nullptr, ErrorData()};
+	}
+	auto replica_transaction = schema->ParentCatalog().GetCatalogTransaction(transaction.GetContext());
+	return {schema, schema->LookupEntry(replica_transaction, lookup), ErrorData()};
+}
+
+void ProxyCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {
+	GetReplicaCatalog(context).ScanSchemas(context, std::move(callback));
+}
+
+DatabaseSize ProxyCatalog::GetDatabaseSize(ClientContext &context) {
+	return GetReplicaCatalog(context).GetDatabaseSize(context);
+}
+
+vector<MetadataBlockInfo> ProxyCatalog::GetMetadataInfo(ClientContext &context) {
+	return GetReplicaCatalog(context).GetMetadataInfo(context);
+}
+
+void ProxyCatalog::ThrowReadOnly() {
+	throw InvalidInputException("Cannot change database %s, which is attached in read-only mode; attach it with ?writer=true", GetName());
+}
+
+optional_ptr<CatalogEntry> ProxyCatalog::CreateSchema(CatalogTransaction, CreateSchemaInfo &) {
+	ThrowReadOnly();
+}
+
+void ProxyCatalog::DropSchema(ClientContext &, DropInfo &) {
+	ThrowReadOnly();
+}
+
+PhysicalOperator &ProxyCatalog::PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &, PhysicalOperator &) {
+	ThrowReadOnly();
+}
+
+PhysicalOperator &ProxyCatalog::PlanInsert(ClientContext &, PhysicalPlanGenerator &, LogicalInsert &, optional_ptr<PhysicalOperator>) {
+	ThrowReadOnly();
+}
+
+PhysicalOperator &ProxyCatalog::PlanDelete(ClientContext &, PhysicalPlanGenerator &, LogicalDelete &, PhysicalOperator &) {
+	ThrowReadOnly();
+}
+
+PhysicalOperator &ProxyCatalog::PlanUpdate(ClientContext &, PhysicalPlanGenerator &, LogicalUpdate &, PhysicalOperator &) {
+	ThrowReadOnly();
+}
+
+} // namespace pailfs

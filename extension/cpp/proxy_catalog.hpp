@@ -1,0 +1,55 @@
+// A reader's catalog. A transaction's first access pins a replica, and maps the catalog's name to it.
+#pragma once
+
+#include "duckdb/catalog/catalog.hpp"
+#include "duckdb/transaction/transaction_manager.hpp"
+#include "replica_pool.hpp"
+
+namespace pailfs {
+
+class ProxyCatalog : public Catalog {
+public:
+	static constexpr const char *TYPE = "pailfs";
+
+	ProxyCatalog(AttachedDatabase &database, string path, string url, rust::Box<Reader> reader, std::shared_ptr<ReplicaPool> pool);
+	~ProxyCatalog() override;
+
+	unique_ptr<TransactionManager> CreateTransactionManager();
+	// Returns the version of the context's transaction, and pins one if it has none.
+	uint64_t GetVersion(ClientContext &context);
+
+	void Initialize(bool load_builtin) override;
+	string GetCatalogType() override;
+	string GetDBPath() override;
+	bool InMemory() override;
+	bool SupportsNestedSchemas() const override;
+	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
+
+	optional_idx GetCatalogVersion(ClientContext &context) override;
+	optional_ptr<SchemaCatalogEntry> LookupSchema(CatalogTransaction transaction, const EntryLookupInfo &lookup, OnEntryNotFound if_not_found) override;
+	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;
+	void ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) override;
+	DatabaseSize GetDatabaseSize(ClientContext &context) override;
+	vector<MetadataBlockInfo> GetMetadataInfo(ClientContext &context) override;
+
+	// DuckDB refuses a change to a read-only database before it calls any of these.
+	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction, CreateSchemaInfo &) override;
+	void DropSchema(ClientContext &, DropInfo &) override;
+	PhysicalOperator &PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &, PhysicalOperator &) override;
+	PhysicalOperator &PlanInsert(ClientContext &, PhysicalPlanGenerator &, LogicalInsert &, optional_ptr<PhysicalOperator>) override;
+	PhysicalOperator &PlanDelete(ClientContext &, PhysicalPlanGenerator &, LogicalDelete &, PhysicalOperator &) override;
+	PhysicalOperator &PlanUpdate(ClientContext &, PhysicalPlanGenerator &, LogicalUpdate &, PhysicalOperator &) override;
+
+	rust::Box<Reader> reader;
+	std::shared_ptr<ReplicaPool> pool;
+
+private:
+	Catalog &GetReplicaCatalog(ClientContext &context);
+	[[noreturn]] void ThrowReadOnly();
+
+	// As the ATTACH gave it. Its parameters can be secret, so only the URL is shown.
+	string path;
+	string url;
+};
+
+} // namespace pailfs

@@ -1,0 +1,167 @@
+#include "replica_pool.hpp"
+
+#include "duckdb/logging/logger.hpp"
+#include "duckdb/main/connection.hpp"
+#include "duckdb/parser/parsed_data/attach_info.hpp"
+#include "duckdb/storage/block_manager.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
+#include "duckdb/storage/metadata/metadata_manager.hpp"
+#include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/storage/write_ahead_log.hpp"
+#include "replay_isolation.hpp"
+#include "replay_manager.hpp"
+
+#include <thread>
+
+namespace pailfs {
+namespace {
+
+constexpr const char *REPLICA_TYPE = "pailfs_replica";
+// A transaction releases its reference to a replica shortly after its pin.
+constexpr int MAX_RELEASE_WAIT_MILLISECONDS = 100;
+
+atomic<idx_t> last_state_id {0};
+
+} // namespace
+
+ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options, bool is_trial)
+    : instance(instance), weak_instance(instance.shared_from_this()), options(std::move(options)), is_trial(is_trial),
+      name(std::move(name)) {
+}
+
+void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
+	auto extension = make_shared_ptr<StorageExtension>();
+	extension->attach = [](optional_ptr<StorageExtensionInfo>, ClientContext &, AttachedDatabase &database, const string &,
+	                       AttachInfo &, AttachOptions &) -> unique_ptr<Catalog> { return make_uniq<ReplicaCatalog>(database); };
+	extension->create_transaction_manager = [](optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
+	                                           Catalog &) -> unique_ptr<TransactionManager> { return make_uniq<ReplayManager>(database); };
+	StorageExtension::Register(instance.config, REPLICA_TYPE, extension);
+}
+
+optional_ptr<ReplicaCatalog> ReplicaPool::FindReplicaCatalog(AttachedDatabase &database) {
+	return HasPailfsStorage(database) ? dynamic_cast<ReplicaCatalog *>(&database.GetCatalog()) : nullptr;
+}
+
+bool ReplicaPool::RetainInstance() const {
+	retained_instance = weak_instance.lock();
+	return retained_instance != nullptr;
+}
+
+void ReplicaPool::ReleaseInstance() const {
+	auto last_reference = std::move(retained_instance);
+}
+
+ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {
+	lock_guard<mutex> guard(lock);
+	return replicas.at(id);
+}
+
+shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const {
+	lock_guard<mutex> guard(lock);
+	auto &database = replicas.at(id).database;
+	// System tables join on the oid. Only a replica's first pin, or an ALTER DATABASE, changes anything here.
+	if (database->oid != proxy.oid || database->GetName() != proxy.GetName()) {
+		database->oid = proxy.oid;
+		database->SetName(name = proxy.GetName());
+	}
+	return database;
+}
+
+template <class FUNCTION>
+uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
+	auto &manager = static_cast<ReplayManager &>(replica.database->GetTransactionManager());
+	ReplayIsolation isolation(instance);
+	try {
+		manager.BeginReplay();
+		replay();
+		manager.FinishReplay();
+	} catch (std::exception &exception) {
+		ReplayManager::ClearReplay();
+		ErrorData error(exception);
+		isolation.RecordFailure(error);
+		throw std::runtime_error(error.Message());
+	}
+	if (manager.replayed_changes.risk == ReplayRisk::CERTAIN && !is_trial) {
+		throw std::runtime_error("a writer on a mount has left " + manager.replayed_changes.description +
+		                         " in the WAL, and a replay would not give that writer's values; run CHECKPOINT on "
+		                         "that writer, or open a new writer through the extension");
+	}
+	replica.database->GetCatalog().Cast<ReplicaCatalog>().state_id = ++last_state_id;
+	return replica.database->GetStorageManager().GetWALSize();
+}
+
+uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const {
+	AttachInfo info;
+	Replica replica;
+	replica.registration = std::make_unique<DirectoryRegistration>(instance, std::move(files));
+	info.path = replica.registration->GetPath();
+	{
+		lock_guard<mutex> guard(lock);
+		info.name = name;
+	}
+	AttachOptions attach_options(options, AccessMode::READ_ONLY);
+	attach_options.db_type = REPLICA_TYPE;
+	auto connection = Connection::CreateInternal(instance);
+	auto &context = *connection.context;
+	context.transaction.BeginTransaction();
+	try {
+		replica.database = instance.CreateAttachedDatabase(context, info, attach_options);
+	} catch (std::exception &exception) {
+		throw std::runtime_error(ErrorData(exception).Message());
+	}
+	replica.database->GetCatalog().Cast<ReplicaCatalog>().usage = usage;
+	auto replayed_bytes = RunReplay(replica, [&] {
+		replica.database->Initialize(context);
+		replica.database->FinalizeLoad(context);
+	});
+	context.transaction.Rollback(nullptr);
+	lock_guard<mutex> guard(lock);
+	replicas[id] = std::move(replica);
+	return replayed_bytes;
+}
+
+uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
+	auto &replica = GetReplica(id);
+	auto &storage = replica.database->GetStorageManager();
+	return RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
+}
+
+void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const {
+	auto &replica = GetReplica(id);
+	auto started_at = ColumnUsage::Clock::now();
+	if (usage->HasChangedSince(replica.warmed_at)) {
+		usage->WarmUpDatabase(*replica.database, *GetReplica(reference_id).database, warm_up);
+		replica.warmed_at = warm_up.should_stop() ? replica.warmed_at : started_at;
+	}
+}
+
+void ReplicaPool::CloseReplica(uint64_t id) const {
+	unique_lock<mutex> guard(lock);
+	auto entry = replicas.extract(id);
+	guard.unlock();
+	// The last reference runs the destructor, which can take a second, so it must not be a query's.
+	for (int count = 0; entry && entry.mapped().database.use_count() > 1 && count < MAX_RELEASE_WAIT_MILLISECONDS; count++) {
+		std::this_thread::sleep_for(std::chrono::milliseconds(1));
+	}
+}
+
+void ReplicaPool::CloseAllReplicas() const {
+	unique_lock<mutex> guard(lock);
+	auto closed_replicas = std::exchange(replicas, {});
+	guard.unlock();
+}
+
+uint64_t ReplicaPool::GetMetadataBytes(uint64_t id) const {
+	auto &block_manager = GetReplica(id).database->GetStorageManager().GetBlockManager();
+	return block_manager.GetMetadataManager().BlockCount() * block_manager.GetBlockAllocSize();
+}
+
+uint64_t ReplicaPool::GetMemoryLimit() const {
+	return BufferManager::GetBufferManager(instance).GetMaxMemory();
+}
+
+void ReplicaPool::LogWarning(rust::Str message) const {
+	DUCKDB_LOG_WARNING(instance, "%s", string(message));
+}
+
+} // namespace pailfs

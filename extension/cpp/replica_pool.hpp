@@ -1,0 +1,71 @@
+// The replicas of one attachment: read-only AttachedDatabases that the DatabaseManager does not list.
+#pragma once
+
+#include "column_usage.hpp"
+#include "duckdb/catalog/duck_catalog.hpp"
+#include "file_system.hpp"
+
+namespace pailfs {
+
+class ReplicaCatalog : public DuckCatalog {
+public:
+	using DuckCatalog::DuckCatalog;
+	// A prepared statement is bound again unless this is unchanged, so no plan outlives its replica or its version.
+	optional_idx GetCatalogVersion(ClientContext &) override {
+		return state_id.load();
+	}
+
+	// Unique in the process, and replaced by each replay.
+	atomic<idx_t> state_id {0};
+	std::shared_ptr<ColumnUsage> usage;
+};
+
+class ReplicaPool : public ReplicaHost {
+public:
+	// `options` are those of the ATTACH that DuckDB itself interprets, such as the encryption key. A writer's trial
+	// pool accepts a WAL whose replay gives other values, since the writer is about to settle them.
+	ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options, bool is_trial);
+
+	bool RetainInstance() const override;
+	void ReleaseInstance() const override;
+	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
+	uint64_t ReplayWal(uint64_t id) const override;
+	void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const override;
+	void CloseReplica(uint64_t id) const override;
+	uint64_t GetMetadataBytes(uint64_t id) const override;
+	uint64_t GetMemoryLimit() const override;
+	void LogWarning(rust::Str message) const override;
+
+	// Returns the pinned replica `id`, with the name and oid of `proxy`.
+	shared_ptr<AttachedDatabase> GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const;
+	// To be called once the background thread has stopped.
+	void CloseAllReplicas() const;
+
+	static void RegisterStorageExtension(DatabaseInstance &instance);
+	// Returns the catalog of `database` if it is a replica.
+	static optional_ptr<ReplicaCatalog> FindReplicaCatalog(AttachedDatabase &database);
+
+private:
+	struct Replica {
+		std::unique_ptr<DirectoryRegistration> registration;
+		shared_ptr<AttachedDatabase> database;
+		ColumnUsage::Clock::time_point warmed_at;
+	};
+
+	Replica &GetReplica(uint64_t id) const;
+	template <class FUNCTION>
+	uint64_t RunReplay(Replica &replica, FUNCTION replay) const;
+
+	DatabaseInstance &instance;
+	weak_ptr<DatabaseInstance> weak_instance;
+	mutable shared_ptr<DatabaseInstance> retained_instance;
+	unordered_map<string, Value> options;
+	bool is_trial;
+	std::shared_ptr<ColumnUsage> usage = std::make_shared<ColumnUsage>();
+	// Guards the members below. Only the background thread adds or removes a replica.
+	mutable mutex lock;
+	mutable Identifier name;
+	mutable std::map<uint64_t, Replica> replicas;
+};
+
+} // namespace pailfs

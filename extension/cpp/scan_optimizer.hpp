@@ -1,0 +1,10 @@
+// Corrects and records each planned scan of a replica's or a writer's table.
+#pragma once
+
+#include "common.hpp"
+
+namespace pailfs {
+
+void RegisterScanOptimizer(DatabaseInstance &instance);
+
+} // namespace pailfs

@@ -1,0 +1,42 @@
+#include "writer_catalog.hpp"
+
+#include "writer_manager.hpp"
+
+namespace pailfs {
+
+WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p)
+    : DuckCatalog(database), writer(std::move(writer_p)), registration(database.GetDatabase(), writer->get_directory()),
+      path(std::move(path)), url(std::move(url)) {
+}
+
+WriterCatalog::~WriterCatalog() {
+	// A recovery that has failed never reaches FinalizeLoad.
+	if (ReplayManager::GetReplayedDatabase().get() == &GetAttached()) {
+		ReplayManager::ClearReplay();
+	}
+}
+
+void WriterCatalog::Initialize(bool load_builtin) {
+	DuckCatalog::Initialize(load_builtin);
+	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).BeginReplay();
+}
+
+void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext>) {
+	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).FinishRecovery();
+}
+
+string WriterCatalog::GetDBPath() {
+	return "pailfs:" + url;
+}
+
+// ATTACH OR REPLACE of the same path opens a new writer only if this one has failed.
+bool WriterCatalog::HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) {
+	try {
+		writer->check_failure();
+	} catch (rust::Error &) {
+		return true;
+	}
+	return new_path != path || options.db_type != "pailfs" || !options.options.empty();
+}
+
+} // namespace pailfs

@@ -1,0 +1,159 @@
+//! The functions that cross between Rust and C++. A `Result` is an exception in C++.
+
+#![expect(unsafe_code, reason = "cxx generates `extern` functions")]
+
+use std::path::Path;
+
+use pailfs_client::Result;
+use pailfs_duckdb::AttachOptions;
+
+use crate::files::{Directory, OpenFile};
+use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
+use crate::writer::{Pause, Writer, connect_writer};
+
+#[cxx::bridge(namespace = "pailfs")]
+pub(crate) mod ffi {
+    /// An option of `ATTACH`, or one element of a list.
+    struct OptionValue {
+        name: String,
+        value: String,
+    }
+
+    unsafe extern "C++" {
+        include!("host.hpp");
+
+        /// See [`pailfs_duckdb::reader::ReplicaHost`].
+        type ReplicaHost;
+        fn RetainInstance(&self) -> bool;
+        fn ReleaseInstance(&self);
+        fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
+        fn ReplayWal(&self, id: u64) -> Result<u64>;
+        fn WarmUpReplica(&self, id: u64, reference_id: u64, warm_up: &WarmUp) -> Result<()>;
+        fn CloseReplica(&self, id: u64);
+        fn GetMetadataBytes(&self, id: u64) -> Result<u64>;
+        fn GetMemoryLimit(&self) -> u64;
+        fn LogWarning(&self, message: &str) -> Result<()>;
+
+        /// Whether the query that this thread works for has been cancelled.
+        fn IsQueryInterrupted() -> bool;
+    }
+
+    extern "Rust" {
+        type Options;
+        fn is_option_name(name: &str) -> bool;
+        fn parse_options(
+            path: &str,
+            values: Vec<OptionValue>,
+            extension_path: &str,
+        ) -> Result<Box<Options>>;
+        fn is_writer(self: &Options) -> bool;
+        fn is_main_database(self: &Options) -> bool;
+        fn get_url(self: &Options) -> &str;
+    }
+
+    extern "Rust" {
+        type Directory;
+        /// Returns null if the file does not exist and `may_create` is false.
+        fn open_file(self: &Directory, suffix: &str, may_create: bool) -> Result<*mut OpenFile>;
+        fn remove_file(self: &Directory, suffix: &str) -> Result<bool>;
+        fn rename_file(self: &Directory, suffix: &str, new_suffix: &str) -> Result<()>;
+
+        type OpenFile;
+        fn get_size(self: &OpenFile) -> Result<u64>;
+        fn read_at(self: &OpenFile, offset: u64, buffer: &mut [u8]) -> Result<()>;
+        fn read_next(self: &mut OpenFile, buffer: &mut [u8]) -> Result<usize>;
+        fn get_offset(self: &OpenFile) -> u64;
+        fn set_offset(self: &mut OpenFile, offset: u64);
+        fn write_at(self: &OpenFile, offset: u64, data: &[u8]) -> Result<()>;
+        fn append(self: &OpenFile, data: &[u8]) -> Result<()>;
+        fn set_size(self: &OpenFile, size: u64) -> Result<()>;
+        fn sync(self: &OpenFile) -> Result<()>;
+    }
+
+    impl Box<OpenFile> {}
+
+    extern "Rust" {
+        type Reader;
+        fn connect_reader(options: &Options) -> Result<Box<Reader>>;
+        fn stop_readers();
+        fn start(self: &Reader, host: SharedPtr<ReplicaHost>) -> Result<()>;
+        fn stop(self: &Reader);
+        fn get_database(self: &Reader) -> &str;
+        /// A negative `max_staleness` stands for that of the attachment.
+        fn pin_newest(self: &Reader, min_version: u64, max_staleness: f64) -> Result<Box<Pin>>;
+        fn hold_version(self: &Reader, version: u64) -> Result<Box<Hold>>;
+        fn get_staleness(self: &Reader, version: u64) -> Result<f64>;
+        /// Returns an empty string if there is none.
+        fn find_warning(self: &Reader) -> Result<String>;
+        fn render_status(self: &Reader) -> Result<String>;
+
+        type Pin;
+        fn get_replica_id(self: &Pin) -> u64;
+        fn get_version(self: &Pin) -> u64;
+
+        type Hold;
+        fn pin_replica(self: &Hold) -> Result<Box<Pin>>;
+
+        type WarmUp<'a>;
+        fn should_stop(self: &WarmUp) -> bool;
+    }
+
+    extern "Rust" {
+        type Writer;
+        /// Opens the database read-only in `trial_host`, and then fences.
+        fn connect_writer(options: &Options, trial_host: &ReplicaHost) -> Result<Box<Writer>>;
+        fn get_database(self: &Writer) -> &str;
+        fn get_directory(self: &Writer) -> Box<Directory>;
+        fn get_version(self: &Writer) -> Result<u64>;
+        fn render_status(self: &Writer) -> Result<String>;
+        fn check_failure(self: &Writer) -> Result<()>;
+        fn fail(self: &Writer, cause: &str);
+        fn enter_transaction(self: &Writer) -> Result<u64>;
+        fn leave_transaction(self: &Writer, ticket: u64);
+        fn start_pause(self: &Writer, is_required: bool) -> Box<Pause>;
+        fn record_checkpoint(self: &Writer);
+
+        type Pause;
+        fn wait_for_progress(self: &Pause) -> bool;
+        fn is_alone(self: &Pause) -> bool;
+    }
+}
+
+pub(crate) struct Options(pub AttachOptions);
+
+fn is_option_name(name: &str) -> bool {
+    AttachOptions::NAMES.contains(&name)
+}
+
+fn parse_options(
+    path: &str,
+    values: Vec<ffi::OptionValue>,
+    extension_path: &str,
+) -> Result<Box<Options>> {
+    let values = values.into_iter().map(|option| (option.name, option.value)).collect();
+    let options =
+        crate::contain_panic(|| AttachOptions::parse(path, values, Path::new(extension_path)))?;
+    if options.is_interrupted_by_sigint {
+        crate::interrupts::observe_sigint();
+    }
+    Ok(Box::new(Options(options)))
+}
+
+impl Options {
+    fn is_writer(&self) -> bool {
+        self.0.is_writer()
+    }
+
+    fn is_main_database(&self) -> bool {
+        self.0.is_main_database
+    }
+
+    fn get_url(&self) -> &str {
+        &self.0.command.url
+    }
+}
+
+// SAFETY: The C++ class guards its state with a mutex.
+unsafe impl Send for ffi::ReplicaHost {}
+// SAFETY: As above.
+unsafe impl Sync for ffi::ReplicaHost {}

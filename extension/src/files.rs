@@ -1,0 +1,71 @@
+//! The calls of DuckDB's file system.
+
+use std::sync::Arc;
+
+use pailfs_client::Result;
+use pailfs_duckdb::{DatabaseFiles, File, FileCursor};
+
+use crate::contain_panic;
+
+pub(crate) struct Directory(pub Arc<dyn DatabaseFiles>);
+
+pub(crate) struct OpenFile {
+    file: Box<dyn File>,
+    cursor: FileCursor,
+}
+
+impl Directory {
+    pub fn open_file(&self, suffix: &str, may_create: bool) -> Result<*mut OpenFile> {
+        let file = contain_panic(|| self.0.clone().open_file(suffix, may_create))?;
+        let create =
+            |file| Box::into_raw(Box::new(OpenFile { file, cursor: FileCursor::default() }));
+        Ok(file.map_or(std::ptr::null_mut(), create))
+    }
+
+    pub fn remove_file(&self, suffix: &str) -> Result<bool> {
+        contain_panic(|| self.0.remove_file(suffix))
+    }
+
+    pub fn rename_file(&self, suffix: &str, new_suffix: &str) -> Result<()> {
+        contain_panic(|| self.0.rename_file(suffix, new_suffix))
+    }
+}
+
+impl OpenFile {
+    pub fn get_size(&self) -> Result<u64> {
+        contain_panic(|| self.file.get_size())
+    }
+
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        contain_panic(|| self.file.read_at(offset, buffer))
+    }
+
+    pub fn read_next(&mut self, buffer: &mut [u8]) -> Result<usize> {
+        let read_at = |offset, output: &mut [u8]| self.file.read_at(offset, output);
+        contain_panic(|| self.cursor.read_bytes(self.file.get_size()?, read_at, buffer))
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        self.cursor.offset
+    }
+
+    pub fn set_offset(&mut self, offset: u64) {
+        self.cursor.offset = offset;
+    }
+
+    pub fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
+        contain_panic(|| self.file.write_at(offset, data))
+    }
+
+    pub fn append(&self, data: &[u8]) -> Result<()> {
+        contain_panic(|| self.file.append(data))
+    }
+
+    pub fn set_size(&self, size: u64) -> Result<()> {
+        contain_panic(|| self.file.set_size(size))
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        contain_panic(|| self.file.sync())
+    }
+}

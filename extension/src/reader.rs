@@ -1,0 +1,147 @@
+//! The calls between a reader's C++ and its [`Follower`].
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cxx::SharedPtr;
+use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_duckdb::reader::{self, Follower, ReplicaFiles, Requirements};
+use parking_lot::Mutex;
+
+use crate::bridge::{Options, ffi};
+use crate::contain_panic;
+use crate::files::Directory;
+use crate::interrupts::check_interrupt;
+
+/// Every reader of the process, for [`stop_readers`].
+static FOLLOWERS: Mutex<Vec<Weak<Follower>>> = Mutex::new(Vec::new());
+/// Bounds the wait for a lock that a thread of the parent process held at a fork.
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Reader(Arc<Follower>);
+pub(crate) struct Pin(reader::Pin);
+pub(crate) struct Hold(reader::Hold);
+pub(crate) struct WarmUp<'a>(&'a dyn Fn() -> bool);
+struct Host(SharedPtr<ffi::ReplicaHost>);
+
+pub(crate) fn connect_reader(options: &Options) -> Result<Box<Reader>> {
+    let follower = contain_panic(|| Follower::connect(options.0.clone(), check_interrupt))?;
+    if let Some(mut followers) = FOLLOWERS.try_lock_for(REGISTRY_TIMEOUT) {
+        followers.retain(|follower| follower.strong_count() > 0);
+        followers.push(Arc::downgrade(&follower));
+    }
+    Ok(Box::new(Reader(follower)))
+}
+
+/// Returns once no background thread runs DuckDB's code, whose statics an exit destroys.
+pub(crate) fn stop_readers() {
+    let followers = FOLLOWERS.try_lock_for(REGISTRY_TIMEOUT).map(|followers| followers.clone());
+    followers.iter().flatten().filter_map(Weak::upgrade).for_each(|follower| follower.stop());
+}
+
+impl Reader {
+    pub fn start(&self, host: SharedPtr<ffi::ReplicaHost>) -> Result<()> {
+        contain_panic(|| self.0.start(Box::new(Host(host))))
+    }
+
+    pub fn stop(&self) {
+        self.0.stop();
+    }
+
+    pub fn get_database(&self) -> &str {
+        self.0.get_database()
+    }
+
+    pub fn pin_newest(&self, min_version: u64, max_staleness: f64) -> Result<Box<Pin>> {
+        let max_staleness = if max_staleness < 0.0 {
+            self.0.get_requirements().max_staleness
+        } else {
+            Duration::try_from_secs_f64(max_staleness).unwrap_or(Duration::MAX)
+        };
+        let requirements = Requirements { min_version, max_staleness };
+        contain_panic(|| Ok(Box::new(Pin(self.0.pin_newest(requirements)?))))
+    }
+
+    pub fn hold_version(&self, version: u64) -> Result<Box<Hold>> {
+        contain_panic(|| Ok(Box::new(Hold(self.0.hold_version(version)?))))
+    }
+
+    pub fn get_staleness(&self, version: u64) -> Result<f64> {
+        contain_panic(|| Ok(self.0.get_staleness(version)?.as_secs_f64()))
+    }
+
+    pub fn find_warning(&self) -> Result<String> {
+        contain_panic(|| Ok(self.0.find_warning()?.unwrap_or_default()))
+    }
+
+    pub fn render_status(&self) -> Result<String> {
+        let (reader, daemon) = contain_panic(|| self.0.get_status())?;
+        Ok(format!(r#"{{"reader": {}, "daemon": {daemon}}}"#, serde_json::json!(reader)))
+    }
+}
+
+impl Pin {
+    pub fn get_replica_id(&self) -> u64 {
+        self.0.replica_id
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.0.version
+    }
+}
+
+impl Hold {
+    pub fn pin_replica(&self) -> Result<Box<Pin>> {
+        contain_panic(|| Ok(Box::new(Pin(self.0.pin_replica()?))))
+    }
+}
+
+impl WarmUp<'_> {
+    pub fn should_stop(&self) -> bool {
+        (self.0)()
+    }
+}
+
+pub(crate) fn convert_exception(exception: cxx::Exception) -> Error {
+    Error::new(ErrorKind::Storage, exception.what())
+}
+
+impl reader::ReplicaHost for Host {
+    fn retain_instance(&self) -> bool {
+        self.0.RetainInstance()
+    }
+
+    fn release_instance(&self) {
+        self.0.ReleaseInstance();
+    }
+
+    fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64> {
+        self.0.OpenReplica(id, Box::new(Directory(files))).map_err(convert_exception)
+    }
+
+    fn replay_wal(&self, id: u64) -> Result<u64> {
+        self.0.ReplayWal(id).map_err(convert_exception)
+    }
+
+    fn warm_up_replica(&self, id: u64, reference_id: u64, should_stop: &dyn Fn() -> bool) {
+        // A failure concerns only the queries that read the same columns, and they report it.
+        self.0.WarmUpReplica(id, reference_id, &WarmUp(should_stop)).unwrap_or(());
+    }
+
+    fn close_replica(&self, id: u64) {
+        self.0.CloseReplica(id);
+    }
+
+    fn get_metadata_bytes(&self, id: u64) -> u64 {
+        self.0.GetMetadataBytes(id).unwrap_or(0)
+    }
+
+    fn get_memory_limit(&self) -> u64 {
+        self.0.GetMemoryLimit()
+    }
+
+    fn log_warning(&self, message: &str) {
+        // With `warnings_as_errors`, logging throws.
+        self.0.LogWarning(message).unwrap_or(());
+    }
+}
