@@ -96,7 +96,8 @@ ReplayRisk AssessExpression(TableCatalogEntry &table, const ParsedExpression &ex
 		break;
 	}
 	case ExpressionClass::FUNCTION:
-		risk = AssessFunction(table.ParentCatalog().GetDatabase(), expression.Cast<FunctionExpression>().FunctionName());
+		risk =
+		    AssessFunction(table.ParentCatalog().GetDatabase(), expression.Cast<FunctionExpression>().FunctionName());
 		break;
 	default:
 		break;
@@ -111,7 +112,8 @@ ReplayRisk AssessDefault(TableCatalogEntry &table, const ColumnDefinition &colum
 	if (!column.HasDefaultValue() || column.DefaultValue().ToString() == "NULL") {
 		return ReplayRisk::NONE;
 	}
-	return std::max(AssessExpression(table, column.DefaultValue()), HasTimeZone(type) ? ReplayRisk::POSSIBLE : ReplayRisk::NONE);
+	return std::max(AssessExpression(table, column.DefaultValue()),
+	                HasTimeZone(type) ? ReplayRisk::POSSIBLE : ReplayRisk::NONE);
 }
 
 ReplayRisk AssessAlter(TableCatalogEntry &old_table, TableCatalogEntry &new_table, AlterTableInfo &info) {
@@ -157,7 +159,8 @@ CatalogChanges InspectCatalogChanges(DuckTransaction &transaction) {
 		} else if (new_entry.type == CatalogType::TABLE_ENTRY && old_entry.type == CatalogType::TABLE_ENTRY) {
 			auto info = DeserializeAlterInfo(extra_data);
 			if (info->Cast<AlterInfo>().type == AlterType::ALTER_TABLE) {
-				auto risk = AssessAlter(old_entry.Cast<TableCatalogEntry>(), new_entry.Cast<TableCatalogEntry>(), info->Cast<AlterTableInfo>());
+				auto risk = AssessAlter(old_entry.Cast<TableCatalogEntry>(), new_entry.Cast<TableCatalogEntry>(),
+				                        info->Cast<AlterTableInfo>());
 				record_risk(risk, "the ALTER of table", old_entry);
 			}
 		}

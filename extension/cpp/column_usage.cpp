@@ -31,7 +31,8 @@ optional_idx FindStorageIndex(TableCatalogEntry &table, const string &name) {
 	return table.GetColumn(Identifier(name)).StorageOid();
 }
 
-void WarmUpTable(DuckTableEntry &table, DuckTableEntry &reference, const vector<string> &column_names, const WarmUp &warm_up) {
+void WarmUpTable(DuckTableEntry &table, DuckTableEntry &reference, const vector<string> &column_names,
+                 const WarmUp &warm_up) {
 	vector<std::pair<idx_t, idx_t>> column_indexes;
 	for (auto &name : column_names) {
 		auto index = FindStorageIndex(table, name);

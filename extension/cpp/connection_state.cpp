@@ -31,7 +31,8 @@ public:
 		auto main_database = state.main_database;
 		guard.unlock();
 		// A replay names its database in every lookup, and must not depend on any other.
-		if (!main_database.empty() && !ReplayManager::GetReplayedDatabase() && DatabaseManager::Get(context).GetDatabase(main_database)) {
+		if (!main_database.empty() && !ReplayManager::GetReplayedDatabase() &&
+		    DatabaseManager::Get(context).GetDatabase(main_database)) {
 			SetSearchPath(context, main_database);
 		}
 	}

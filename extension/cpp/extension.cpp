@@ -59,18 +59,21 @@ void CheckNameIsFree(ClientContext &context, const Identifier &name, const Attac
 	}
 }
 
-unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &database, AttachInfo &info, AttachOptions &options, const Options &parsed) {
+unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &database, AttachInfo &info,
+                                 AttachOptions &options, const Options &parsed) {
 	database.SetReadOnlyDatabase();
 	auto reader = CallRust([&] { return connect_reader(parsed); });
 	if (parsed.is_main_database()) {
 		NameDatabase(context, database, string(reader->get_database()));
 	}
 	// The rest can have an encryption key, which `duckdb_databases()` must not show.
-	auto pool = std::make_shared<ReplicaPool>(*context.db, database.GetName(), std::exchange(options.options, {}), false);
+	auto pool =
+	    std::make_shared<ReplicaPool>(*context.db, database.GetName(), std::exchange(options.options, {}), false);
 	return make_uniq<ProxyCatalog>(database, info.path, string(parsed.get_url()), std::move(reader), std::move(pool));
 }
 
-unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &database, AttachInfo &info, AttachOptions &options, const Options &parsed) {
+unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &database, AttachInfo &info,
+                                 AttachOptions &options, const Options &parsed) {
 	if (options.access_mode == AccessMode::READ_ONLY || options.recovery_mode != RecoveryMode::DEFAULT) {
 		throw InvalidInputException("pailfs: writer=true cannot be combined with READ_ONLY or RECOVERY_MODE");
 	}
@@ -91,8 +94,8 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	return std::move(catalog);
 }
 
-unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientContext &context, AttachedDatabase &database, const string &,
-                                 AttachInfo &info, AttachOptions &options) {
+unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientContext &context, AttachedDatabase &database,
+                                 const string &, AttachInfo &info, AttachOptions &options) {
 	auto &config = DBConfig::GetConfig(context);
 	if (!Settings::Get<EnableExternalAccessSetting>(config)) {
 		throw PermissionException("pailfs: ATTACH is disabled, because enable_external_access is false");
@@ -115,7 +118,8 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	return catalog;
 }
 
-unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExtensionInfo>, AttachedDatabase &database, Catalog &catalog) {
+unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
+                                                        Catalog &catalog) {
 	if (catalog.IsDuckCatalog()) {
 		return make_uniq<WriterManager>(database, *catalog.Cast<WriterCatalog>().writer);
 	}

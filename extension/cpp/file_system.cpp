@@ -89,7 +89,8 @@ public:
 		CallRust([&] { GetFile(handle).read_at(offset, CreateSlice<uint8_t>(buffer, length)); });
 	}
 	int64_t Read(FileHandle &handle, void *buffer, int64_t length) override {
-		return NumericCast<int64_t>(CallRust([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }));
+		return NumericCast<int64_t>(
+		    CallRust([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }));
 	}
 	void Seek(FileHandle &handle, idx_t offset) override {
 		GetFile(handle).set_offset(offset);
@@ -163,7 +164,8 @@ void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state) {
 }
 
 bool HasPailfsStorage(AttachedDatabase &database) {
-	return database.HasStorageManager() && StringUtil::StartsWith(database.GetStorageManager().GetDBPath(), PATH_PREFIX);
+	return database.HasStorageManager() &&
+	       StringUtil::StartsWith(database.GetStorageManager().GetDBPath(), PATH_PREFIX);
 }
 
 } // namespace pailfs

@@ -28,7 +28,8 @@ ProxyTransaction &GetProxyTransaction(ClientContext &context, Catalog &catalog) 
 // A MetaTransaction ends its transactions in reverse order, so the replica's ends before the pin is released.
 class ProxyTransactionManager : public TransactionManager {
 public:
-	explicit ProxyTransactionManager(ProxyCatalog &catalog) : TransactionManager(catalog.GetAttached()), catalog(catalog) {
+	explicit ProxyTransactionManager(ProxyCatalog &catalog)
+	    : TransactionManager(catalog.GetAttached()), catalog(catalog) {
 	}
 
 	Transaction &StartTransaction(ClientContext &context) override {
@@ -89,7 +90,8 @@ void StopReadersAtExit() {
 
 } // namespace
 
-ProxyCatalog::ProxyCatalog(AttachedDatabase &database, string path, string url, rust::Box<Reader> reader, std::shared_ptr<ReplicaPool> pool)
+ProxyCatalog::ProxyCatalog(AttachedDatabase &database, string path, string url, rust::Box<Reader> reader,
+                           std::shared_ptr<ReplicaPool> pool)
     : Catalog(database), reader(std::move(reader)), pool(std::move(pool)), path(std::move(path)), url(std::move(url)) {
 }
 
@@ -141,7 +143,9 @@ optional_idx ProxyCatalog::GetCatalogVersion(ClientContext &context) {
 	return GetReplicaCatalog(context).GetCatalogVersion(context);
 }
 
-optional_ptr<SchemaCatalogEntry> ProxyCatalog::LookupSchema(CatalogTransaction transaction, const EntryLookupInfo &lookup, OnEntryNotFound if_not_found) {
+optional_ptr<SchemaCatalogEntry> ProxyCatalog::LookupSchema(CatalogTransaction transaction,
+                                                            const EntryLookupInfo &lookup,
+                                                            OnEntryNotFound if_not_found) {
 	auto &replica = GetReplicaCatalog(transaction.GetContext());
 	return replica.LookupSchema(replica.GetCatalogTransaction(transaction.GetContext()), lookup, if_not_found);
 }
@@ -152,7 +156,8 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 		return {nullptr, nullptr, ErrorData(BinderException("Catalog type does not support time travel"))};
 	}
 	auto &name_path = lookup.GetQualifiedName().Path();
-	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(name_path.begin(), name_path.end() - 1));
+	auto schema_lookup =
+	    EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(name_path.begin(), name_path.end() - 1));
 	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
 	if (!schema) {
 		return {nullptr, nullptr, ErrorData()};
@@ -174,7 +179,8 @@ vector<MetadataBlockInfo> ProxyCatalog::GetMetadataInfo(ClientContext &context) 
 }
 
 void ProxyCatalog::ThrowReadOnly() {
-	throw InvalidInputException("Cannot change database %s, which is attached in read-only mode; attach it with ?writer=true", GetName());
+	throw InvalidInputException(
+	    "Cannot change database %s, which is attached in read-only mode; attach it with ?writer=true", GetName());
 }
 
 optional_ptr<CatalogEntry> ProxyCatalog::CreateSchema(CatalogTransaction, CreateSchemaInfo &) {
@@ -185,19 +191,23 @@ void ProxyCatalog::DropSchema(ClientContext &, DropInfo &) {
 	ThrowReadOnly();
 }
 
-PhysicalOperator &ProxyCatalog::PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &, PhysicalOperator &) {
+PhysicalOperator &ProxyCatalog::PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &,
+                                                  PhysicalOperator &) {
 	ThrowReadOnly();
 }
 
-PhysicalOperator &ProxyCatalog::PlanInsert(ClientContext &, PhysicalPlanGenerator &, LogicalInsert &, optional_ptr<PhysicalOperator>) {
+PhysicalOperator &ProxyCatalog::PlanInsert(ClientContext &, PhysicalPlanGenerator &, LogicalInsert &,
+                                           optional_ptr<PhysicalOperator>) {
 	ThrowReadOnly();
 }
 
-PhysicalOperator &ProxyCatalog::PlanDelete(ClientContext &, PhysicalPlanGenerator &, LogicalDelete &, PhysicalOperator &) {
+PhysicalOperator &ProxyCatalog::PlanDelete(ClientContext &, PhysicalPlanGenerator &, LogicalDelete &,
+                                           PhysicalOperator &) {
 	ThrowReadOnly();
 }
 
-PhysicalOperator &ProxyCatalog::PlanUpdate(ClientContext &, PhysicalPlanGenerator &, LogicalUpdate &, PhysicalOperator &) {
+PhysicalOperator &ProxyCatalog::PlanUpdate(ClientContext &, PhysicalPlanGenerator &, LogicalUpdate &,
+                                           PhysicalOperator &) {
 	ThrowReadOnly();
 }
 

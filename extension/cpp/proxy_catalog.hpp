@@ -11,7 +11,8 @@ class ProxyCatalog : public Catalog {
 public:
 	static constexpr const char *TYPE = "pailfs";
 
-	ProxyCatalog(AttachedDatabase &database, string path, string url, rust::Box<Reader> reader, std::shared_ptr<ReplicaPool> pool);
+	ProxyCatalog(AttachedDatabase &database, string path, string url, rust::Box<Reader> reader,
+	             std::shared_ptr<ReplicaPool> pool);
 	~ProxyCatalog() override;
 
 	unique_ptr<TransactionManager> CreateTransactionManager();
@@ -26,7 +27,8 @@ public:
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 
 	optional_idx GetCatalogVersion(ClientContext &context) override;
-	optional_ptr<SchemaCatalogEntry> LookupSchema(CatalogTransaction transaction, const EntryLookupInfo &lookup, OnEntryNotFound if_not_found) override;
+	optional_ptr<SchemaCatalogEntry> LookupSchema(CatalogTransaction transaction, const EntryLookupInfo &lookup,
+	                                              OnEntryNotFound if_not_found) override;
 	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;
 	void ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) override;
 	DatabaseSize GetDatabaseSize(ClientContext &context) override;
@@ -35,10 +37,14 @@ public:
 	// DuckDB refuses a change to a read-only database before it calls any of these.
 	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction, CreateSchemaInfo &) override;
 	void DropSchema(ClientContext &, DropInfo &) override;
-	PhysicalOperator &PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &, PhysicalOperator &) override;
-	PhysicalOperator &PlanInsert(ClientContext &, PhysicalPlanGenerator &, LogicalInsert &, optional_ptr<PhysicalOperator>) override;
-	PhysicalOperator &PlanDelete(ClientContext &, PhysicalPlanGenerator &, LogicalDelete &, PhysicalOperator &) override;
-	PhysicalOperator &PlanUpdate(ClientContext &, PhysicalPlanGenerator &, LogicalUpdate &, PhysicalOperator &) override;
+	PhysicalOperator &PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &,
+	                                    PhysicalOperator &) override;
+	PhysicalOperator &PlanInsert(ClientContext &, PhysicalPlanGenerator &, LogicalInsert &,
+	                             optional_ptr<PhysicalOperator>) override;
+	PhysicalOperator &PlanDelete(ClientContext &, PhysicalPlanGenerator &, LogicalDelete &,
+	                             PhysicalOperator &) override;
+	PhysicalOperator &PlanUpdate(ClientContext &, PhysicalPlanGenerator &, LogicalUpdate &,
+	                             PhysicalOperator &) override;
 
 	rust::Box<Reader> reader;
 	std::shared_ptr<ReplicaPool> pool;

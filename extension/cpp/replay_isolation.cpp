@@ -28,7 +28,8 @@ ReplayIsolation::ReplayIsolation(DatabaseInstance &instance) : instance(instance
 	lock_guard<mutex> guard(state.lock);
 	if (state.replay_count == 0) {
 		if (ValidChecker::IsInvalidated(instance)) {
-			throw IOException("the DuckDB instance has been invalidated: %s", ValidChecker::InvalidatedMessage(instance));
+			throw IOException("the DuckDB instance has been invalidated: %s",
+			                  ValidChecker::InvalidatedMessage(instance));
 		}
 		state.was_invalidation_disabled = Settings::Get<DisableDatabaseInvalidationSetting>(instance);
 		DisableInvalidation(instance, true);

@@ -24,17 +24,21 @@ atomic<idx_t> last_state_id {0};
 
 } // namespace
 
-ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options, bool is_trial)
+ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options,
+                         bool is_trial)
     : instance(instance), weak_instance(instance.shared_from_this()), options(std::move(options)), is_trial(is_trial),
       name(std::move(name)) {
 }
 
 void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
 	auto extension = make_shared_ptr<StorageExtension>();
-	extension->attach = [](optional_ptr<StorageExtensionInfo>, ClientContext &, AttachedDatabase &database, const string &,
-	                       AttachInfo &, AttachOptions &) -> unique_ptr<Catalog> { return make_uniq<ReplicaCatalog>(database); };
+	extension->attach = [](optional_ptr<StorageExtensionInfo>, ClientContext &, AttachedDatabase &database,
+	                       const string &, AttachInfo &,
+	                       AttachOptions &) -> unique_ptr<Catalog> { return make_uniq<ReplicaCatalog>(database); };
 	extension->create_transaction_manager = [](optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
-	                                           Catalog &) -> unique_ptr<TransactionManager> { return make_uniq<ReplayManager>(database); };
+	                                           Catalog &) -> unique_ptr<TransactionManager> {
+		return make_uniq<ReplayManager>(database);
+	};
 	StorageExtension::Register(instance.config, REPLICA_TYPE, extension);
 }
 
@@ -140,7 +144,8 @@ void ReplicaPool::CloseReplica(uint64_t id) const {
 	auto entry = replicas.extract(id);
 	guard.unlock();
 	// The last reference runs the destructor, which can take a second, so it must not be a query's.
-	for (int count = 0; entry && entry.mapped().database.use_count() > 1 && count < MAX_RELEASE_WAIT_MILLISECONDS; count++) {
+	for (int count = 0; entry && entry.mapped().database.use_count() > 1 && count < MAX_RELEASE_WAIT_MILLISECONDS;
+	     count++) {
 		std::this_thread::sleep_for(std::chrono::milliseconds(1));
 	}
 }

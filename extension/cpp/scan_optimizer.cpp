@@ -14,8 +14,9 @@ void ClearRowLimit(LogicalGet &scan) {
 		return;
 	}
 	auto &old = *scan.row_group_order_options;
-	scan.SetScanOrder(make_uniq<RowGroupOrderOptions>(old.column_idx, old.order_by, old.order_type, old.null_order, old.column_type,
-	                                                  optional_idx(), old.row_group_offset, old.leading_null_group_offset));
+	scan.SetScanOrder(make_uniq<RowGroupOrderOptions>(old.column_idx, old.order_by, old.order_type, old.null_order,
+	                                                  old.column_type, optional_idx(), old.row_group_offset,
+	                                                  old.leading_null_group_offset));
 }
 
 void VisitScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {

@@ -24,7 +24,8 @@ struct Call {
 	}
 	// NULL and negative versions stand for no version.
 	uint64_t GetVersionArgument() const {
-		return arguments[1].IsNull() ? 0 : NumericCast<uint64_t>(MaxValue<int64_t>(arguments[1].GetValue<int64_t>(), 0));
+		return arguments[1].IsNull() ? 0
+		                             : NumericCast<uint64_t>(MaxValue<int64_t>(arguments[1].GetValue<int64_t>(), 0));
 	}
 	// Replaces the connection's hold, which takes effect in its next transaction.
 	void SetHold(std::shared_ptr<rust::Box<Hold>> hold) const {
@@ -90,7 +91,8 @@ Value GetStatus(const Call &call) {
 	return Value(string(writer ? writer->render_status() : call.GetProxy().reader->render_status()));
 }
 
-ScalarFunction CreateFunction(const char *name, vector<LogicalType> types, const LogicalType &result_type, Value (*compute)(const Call &)) {
+ScalarFunction CreateFunction(const char *name, vector<LogicalType> types, const LogicalType &result_type,
+                              Value (*compute)(const Call &)) {
 	auto callback = [compute](DataChunk &input, ExpressionState &state, Vector &result) {
 		for (idx_t row = 0; row < input.size(); row++) {
 			Call call {state.GetContext(), nullptr, {}};
@@ -125,7 +127,9 @@ void RegisterSqlFunctions(ExtensionLoader &loader) {
 	loader.RegisterFunction(std::move(staleness));
 	loader.RegisterFunction(CreateFunction("pailfs_wait_for_version", {bigint}, bigint, WaitForVersion));
 	loader.RegisterFunction(CreateFunction("pailfs_hold_snapshot", {bigint, seconds}, hold, HoldSnapshot));
-	loader.RegisterFunction(CreateFunction("pailfs_hold_version", {bigint}, hold, [](const Call &call) { return HoldVersion(call, call.GetVersionArgument()); }));
+	loader.RegisterFunction(CreateFunction("pailfs_hold_version", {bigint}, hold, [](const Call &call) {
+		return HoldVersion(call, call.GetVersionArgument());
+	}));
 	loader.RegisterFunction(CreateFunction("pailfs_release_snapshot", {}, LogicalType::BOOLEAN, ReleaseSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_status", {}, LogicalType::VARCHAR, GetStatus));
 }

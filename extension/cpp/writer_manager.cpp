@@ -50,12 +50,14 @@ bool HasFinishedQuery(ClientContext &context) {
 	auto &query = GetActiveQuery(context);
 	// A profile is rendered at the end of the query, from catalog entries that can be freed meanwhile.
 	return context.transaction.IsAutoCommit() && query && query->executor && !query->HasNextStatement() &&
-	       query->executor->ExecutionIsFinished() && !query->executor->HasError() && !QueryProfiler::Get(context).IsEnabled();
+	       query->executor->ExecutionIsFinished() && !query->executor->HasError() &&
+	       !QueryProfiler::Get(context).IsEnabled();
 }
 
 } // namespace
 
-WriterManager::WriterManager(AttachedDatabase &database, const Writer &writer) : ReplayManager(database), writer(writer) {
+WriterManager::WriterManager(AttachedDatabase &database, const Writer &writer)
+    : ReplayManager(database), writer(writer) {
 }
 
 bool WriterManager::IsInternal() const {
@@ -116,7 +118,8 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 	ErrorData error;
 	{
 		TicketGuard ticket {writer, TakeTicket(transaction)};
-		error = has_changes ? CommitChanges(context, duck_transaction) : ReplayManager::CommitTransaction(context, transaction);
+		error = has_changes ? CommitChanges(context, duck_transaction)
+		                    : ReplayManager::CommitTransaction(context, transaction);
 	}
 	if (has_changes && !error.HasError()) {
 		CheckpointIfDue(context);
@@ -155,7 +158,8 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 	return ReplayManager::CommitTransaction(context, transaction);
 }
 
-ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction, const std::function<void()> &end_pause) {
+ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
+                                            const std::function<void()> &end_pause) {
 	// Every other commit waits until this one is saved, so none can see the changed mode or build on this commit.
 	unique_lock<std::shared_mutex> commit_guard(commit_lock);
 	GetRecoveryMode(db) = RecoveryMode::NO_WAL_WRITES;
@@ -223,7 +227,9 @@ void WriterManager::Checkpoint(ClientContext &context, bool force) {
 
 // With `must_be_alone`, also waits until `transaction` is the only one that can read: a checkpoint destroys the old
 // values of updated rows and the blocks of dropped tables.
-unique_ptr<StorageLockKey> WriterManager::WaitForCheckpointLock(ClientContext &context, const Pause &pause, optional_ptr<DuckTransaction> transaction, bool must_be_alone) {
+unique_ptr<StorageLockKey> WriterManager::WaitForCheckpointLock(ClientContext &context, const Pause &pause,
+                                                                optional_ptr<DuckTransaction> transaction,
+                                                                bool must_be_alone) {
 	do {
 		ReleaseFinishedQueries(context);
 		if (must_be_alone && !pause.is_alone()) {

@@ -31,11 +31,13 @@ private:
 	bool IsInternal() const;
 	uint64_t TakeTicket(Transaction &transaction);
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
-	ErrorData CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction, const std::function<void()> &end_pause);
+	ErrorData CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
+	                             const std::function<void()> &end_pause);
 	void CheckpointIfDue(ClientContext &context);
 	// Requires the exclusive checkpoint lock.
 	ErrorData RunCheckpoint(ClientContext &context, bool is_required);
-	unique_ptr<StorageLockKey> WaitForCheckpointLock(ClientContext &context, const Pause &pause, optional_ptr<DuckTransaction> transaction, bool must_be_alone);
+	unique_ptr<StorageLockKey> WaitForCheckpointLock(ClientContext &context, const Pause &pause,
+	                                                 optional_ptr<DuckTransaction> transaction, bool must_be_alone);
 	void ReleaseFinishedQueries(ClientContext &own_context);
 
 	const Writer &writer;
