@@ -2,14 +2,17 @@
 #
 #   make           the headers-only build, beside the pailfs binary: $(CARGO_TARGET_DIR)/release
 #   make static    the build with its own copy of DuckDB, in $(CARGO_TARGET_DIR)/release/static
+#
+# Paths are relative by default, because make cannot handle a space in the checkout's path.
 
 DUCKDB_VERSION := v2.0.1
-CARGO_TARGET_DIR ?= $(abspath ../target)
+CARGO_TARGET_DIR ?= ../target
 RELEASE := $(CARGO_TARGET_DIR)/release
 BUILD ?= $(CARGO_TARGET_DIR)/extension
 OUTPUT ?= $(RELEASE)
 DUCKDB := $(CARGO_TARGET_DIR)/duckdb-$(DUCKDB_VERSION)
 PLATFORM := linux_$(if $(filter aarch64,$(shell uname -m)),arm64,amd64)
+DUCKDB_LIBRARY ?= $(DUCKDB)/libduckdb.a
 RUST_LIBRARY := $(RELEASE)/libpailfs_extension.a
 PLACEHOLDER_PREFIX := pailfs-host-placeholder-
 
@@ -29,6 +32,7 @@ APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
 .PHONY: headers-only static FORCE
 .DELETE_ON_ERROR:
 headers-only: $(OUTPUT)/pailfs.duckdb_extension
+static: $(OUTPUT)/static/pailfs.duckdb_extension
 
 # Cargo changes the library's timestamp only if it has rebuilt it.
 $(RUST_LIBRARY): FORCE
@@ -58,6 +62,16 @@ $(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so
 	$(COMPILE) -Wall -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"' \
 		-c $< -o $(BUILD)/loader.o
 	$(LINK) $(BUILD)/loader.o -o $@.partial
+	$(APPEND_FOOTER)
+
+$(DUCKDB)/libduckdb.a: | $(DUCKDB)/manifest.json
+	$(MAKE) --file duckdb.mk DUCKDB=$(DUCKDB)
+
+# The extension looks for the daemon's binary in its own directory.
+$(OUTPUT)/static/pailfs.duckdb_extension: $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY)
+	mkdir -p $(@D)
+	ln -sf ../pailfs $(@D)/pailfs
+	$(LINK) -Wl,--no-undefined $^ -o $@.partial
 	$(APPEND_FOOTER)
 
 -include $(OBJECTS:.o=.d)
