@@ -54,6 +54,7 @@ pub(crate) fn choose_existing_database(
         if files.find_file(name).is_some() {
             return Ok(name.to_owned());
         }
+        reject_similar_name(url, name, &list_databases(files)?)?;
         let names: Vec<&str> = files.list_files().iter().map(|file| &*file.name).collect();
         let names = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
         return report_not_found(format!("{url} has no database '{name}' (files: {names})"));
@@ -83,11 +84,15 @@ pub(crate) fn choose_writable_database(
             choose_existing_database(url, files, requested)
         };
     };
+    reject_similar_name(url, name, &existing_names).map(|()| name.to_owned())
+}
+
+fn reject_similar_name(url: &str, name: &str, existing_names: &[&str]) -> Result<()> {
     match existing_names.iter().find(|other| normalize_name(other) == normalize_name(name)) {
         Some(other) => report_not_found(format!(
             "{url} has no database '{name}', but it has '{other}': pass that name as `database`"
         )),
-        None => Ok(name.to_owned()),
+        None => Ok(()),
     }
 }
 

@@ -53,6 +53,8 @@ pub(super) struct State {
 /// What a reader has done since it was attached.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct ReaderStatus {
+    /// The file name of the database.
+    pub database: String,
     /// The newest version that has been current.
     pub version: u64,
     /// The replicas that transactions can reach.
@@ -61,6 +63,8 @@ pub struct ReaderStatus {
     pub open_count: u64,
     /// Replays of new commits on an open replica.
     pub replay_count: u64,
+    /// Transactions that have accessed the database.
+    pub transaction_count: u64,
     /// Failed rounds of the background thread.
     pub failure_count: u64,
     /// The error of the last round, if it failed.
@@ -94,6 +98,7 @@ impl Follower {
         let (url, requested) = (&options.command.url, options.database.as_deref());
         let database = choose_existing_database(url, &*source.open_snapshot()?, requested)?;
         let mut state = State { last_request_at: read_clock(), ..State::default() };
+        state.status.database.clone_from(&database);
         state.freshness.record_report(&report);
         Ok(Arc::new(Self {
             options,
@@ -150,6 +155,9 @@ impl Follower {
         let error = state.last_error.as_ref().map(Error::to_string);
         let status = ReaderStatus { replica_count, error, ..state.status.clone() };
         drop(state);
+        // Starts a daemon if the last one has exited.
+        self.source
+            .request_freshness(&Request::Poll { min_version: 0, max_staleness: Duration::MAX })?;
         Ok((status, self.source.get_session().call(&Request::GetStatus)?))
     }
 
@@ -196,7 +204,9 @@ impl Follower {
                 && (current.version >= polled_version || freshness.is_outage(arrived_at))
                 && freshness.accepts_version(current.version, requirements, arrived_at)?
             {
-                return Ok(self.pin_replica(current));
+                let pin = self.pin_replica(current);
+                state.status.transaction_count += 1;
+                return Ok(pin);
             }
             self.check_wait(&state, arrived_at, failure_count)?;
             if read_clock() >= next_poll_at {
@@ -296,7 +306,9 @@ impl Hold {
                 state.replicas.find_replica(|replica| replica.version == self.version)
             {
                 replica.last_used_at = arrived_at;
-                return Ok(follower.pin_replica(replica));
+                let pin = follower.pin_replica(replica);
+                state.status.transaction_count += 1;
+                return Ok(pin);
             }
             follower.check_wait(&state, arrived_at, failure_count)?;
             self.update_held_version(&mut state, |held| held.waiter_count += 1);

@@ -185,7 +185,7 @@ impl File for SnapshotFile {
         };
         match read() {
             Err(Error { kind: ErrorKind::Disconnected | ErrorKind::SnapshotExpired, .. })
-                if self.files.recover_snapshot().unwrap_or(false) =>
+                if self.files.recover_snapshot()? =>
             {
                 read()
             }
