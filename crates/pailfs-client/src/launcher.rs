@@ -51,7 +51,7 @@ impl DaemonAddress {
 pub enum DaemonRole {
     /// Follows the newest version. Clients with the same configuration share the daemon.
     Reader,
-    /// Shows one named snapshot. Not shared, since the name can move to another version.
+    /// Shows one named snapshot. Not shared by default, since the name can move to another version.
     NamedSnapshot(String),
     /// Writes, for one client.
     Writer,
@@ -66,6 +66,8 @@ pub struct DaemonCommand {
     pub url: String,
     /// What the daemon serves.
     pub role: DaemonRole,
+    /// Lets the clients of a named snapshot share a daemon, and so its version, if they have one key.
+    pub sharing_key: Option<String>,
     /// Further arguments of `pailfs serve`.
     pub arguments: Vec<OsString>,
     /// The daemon's environment, which has the store's endpoint and credentials.
@@ -81,7 +83,12 @@ impl DaemonCommand {
             Connection::connect(&address.name)
                 .is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
         };
-        if self.role != DaemonRole::Reader || is_taken(&address) {
+        let is_shared = match self.role {
+            DaemonRole::Reader => true,
+            DaemonRole::NamedSnapshot(_) => self.sharing_key.is_some(),
+            DaemonRole::Writer => false,
+        };
+        if !is_shared || is_taken(&address) {
             address = DaemonAddress::generate()?;
         }
         let mut result = Session::connect(&address, check_interrupt);
@@ -109,7 +116,8 @@ impl DaemonCommand {
         });
         let release = format!("{} {PROTOCOL_VERSION}", env!("CARGO_PKG_VERSION"));
         let mut hasher = Sha256::new();
-        let fields = [release.as_bytes(), self.url.as_bytes()]
+        let group = format!("{:?} {:?}", self.role, self.sharing_key);
+        let fields = [release.as_bytes(), self.url.as_bytes(), group.as_bytes()]
             .into_iter()
             .chain(self.arguments.iter().map(|argument| argument.as_bytes()))
             .chain(variables.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]));

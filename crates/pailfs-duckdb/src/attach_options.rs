@@ -82,7 +82,7 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 12] = [
+    pub const NAMES: [&str; 13] = [
         "writer",
         "database",
         "snapshot",
@@ -95,6 +95,7 @@ impl AttachOptions {
         "environment",
         "main_database",
         "interrupt_on_sigint",
+        "sharing_key",
     ];
 
     /// Parses `path`, which follows `pailfs:`, and the `options` of the statement. A list has one
@@ -110,6 +111,7 @@ impl AttachOptions {
                 binary: extension_path.with_file_name("pailfs"),
                 url: url.to_owned(),
                 role: DaemonRole::Reader,
+                sharing_key: None,
                 arguments: Vec::new(),
                 environment: BTreeMap::new(),
             },
@@ -154,6 +156,7 @@ impl AttachOptions {
                 ))?;
             }
             "mount_options" => self.command.arguments.push(value.into()),
+            "sharing_key" => self.command.sharing_key = Some(value),
             "url" => self.command.url = value,
             "environment" => {
                 let (variable, content) = value.split_once('=').unwrap_or((&value, ""));
