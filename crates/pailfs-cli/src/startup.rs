@@ -40,9 +40,11 @@ impl Startup {
         url: &VolumeUrl,
         options: Options,
         arguments: &DaemonArguments,
+        default_log_name: &str,
     ) -> Result<Self> {
         let cache_directory = create_cache_directory(arguments)?;
-        let default_log_path = (!arguments.foreground).then(|| cache_directory.join("pailfs.log"));
+        let default_log_path =
+            (!arguments.foreground).then(|| cache_directory.join(default_log_name));
         let log_path = arguments.log_file.clone().or(default_log_path);
         let log_file = log_path.map(|path| LogFile::open(&path)).transpose()?;
         logging::start_logging(Level::INFO, arguments.log_format, log_file.clone());

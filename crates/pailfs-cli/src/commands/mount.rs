@@ -31,7 +31,7 @@ pub async fn run_mount(Arguments { url, mountpoint, daemon: arguments }: Argumen
     if !arguments.foreground && !daemon::is_daemon() {
         return daemon::start_daemon();
     }
-    let mut startup = Startup::prepare(&url, options, &arguments).await?;
+    let mut startup = Startup::prepare(&url, options, &arguments, "pailfs.log").await?;
     let pending_mount = PendingMount::attach(&mountpoint, arguments.allow_other)?;
     let mountpoint = absolute(&mountpoint)?.to_string_lossy().into_owned();
     let volume = startup.volume.clone();

@@ -39,7 +39,7 @@ pub async fn run_serve(Arguments { url, socket, daemon: arguments }: Arguments) 
         Err(error) if error.kind() == ErrorKind::AddrInUse => bail!(SOCKET_IN_USE_MESSAGE),
         result => result.with_context(|| format!("cannot listen on @{socket}"))?,
     };
-    let mut startup = Startup::prepare(&url, options, &arguments).await?;
+    let mut startup = Startup::prepare(&url, options, &arguments, "logs/daemon.log").await?;
     let (volume, arguments) = (startup.volume.clone(), Arc::new(arguments));
     let role = startup.run_until_signal(open_first_role(&volume, &arguments)).await;
     let role = role.with_context(|| format!("cannot open {url}"))?;
