@@ -34,6 +34,8 @@ public:
 		if (!main_database.empty() && !ReplayManager::GetReplayedDatabase() &&
 		    DatabaseManager::Get(context).GetDatabase(main_database)) {
 			SetSearchPath(context, main_database);
+			// After `RESET search_path`, a writer would otherwise create tables in memory.
+			ClientData::Get(context).default_database = main_database;
 		}
 	}
 };
