@@ -8,6 +8,8 @@
 #include "instance_state.hpp"
 #include "replay_manager.hpp"
 
+#include <unistd.h>
+
 namespace pailfs {
 namespace {
 
@@ -47,6 +49,7 @@ ConnectionState &ConnectionState::Get(ClientContext &context) {
 }
 
 void ConnectionState::QueryBegin(ClientContext &context) {
+	initial_sigint_count = gettid() == getpid() ? count_sigints() : UINT64_MAX;
 	running_context = context.shared_from_this();
 }
 
@@ -56,7 +59,8 @@ void ConnectionState::OnTaskStart(ClientContext &context) {
 
 bool IsQueryInterrupted() {
 	auto context = running_context.lock();
-	return context && context->IsInterrupted();
+	return context &&
+	       (context->IsInterrupted() || count_sigints() > ConnectionState::Get(*context).initial_sigint_count);
 }
 
 void RegisterConnectionCallback(DatabaseInstance &instance) {

@@ -19,6 +19,8 @@ public:
 	// The version that this connection keeps across transactions, by the oid of the attachment. Guarded by `lock`.
 	std::map<idx_t, std::shared_ptr<rust::Box<Hold>>> holds;
 	mutex lock;
+	// A later SIGINT cancels the query, on all threads that work for it, if the main thread has started it.
+	atomic<uint64_t> initial_sigint_count {UINT64_MAX};
 };
 
 // Gives each new connection a ConnectionState, and the search path of the main database.

@@ -8,6 +8,7 @@ use pailfs_client::Result;
 use pailfs_duckdb::AttachOptions;
 
 use crate::files::{Directory, OpenFile};
+use crate::interrupts::count_sigints;
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::writer::{Pause, Writer, connect_writer};
 
@@ -39,6 +40,8 @@ pub(crate) mod ffi {
     }
 
     extern "Rust" {
+        fn count_sigints() -> u64;
+
         type Options;
         fn is_option_name(name: &str) -> bool;
         fn parse_options(

@@ -16,6 +16,11 @@ const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(1);
 static PREVIOUS_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// The [`read_clock`] time of the last SIGINT.
 static SIGINT_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
+static SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) fn count_sigints() -> u64 {
+    SIGINT_COUNT.load(SeqCst)
+}
 
 pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     if blocked_for < MIN_BLOCKED_DURATION {
@@ -32,6 +37,7 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
 }
 
 extern "C" fn record_sigint(signal: c_int) {
+    SIGINT_COUNT.fetch_add(1, SeqCst);
     SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
     // SAFETY: `observe_sigint` stores a one-argument handler before it installs this one.
     unsafe {
