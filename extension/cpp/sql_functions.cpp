@@ -39,6 +39,14 @@ struct Call {
 	vector<Value> arguments;
 };
 
+Call CreateCall(ClientContext &context, vector<Value> arguments) {
+	auto database = DatabaseManager::Get(context).GetDatabase(Identifier(arguments[0].ToString()));
+	if (!database) {
+		throw InvalidInputException("no database named \"%s\" is attached", arguments[0].ToString());
+	}
+	return {context, std::move(database), std::move(arguments)};
+}
+
 Value CreateVersionValue(uint64_t version) {
 	return Value::BIGINT(NumericCast<int64_t>(version));
 }
@@ -80,6 +88,19 @@ Value HoldSnapshot(const Call &call) {
 	return HoldVersion(call, pin->get_version());
 }
 
+// Holds the snapshot when it is bound, and has no rows. Its column is named "<version> <staleness> <warning>".
+// A client that only binds it saves the execution of a query in each request. See journal/python-on-the-extension.md.
+unique_ptr<FunctionData> BindSnapshot(ClientContext &context, TableFunctionBindInput &input, vector<LogicalType> &types,
+                                      vector<Identifier> &names) {
+	ConnectionState::Get(context).QueryBegin(context);
+	auto hold = CallRust([&] { return HoldSnapshot(CreateCall(context, input.inputs)); });
+	auto &fields = StructValue::GetChildren(hold);
+	auto warning = fields[2].IsNull() ? "" : fields[2].ToString();
+	names.emplace_back(fields[0].ToString() + " " + fields[1].ToString() + " " + warning);
+	types.emplace_back(LogicalType::BOOLEAN);
+	return make_uniq<TableFunctionData>();
+}
+
 Value ReleaseSnapshot(const Call &call) {
 	call.GetProxy();
 	call.SetHold(nullptr);
@@ -95,14 +116,11 @@ ScalarFunction CreateFunction(const char *name, vector<LogicalType> types, const
                               Value (*compute)(const Call &)) {
 	auto callback = [compute](DataChunk &input, ExpressionState &state, Vector &result) {
 		for (idx_t row = 0; row < input.size(); row++) {
-			Call call {state.GetContext(), nullptr, {}};
+			vector<Value> arguments;
 			for (idx_t column = 0; column < input.ColumnCount(); column++) {
-				call.arguments.push_back(input.GetValue(column, row));
+				arguments.push_back(input.GetValue(column, row));
 			}
-			call.database = DatabaseManager::Get(call.context).GetDatabase(Identifier(call.arguments[0].ToString()));
-			if (!call.database) {
-				throw InvalidInputException("no database named \"%s\" is attached", call.arguments[0].ToString());
-			}
+			auto call = CreateCall(state.GetContext(), std::move(arguments));
 			result.SetValue(row, CallRust([&] { return compute(call); }));
 		}
 	};
@@ -130,6 +148,9 @@ void RegisterSqlFunctions(ExtensionLoader &loader) {
 	loader.RegisterFunction(CreateFunction("pailfs_hold_version", {bigint}, hold, [](const Call &call) {
 		return HoldVersion(call, call.GetVersionArgument());
 	}));
+	auto scan_nothing = [](ClientContext &, TableFunctionInput &, DataChunk &) {};
+	loader.RegisterFunction(TableFunction(Identifier("pailfs_bind_snapshot"), {LogicalType::VARCHAR, bigint, seconds},
+	                                      scan_nothing, BindSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_release_snapshot", {}, LogicalType::BOOLEAN, ReleaseSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_status", {}, LogicalType::VARCHAR, GetStatus));
 }
