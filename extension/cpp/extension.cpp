@@ -52,6 +52,21 @@ Identifier NameDatabase(ClientContext &context, AttachedDatabase &database, cons
 	return database.GetName();
 }
 
+// DuckDB's default `memory_limit` leaves no room for the daemon in a container. Any other value is the user's.
+void FitIntoContainer(DatabaseInstance &instance) {
+	auto &config = instance.config;
+	auto limits = find_resource_limits();
+	auto default_bytes = DBConfig::GetSystemAvailableMemory(*config.file_system) * 8 / 10;
+	if (config.options.maximum_memory != default_bytes || limits.memory_bytes >= default_bytes) {
+		return;
+	}
+	MaxMemorySetting::SetGlobal(&instance, config, Value(to_string(limits.memory_bytes) + "B"));
+	auto thread_count = config.options.maximum_threads;
+	if (thread_count == DBConfig::GetSystemMaxThreads(*config.file_system) && limits.thread_count < thread_count) {
+		ThreadsSetting::SetGlobal(&instance, config, Value::UBIGINT(limits.thread_count));
+	}
+}
+
 // DuckDB would find this only after a writer has fenced.
 void CheckNameIsFree(ClientContext &context, const Identifier &name, const AttachInfo &info) {
 	if (info.on_conflict != OnCreateConflict::REPLACE_ON_CONFLICT && DatabaseManager::Get(context).GetDatabase(name)) {
@@ -111,6 +126,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 		config.options.temporary_directory = ".tmp";
 		BufferManager::GetBufferManager(context).SetTemporaryDirectory(config.options.temporary_directory);
 	}
+	FitIntoContainer(*context.db);
 	auto catalog = (parsed->is_writer() ? AttachWriter : AttachReader)(context, database, info, options, *parsed);
 	if (parsed->is_main_database()) {
 		SetMainDatabase(context, database.GetName());

@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use pailfs_client::Result;
-use pailfs_duckdb::AttachOptions;
+use pailfs_duckdb::{AttachOptions, MemoryBudget};
 
 use crate::files::{Directory, OpenFile};
 use crate::interrupts::count_sigints;
@@ -18,6 +18,12 @@ pub(crate) mod ffi {
     struct OptionValue {
         name: String,
         value: String,
+    }
+
+    /// The upper bounds of DuckDB's defaults. See [`MemoryBudget`].
+    struct ResourceLimits {
+        memory_bytes: u64,
+        thread_count: u64,
     }
 
     unsafe extern "C++" {
@@ -41,6 +47,7 @@ pub(crate) mod ffi {
 
     extern "Rust" {
         fn count_sigints() -> u64;
+        fn find_resource_limits() -> ResourceLimits;
 
         type Options;
         fn is_option_name(name: &str) -> bool;
@@ -123,6 +130,14 @@ pub(crate) mod ffi {
 }
 
 pub(crate) struct Options(pub AttachOptions);
+
+fn find_resource_limits() -> ffi::ResourceLimits {
+    let budget = MemoryBudget::find();
+    ffi::ResourceLimits {
+        memory_bytes: budget.map_or(u64::MAX, |budget| budget.duckdb_bytes),
+        thread_count: budget.map_or(u64::MAX, |budget| budget.max_thread_count),
+    }
+}
 
 fn is_option_name(name: &str) -> bool {
     AttachOptions::NAMES.contains(&name)

@@ -8,6 +8,8 @@ use std::time::Duration;
 use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, Result};
 use percent_encoding::percent_decode_str;
 
+use crate::MemoryBudget;
+
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// One replica serves requests while another advances.
 const MIN_REPLICAS: usize = 2;
@@ -187,6 +189,10 @@ impl AttachOptions {
         if command.environment.is_empty() {
             command.environment = std::env::vars_os().collect();
         }
+        if let Some(budget) = MemoryBudget::find() {
+            // A later argument overrides this one.
+            command.arguments.insert(0, format!("--memory-limit={}", budget.daemon_bytes).into());
+        }
         let get_path = |name: &str| {
             let value = command.environment.get(&OsString::from(name));
             value.filter(|value| !value.is_empty()).map(PathBuf::from)
@@ -229,7 +235,7 @@ mod tests {
             parse(" S3://b/v/?Writer=True&cache_directory=/a%26b+c/&max_staleness=2s").unwrap();
         assert!(options.is_writer());
         assert_eq!(options.command.url, "s3://b/v");
-        assert_eq!(options.command.arguments, ["--cache-dir", "/a&b+c"]);
+        assert_eq!(options.command.arguments[..2], ["--cache-dir", "/a&b+c"]);
         assert_eq!(options.max_staleness, Duration::from_secs(2));
         assert!(!parse("s3://b/v").unwrap().is_writer());
     }

@@ -2,6 +2,7 @@
 //! extension. This crate links no DuckDB code.
 
 mod attach_options;
+mod container;
 pub mod database_file;
 pub mod database_size;
 pub mod file_names;
@@ -11,4 +12,5 @@ pub mod wal;
 pub mod writer;
 
 pub use attach_options::AttachOptions;
+pub use container::MemoryBudget;
 pub use files::{DatabaseFiles, File, FileCursor};
