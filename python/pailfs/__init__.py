@@ -1,10 +1,13 @@
 """Opens stock DuckDB on a database that is stored in an S3 bucket.
 
-`open_writer` and `open_reader` start or find a `pailfs mount` process, which does all storage work.
+`open_writer` and `open_reader` load the pailfs extension, which starts or finds a daemon that does
+all storage work.
 """
 
-from .errors import DatabaseNotFoundError, MountError, StaleSnapshotError
-from .reader import Cursor, Reader, open_reader
+from .cursor import Cursor
+from .errors import DatabaseNotFoundError, FencedError, MountError, StaleSnapshotError
+from .extension import get_extension_path
+from .reader import Reader, open_reader
 from .writer import Writer, WriterCursor, open_writer
 
 __version__ = "0.1.0"
@@ -12,11 +15,13 @@ __version__ = "0.1.0"
 __all__ = [
     "Cursor",
     "DatabaseNotFoundError",
+    "FencedError",
     "MountError",
     "Reader",
     "StaleSnapshotError",
     "Writer",
     "WriterCursor",
+    "get_extension_path",
     "open_reader",
     "open_writer",
 ]

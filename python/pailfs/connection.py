@@ -1,4 +1,4 @@
-"""A proxy with the whole API of a DuckDB connection, whose errors name the mount's failure."""
+"""A proxy with the whole API of a DuckDB connection, which raises the package's errors."""
 
 import sys
 from collections.abc import Callable, Iterator, Mapping
@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Any, Self
 
 import duckdb
 
-from .errors import STORAGE_ERRORS
 from .instance import Instance
 
 _CALL_NAME = "__pailfs_call__"
@@ -76,16 +75,9 @@ class Connection(_ConnectionBase):
         call = partial(getattr(self.duckdb_connection, name), *args, **kwargs)
         try:
             result = eval(_CALL_CODE, caller.f_globals, _FrameLocals(caller, call))
-        except STORAGE_ERRORS as error:
-            mount = self._instance.mount
-            mount.explain_error(error)
-            if isinstance(error, duckdb.FatalException) or mount.find_failure() is not None:
-                self._invalidate_instance()
-            raise
+        except duckdb.Error as error:
+            self._instance.raise_error(error)
         return self if result is self._connection else result
-
-    def _invalidate_instance(self) -> None:
-        """Called when an error shows that the instance is permanently unusable."""
 
 
 def _forward_attribute(name: str) -> object:

@@ -1,17 +1,13 @@
 """Errors that pailfs adds to DuckDB's. `except duckdb.Error` catches all of them."""
 
-import duckdb
+import re
+from typing import NoReturn
 
-# DuckDB reports a failed system call as one of these.
-STORAGE_ERRORS = (duckdb.IOException, duckdb.FatalException, duckdb.TransactionException)
+import duckdb
 
 
 class MountError(duckdb.IOException):
-    """The mount could not be started, or has failed permanently."""
-
-
-class SnapshotReleasedError(MountError):
-    """The mount released a superseded snapshot before its open ended, as after a process pause."""
+    """The daemon could not be started, or has failed permanently."""
 
 
 class DatabaseNotFoundError(duckdb.IOException):
@@ -20,3 +16,32 @@ class DatabaseNotFoundError(duckdb.IOException):
 
 class StaleSnapshotError(duckdb.OperationalError):
     """No available snapshot satisfies `max_staleness` or `min_version`."""
+
+
+class FencedError(duckdb.TransactionException, duckdb.FatalException, duckdb.IOException):
+    """A newer writer has opened the volume. DuckDB reports a failed sync as any of the bases."""
+
+
+# The extension reports an error as `pailfs: <kind>: <message>`. See `ErrorKind` in pailfs-client.
+_CLASSES_BY_KIND: dict[str, type[duckdb.Error]] = {
+    "daemon failed": MountError,
+    "daemon disconnected": MountError,
+    "writer fenced": FencedError,
+    "database not found": DatabaseNotFoundError,
+    "stale snapshot": StaleSnapshotError,
+}
+_KIND_PATTERN = re.compile(f"pailfs: ({'|'.join(_CLASSES_BY_KIND)}): ")
+# DuckDB reports a failed file operation as one of these. Others can quote a query or a value.
+STORAGE_ERRORS = FencedError.__bases__
+
+
+def raise_converted(error: duckdb.Error) -> NoReturn:
+    """Raises `error`, as the class of its kind if the extension has caused it."""
+    match = _KIND_PATTERN.search(str(error))
+    if match is None or not isinstance(error, STORAGE_ERRORS):
+        raise error
+    error_class = _CLASSES_BY_KIND[match[1]]
+    # The class of a failed commit tells the caller the state of its transaction and instance.
+    if error_class is not FencedError and not isinstance(error, duckdb.IOException):
+        raise error
+    raise error_class(str(error).replace(match[0], "pailfs: ")) from None

@@ -5,8 +5,6 @@ import os
 import threading
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
-from pathlib import Path
 from typing import Any, Protocol
 
 
@@ -37,18 +35,6 @@ def register_finalizer(target: object, release: Callable[[], None]) -> "weakref.
 def leak_object(target: object) -> None:
     """Prevents the destructor of `target` from running, even at interpreter shutdown."""
     ctypes.pythonapi.Py_IncRef(ctypes.py_object(target))
-
-
-def revoke_descriptors(directory: Path) -> None:
-    """Redirects each descriptor below `directory` to a read-only /dev/null.
-
-    The descriptor numbers stay allocated, because inherited objects still refer to them.
-    """
-    with Path(os.devnull).open("rb") as null_device:
-        for link in list(Path("/proc/self/fd").iterdir()):
-            with suppress(OSError):
-                if link.readlink().is_relative_to(directory):
-                    os.dup2(null_device.fileno(), int(link.name), inheritable=False)
 
 
 def _reset_child() -> None:

@@ -1,47 +1,50 @@
-"""One DuckDB instance, and the connections that keep it open."""
+"""One DuckDB instance with an attached volume, and the connections that keep it open."""
 
 import itertools
+import json
+import logging
 import threading
 import weakref
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import partial
-from typing import Any
+from typing import Any, NoReturn
 
 import duckdb
 
-from .directories import SpillDirectory
+from .attachment import attach_volume, create_root
+from .directories import create_spill_directory
+from .errors import raise_converted
 from .forking import leak_object, register_finalizer, register_for_fork
-from .mount import Mount
+from .options import Options
+from .sql import fetch_value, quote_identifier, quote_string
+
+logger = logging.getLogger("pailfs")
 
 
 class Instance:
     """Owns the root connection of a DuckDB instance, which runs none of the user's queries.
 
-    Users get connections derived from the root, so closing one never shuts the instance down on
-    the user's thread. Each counts as open until it is closed or garbage collected, which covers
-    relations that outlive their cursor. `on_unused` is called when the last one is released; it
-    may run inside the garbage collector, on any thread.
+    Users get connections derived from the root. Each counts as open until it is closed or garbage
+    collected, which covers relations that outlive their cursor.
     """
 
-    def __init__(
-        self,
-        root: duckdb.DuckDBPyConnection,
-        mount: Mount,
-        spill_directory: SpillDirectory,
-        on_unused: Callable[[], None],
-        session_statement: str | None = None,
-    ) -> None:
-        self.mount = mount
+    def __init__(self, options: Options) -> None:
         self.is_inherited = False
-        self._root = root
-        self._spill_directory = spill_directory
-        self._on_unused = on_unused
-        self._session_statement = session_statement
+        # Set once DuckDB has invalidated the instance, after which all of its queries fail.
+        self.is_invalidated = False
         self._lock = threading.RLock()
-        self._is_closed = False
+        self._is_closed = self._should_close_when_unused = False
         self._connection_ids = itertools.count()
         self._finalizers: dict[int, weakref.finalize[[], Any]] = {}
-        register_for_fork(self)
+        with ExitStack() as cleanup:
+            spill_directory = create_spill_directory(options.cache_directory)
+            cleanup.callback(spill_directory.release)
+            self.root = cleanup.enter_context(create_root(options, spill_directory.path))
+            register_for_fork(self)
+            self.catalog = attach_volume(self.root, options)
+            self._cleanup = cleanup.pop_all()
+        self._catalog_literal = quote_string(self.catalog)
 
     def check_process(self) -> None:
         """Raises an error in a process that inherited the instance through a fork."""
@@ -57,41 +60,81 @@ class Instance:
         with self._lock:
             if self._is_closed:
                 raise duckdb.ConnectionException("Connection Error: Connection already closed!")
-            connection = self._root.cursor()
+            connection = self.root.cursor()
             connection_id = next(self._connection_ids)
             release = register_finalizer(connection, partial(self._release, connection_id))
             release.atexit = False
             self._finalizers[connection_id] = release
-        if self._session_statement is not None:
-            connection.execute(self._session_statement)
         return connection, release
 
-    def close_if_unused(self) -> bool:
-        """Closes the instance unless a connection is open, and returns whether it did."""
+    def format_call(self, name: str, *arguments: object) -> str:
+        """Returns a call of the extension's function `name`. `arguments` are SQL text."""
+        # An unqualified name would be looked up in the volume's catalog, which pins a snapshot.
+        return f"system.main.{name}({', '.join([self._catalog_literal, *map(str, arguments)])})"
+
+    def call_function(
+        self, name: str, *arguments: object, connection: duckdb.DuckDBPyConnection | None = None
+    ) -> Any:
+        """Returns the result of a call. The default `connection` is new, with no pending result."""
+        if connection is None:
+            with self.connect()[0] as spare_connection:
+                return self.call_function(name, *arguments, connection=spare_connection)
+        return fetch_value(connection, self.format_call(name, *arguments))
+
+    def raise_error(self, error: duckdb.Error) -> NoReturn:
+        """Raises the package's error for `error` of a connection, and records an invalidation."""
+        self.is_invalidated |= isinstance(error, duckdb.FatalException)
+        raise_converted(error)
+
+    def get_reader_status(self) -> dict[str, Any]:
+        """Returns the extension's state and counters for a reader."""
+        status: dict[str, Any] = json.loads(self.call_function("pailfs_status"))["reader"]
+        return status
+
+    def close_at_exit(self) -> None:
+        """Closes the instance at interpreter shutdown, before its spill directory is removed."""
+        self._cleanup.callback(register_finalizer(self, self.close).detach)
+
+    def close_when_unused(self) -> None:
+        """Closes the instance after its last connection, on the thread that releases that one."""
         with self._lock:
-            if self._finalizers:
-                return False
-            self._is_closed = True
-        self.close()
-        return True
+            self._should_close_when_unused = True
+            if not self._finalizers:
+                self.close()
 
     def close(self) -> None:
-        """Closes the instance and all of its connections."""
+        """Ends all queries, and closes the instance. In a forked child, does nothing."""
+        if self.is_inherited:
+            return
         with self._lock:
+            if self._is_closed:
+                return
             self._is_closed = True
-        try:
-            self._root.close()
-        finally:
-            self._spill_directory.release()
+        with self._cleanup:
+            for connection in self._list_connections():
+                with suppress(duckdb.Error):
+                    connection.interrupt()
+                    connection.close()
+            self._detach_volume()
 
     def reset_after_fork(self) -> None:
         """Abandons the instance: its threads do not exist, and its destructor would checkpoint."""
         self.is_inherited = True
-        leak_object(self._root)
-        for finalizer in list(self._finalizers.values()):
-            leak_object(finalizer.peek())
+        for connection in (self.root, *self._list_connections()):
+            leak_object(connection)
+
+    def _detach_volume(self) -> None:
+        """Releases the daemon now, although a result can keep the DuckDB instance alive."""
+        try:
+            self.root.execute(f"USE memory; DETACH {quote_identifier(self.catalog)}")
+        except duckdb.Error as error:
+            logger.warning("closing %s failed, which loses no commit: %s", self.catalog, error)
+
+    def _list_connections(self) -> list[duckdb.DuckDBPyConnection]:
+        states = [finalizer.peek() for finalizer in list(self._finalizers.values())]
+        return [state[0] for state in states if state is not None]
 
     def _release(self, connection_id: int) -> None:
         del self._finalizers[connection_id]
-        if not self._finalizers:
-            self._on_unused()
+        if self._should_close_when_unused:
+            self.close_when_unused()

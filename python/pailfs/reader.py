@@ -3,51 +3,30 @@
 import math
 import os
 import sys
+import weakref
 from collections.abc import Mapping, Sequence
 from types import FrameType
 from typing import NoReturn, Self
 
 import duckdb
 
-from .connection import Connection
-from .errors import STORAGE_ERRORS
-from .freshness import Request
-from .options import Options, SettingValue
-from .snapshot import PrepareInstance, Snapshot, read_clock
-from .tracker import SnapshotTracker
+from .cursor import Cursor
+from .errors import MountError
+from .instance_source import InstanceSource
+from .options import Options
+from .preparation import PrepareInstance
+from .sql import SettingValue
 
-
-class Cursor(Connection):
-    """A read-only DuckDB connection on one snapshot, which is fixed until the cursor is closed."""
-
-    def __init__(self, snapshot: Snapshot) -> None:
-        super().__init__(snapshot.instance)
-        self._snapshot = snapshot
-
-    @property
-    def version(self) -> int:
-        """The version of the snapshot."""
-        return self._snapshot.version
-
-    @property
-    def staleness(self) -> float:
-        """The snapshot includes every commit that completed more than this many seconds ago."""
-        return max(0.0, read_clock() - self._snapshot.confirmed_at)
-
-    def cursor(self) -> "Cursor":
-        """Returns a new connection on the same snapshot."""
-        return Cursor(self._snapshot)
-
-    def _invalidate_instance(self) -> None:
-        self._snapshot.is_valid = False
+_MAX_VERSION = 2**63 - 1
 
 
 class Reader:
     """Follows a volume's writer. Safe to use from several threads, and after a fork."""
 
-    def __init__(self, tracker: SnapshotTracker, max_staleness: float) -> None:
-        self._tracker = tracker
+    def __init__(self, source: InstanceSource, max_staleness: float) -> None:
+        self._source = source
         self._max_staleness = max_staleness
+        weakref.finalize(self, source.close_when_unused).atexit = False
 
     def cursor(self, *, min_version: int = 0, max_staleness: float | None = None) -> Cursor:
         """Returns a connection on the newest open snapshot.
@@ -57,7 +36,7 @@ class Reader:
             max_staleness: Overrides the reader's `max_staleness` for this call.
         """
         limit = self._max_staleness if max_staleness is None else _check_staleness(max_staleness)
-        return self._tracker.open_cursor(Request(read_clock(), min_version, limit), Cursor)
+        return self._source.open_cursor(math.ceil(min(max(min_version, 0), _MAX_VERSION)), limit)
 
     def execute(
         self,
@@ -81,7 +60,7 @@ class Reader:
 
     def close(self) -> None:
         """Closes the reader and all of its cursors."""
-        self._tracker.close()
+        self._source.close()
 
     def __enter__(self) -> Self:
         return self
@@ -108,7 +87,8 @@ class Reader:
         except BaseException as error:
             # The traceback refers to the cursor, and would keep its snapshot open.
             cursor.close()
-            if not may_retry or cursor._snapshot.is_valid or not isinstance(error, STORAGE_ERRORS):
+            # The next request gets a new daemon, or a new instance.
+            if not may_retry or not isinstance(error, MountError | duckdb.FatalException):
                 raise
         return self._execute(caller, query, parameters, min_version, max_staleness, may_retry=False)
 
@@ -120,6 +100,7 @@ def open_reader(
     cache_directory: str | os.PathLike[str] | None = None,
     config: Mapping[str, SettingValue] | None = None,
     mount_options: Sequence[str] = (),
+    attach_options: Mapping[str, SettingValue] | None = None,
     snapshot: str | None = None,
     max_staleness: float | None = None,
     prepare_instance: PrepareInstance | None = None,
@@ -132,7 +113,8 @@ def open_reader(
         database: The file name. Defaults to the volume's only database.
         cache_directory: The block cache, logs and spill files. Defaults to `~/.cache/pailfs`.
         config: DuckDB settings.
-        mount_options: Further arguments of `pailfs mount`, such as `["--cache-size=20GiB"]`.
+        mount_options: Further arguments of the daemon, such as `["--cache-size=20GiB"]`.
+        attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
         snapshot: A named snapshot to read. The reader then never advances.
         max_staleness: Seconds. A request raises StaleSnapshotError instead of reading older data.
         prepare_instance: Called with a connection to each new DuckDB instance before it is used.
@@ -141,8 +123,12 @@ def open_reader(
     limit = math.inf if max_staleness is None else _check_staleness(max_staleness)
     if not idle_timeout > 0:
         raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
-    options = Options(url, database, cache_directory, config, mount_options)
-    reader = Reader(SnapshotTracker(options, snapshot, prepare_instance, idle_timeout), limit)
+    options = Options(url, database, cache_directory, config, mount_options, attach_options)
+    options.attach_options["idle_timeout"] = float(idle_timeout)
+    if snapshot is not None:
+        # With the key, a forked child joins its parent's daemon instead of resolving the name.
+        options.attach_options |= {"snapshot": snapshot, "sharing_key": os.urandom(16).hex()}
+    reader = Reader(InstanceSource(options, prepare_instance, idle_timeout), limit)
     try:
         reader.cursor().close()
     except BaseException:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import subprocess
 import sys
@@ -9,6 +10,9 @@ import textwrap
 import time
 from contextlib import suppress
 from pathlib import Path
+
+from testkit.mount import run_pailfs
+from zinfandel.process import find_daemon_socket
 
 FRESHNESS_BOUND_SECONDS = 15
 
@@ -29,17 +33,19 @@ def count_rows(connection, table="items", **requirements):
     return connection.execute(f"SELECT count(*) FROM {table}", **requirements).fetchone()[0]
 
 
-def get_database_path(connection):
-    query = "SELECT path FROM duckdb_databases() WHERE database_name = current_database()"
-    return Path(connection.execute(query).fetchone()[0])
-
-
-def get_mountpoint(connection):
-    return get_database_path(connection).parents[2]
+def get_extension_status(connection):
+    """Returns `pailfs_status` for the default database of a connection or a `Reader`."""
+    query = "SELECT pailfs_status(current_database())"
+    return json.loads(connection.execute(query).fetchall()[0][0])
 
 
 def get_mount_pid(connection):
-    return json.loads((get_mountpoint(connection) / "status.json").read_bytes())["pid"]
+    return get_extension_status(connection)["daemon"]["pid"]
+
+
+def count_open_snapshots(pid):
+    """Returns how many snapshots the clients of the reader daemon `pid` retain, as no request."""
+    return json.loads(run_pailfs("status", find_daemon_socket(pid), "--json").stdout)["open_files"]
 
 
 def is_mounted(mountpoint):
@@ -47,25 +53,18 @@ def is_mounted(mountpoint):
 
 
 def find_mount_processes(directory):
-    """Returns the ids of the `pailfs mount` processes that have an argument below `directory`."""
+    """Returns the ids of the mounts and daemons that have an argument below `directory`."""
     pids = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    # `Path.glob` calls `stat` on each process, and lets the ESRCH of an exiting one propagate.
+    for path in Path("/proc").iterdir():
         with suppress(OSError):
-            command = path.read_bytes()
-            if b"pailfs\0mount\0" in command and bytes(directory) + b"/" in command:
-                pids.append(int(path.parent.name))
+            command = (path / "cmdline").read_bytes() if path.name.isdigit() else b""
+            if (
+                re.search(b"pailfs\0(mount|serve)\0", command)
+                and bytes(directory) + b"/" in command
+            ):
+                pids.append(int(path.name))
     return pids
-
-
-def list_open_snapshots(mountpoint, pid="self"):
-    """Returns the versions in which process `pid` has an open file."""
-    versions = set()
-    for link in Path(f"/proc/{pid}/fd").iterdir():
-        with suppress(OSError, ValueError):
-            container, version, *_ = link.readlink().relative_to(mountpoint).parts
-            if container.startswith("snapshots"):
-                versions.add(int(version))
-    return versions
 
 
 def read_bucket(store):

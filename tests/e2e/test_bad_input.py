@@ -13,12 +13,13 @@ from e2e.commands import flip_bits, list_log_keys, run_expecting_error
 from e2e.support import (
     count_rows,
     find_mount_processes,
-    get_mountpoint,
+    get_mount_pid,
     is_mounted,
     read_bucket,
     write_file,
 )
 from testkit.mount import get_pailfs_binary, run_pailfs
+from zinfandel.process import find_daemon_socket
 
 ROLES = pytest.mark.parametrize("role", [(), ("--writer",)], ids=["reader", "writer"])
 
@@ -203,11 +204,13 @@ def test_mountpoint_in_use(store, start_mount, expect_refusal, tmp_path):
     write_file(mount.latest / "file", b"the writer is not fenced")
 
 
-def test_unmount_is_refused_while_a_database_is_open(writer):
-    result = run_pailfs("unmount", get_mountpoint(writer))
-    assert result.returncode != 0
-    assert "open" in result.stderr
-    writer.execute("INSERT INTO items VALUES (1)")
+def test_unmount_is_refused_while_a_database_is_open(start_mount):
+    mount = start_mount("writer", writer=True)
+    with duckdb.connect(mount.latest / "x.duckdb") as connection:
+        result = run_pailfs("unmount", mount.mountpoint)
+        assert result.returncode != 0
+        assert "open" in result.stderr
+        connection.execute("CREATE TABLE items AS FROM range(3)")
 
 
 @pytest.mark.parametrize("open_volume", [pailfs.open_reader, pailfs.open_writer])
@@ -248,14 +251,17 @@ def test_credentials_appear_in_no_output(
     pids = find_mount_processes(tmp_path)
     assert len(pids) == 2
     outputs = [Path(f"/proc/{pid}/cmdline").read_bytes() for pid in pids]
-    for target in (url, get_mountpoint(writer)):
+    for target in (url, find_daemon_socket(get_mount_pid(writer))):
         result = run_pailfs("status", target, "--json")
         outputs.append((result.stdout + result.stderr).encode())
     open_writer()
     with pytest.raises(duckdb.Error) as raised:
         writer.execute("INSERT INTO items VALUES (3)")
     outputs += [str(raised.value).encode(), *read_bucket(store).values()]
-    for name in ("logs", "mounts"):
-        outputs += [path.read_bytes() for path in tmp_path.glob(f"default-cache/pailfs/{name}/*")]
+    outputs += [path.read_bytes() for path in tmp_path.glob("default-cache/pailfs/logs/*")]
+    for attach_options in ({"max_replicas": 0}, {"no_such_option": 1}, {"row_group_size": "x"}):
+        with pytest.raises(duckdb.Error) as raised:
+            open_writer(attach_options=attach_options)
+        outputs.append(str(raised.value).encode())
     assert any(b"fenced" in output for output in outputs)
     assert not any(secret.encode() in output for output in outputs)

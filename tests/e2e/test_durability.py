@@ -1,6 +1,5 @@
 """Acknowledged commits survive crashes, and a replaced writer changes nothing."""
 
-import json
 import os
 import shutil
 import signal
@@ -8,9 +7,10 @@ import signal
 import duckdb
 import pytest
 
-from e2e.support import count_rows, get_mountpoint, wait_until, write_file
+import pailfs
+from e2e.support import count_rows, get_extension_status, get_mount_pid, wait_until, write_file
 from testkit.mount import run_pailfs
-from zinfandel.process import is_running
+from zinfandel.process import find_daemon_socket, is_running
 
 INGEST_SOURCE = """
     writer = pailfs.open_writer(url, config={"checkpoint_threshold": "100KiB"})
@@ -62,14 +62,16 @@ def test_commits_survive_sigkill_and_loss_of_local_files(
     ["INSERT INTO items VALUES (-1)", "INSERT INTO items FROM range(-500_000, 0)", "CHECKPOINT"],
 )
 def test_takeover_fences_the_old_writer(writer, open_writer, open_reader, tmp_path, statement):
-    old_mountpoint = get_mountpoint(writer)
+    old_socket = find_daemon_socket(get_mount_pid(writer))
     new_writer = open_writer()
-    epoch = json.loads((get_mountpoint(new_writer) / "status.json").read_bytes())["epoch"]
+    epoch = get_extension_status(new_writer)["daemon"]["epoch"]
     message = f"fenced by epoch {epoch}"
     for attempt in (statement, "INSERT INTO items VALUES (-2)"):
-        with pytest.raises(duckdb.Error, match=message):
+        with pytest.raises(pailfs.FencedError, match=f"pailfs: {message}") as raised:
             writer.execute(attempt)
-    assert message in run_pailfs("status", old_mountpoint).stdout
+        for base in (duckdb.TransactionException, duckdb.FatalException, duckdb.IOException):
+            assert isinstance(raised.value, base)
+    assert message in run_pailfs("status", old_socket).stdout
     logs = (tmp_path / "default-cache/pailfs/logs").iterdir()
     assert any(message in path.read_text() for path in logs)
     writer.close()

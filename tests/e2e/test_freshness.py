@@ -5,23 +5,21 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import Mock
 
 import pytest
 
 import pailfs
 from e2e.support import (
     FRESHNESS_BOUND_SECONDS,
+    count_open_snapshots,
     count_rows,
+    get_extension_status,
     get_mount_pid,
-    get_mountpoint,
-    list_open_snapshots,
     wait_until,
 )
-from pailfs.directories import lock_path
-from pailfs.errors import SnapshotReleasedError
-from pailfs.freshness import OUTAGE_MIN_DURATION_SECONDS
-from pailfs.snapshot import open_snapshot
+
+# An outage is reported once no poll has succeeded for this long.
+OUTAGE_MIN_DURATION_SECONDS = 3
 
 
 def test_results_stay_valid_while_the_reader_advances(writer, open_reader):
@@ -150,33 +148,48 @@ def test_first_request_after_a_process_pause_is_fresh(writer, start_python):
     assert process.read_line() == "2"
 
 
-def test_idle_reader_holds_nothing_and_resumes_at_the_newest_snapshot(writer, open_reader):
+@pytest.mark.parametrize("hook_query", ["SELECT 1", "FROM items"])
+def test_idle_reader_holds_nothing_and_resumes_at_the_newest_snapshot(
+    writer, open_reader, hook_query
+):
     opened_instances = []
     threads_before = set(threading.enumerate())
-    reader = open_reader(idle_timeout=1, prepare_instance=lambda _: opened_instances.append(None))
-    mountpoint = get_mountpoint(reader)
+    # This reader keeps the shared daemon running.
+    pid = get_mount_pid(open_reader(idle_timeout=0.1))
+    reader = open_reader(
+        idle_timeout=1,
+        prepare_instance=lambda root: opened_instances.append(root.execute(hook_query).fetchall()),
+    )
     wait_until(lambda: set(threading.enumerate()) <= threads_before)
-    assert list_open_snapshots(mountpoint) == set()
+    wait_until(lambda: count_open_snapshots(pid) == 0)
     opened_instances.clear()
     for index in range(1, 4):
         time.sleep(1)
         writer.execute("INSERT INTO items VALUES (?)", [index])
-    assert opened_instances == []
+    assert (opened_instances, count_open_snapshots(pid)) == ([], 0)
     assert count_rows(reader) == 4
 
 
-def test_snapshots_open_in_the_background_and_close_after_their_last_cursor(writer, open_reader):
+@pytest.mark.parametrize("hook_query", ["SELECT 1", "FROM items"])
+def test_snapshots_open_in_the_background_and_close_after_their_last_cursor(
+    writer, open_reader, hook_query
+):
     threads = []
-    reader = open_reader(prepare_instance=lambda _: threads.append(threading.current_thread()))
-    mountpoint = get_mountpoint(reader)
+
+    def record_thread(root):
+        root.execute(hook_query).fetchall()
+        threads.append(threading.current_thread())
+
+    reader = open_reader(prepare_instance=record_thread)
+    pid = get_mount_pid(reader)
     old_cursor = reader.cursor()
     writer.execute("INSERT INTO items VALUES (1)")
     wait_until(lambda: count_rows(reader) == 2)
-    assert threads[-1] is not threading.current_thread()
-    new_version = reader.cursor().version
-    assert list_open_snapshots(mountpoint) == {old_cursor.version, new_version}
+    assert threading.current_thread() not in threads[1:]
+    assert count_open_snapshots(pid) >= 2
+    assert count_rows(old_cursor) == 1
     old_cursor.close()
-    wait_until(lambda: list_open_snapshots(mountpoint) == {reader.cursor().version})
+    wait_until(lambda: count_rows(reader) == 2 and count_open_snapshots(pid) == 1)
 
 
 def test_outage_serves_the_old_snapshot_unless_max_staleness_forbids(store, writer, open_reader):
@@ -214,130 +227,41 @@ def test_min_version_waits_through_a_burst_of_store_errors(store, writer, open_r
         rule.wait_until_triggered(3)
 
 
-def test_open_of_a_snapshot_that_was_released_during_a_pause(writer, open_reader, monkeypatch):
-    released_versions = []
-
-    def open_after_release(mount, directory, *arguments):
-        if not released_versions:
-            released_versions.append(directory.name)
-            writer.execute("INSERT INTO items VALUES (1)")
-            wait_until(lambda: directory.name not in mount.read_freshness()["staleness_seconds"])
-        return open_snapshot(mount, directory, *arguments)
-
-    monkeypatch.setattr("pailfs.opener.open_snapshot", open_after_release)
-    assert count_rows(open_reader()) == 2
-
-
-@pytest.mark.parametrize(
-    ("error", "raised_type", "attempt_count"),
-    [(SnapshotReleasedError, SnapshotReleasedError, 3), (OSError, pailfs.MountError, 1)],
-)
-def test_only_a_transient_failure_of_an_open_is_retried_and_at_most_twice(
-    writer, open_reader, monkeypatch, error, raised_type, attempt_count
-):
-    # Without a speculative open, each call belongs to one attempt.
-    monkeypatch.setattr("pailfs.opener.SnapshotOpener.start_speculation", Mock())
-    failing_open = Mock(side_effect=error("injected failure"))
-    monkeypatch.setattr("pailfs.opener.open_snapshot", failing_open)
-    with pytest.raises(raised_type, match="injected failure"):
-        open_reader()
-    assert failing_open.call_count == attempt_count
-
-
-def test_advance_without_a_usable_slot_directory(writer, open_reader, monkeypatch, tmp_path):
-    monkeypatch.setattr("pailfs.open_slots.list_slot_paths", lambda: [tmp_path / "missing/slot"])
+def test_commits_and_checkpoints_advance_one_instance(writer, open_reader):
     reader = open_reader()
+    reader.execute("CREATE MACRO memory.get_marker() AS 7")
+    for index, statement in enumerate(["SELECT 1", "SELECT 1", "CHECKPOINT"] * 2, start=1):
+        writer.execute("INSERT INTO items VALUES (?)", [index]).execute(statement)
+        query = "SELECT count(*), get_marker() FROM items"
+        assert reader.execute(query, min_version=writer.version).fetchall() == [(index + 1, 7)]
+    assert get_extension_status(reader)["reader"]["replay_count"] > 0
+
+
+def test_request_does_not_wait_for_prepare_instance_within_the_bound(writer, open_reader):
+    is_blocked, may_finish = threading.Event(), threading.Event()
+
+    def block_second_open(root):
+        if count_rows(root) == 2:
+            is_blocked.set()
+            assert may_finish.wait(60)
+
+    reader = open_reader(prepare_instance=block_second_open)
     writer.execute("INSERT INTO items VALUES (1)")
-    assert count_rows(reader, min_version=writer.version) == 2
-
-
-def test_advance_waits_for_a_slot_until_the_timeout(writer, open_reader, monkeypatch, tmp_path):
-    monkeypatch.setattr("pailfs.open_slots.list_slot_paths", lambda: [tmp_path])
-    monkeypatch.setattr("pailfs.open_slots.TIMEOUT_SECONDS", 60.0)
-    reader = open_reader()
-    with lock_path(tmp_path):
-        writer.execute("INSERT INTO items VALUES (1)")
-        assert count_rows(open_reader(), min_version=writer.version) == 2
-        time.sleep(1)
+    assert is_blocked.wait(60)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(count_rows, reader, min_version=writer.version)
         assert count_rows(reader) == 1
-    wait_until(lambda: count_rows(reader) == 2)
-
-    monkeypatch.setattr("pailfs.open_slots.TIMEOUT_SECONDS", 0.5)
-    with lock_path(tmp_path):
-        writer.execute("INSERT INTO items VALUES (2)")
-        assert count_rows(reader, min_version=writer.version) == 3
+        may_finish.set()
+        assert future.result() == 2
 
 
-def test_slow_opens_overlap_and_are_served_in_order(writer, open_reader, monkeypatch):
-    monkeypatch.setattr("pailfs.overlap.MIN_OVERLAP_DELAY_SECONDS", 0.0)
-    monkeypatch.setattr("pailfs.overlap.has_idle_cpu", lambda: True)
-    releases = {row_count: threading.Event() for row_count in (2, 3)}
-    opened_row_counts = []
-
-    def block_open(root):
-        [(row_count,)] = root.execute("SELECT count(*) FROM items").fetchall()
-        opened_row_counts.append(row_count)
-        assert row_count not in releases or releases[row_count].wait(60)
-
-    reader = open_reader(prepare_instance=block_open)
-    assert count_rows(reader) == 1
-    writer.execute("INSERT INTO items VALUES (1)")
-    wait_until(lambda: opened_row_counts == [1, 2])
-    writer.execute("INSERT INTO items VALUES (2)")
-    wait_until(lambda: opened_row_counts == [1, 2, 3])
-    releases[2].set()
-    wait_until(lambda: count_rows(reader) == 2)
-    releases[3].set()
-    wait_until(lambda: count_rows(reader) == 3)
-    assert opened_row_counts == [1, 2, 3]
-
-
-def test_large_tables_are_warmed_up_in_the_background(writer, open_reader):
-    reader = open_reader(prepare_instance=lambda root: root.execute("CALL enable_logging()"))
-    writer.execute("""
-        BEGIN;
-        CREATE SCHEMA "it's";
-        CREATE TABLE "it's"."first ""one" AS FROM range(300_000);
-        CREATE TABLE only_text AS SELECT range::VARCHAR FROM range(250_000);
-        CREATE TABLE second AS SELECT range AS "a""b", [range], 'text' FROM range(200_000);
-        INSERT INTO items VALUES (1);
-        COMMIT""")
-    wait_until(lambda: count_rows(reader) == 2)
-    samples = reader.execute("SELECT message FROM duckdb_logs WHERE message LIKE '%(system)'")
-    assert [message.split(" USING")[0] for (message,) in samples.fetchall()] == [
-        '''SELECT "range" FROM "it's"."first ""one"''',
-        'SELECT "a""b" FROM "main"."second"',
-    ]
-
-
-def test_warm_up_skips_column_metadata_above_the_block_limit(writer, open_reader):
-    reader = open_reader(prepare_instance=lambda root: root.execute("CALL enable_logging()"))
-    # A comment is stored as metadata, and this one fills 40 blocks.
-    writer.execute(f"""
-        CREATE TABLE large AS FROM range(200_000);
-        CREATE TABLE padding (value INTEGER);
-        COMMENT ON TABLE padding IS '{"x" * 40 * 2**18}';
-        CHECKPOINT;
-        INSERT INTO items VALUES (1)""")
-    wait_until(lambda: count_rows(reader) == 2)
-    logs = reader.execute("""SELECT message FROM duckdb_logs WHERE message LIKE '%"large"%'""")
-    queries = [message for (message,) in logs.fetchall() if "duckdb_logs" not in message]
-    assert queries == ['SELECT 1 FROM "main"."large" WHERE rowid = 0 LIMIT 1']
-
-
-def test_new_reader_discards_a_snapshot_that_its_poll_supersedes(store, writer, open_reader):
-    first_reader = open_reader(idle_timeout=0.1)
-    mountpoint = get_mountpoint(first_reader)
-    wait_until(lambda: not list_open_snapshots(mountpoint))
-    row_counts = []
-
-    def count_rows_and_resume_polls(connection):
-        row_counts.append(count_rows(connection))
-        store.release_all_rules()
-
-    store.add_rule("pause", client="reader", key_contains="manifest")
-    writer.execute("INSERT INTO items VALUES (1)")
-    reader = open_reader(prepare_instance=count_rows_and_resume_polls)
-    assert count_rows(reader) == 2
-    assert row_counts == [1, 2]
-    wait_until(lambda: list_open_snapshots(mountpoint) == {reader.cursor().version})
+def test_new_reader_polls_although_its_daemon_has_a_snapshot(store, writer, open_reader):
+    pid = get_mount_pid(open_reader(idle_timeout=0.1))
+    wait_until(lambda: count_open_snapshots(pid) == 0)
+    with ThreadPoolExecutor(1) as executor:
+        with store.add_rule("pause", client="reader", key_contains="manifest") as rule:
+            writer.execute("INSERT INTO items VALUES (1)")
+            future = executor.submit(open_reader)
+            rule.wait_until_triggered()
+        reader = future.result()
+    assert (count_rows(reader), get_mount_pid(reader)) == (2, pid)

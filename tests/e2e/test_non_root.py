@@ -29,8 +29,9 @@ SETUP_SCRIPT = f"""
     mkdir bin python site-packages source
     install -d -o {OWNER_UID} home
     install -d -m 1777 tmp
-    touch bin/pailfs fuse.conf
+    touch bin/pailfs bin/pailfs.duckdb_extension fuse.conf
     mount --bind "$2" bin/pailfs
+    mount --bind "$2.duckdb_extension" bin/pailfs.duckdb_extension
     mount --bind "$3" python
     mount --bind "$4" site-packages
     mount --bind "$5" source
@@ -178,17 +179,17 @@ def test_refused_mount_names_the_cause(store, namespace, root_script, options, e
     assert store.list_objects() == {}
 
 
-def test_python_package_recovers_and_leaves_no_mount(namespace, open_reader):
+def test_python_package_recovers_and_leaves_no_daemon(namespace, open_reader):
     source = """if True:
-        import json, os, pathlib, signal, time, pailfs
+        import json, os, signal, pailfs
         with pailfs.open_writer(os.environ["URL"]) as writer:
             writer.execute("CREATE TABLE items AS FROM range(3)")
         with pailfs.open_reader(os.environ["URL"]) as reader:
-            [status_path] = pathlib.Path(os.environ["HOME"]).glob("pailfs-*/*/mount/status.json")
-            os.kill(json.loads(status_path.read_text())["pid"], signal.SIGKILL)
+            [(status,)] = reader.execute("SELECT pailfs_status('pailfs')").fetchall()
+            os.kill(json.loads(status)["daemon"]["pid"], signal.SIGKILL)
             print(os.geteuid(), reader.execute("FROM items", max_staleness=0).fetchall())
     """
     output = namespace.run_script('python3 -c "$1"', source)
     assert output.splitlines()[-1] == f"{OWNER_UID} [(0,), (1,), (2,)]"
-    wait_until(lambda: namespace.count_mounts() == 0)
+    wait_until(lambda: json.loads(namespace.run_script("pailfs status --json")) == {})
     assert count_rows(open_reader()) == 3

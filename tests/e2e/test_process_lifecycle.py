@@ -1,10 +1,7 @@
-"""Mounts that the Python package starts: sharing, exit, recovery and fork."""
+"""Daemons that the Python package starts: sharing, exit, recovery and fork."""
 
-import fcntl
 import os
-import select
 import signal
-from pathlib import Path
 
 import duckdb
 import pytest
@@ -13,13 +10,8 @@ import pailfs
 from e2e.support import (
     count_rows,
     get_mount_pid,
-    get_mountpoint,
-    is_mounted,
-    list_open_snapshots,
     wait_until,
 )
-from pailfs.directories import lock_path
-from pailfs.overlap import CHECK_INTERVAL_SECONDS
 from zinfandel.process import is_running
 
 
@@ -65,21 +57,29 @@ def test_reader_opens_while_the_previous_mount_exits(writer, start_python, delay
     assert [process.read_line() for _ in range(4)] == ["1"] * 4
 
 
-def test_readers_recover_from_a_killed_mount(writer, open_reader):
+@pytest.mark.parametrize("has_checkpointed", [False, True])
+def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpointed):
+    """An open cursor continues if the new daemon has the blocks of its snapshot, or else fails."""
     writer.execute("INSERT INTO items FROM range(1, 500_000)").checkpoint()
     readers = [open_reader(), open_reader()]
-    pid, mountpoint = get_mount_pid(readers[0]), get_mountpoint(readers[0])
-    cursor = readers[0].cursor()
+    pid = get_mount_pid(readers[0])
+    cursor = open_reader().cursor()
+    os.kill(pid, signal.SIGSTOP)
+    if has_checkpointed:
+        writer.execute("CREATE TABLE other AS FROM range(3)").checkpoint()
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not is_running(pid))
+    query, expected = "SELECT sum(id) FROM items", [(sum(range(500_000)),)]
     for reader in readers:
-        assert reader.execute("SELECT sum(id) FROM items").fetchone() == (sum(range(500_000)),)
-    with pytest.raises(duckdb.IOException, match=r"mount process .* has exited"):
-        cursor.execute("SELECT sum(id) FROM items").fetchall()
+        assert reader.execute(query).fetchall() == expected
+    if has_checkpointed:
+        with pytest.raises(duckdb.IOException, match=r"daemon process has exited"):
+            cursor.execute(query).fetchall()
+    else:
+        assert cursor.execute(query).fetchall() == expected
     writer.execute("INSERT INTO items VALUES (-1)")
     assert [count_rows(reader, min_version=writer.version) for reader in readers] == [500_001] * 2
     assert get_mount_pid(readers[0]) == get_mount_pid(readers[1]) != pid
-    wait_until(lambda: not is_mounted(mountpoint))
 
 
 def test_reader_recovers_when_the_mount_is_killed_during_an_open(writer, open_reader):
@@ -98,13 +98,12 @@ def test_reader_recovers_when_the_mount_is_killed_during_an_open(writer, open_re
 
 
 def test_writer_reports_a_killed_mount(writer, open_reader):
-    pid, mountpoint = get_mount_pid(writer), get_mountpoint(writer)
+    pid = get_mount_pid(writer)
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not is_running(pid))
-    with pytest.raises(duckdb.Error, match=r"mount process .* has exited"):
+    with pytest.raises(duckdb.Error, match="daemon process has exited"):
         writer.execute("INSERT INTO items VALUES (1)")
     writer.close()
-    assert not is_mounted(mountpoint)
     assert count_rows(open_reader()) == 1
 
 
@@ -113,51 +112,46 @@ def test_writer_mount_ends_with_its_process(start_python, open_reader, ending):
     process = start_python(f"""
         writer = pailfs.open_writer(url)
         writer.execute("CREATE TABLE items AS FROM range(3)")
-        print(get_mount_pid(writer), get_mountpoint(writer))
+        print(get_mount_pid(writer))
         {ending}
     """)
-    pid, mountpoint = process.read_line().split()
+    pid = process.read_line()
     assert process.wait(60) == (-9 if "kill" in ending else 0)
-    wait_until(lambda: not is_running(pid) and not is_mounted(mountpoint))
+    wait_until(lambda: not is_running(pid))
     assert count_rows(open_reader()) == 3
 
 
-def test_no_overlapping_open_starts_during_interpreter_shutdown(writer, start_python):
+def test_interpreter_shutdown_waits_for_prepare_instance(writer, start_python):
     process = start_python("""
         import threading
-        pailfs.overlap.MIN_OVERLAP_DELAY_SECONDS = 0.0
-        pailfs.overlap.has_idle_cpu = lambda: True
         is_opening = threading.Event()
 
         def block_second_open(root):
-            row_count = root.execute("SELECT count(*) FROM items").fetchall()[0][0]
-            if row_count == 2:
+            if count_rows(root) == 2:
                 is_opening.set()
                 threading.main_thread().join()
-            print(row_count)
-            if row_count == 2:
-                input()
+            print(count_rows(root))
+            input()
 
         reader = pailfs.open_reader(url, prepare_instance=block_second_open)
-        print(get_mountpoint(reader))
         is_opening.wait()
     """)
     assert process.read_line() == "1"
-    mountpoint = process.read_line()
+    process.send_line()
     writer.execute("INSERT INTO items VALUES (1)")
     assert process.read_line() == "2"
     writer.execute("INSERT INTO items VALUES (2)")
-    Path(mountpoint, "refresh").readlink()
-    assert not select.select([process.stdout], [], [], 10 * CHECK_INTERVAL_SECONDS)[0]
     process.send_line()
     assert process.wait(60) == 0
+    assert process.stdout.read() == b""
 
 
-def test_reader_works_in_forked_children_while_it_advances(start_python):
-    process = start_python("""
+@pytest.mark.parametrize("hook", [None, "lambda root: (count_rows(root), time.sleep(0.1))"])
+def test_reader_works_in_forked_children_while_it_advances(start_python, hook):
+    process = start_python(f"""
         import multiprocessing
         writer = pailfs.open_writer(url).execute("CREATE TABLE items (id BIGINT)")
-        reader = pailfs.open_reader(url, prepare_instance=lambda _: time.sleep(0.1))
+        reader = pailfs.open_reader(url, prepare_instance={hook})
 
         def query(version):
             return count_rows(reader, min_version=version), get_mount_pid(reader)
@@ -166,7 +160,7 @@ def test_reader_works_in_forked_children_while_it_advances(start_python):
             writer.execute("INSERT INTO items VALUES (?)", [index])
             with multiprocessing.get_context("fork").Pool(2) as pool:
                 results = pool.map(query, [writer.version] * 4)
-            assert set(results) == {(index, get_mount_pid(reader))}
+            assert set(results) == {{(index, get_mount_pid(reader))}}
         print(count_rows(reader, min_version=writer.version))
     """)
     assert process.read_line() == "8"
@@ -195,49 +189,18 @@ def test_child_cannot_use_or_close_the_parents_connections(start_python, open_re
     assert count_rows(open_reader()) == 2
 
 
-def test_child_that_is_forked_during_an_advance_holds_no_slot(writer, start_python, tmp_path):
-    slot_path = tmp_path / "slot"
-    process = start_python(f"""
-        import pathlib, threading
-        pailfs.open_slots.list_slot_paths = lambda: [pathlib.Path({str(slot_path)!r})]
-        is_advancing = threading.Event()
-
-        def block_advance(connection):
-            if os.path.exists({str(slot_path)!r}):
-                is_advancing.set()
-                threading.Event().wait()
-
-        reader = pailfs.open_reader(url, prepare_instance=block_advance)
-        print("ready")
-        is_advancing.wait()
-        if os.fork() == 0:
-            print(os.getpid())
-        sys.stdin.read()
-    """)
-    assert process.read_line() == "ready"
-    writer.execute("INSERT INTO items VALUES (1)")
-    child_pid = process.read_line()
-    with pytest.raises(BlockingIOError), lock_path(slot_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
-        pass
-    process.kill()
-    process.wait()
-    with lock_path(slot_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
-        assert is_running(child_pid)
-
-
 def test_child_holds_no_mount_or_snapshot_of_its_parent(start_python):
     process = start_python("""
         writer = pailfs.open_writer(url).execute("CREATE TABLE items (id BIGINT)")
         reader = pailfs.open_reader(url)
-        print(get_mount_pid(writer), get_mountpoint(reader))
+        print(get_mount_pid(writer), get_mount_pid(reader))
         if os.fork() == 0:
             print(os.getpid())
         sys.stdin.read()
     """)
-    writer_mount_pid, mountpoint = process.read_line().split()
+    daemon_pids = process.read_line().split()
     child_pid = process.read_line()
-    assert list_open_snapshots(mountpoint, process.pid)
-    assert not list_open_snapshots(mountpoint, child_pid)
+    assert all(map(is_running, daemon_pids))
     process.kill()
-    wait_until(lambda: not is_running(writer_mount_pid))
+    wait_until(lambda: not any(map(is_running, daemon_pids)))
     assert is_running(child_pid)

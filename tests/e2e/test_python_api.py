@@ -11,11 +11,11 @@ import pyarrow
 import pytest
 
 import pailfs
+from e2e.commands import create_database, run_successfully
 from e2e.support import (
     count_rows,
-    get_database_path,
+    get_extension_status,
     get_mount_pid,
-    get_mountpoint,
     wait_until,
 )
 from testkit.mount import REPOSITORY_ROOT, run_pailfs
@@ -123,28 +123,94 @@ def test_reader_can_be_restricted_to_its_database(writer, open_reader):
         reader.execute("SET threads = 1")
 
 
+@pytest.mark.parametrize("value", [None, "false", True])
+def test_unsigned_extensions_are_allowed_only_by_config(open_writer, open_reader, value):
+    config = {} if value is None else {"Allow_Unsigned_Extensions": value}
+    for connection in (open_writer(config=config), open_reader(config=config)):
+        result = connection.execute("SELECT current_setting('allow_unsigned_extensions')")
+        assert result.fetchall() == [(value is True,)]
+
+
+def test_configured_checkpoint_threshold_can_equal_the_default_of_duckdb(open_writer):
+    writer = open_writer(config={"checkpoint_threshold": "16MiB"})
+    assert writer.sql("SELECT current_setting('checkpoint_threshold')").fetchall() == [("16.0 MiB",)]
+
+
+def test_writer_saves_a_table_that_is_created_after_a_reset_of_search_path(writer, open_reader):
+    writer.execute("RESET search_path; CREATE TABLE other AS FROM range(2)")
+    assert count_rows(open_reader(), "other") == 2
+
+
+def test_version_and_staleness_do_not_disturb_a_pending_result(writer, open_reader):
+    for connection in (writer, open_reader().cursor()):
+        connection.execute("SELECT range FROM items, range(500_000) ORDER BY ALL").fetchone()
+        assert connection.version > 0 and getattr(connection, "staleness", 0) >= 0
+        assert len(connection.fetchall()) == 499_999
+
+
+def test_encrypted_database(url, open_writer, open_reader, tmp_path):
+    path = tmp_path / "source/x.duckdb"
+    create_database(path, "CREATE TABLE items AS FROM range(3)", "ENCRYPTION_KEY 'secret'")
+    run_successfully("import", path, url)
+    assert count_rows(open_reader(attach_options={"ENCRYPTION_KEY": "secret"})) == 3
+    with pytest.raises(duckdb.Error, match=r"(?i)encryption key") as raised:
+        open_reader(attach_options={"encryption_key": "incorrect"})
+    assert "incorrect" not in str(raised.value)
+    with pytest.raises(ValueError, match="attach_options must not contain writer"):
+        open_reader(attach_options={"Writer": True})
+
+
 def test_directories_are_private(writer, open_reader, tmp_path):
     cache_directory = tmp_path / "cache"
-    reader = open_reader(cache_directory=cache_directory)
+    open_reader(cache_directory=cache_directory)
     paths = [cache_directory, *cache_directory.iterdir()]
-    for connection in (writer, reader):
-        paths += [get_mountpoint(connection), get_mountpoint(connection).parent]
     assert [path for path in paths if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
 
 
-def test_prepare_instance_runs_for_each_snapshot(writer, open_reader):
+@pytest.mark.parametrize("uses_database", [False, True])
+def test_prepare_instance_applies_to_each_snapshot(writer, open_reader, uses_database):
+    connections = []
+
     def prepare_instance(connection):
-        connection.execute("CREATE MACRO add_one(x) AS x + 1; SET GLOBAL threads = 3")
-        connection.execute("CREATE VIEW newest AS SELECT max(id) AS id FROM items")
-        connection.create_function("negate", lambda x: -x, [int], int)
+        connections.append(connection)
+        connection.execute("CREATE MACRO add_one(x) AS abs(x) + 1; SET GLOBAL threads = 3")
+        if uses_database:
+            connection.execute("CREATE VIEW newest AS SELECT max(id) AS id FROM items")
+            connection.create_function("negate", lambda x: -x, [int], int)
+        else:
+            connection.execute("CREATE MACRO negate(x) AS -x")
 
     reader = open_reader(prepare_instance=prepare_instance)
-    query = "SELECT add_one(id), negate(id), current_setting('threads') FROM newest"
+    source = "newest" if uses_database else "(SELECT max(id) AS id FROM items)"
+    query = f"SELECT add_one(id), negate(id), current_setting('threads') FROM {source}"
     assert reader.execute(query).fetchall() == [(1, 0, 3)]
     writer.execute("INSERT INTO items VALUES (7)")
     assert reader.execute(query, min_version=writer.version).fetchall() == [(8, -7, 3)]
+    assert len(connections) == 1 + uses_database
     with pytest.raises(ZeroDivisionError):
         open_reader(prepare_instance=lambda connection: 1 / 0)
+
+
+@pytest.mark.parametrize(
+    "create_summary",
+    [
+        lambda root: root.execute("CREATE TABLE summary AS FROM items"),
+        lambda root: root.table("items").create("summary"),
+        lambda root: root.execute(
+            f"CREATE TABLE summary AS FROM range({count_rows(root.cursor())})"
+        ),
+    ],
+    ids=["statement", "relation", "other_connection"],
+)
+def test_results_of_prepare_instance_match_their_snapshot(writer, open_reader, create_summary):
+    reader = open_reader(prepare_instance=create_summary)
+    first_cursor = reader.cursor()
+    for index in range(1, 4):
+        writer.execute("INSERT INTO items VALUES (?)", [index])
+        with reader.cursor() as cursor:
+            assert count_rows(cursor, "summary") == count_rows(cursor)
+        assert count_rows(reader, "summary", max_staleness=0) == index + 1
+    assert count_rows(first_cursor.cursor(), "summary") == count_rows(first_cursor.cursor()) == 1
 
 
 @pytest.mark.parametrize("database", ['Größe "a", it\'s.duckdb', "memory.db", "main"])
@@ -154,7 +220,7 @@ def test_special_characters_in_names(store, open_writer, open_reader, tmp_path, 
     writer = open_writer(url + "/", database=database, cache_directory=cache_directory)
     writer.execute("CREATE TABLE items AS FROM range(3)")
     reader = open_reader(url, cache_directory=cache_directory)
-    assert get_database_path(reader).name == database
+    assert database in get_extension_status(reader)["daemon"]["files"]
     assert count_rows(reader) == 3
 
 
@@ -162,7 +228,7 @@ def test_database_selection(open_writer, open_reader):
     with open_writer(database="first.duckdb") as writer:
         writer.execute("CREATE TABLE items AS FROM range(1)")
     with open_writer() as writer:
-        assert get_database_path(writer).name == "first.duckdb"
+        assert writer.execute("SELECT current_database()").fetchall() == [("first",)]
     earlier_reader = open_reader()
     writer = open_writer(database="second.duckdb")
     writer.execute("CREATE TABLE items AS FROM range(2)")

@@ -82,26 +82,27 @@ def test_commit_fails_after_the_sync_of_another_connection_has_failed(
     ("name", "value"),
     [("fsync_mode", "NONE"), ("FSYNC_MODE", "none"), ("auto_checkpoint_skip_wal_threshold", 0)],
 )
-def test_setting_that_skips_the_sync_or_the_wal_is_refused(
+def test_setting_that_skips_the_sync_or_the_wal_loses_no_commit(
     writer, open_writer, open_reader, name, value
 ):
-    with pytest.raises(duckdb.Error, match=name.lower()):
-        open_writer(config={name: value})
-    for run_statement in (writer.execute, writer.sql, writer.cursor().execute):
-        for statement in (
-            f"SET {name} = '{value}'",
-            f"SELECT 1; SET GLOBAL \"{name}\" TO '{value}'",
-            f"PRAGMA {name} = '{value}'",
-        ):
-            with pytest.raises(duckdb.Error, match=name.lower()):
-                run_statement(statement)
-    writer.execute(f"INSERT INTO items SELECT 1 WHERE current_setting('{name}') IS NOT NULL")
-    assert count_rows(open_reader()) == 2
+    statements = [
+        None,
+        f"SET {name} = '{value}'",
+        f"SELECT 1; SET GLOBAL \"{name}\" TO '{value}'",
+        f"PRAGMA {name} = '{value}'",
+    ]
+    for index, statement in enumerate(statements, start=1):
+        writer = open_writer(config={} if statement else {name: value})
+        writer.execute(statement or "SELECT 1").execute("INSERT INTO items VALUES (?)", [index])
+        assert count_rows(open_writer()) == index + 1
+        with pytest.raises(pailfs.FencedError):
+            writer.execute("INSERT INTO items VALUES (-1)")
+    assert count_rows(open_reader()) == len(statements) + 1
 
 
 @pytest.mark.parametrize(
     "config",
-    [{"memory_limit": "many"}, {"access_mode": "READ_ONLY"}, {"fsync_mode": "NONE"}],
+    [{"memory_limit": "many"}, {"access_mode": "READ_ONLY"}, {"lock_configuration": "maybe"}],
     ids=lambda config: next(iter(config)),
 )
 def test_invalid_config_fences_no_writer(writer, open_writer, open_reader, config):

@@ -1,8 +1,7 @@
 """`python -m zinfandel read` with a `prepare_instance` hook that delays each snapshot open.
 
-While $CONTROL_DIRECTORY/delay exists, the opens take each of the comma-separated $DELAY_SECONDS in
-turn, and are recorded in `opens.jsonl` there. So that other tests cannot affect which opens overlap
-or wait, $HAS_IDLE_CPU (0 or 1) replaces the machine's load, and `slot-*` there its advance slots.
+The hook reads the database, so it runs for each version. While $CONTROL_DIRECTORY/delay exists, the
+opens take each of the comma-separated $DELAY_SECONDS in turn, and are recorded in `opens.jsonl`.
 """
 
 import functools
@@ -16,13 +15,15 @@ from unittest import mock
 import pailfs
 from zinfandel.cli import main
 from zinfandel.history import HistoryWriter
+from zinfandel.ingest import read_latest_commit
 
 
 def run_reader():
     directory = Path(os.environ["CONTROL_DIRECTORY"])
     delays = itertools.cycle(map(float, os.environ["DELAY_SECONDS"].split(",")))
 
-    def delay_open(_connection):
+    def delay_open(connection):
+        read_latest_commit(connection)
         if (directory / "delay").exists():
             with history.record_operation("delayed_open"):
                 deadline = time.monotonic() + next(delays)
@@ -33,8 +34,6 @@ def run_reader():
     with (
         (directory / "opens.jsonl").open("x") as stream,
         mock.patch("pailfs.open_reader", open_reader),
-        mock.patch("pailfs.overlap.has_idle_cpu", lambda: os.environ["HAS_IDLE_CPU"] == "1"),
-        mock.patch("pailfs.open_slots.list_slot_paths", lambda: list(directory.glob("slot-*"))),
     ):
         history = HistoryWriter(stream, "hook")
         return main()

@@ -1,4 +1,4 @@
-"""Python readers that share a mount, fork, become idle, or wait for a checkpoint."""
+"""Python readers that share a mount, fork, become idle, or follow a long WAL."""
 
 import os
 import signal
@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pailfs
-from e2e.support import find_mount_processes, get_mountpoint, list_open_snapshots, wait_until
+from e2e.support import count_open_snapshots, find_mount_processes, get_mount_pid, wait_until
 from faults.cluster import TESTS_DIRECTORY, build_import_environment
 from promises.checks import FRESHNESS_SECONDS
 from zinfandel.history import select_successes
@@ -95,32 +95,27 @@ def test_idle_reader_resumes_with_every_acknowledged_commit(cluster, monkeypatch
     ingest = cluster.start_writer("ingest", "--commit-interval=0.2")
     cluster.wait_for_progress(ingest)
     client = ExecuteClient(cluster, monkeypatch, ingest, idle_timeout=1)
-    mountpoint = get_mountpoint(client.reader)
+    pid = get_mount_pid(client.reader)
     cluster.store.add_rule(
         "delay_response", client="shared", key_contains="manifest", delay_ms=2000
     )
     for _ in range(3):
-        wait_until(lambda: not list_open_snapshots(mountpoint))
+        wait_until(lambda: count_open_snapshots(pid) == 0)
         cluster.wait_for_progress(ingest)
         acknowledged_commit = cluster.get_last_commit()
         assert client.run_request() >= acknowledged_commit
     cluster.check_promises()
 
 
-def test_wait_for_a_checkpoint_delays_requests_instead_of_trailing(cluster):
+def test_reader_follows_a_long_wal_across_a_takeover(cluster):
     """The writer commits for longer than the freshness bound without a checkpoint."""
     ingest = cluster.start_writer(
         "ingest", "--commit-interval=0.3", "--checkpoint-every=0", "--set=checkpoint_threshold=1GB"
     )
     cluster.wait_for_progress(ingest)
-    environment = build_import_environment(TESTS_DIRECTORY)
-    reader = cluster.start_reader(
-        "api", "--rate=5", environment=environment, module="faults.large_wal_reader"
-    )
+    reader = cluster.start_reader("api", "--rate=5")
     time.sleep(FRESHNESS_SECONDS + 5)
     ingest.mount.kill()
     successor = cluster.start_writer("successor", "--commit-interval=0.3")
     cluster.wait_for_progress(successor, [reader])
     cluster.check_promises()
-    queries = select_successes(reader.read_records(), "query")
-    assert max(query["ended_at"] - query["started_at"] for query in queries) > 3, "none waited"

@@ -1,12 +1,11 @@
 """An idle writer publishes its unlinks, renames and closed files."""
 
 import os
-from pathlib import Path
 
 import pytest
 
 from e2e.commands import create_database, get_status, list_names, read_directory, run_program
-from e2e.support import FRESHNESS_BOUND_SECONDS, get_database_path, wait_until, write_file
+from e2e.support import FRESHNESS_BOUND_SECONDS, wait_until, write_file
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5
 
 WAL_NAME = f"{DATABASE_NAME}.wal"
@@ -72,9 +71,8 @@ def test_reader_does_not_wait_for_a_checkpoint_that_has_happened(url, open_write
     reader = open_reader()
     writer.execute("UPDATE items SET id = 1")
     wal_version = writer.version
-    assert Path(f"{get_database_path(writer)}.wal").stat().st_size > 128 << 20
+    assert get_status(url)["files"]["pailfs.duckdb.wal"] > 128 << 20
     writer.execute("CHECKPOINT")
-    # A reader that finds a large WAL waits for a version without it.
     wait_until(lambda: len(get_status(url)["files"]) == 1, FRESHNESS_BOUND_SECONDS)
     result = reader.execute("SELECT sum(id) FROM items", min_version=wal_version)
     assert result.fetchall() == [(12_000_000,)]

@@ -37,9 +37,9 @@ def start_demo(directory, *arguments, environment=None):
 
 def list_process_commands(directory):
     commands = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in Path("/proc").iterdir():
         with contextlib.suppress(OSError):
-            commands.append(path.read_text(errors="replace"))
+            commands.append((path / "cmdline").read_text(errors="replace"))
     return [command for command in commands if str(directory) in command]
 
 

@@ -6,12 +6,10 @@ An `idle` record (`started_at`, `ended_at`) is the time for which the mount ran 
 import dataclasses
 import gc
 import multiprocessing
-import os
-import threading
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
+import pailfs
 from fleet.client import Machine, ObservedHistory, create_stop_event
 from fleet.sampling import start_client_samplers
 from zinfandel.reader import ReaderOptions, run_reader
@@ -69,13 +67,12 @@ def _run_reader_process(machine: Machine, load: ReaderLoad, index: int) -> None:
         machine = dataclasses.replace(machine, settings=settings)
     if index == 0:
         start_client_samplers(machine, history)
-        threading.Thread(target=_hold_mount, args=(history,), daemon=True).start()
-    run_reader(machine.prepare_target("reader"), options, history, stop_event)
+    target = machine.prepare_target("reader")
+    run_reader(target, options, history, stop_event)
     if index == 0 and load.idle_seconds:
-        with history.record_operation("idle"):
+        # This reader is idle at once, and only keeps the daemon running.
+        with (
+            pailfs.open_reader(target.location, idle_timeout=0.1, **target.build_api_options()),
+            history.record_operation("idle"),
+        ):
             time.sleep(load.idle_seconds)
-
-
-def _hold_mount(history: ObservedHistory) -> None:
-    """Keep the mount running until this process exits."""
-    os.open(Path(history.wait_for_open()["mountpoint"], "keepalive"), os.O_RDONLY)

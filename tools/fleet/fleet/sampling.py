@@ -3,7 +3,7 @@
 | `type` | Fields |
 |---|---|
 | `store_sample` | `object_count`, `stored_bytes`, `counters` (the emulator's rows) |
-| `mount_sample` | `machine`, the `_STATUS_FIELDS` of `status.json`, and the mount's usage |
+| `mount_sample` | `machine`, the `_STATUS_FIELDS` of `pailfs status`, and the mount's usage |
 | `client_sample` | The usage of the process that runs DuckDB |
 | `machine_sample` | `machine`, `core_count`, `cpu_share`, `available_bytes`, `round_trip_seconds` |
 
@@ -21,8 +21,10 @@ from pathlib import Path
 
 from fleet.client import BUCKET, Machine, ObservedHistory
 from fleet.recorder import Address, RecorderClient
+from testkit.mount import run_pailfs
 from testkit.store_control import StoreControl
 from zinfandel.history import HistoryWriter, Record, read_clock
+from zinfandel.process import find_daemon_socket
 
 SAMPLE_INTERVAL_SECONDS = 2.0
 _STATUS_FIELDS = (
@@ -69,7 +71,7 @@ def start_client_samplers(machine: Machine, history: ObservedHistory) -> None:
     start_sampler(
         history,
         "mount_sample",
-        lambda: _generate_mount_samples(machine.name, Path(history.wait_for_open()["mountpoint"])),
+        lambda: _generate_mount_samples(machine.name, history.wait_for_open()["mount_pid"]),
     )
 
 
@@ -98,15 +100,17 @@ def generate_machine_samples(machine: str, recorder: Address) -> Iterator[Record
         previous_idle, previous_total = idle, total
 
 
-def _generate_mount_samples(machine: str, mountpoint: Path) -> Iterator[Record]:
-    """Yield samples until the mount exits. A frozen mount blocks the read of `status.json`."""
+def _generate_mount_samples(machine: str, pid: int) -> Iterator[Record]:
+    """Yield samples until the daemon `pid` exits, and none while it is frozen."""
     while True:
         try:
-            status = json.loads((mountpoint / "status.json").read_bytes())
-            usage = _read_usage(status["pid"])
+            result = run_pailfs("status", find_daemon_socket(pid), "--json")
+            usage = _read_usage(pid)
         except OSError:
             return
-        yield {name: status[name] for name in _STATUS_FIELDS} | {"machine": machine} | usage
+        if result.returncode == 0:
+            status = json.loads(result.stdout)
+            yield {name: status[name] for name in _STATUS_FIELDS} | {"machine": machine} | usage
 
 
 def _read_usage(pid: int) -> Record:

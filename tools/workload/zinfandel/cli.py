@@ -26,7 +26,7 @@ _WRITE_OPTIONS: list[tuple[str, str, type, str]] = [
     ("--document-bytes", "document_bytes", int, "incompressible bytes in each shipment"),
     ("--depots", "depot_count", int, "further writer connections of a new database"),
     ("--initial-rows", "initial_row_count", int, "bulk load up to this many shipments first"),
-    ("--row-group-size", "row_group_size", int, "rows in each row group; TARGET must be a path"),
+    ("--row-group-size", "row_group_size", int, "rows in each row group"),
     ("--commit-interval", "commit_interval_seconds", float, "seconds between commits"),
     ("--commits", "commit_count", int, "stop after this many commits, not counting the bulk load"),
     ("--batches-per-commit", "batches_per_commit", int, "batches in each transaction"),

@@ -100,11 +100,12 @@ def open_snapshot_source(target: Target) -> SnapshotSource:
 
 
 def open_writer_connection(target: Target, row_group_size: int | None = None) -> DuckDBPyConnection:
-    """Open `target` for writing. `row_group_size` is an `ATTACH` option, so it needs a path."""
+    """Open `target` for writing. `row_group_size` applies to the row groups that it writes."""
     if target.is_url:
-        if row_group_size is not None:
-            raise ValueError(f"row_group_size needs a path as the target, got {target.location!r}")
-        writer = pailfs.open_writer(target.location, **target.build_api_options())
+        attach_options = {} if row_group_size is None else {"row_group_size": row_group_size}
+        writer = pailfs.open_writer(
+            target.location, attach_options=attach_options, **target.build_api_options()
+        )
         return cast(DuckDBPyConnection, writer)
     connection = duckdb.connect(config=target.config)
     options = "" if row_group_size is None else f"(ROW_GROUP_SIZE {row_group_size})"
@@ -119,17 +120,33 @@ def open_cursor(connection: DuckDBPyConnection) -> DuckDBPyConnection:
 
 
 def find_database_path(connection: DuckDBPyConnection) -> Path:
-    """Return the resolved path of the connection's database file."""
+    """Return the resolved path of the connection's database file, or `pailfs:` and its URL."""
     [(path,)] = connection.execute(
         "SELECT path FROM duckdb_databases() WHERE database_name = current_database()"
     ).fetchall()
     return Path(path)
 
 
-def describe_mount(database_path: Path) -> dict[str, Any]:
-    """Return the `mountpoint` and `mount_pid` that serve `database_path`; empty if it is local."""
-    mountpoint = database_path.parent.parent.parent
+def read_daemon_status(connection: DuckDBPyConnection) -> dict[str, Any] | None:
+    """Return the status of the daemon of `connection`; None if it does not use the extension."""
+    if not str(find_database_path(connection)).startswith("pailfs:"):
+        return None
+    [(status,)] = connection.execute("SELECT pailfs_status(current_database())").fetchall()
+    return cast(dict[str, Any], json.loads(status)["daemon"])
+
+
+def describe_mount(source: DuckDBPyConnection | Path) -> dict[str, Any]:
+    """Return the `mount_pid` that serves a connection or a database file; empty if it is local.
+
+    A FUSE mount also has a `mountpoint`. For the extension, `mount_pid` is its daemon's.
+    """
+    if not isinstance(source, Path):
+        status = read_daemon_status(source)
+        return (
+            {"mount_pid": status["pid"]} if status else describe_mount(find_database_path(source))
+        )
+    mountpoint = source.parent.parent.parent
     if not mountpoint.is_mount() or not (mountpoint / "keepalive").exists():
         return {}
-    status = json.loads((mountpoint / "status.json").read_bytes())
-    return {"mountpoint": str(mountpoint), "mount_pid": status["pid"]}
+    pid = json.loads((mountpoint / "status.json").read_bytes())["pid"]
+    return {"mountpoint": str(mountpoint), "mount_pid": pid}

@@ -20,7 +20,7 @@ Every record has `type` and `process`, the name of the writer or reader. Times a
 - The `Answer` fields are `commit_number`, `writer_name` and `rows`.
 - If the database has depots, `open` and `query` have `depots`: those three fields for each depot.
 - In an `open` record, `commit_number` is the newest commit found, or -1 in an empty database.
-  `writer_name` made that commit. On a pailfs mount, there are also `mountpoint` and `mount_pid`.
+  `writer_name` made that commit. On pailfs there is `mount_pid`, and on a mount `mountpoint`.
 """
 
 import contextlib

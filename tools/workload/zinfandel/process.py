@@ -144,6 +144,14 @@ def is_running(pid: int) -> bool:
     return f"\nTgid:\t{pid}\n" in status and Path(f"/proc/{pid}/exe").exists()
 
 
+def find_daemon_socket(pid: int) -> str:
+    """Return the argument for `pailfs status` that selects the daemon `pid`. Raises OSError."""
+    for argument in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+        if argument.startswith("--socket="):
+            return argument.replace("--socket=", "@")
+    raise ProcessLookupError(f"{pid=} is not a running `pailfs serve`")
+
+
 def wait_for_mount_exit(pid: int) -> None:
     """Wait for a mount that the Python API started, which exits soon after its last user."""
     deadline = time.monotonic() + _MOUNT_EXIT_TIMEOUT_SECONDS

@@ -17,7 +17,6 @@ from zinfandel.connections import (
     SnapshotSource,
     Target,
     describe_mount,
-    find_database_path,
     open_snapshot_source,
 )
 from zinfandel.depots import read_depot_fields
@@ -52,7 +51,7 @@ class Reader:
                     self.workload = ingest.read_workload(cursor)
                     self.commit_number, writer_name = ingest.read_latest_commit(cursor)
                     record.update(read_depot_fields(cursor, self.workload))
-                    record.update(describe_mount(find_database_path(cursor)))
+                    record.update(describe_mount(cursor))
                 record.update(
                     workload=dataclasses.asdict(self.workload),
                     commit_number=self.commit_number,

@@ -6,13 +6,21 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import duckdb
+
 from zinfandel import audit, ingest
-from zinfandel.connections import Target, describe_mount, find_database_path, open_writer_connection
+from zinfandel.connections import (
+    Target,
+    describe_mount,
+    find_database_path,
+    open_writer_connection,
+    read_daemon_status,
+)
 from zinfandel.depot_writer import run_depots
 from zinfandel.depots import list_depots, read_depot_fields
 from zinfandel.history import HistoryWriter, read_clock
 from zinfandel.transactions import commit_transaction
-from zinfandel.workload import Workload
+from zinfandel.workload import DATABASE_FILE_NAME, Workload
 
 # Limits of one bulk transaction. They bound the memory that DuckDB needs for indexes and rows.
 _BULK_ROW_COUNT = 4_000_000
@@ -38,6 +46,7 @@ class Writer:
 
     def __init__(self, target: Target, options: WriterOptions, history: HistoryWriter) -> None:
         self._history = history
+        self._target = target
         self.workload = options.workload
         self.commit_number = -1
         with history.record_operation("open", role="writer", target=target.location) as record:
@@ -49,7 +58,7 @@ class Writer:
                 record.update(read_depot_fields(self.connection, self.workload))
             self.database_path = find_database_path(self.connection)
             record.update(
-                describe_mount(self.database_path),
+                describe_mount(self.connection),
                 workload=dataclasses.asdict(self.workload),
                 commit_number=self.commit_number,
                 writer_name=writer_name,
@@ -115,10 +124,12 @@ class Writer:
     def get_wal_size(self) -> int | None:
         """Return the WAL size, or None on an I/O error, which must not fail a finished commit."""
         try:
+            if self._target.is_url and (status := read_daemon_status(self.connection)):
+                return int(status["files"].get(f"{DATABASE_FILE_NAME}.wal", 0))
             return Path(f"{self.database_path}.wal").stat().st_size
         except FileNotFoundError:
             return 0
-        except OSError:
+        except (OSError, duckdb.Error):
             return None
 
 

@@ -1,0 +1,89 @@
+"""Attaches a volume to a new DuckDB instance, and applies the instance's settings in order."""
+
+import signal
+from pathlib import Path
+
+import duckdb
+
+from .errors import raise_converted
+from .extension import connect_with_extension
+from .options import Options
+from .sql import (
+    SettingValue,
+    fetch_value,
+    format_literal,
+    parse_boolean,
+    quote_identifier,
+    quote_string,
+)
+
+# These would forbid the LOAD, the ATTACH or `prepare_instance`. The values are DuckDB's defaults.
+_RESTRICTIONS = {"enable_external_access": True, "lock_configuration": False}
+# ATTACH replaces DuckDB's default for these, and cannot tell it from an equal value of the user's.
+_REAPPLIED_SETTINGS = ("checkpoint_threshold", "wal_autocheckpoint", "threads", "worker_threads")
+_FIXED_DEPTH_MIN_MEMORY_BYTES = 2 * 1024**3
+
+
+def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConnection:
+    """Returns a connection to a new instance. An invalid setting fails here, and fences no one."""
+    config: dict[str, SettingValue] = {
+        "storage_block_prefetch": "ALWAYS_PREFETCH",
+        "async_threads": 256,
+        "temp_directory": str(spill_directory),
+    }
+    config |= {name: value for name, value in options.config.items() if name not in _RESTRICTIONS}
+    root = connect_with_extension(options.extension_path, config)
+    _list_restrictions(root, options)
+    return root
+
+
+def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
+    """Attaches the volume, and returns the name of its catalog."""
+    has_default_handler = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    values = options.attach_options | {"interrupt_on_sigint": has_default_handler}
+    # An error message can quote its statement, so credentials and keys are passed in variables.
+    with root.cursor() as connection:
+        for name, value in values.items():
+            connection.execute(f"SET VARIABLE {quote_identifier(name)} = {format_literal(value)}")
+        arguments = ", ".join(
+            f"{quote_identifier(name)} getvariable({quote_string(name)})" for name in values
+        )
+        path = quote_string("pailfs:" + options.url.partition("?")[0])
+        try:
+            connection.execute(f"ATTACH {path} ({arguments})")
+        except duckdb.Error as error:
+            raise_converted(error)
+    for name in options.config.keys() & _REAPPLIED_SETTINGS:
+        root.execute(f"SET GLOBAL {name} = {format_literal(options.config[name])}")
+    if "read_ahead_depth" not in options.config:
+        _set_read_ahead_depth(root)
+    with root.cursor() as connection:
+        return str(fetch_value(connection, "system.main.current_database()"))
+
+
+def restrict_instance(root: duckdb.DuckDBPyConnection, options: Options) -> None:
+    """Applies the settings of `options` that forbid file access and further settings."""
+    for name, value in _list_restrictions(root, options):
+        root.execute(f"SET {name} = {value}")
+
+
+def _list_restrictions(root: duckdb.DuckDBPyConnection, options: Options) -> list[tuple[str, bool]]:
+    """Omits those that are in effect: `prepare_instance` can have locked the configuration."""
+    return [
+        (name, not default)
+        for name, default in _RESTRICTIONS.items()
+        if name in options.config
+        and parse_boolean(root, options.config[name]) != default
+        and fetch_value(root, f"current_setting('{name}')") == default
+    ]
+
+
+def _set_read_ahead_depth(root: duckdb.DuckDBPyConnection) -> None:
+    """DuckDB's automatic depth keeps too few reads in flight for the latency of a bucket.
+
+    A fixed depth ignores `memory_limit`, so a small instance keeps the automatic one.
+    """
+    memory_bytes = fetch_value(root, "try(parse_formatted_bytes(current_setting('memory_limit')))")
+    if (memory_bytes or 0) >= _FIXED_DEPTH_MIN_MEMORY_BYTES:
+        thread_count = fetch_value(root, "current_setting('threads')")
+        root.execute(f"SET GLOBAL read_ahead_depth = {max(64, 4 * thread_count)}")

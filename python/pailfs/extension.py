@@ -1,0 +1,51 @@
+"""Finds the pailfs extension, and loads it into a new DuckDB instance."""
+
+import os
+import shutil
+import sysconfig
+from collections.abc import Mapping
+from pathlib import Path
+
+import duckdb
+
+from .errors import MountError
+from .forking import FORK_LOCK
+from .sql import SettingValue, parse_boolean, quote_string
+
+_DUCKDB_VERSION = "2.0.1"
+_EXTENSION_FILE_NAME = "pailfs.duckdb_extension"
+
+
+def get_extension_path() -> str:
+    """Returns the extension's file, for DuckDB's `LOAD`. It is beside the `pailfs` binary."""
+    directories = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
+    search_path = os.pathsep.join([*directories, *os.get_exec_path()])
+    name = os.environ.get("PAILFS_BINARY") or "pailfs"
+    if (binary := shutil.which(name, path=search_path)) is None:
+        raise MountError(f"cannot run the pailfs binary {name!r}: install it, or set PAILFS_BINARY")
+    path = Path(binary).resolve().with_name(_EXTENSION_FILE_NAME)
+    if not path.is_file():
+        raise MountError(f"{path} is missing: the extension must be beside the pailfs binary")
+    return str(path)
+
+
+def connect_with_extension(
+    extension_path: str, config: Mapping[str, SettingValue]
+) -> duckdb.DuckDBPyConnection:
+    """Returns a new in-memory instance, which allows unsigned extensions only if `config` does."""
+    with FORK_LOCK:
+        root = duckdb.connect(":memory:", config={**config, "allow_unsigned_extensions": True})
+        root.execute(f"LOAD {quote_string(extension_path)}")
+    if not parse_boolean(root, config.get("allow_unsigned_extensions", False)):
+        root.execute("SET allow_unsigned_extensions = false")
+    return root
+
+
+def check_duckdb_version() -> None:
+    """Enforces the pinned dependency, which a later `pip install duckdb==...` overrides."""
+    if duckdb.__version__ != _DUCKDB_VERSION:
+        raise duckdb.NotSupportedError(
+            f"pailfs requires DuckDB {_DUCKDB_VERSION}, but {duckdb.__version__} is installed: "
+            "the extension loads only into the release that it was built for. "
+            f"Run: pip install duckdb=={_DUCKDB_VERSION}"
+        )
