@@ -1,0 +1,128 @@
+"""Schema changes reach readers and the next writer with the original writer's values.
+
+A statement that cannot be replayed with the same values may be refused, with an error that says
+so. The statements of `REQUIRED_CHANGES` must succeed if they are the only transaction.
+"""
+
+import pytest
+
+SCHEMA = """
+    CREATE SEQUENCE numbers;
+    CREATE TABLE items AS
+        SELECT id, if(id % 2 = 0, 'a', 'B') AS label,
+            TIMESTAMP '2024-01-01 03:00:00' AS local_time,
+            TIMESTAMPTZ '2024-01-01 03:00:00+00' AS instant
+        FROM range(10) AS ids(id);
+    CREATE TABLE events (id INTEGER);
+    CREATE SEQUENCE owned_ids;
+    CREATE TABLE sequence_owner (id BIGINT DEFAULT nextval('owned_ids'));
+    ALTER SEQUENCE owned_ids OWNED BY sequence_owner;
+"""
+CHICAGO = "SET TimeZone = 'America/Chicago'"
+
+
+def add_column(definition):
+    return f"ALTER TABLE items ADD COLUMN IF NOT EXISTS added {definition}"
+
+
+def convert_label(expression):
+    return f"ALTER TABLE items ALTER label TYPE VARCHAR USING ({expression})::VARCHAR"
+
+
+# The last statement is the schema change. Earlier ones prepare the session.
+REQUIRED_CHANGES = {
+    "add_uuid": [add_column("UUID DEFAULT uuid()")],
+    "add_current_timestamp": [add_column("TIMESTAMPTZ DEFAULT current_timestamp")],
+    "convert_using_uuid": ["ALTER TABLE items ALTER label TYPE UUID USING uuid()"],
+    "convert_to_timestamptz": [CHICAGO, "ALTER TABLE items ALTER local_time TYPE TIMESTAMPTZ"],
+    "convert_to_date": ["ALTER TABLE items ALTER instant TYPE DATE"],
+    "drop_sequence_owner": ["DROP TABLE sequence_owner"],
+}
+OTHER_CHANGES = {
+    "add_now": [add_column("TIMESTAMPTZ DEFAULT now()")],
+    "add_random": [add_column("DOUBLE DEFAULT random()")],
+    "add_random_unconditionally": ["ALTER TABLE items ADD COLUMN added DOUBLE DEFAULT random()"],
+    "add_nextval": [add_column("BIGINT DEFAULT nextval('numbers')")],
+    "add_timestamptz_literal": [CHICAGO, add_column("TIMESTAMPTZ DEFAULT '2024-01-01 03:00:00'")],
+    "add_current_setting": [CHICAGO, add_column("VARCHAR DEFAULT current_setting('TimeZone')")],
+    "add_struct_field": [
+        "ALTER TABLE items ADD COLUMN nested STRUCT(first INTEGER)",
+        "UPDATE items SET nested = {'first': 1}",
+        CHICAGO,
+        "ALTER TABLE items ADD COLUMN nested.second TIMESTAMPTZ "
+        "DEFAULT '2024-01-01 03:00:00'::TIMESTAMPTZ",
+    ],
+    "convert_using_now": [convert_label("now()")],
+    "convert_using_nextval": [convert_label("nextval('numbers')")],
+    "convert_using_transaction_id": [convert_label("txid_current()")],
+    "convert_using_variable": ["SET VARIABLE name = 'x'", convert_label("getvariable('name')")],
+    "convert_using_temporary_macro": [
+        "CREATE TEMPORARY MACRO add_suffix(text) AS text || '!'",
+        convert_label("add_suffix(label)"),
+    ],
+    "convert_using_collation": ["SET default_collation = 'nocase'", convert_label("label < 'b'")],
+    "convert_using_icu_collation": [convert_label("label COLLATE de < 'b'")],
+    "convert_using_integer_division": ["SET integer_division = true", convert_label("id / 3")],
+    "convert_using_null_order": [
+        "SET default_null_order = 'NULLS_FIRST'",
+        convert_label("list_sort([id, NULL])"),
+    ],
+    "convert_using_calendar": ["SET Calendar = 'japanese'", convert_label("year(instant)")],
+    "convert_to_text_in_time_zone": [CHICAGO, "ALTER TABLE items ALTER instant TYPE VARCHAR"],
+    "convert_to_date_in_time_zone": [CHICAGO, "ALTER TABLE items ALTER instant TYPE DATE"],
+    "drop_sequence_owner_cascade": ["DROP TABLE sequence_owner CASCADE"],
+    "replace_sequence_owner": ["CREATE OR REPLACE TABLE sequence_owner AS SELECT 1 AS id"],
+}
+INSERT = "INSERT INTO items (id) VALUES (100)"
+# For each: the steps before the schema change, and those after it.
+CONTEXTS = {
+    "open_read_transaction": ([("other", "BEGIN; SELECT count(*) FROM events")], [INSERT]),
+    "open_write_transaction": (
+        [("other", "BEGIN; INSERT INTO events VALUES (1)")],
+        [("other", "COMMIT"), INSERT],
+    ),
+    "transaction_with_row_changes": (
+        ["BEGIN", "INSERT INTO events VALUES (1)", "INSERT INTO items (id) VALUES (50)"],
+        [INSERT, "INSERT INTO events VALUES (2)", "COMMIT"],
+    ),
+    "rollback": (["BEGIN"], ["ROLLBACK", INSERT]),
+}
+
+
+@pytest.mark.parametrize("change", REQUIRED_CHANGES | OTHER_CHANGES)
+def test_schema_change(start_oracle, change):
+    oracle = start_oracle(SCHEMA)
+    steps = (REQUIRED_CHANGES | OTHER_CHANGES)[change]
+    oracle.run_steps([*steps, INSERT], may_refuse=change in OTHER_CHANGES)
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("context", CONTEXTS)
+@pytest.mark.parametrize("change", REQUIRED_CHANGES)
+def test_schema_change_with_other_statements(start_oracle, change, context):
+    earlier_steps, later_steps = CONTEXTS[context]
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps([*earlier_steps, *REQUIRED_CHANGES[change], *later_steps], may_refuse=True)
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("context", ["open_read_transaction", "transaction_with_row_changes"])
+def test_deterministic_schema_changes_are_never_refused(start_oracle, context):
+    earlier_steps, later_steps = CONTEXTS[context]
+    steps = [
+        "CREATE TABLE copy AS SELECT id, uuid() AS key, now() AS created_at FROM items",
+        "CREATE INDEX copy_id ON copy (id)",
+        "CREATE VIEW even_items AS SELECT id FROM items WHERE id % 2 = 0",
+        add_column("INTEGER DEFAULT 7"),
+    ]
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps([*earlier_steps, *steps, *later_steps])
+    oracle.check_takeover()
+
+
+def test_next_writer_does_not_repeat_the_sequence_values_of_a_schema_change(start_oracle):
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps(["ALTER TABLE items ADD COLUMN added BIGINT DEFAULT nextval('numbers')"])
+    connection = oracle.check_takeover().connect()
+    query = "SELECT nextval('numbers') > (SELECT max(added) FROM items)"
+    assert connection.execute(query).fetchall() == [(True,)]
