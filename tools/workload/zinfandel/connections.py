@@ -1,8 +1,8 @@
-"""Opens the database through the pailfs Python API, or with plain SQL on a path.
+"""Opens the database through the pailfs Python API, or with plain SQL.
 
-A target is a volume URL, or the path of a database file such as
-`MOUNTPOINT/latest/zinfandel.duckdb`. A path needs no pailfs code in the process, and may be a local
-file.
+A target is a volume URL for the Python API, `pailfs:URL` for plain SQL on the extension, or the
+path of a database file such as `MOUNTPOINT/latest/zinfandel.duckdb`. A path needs no pailfs code in
+the process, and may be a local file.
 """
 
 import contextlib
@@ -21,6 +21,8 @@ import pailfs
 from zinfandel.ingest import quote_string
 from zinfandel.workload import DATABASE_FILE_NAME
 
+EXTENSION_PREFIX = "pailfs:"
+
 
 @dataclass(frozen=True)
 class Target:
@@ -32,8 +34,13 @@ class Target:
 
     @property
     def is_url(self) -> bool:
-        """Whether `location` is a volume URL, for the Python API."""
+        """Whether `location` is a volume URL, with or without `EXTENSION_PREFIX`."""
         return "://" in self.location
+
+    @property
+    def uses_python_api(self) -> bool:
+        """Whether `location` is a volume URL without `EXTENSION_PREFIX`."""
+        return self.is_url and not self.location.startswith(EXTENSION_PREFIX)
 
     def build_api_options(self) -> dict[str, Any]:
         """Return the keyword arguments for `pailfs.open_writer` and `pailfs.open_reader`."""
@@ -90,27 +97,58 @@ class AttachReader:
         self._instance.close()
 
 
+class SqlReader:
+    """Attaches once: the extension advances by itself, and a local file does not change."""
+
+    def __init__(self, target: Target) -> None:
+        self._instance = _attach_database(target, ["READ_ONLY"])
+
+    @contextlib.contextmanager
+    def cursor(self) -> Iterator[DuckDBPyConnection]:
+        """Yield a connection in a transaction, which its first table access pins to a snapshot."""
+        with self._instance.cursor() as connection:
+            connection.execute("USE db; BEGIN")
+            yield connection
+
+    def close(self) -> None:
+        """Close the DuckDB instance."""
+        self._instance.close()
+
+
+def _attach_database(target: Target, options: list[str]) -> DuckDBPyConnection:
+    """Return a connection to a new instance, with `target` as its default database `db`."""
+    if target.is_url:
+        connection = duckdb.connect(config={**target.config, "allow_unsigned_extensions": True})
+        connection.execute(f"LOAD {quote_string(pailfs.get_extension_path())}")
+        options = [*options, f"DATABASE {quote_string(DATABASE_FILE_NAME)}"]
+        if target.cache_directory:
+            options.append(f"CACHE_DIRECTORY {quote_string(str(target.cache_directory))}")
+    else:
+        connection = duckdb.connect(config=target.config)
+    option_list = f"({', '.join(options)})" if options else ""
+    return connection.execute(f"ATTACH {quote_string(target.location)} AS db {option_list}; USE db")
+
+
 def open_snapshot_source(target: Target) -> SnapshotSource:
     """Open `target` for reading."""
-    if target.is_url:
+    if target.uses_python_api:
         return cast(
             SnapshotSource, pailfs.open_reader(target.location, **target.build_api_options())
         )
-    return AttachReader(target)
+    is_on_mount = not target.is_url and Path(target.location).parent.name == "latest"
+    return AttachReader(target) if is_on_mount else SqlReader(target)
 
 
 def open_writer_connection(target: Target, row_group_size: int | None = None) -> DuckDBPyConnection:
     """Open `target` for writing. `row_group_size` applies to the row groups that it writes."""
-    if target.is_url:
+    if target.uses_python_api:
         attach_options = {} if row_group_size is None else {"row_group_size": row_group_size}
         writer = pailfs.open_writer(
             target.location, attach_options=attach_options, **target.build_api_options()
         )
         return cast(DuckDBPyConnection, writer)
-    connection = duckdb.connect(config=target.config)
-    options = "" if row_group_size is None else f"(ROW_GROUP_SIZE {row_group_size})"
-    connection.execute(f"ATTACH {quote_string(target.location)} AS db {options}; USE db")
-    return connection
+    options = [] if row_group_size is None else [f"ROW_GROUP_SIZE {row_group_size}"]
+    return _attach_database(target, [*options, "WRITER"] if target.is_url else options)
 
 
 def open_cursor(connection: DuckDBPyConnection) -> DuckDBPyConnection:
@@ -129,7 +167,7 @@ def find_database_path(connection: DuckDBPyConnection) -> Path:
 
 def read_daemon_status(connection: DuckDBPyConnection) -> dict[str, Any] | None:
     """Return the status of the daemon of `connection`; None if it does not use the extension."""
-    if not str(find_database_path(connection)).startswith("pailfs:"):
+    if not str(find_database_path(connection)).startswith(EXTENSION_PREFIX):
         return None
     [(status,)] = connection.execute("SELECT pailfs_status(current_database())").fetchall()
     return cast(dict[str, Any], json.loads(status)["daemon"])
