@@ -23,7 +23,7 @@ from benchmarks.datasets import prepare_zinfandel_database
 from benchmarks.report import Report
 from benchmarks.workload_runner import SHIPMENT_COUNT
 from testkit.mount import run_pailfs
-from zinfandel.connections import describe_mount, find_database_path
+from zinfandel.connections import describe_mount
 from zinfandel.process import wait_for_mount_exit
 
 _TINY_ROW_COUNT = 5_000
@@ -148,7 +148,7 @@ def _measure_python_calls(volume: _Volume) -> None:
             reader = pailfs.open_reader(volume.url, cache_directory=cache_directory, config=config)
         with reader, reader.cursor() as cursor:
             _check_equal("the marker", cursor.execute("FROM marker").fetchall(), [(token,)])
-            pid = describe_mount(find_database_path(cursor))["mount_pid"]
+            pid = describe_mount(cursor)["mount_pid"]
             with volume.time_operation("reader.close"):
                 reader.close()
         wait_for_mount_exit(pid)

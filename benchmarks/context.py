@@ -114,8 +114,27 @@ def open_context(name: str, options: Options) -> Iterator[Context]:
 
 def read_cpu_seconds(pid: int) -> float:
     """Return the user and system CPU time of a running process."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return _read_task_cpu_seconds(Path(f"/proc/{pid}"))
+
+
+def _read_task_cpu_seconds(task: Path) -> float:
+    fields = (task / "stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_thread_cpu_seconds(pid: int, thread_name: str) -> float:
+    """Return the CPU time of the only thread of process `pid` that has `thread_name`."""
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    [task] = [task for task in tasks if _read_thread_name(task) == thread_name]
+    return _read_task_cpu_seconds(task)
+
+
+def _read_thread_name(task: Path) -> str | None:
+    """Return None if the thread has exited."""
+    try:
+        return (task / "comm").read_text().strip()
+    except OSError:
+        return None
 
 
 def compute_file_digests(path: Path) -> list[bytes]:

@@ -1,32 +1,33 @@
 """A database with the row group count of 2 TB, without its bytes: row groups have 2,048 rows.
 
-The writer uses plain SQL on a mount, because `ROW_GROUP_SIZE` is an option of `ATTACH`. Readers use
-the Python API or plain SQL, each with its own mount. The floor is a first answer from a local file.
+Readers use the Python API or plain SQL on the extension, each with its own daemon. The floor serves
+the same requests from an open local database that never changes.
 
-The CPU time of an advance is that of a period with ingest, minus that of a period with the same
-requests and no ingest, divided by the number of commits.
+The CPU time of an advance is that of the extension's background thread. The writer checkpoints far
+more often than by default, so "CPU per commit" is the cost of a replay, plus that of a checkpoint
+divided by the commits that fill the default `checkpoint_threshold`. "Process load" includes the
+requests, so it shows any work that an advance leaves to them.
 """
 
 import contextlib
 import dataclasses
 import os
 import shutil
-import time
 
 import duckdb
 
-from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_thread_cpu_seconds
 from benchmarks.report import Report
 from benchmarks.synthetic_runner import (
     report_commits,
     report_requests,
     run_worker,
-    stop_worker,
     wait_for_first,
 )
 from benchmarks.synthetic_schema import Schema, prepare_synthetic_database
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS
 from testkit.memory import read_peak_rss
+from zinfandel.connections import EXTENSION_PREFIX
 from zinfandel.history import read_clock, select_successes
 from zinfandel.process import WorkloadProcess
 
@@ -35,9 +36,17 @@ _ROW_GROUP_SIZE = 2_048
 # Less than a row group, as at full size. DuckDB writes larger batches to the file, not the WAL.
 _BATCH_SIZE = 2_000
 _COMMIT_INTERVAL_SECONDS = 5
-_COMMIT_COUNT = 16
-_REQUEST_INTERVAL_SECONDS = 1.0
+_CYCLE_COUNT = 2
+_HALF_CYCLE_COMMIT_COUNT = 6
+_REQUEST_INTERVAL_SECONDS = 0.5
+_ADVANCE_THREAD_NAME = "pailfs-reader"
 _INTERFACES = ("Python", "SQL")
+_LIMITS = {
+    "first answer": 15,
+    "staleness max": 15_000,
+    "advance CPU per commit": 60,
+    "peak RSS": 2.3 * 1024,
+}
 
 
 def measure_database_shape(context: Context, report: Report) -> None:
@@ -60,10 +69,13 @@ def measure_size(context: Context, report: Report, row_group_count: int) -> None
     run.measure_ingest()
     shutil.rmtree(context.directory)
     report.parameters[f"load_average_{row_group_count}"] = round(os.getloadavg()[0])
+    floor = report.get_value("local: request p99", run.subject)
     for interface in _INTERFACES:
-        for metric, limit in (("first answer", 15), ("staleness max", 15_000)):
-            value = report.get_value(f"{interface}: {metric}", run.subject)
-            report.add_target(f"{run.subject}, {interface}: {metric}", value, limit)
+        for metric, limit in _LIMITS.items():
+            report.add_limit_target(f"{interface}: {metric}", limit, run.subject)
+        name = f"{interface}: request p99"
+        ratio = report.get_value(name, run.subject) / floor
+        report.add_target(f"{run.subject}: {name}, ratio to local", ratio, 1.5)
 
 
 class _Run:
@@ -81,24 +93,22 @@ class _Run:
         self._describe_database()
         context.upload_database(self._source, self._url, "loader")
         shutil.rmtree(context.get_cache_directory("loader"))
-        commit_count = context.options.scale_sample_count(_COMMIT_COUNT)
+        cycle_length = 2 * context.options.scale_sample_count(_HALF_CYCLE_COMMIT_COUNT)
         interval_seconds = _COMMIT_INTERVAL_SECONDS * min(max(context.options.time_scale, 0.2), 1)
-        arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={commit_count // 2}"]
+        arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={cycle_length}"]
         with contextlib.ExitStack() as stack:
             identity = (context, self._schema, f"{self._schema.row_count}-writer", "write")
-            writer = stack.enter_context(
-                run_worker(*identity, self._url, *arguments, through_mount=True)
-            )
+            writer = stack.enter_context(run_worker(*identity, self._url, *arguments))
             wait_for_first(writer, "commit")
             readers: dict[str, WorkloadProcess] = {}
             for repeat in reversed(range(context.options.repeat_count)):
                 for interface in ("local", *_INTERFACES):
                     with contextlib.ExitStack() as reader_stack:
                         reader = self._start_reader(reader_stack, interface, repeat)
-                        if repeat == 0 and interface != "local":
+                        if repeat == 0:
                             readers[interface] = reader
                             stack.enter_context(reader_stack.pop_all())
-            window = self._measure_advances(writer, readers, commit_count)
+            window = self._measure_advances(writer, readers, cycle_length)
         report_commits(self._report, self.subject, "", writer)
         for interface, reader in readers.items():
             report_requests(self._report, self.subject, f"{interface}: ", (writer, reader), window)
@@ -117,51 +127,80 @@ class _Run:
     ) -> WorkloadProcess:
         """Start a reader with an empty cache, and record the time to its first answer."""
         name = f"{self._schema.row_count}-{interface}-{repeat}"
-        target = str(self._source) if interface == "local" else self._url
-        arguments = (name, "read", target, f"--interval={_REQUEST_INTERVAL_SECONDS}")
-        started_at = read_clock()
-        reader = stack.enter_context(
-            run_worker(self._context, self._schema, *arguments, through_mount=interface == "SQL")
-        )
-        mount_seconds = read_clock() - started_at
+        targets = {"local": self._source, "Python": self._url, "SQL": EXTENSION_PREFIX + self._url}
+        arguments = ("read", str(targets[interface]), f"--interval={_REQUEST_INTERVAL_SECONDS}")
+        reader = stack.enter_context(run_worker(self._context, self._schema, name, *arguments))
         answered_at = wait_for_first(reader, "query")["ended_at"]
-        seconds = mount_seconds + answered_at - wait_for_first(reader, "open")["started_at"]
+        seconds = answered_at - wait_for_first(reader, "open")["started_at"]
         self._add_sample(f"{interface}: first answer", seconds, "s")
-        if interface == "local":
-            self._add_sample("local: peak RSS", read_peak_rss(reader.process.pid), "MiB")
-        else:
+        if interface != "local":
             request_count, _, downloaded = self._context.count_traffic(name)
             self._add_sample(f"{interface}: first answer requests", request_count)
             self._add_sample(f"{interface}: first answer download", downloaded, "MB")
         return reader
 
     def _measure_advances(
-        self, writer: WorkloadProcess, readers: dict[str, WorkloadProcess], commit_count: int
+        self, writer: WorkloadProcess, readers: dict[str, WorkloadProcess], cycle_length: int
     ) -> tuple[float, float]:
-        """Record CPU and memory, stop the writer, and return the measured period of ingest."""
-        pids = {}
-        for interface, reader in readers.items():
-            pids[f"{interface}: DuckDB"] = reader.process.pid
-            pids[f"{interface}: mount"] = wait_for_first(reader, "open")["mount_pid"]
+        """Record CPU and memory over whole checkpoint cycles, and return their period."""
 
-        def read_cpu_times() -> dict[str, float]:
-            return {name: read_cpu_seconds(pid) for name, pid in pids.items()}
+        def sample_after_commit(commit_number: int) -> tuple[float, dict[str, float]]:
+            writer.wait_for_record(
+                "commit",
+                lambda commit: commit["commit_number"] == commit_number,
+                PROCESS_TIMEOUT_SECONDS,
+            )
+            return read_clock(), _read_cpu_times(readers)
 
-        last_commit = len(select_successes(writer.read_records(), "commit")) + commit_count
-        started_at, before_ingest = read_clock(), read_cpu_times()
-        writer.wait_for_record(
-            "commit", lambda commit: commit["commit_number"] == last_commit, PROCESS_TIMEOUT_SECONDS
+        # Both replicas open in the first half of a cycle, so the second half has only replays.
+        half_length = cycle_length // 2
+        commit_count = len(select_successes(writer.read_records(), "commit"))
+        first_commit = (commit_count // cycle_length + 1) * cycle_length + half_length
+        boundaries = range(
+            first_commit, first_commit + _CYCLE_COUNT * cycle_length + 1, cycle_length
         )
-        ended_at, after_ingest = read_clock(), read_cpu_times()
-        stop_worker(writer)
-        idle_seconds = (ended_at - started_at) / 5
-        time.sleep(idle_seconds)
-        before_idle = read_cpu_times()
-        time.sleep(idle_seconds)
-        after_idle = read_cpu_times()
-        for name, pid in pids.items():
-            idle_cost = 5 * (after_idle[name] - before_idle[name])
-            cost = (after_ingest[name] - before_ingest[name] - idle_cost) / commit_count
-            self._add_sample(f"{name} CPU per commit", 1000 * cost, "ms")
-            self._add_sample(f"{name} peak RSS", read_peak_rss(pid), "MiB")
+        samples = [
+            sample_after_commit(commit_number + offset)
+            for commit_number in boundaries
+            for offset in ((0,) if commit_number == boundaries[-1] else (0, half_length - 1))
+        ]
+        (started_at, first), (ended_at, last) = samples[0], samples[-1]
+        commits_per_checkpoint = self._count_commits_per_checkpoint(writer)
+        for name in first:
+            total_seconds = last[name] - first[name]
+            if name.endswith("process"):
+                self._add_sample(f"{name} load", total_seconds / (ended_at - started_at), "cores")
+                continue
+            replay_seconds = sum(
+                after[name] - before[name]
+                for (_, before), (_, after) in zip(samples[:-1:2], samples[1::2], strict=True)
+            )
+            commit_cost = 1000 * replay_seconds / (_CYCLE_COUNT * (half_length - 1))
+            checkpoint_cost = 1000 * total_seconds / _CYCLE_COUNT - cycle_length * commit_cost
+            mean_cost = commit_cost + checkpoint_cost / commits_per_checkpoint
+            self._add_sample(f"{name} CPU per replay", commit_cost, "ms")
+            self._add_sample(f"{name} CPU per checkpoint", checkpoint_cost, "ms")
+            self._add_sample(f"{name} CPU per commit", mean_cost, "ms")
+        for interface, reader in readers.items():
+            self._add_sample(f"{interface}: peak RSS", read_peak_rss(reader.process.pid), "MiB")
+            if daemon_pid := wait_for_first(reader, "open").get("mount_pid"):
+                self._add_sample(f"{interface}: daemon peak RSS", read_peak_rss(daemon_pid), "MiB")
         return started_at, ended_at
+
+    def _count_commits_per_checkpoint(self, writer: WorkloadProcess) -> float:
+        """Return the length of a checkpoint cycle with the writer's default threshold."""
+        threshold_bytes = wait_for_first(writer, "open")["checkpoint_threshold_bytes"]
+        commit_count: float = threshold_bytes / wait_for_first(writer, "commit")["wal_bytes"]
+        self._add_sample("commits per default checkpoint", commit_count)
+        return commit_count
+
+
+def _read_cpu_times(readers: dict[str, WorkloadProcess]) -> dict[str, float]:
+    times = {}
+    for interface, reader in readers.items():
+        pid = reader.process.pid
+        times[f"{interface}: process"] = read_cpu_seconds(pid)
+        if daemon_pid := wait_for_first(reader, "open").get("mount_pid"):
+            times[f"{interface}: advance"] = read_thread_cpu_seconds(pid, _ADVANCE_THREAD_NAME)
+            times[f"{interface}: daemon"] = read_cpu_seconds(daemon_pid)
+    return times

@@ -1,16 +1,14 @@
 """Dashboards and ingest while the writer is replaced, and while the store throttles.
 
-One run passes through the phases, with the same readers. A local copy that no phase affects runs
-beside it, so that its request latency shows what the machine's own load contributes to a phase.
+One run passes through the phases, with the same readers. An open local database serves the same
+requests, so that its latency shows what the machine's own load contributes to a phase.
 """
 
 import contextlib
 import itertools
 import time
 from collections.abc import Callable
-from pathlib import Path
 
-from benchmarks import local_replica
 from benchmarks.context import Context, check_history
 from benchmarks.datasets import copy_zinfandel_database
 from benchmarks.report import Report
@@ -66,12 +64,8 @@ def measure_disruption(context: Context, report: Report) -> None:
     phase_seconds = max(_PHASE_SECONDS * context.options.time_scale, _MIN_PHASE_SECONDS)
     report.parameters |= {"row_count": row_count, "phase_seconds": phase_seconds}
     targets = copy_zinfandel_database(context, row_count, "sequential")
-    local_replica.publish_copy(Path(targets["local"]), 0, is_checkpointed=True)
     with WorkloadRunner(context) as runner, contextlib.ExitStack() as stack:
-        arguments = ["write", targets["local"], f"--commit-interval={_COMMIT_INTERVAL_SECONDS}"]
-        runner.start_client("local-writer", "local", *arguments, module=local_replica.__name__)
         ingest = _Ingest(context, stack, targets["pailfs"])
-        targets["local"] = str(local_replica.get_replica_path(Path(targets["local"])))
         readers = [
             runner.start_client(
                 f"{subject}-reader-{index}", "reader", "read", target, f"--request-seed={index}"

@@ -21,7 +21,7 @@ _PANELS = [
     ("cold-start", "first aggregation", "First answer of a new reader (s)"),
     ("load", "load", "Load and checkpoint 1 GB (s)"),
 ]
-_PAILFS_SUBJECTS = ("pailfs", "open_reader")
+_PAILFS_SUBJECTS = ("pailfs", "open_reader", "SQL")
 
 # Samples by benchmark and metric, then by subject.
 _Samples = dict[tuple[str, str], dict[str, list[float]]]

@@ -66,15 +66,17 @@ class Report:
         """Record that `value` should be at most `limit`."""
         self.targets.append(Target(name, value, limit, value <= limit))
 
-    def add_limit_target(self, metric: str, limit: float) -> None:
-        """Record that the pailfs figure should be at most `limit`."""
-        unit = self.measurements[metric]["pailfs"].unit
-        self.add_target(f"{metric} ({unit})", self.get_value(metric), limit)
+    def add_limit_target(self, metric: str, limit: float, subject: str = "pailfs") -> None:
+        """Record that the figure of `subject` should be at most `limit`."""
+        unit = self.measurements[metric][subject].unit
+        self.add_target(f"{subject}: {metric} ({unit})", self.get_value(metric, subject), limit)
 
-    def add_ratio_target(self, metric: str, peer: str, limit: float) -> None:
-        """Record that the pailfs figure should be at most `limit` times that of `peer`."""
-        ratio = self.get_value(metric) / self.get_value(metric, peer)
-        self.add_target(f"{metric}, ratio to {peer}", ratio, limit)
+    def add_ratio_target(
+        self, metric: str, peer: str, limit: float, subject: str = "pailfs"
+    ) -> None:
+        """Record that the figure of `subject` should be at most `limit` times that of `peer`."""
+        ratio = self.get_value(metric, subject) / self.get_value(metric, peer)
+        self.add_target(f"{subject}: {metric}, ratio to {peer}", ratio, limit)
 
 
 def print_report(report: Report) -> None:

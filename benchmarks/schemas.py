@@ -1,7 +1,8 @@
 """Ingest and requests on schemas other than Zinfandel's, each at two sizes.
 
-Three subjects run side by side: the Python API, plain SQL on a mount, and a local file whose reader
-reopens a copy after each commit. Writers start with a warm cache, and readers with an empty one.
+Three subjects run side by side: the Python API, plain SQL on the extension, and local files. The
+local reader has an open database that never changes. Writers start with a warm cache, and readers
+with an empty one.
 """
 
 import contextlib
@@ -16,12 +17,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from unittest import mock
 
-from benchmarks import local_replica
 from benchmarks.context import MEGABYTE, Context
 from benchmarks.report import Report
 from benchmarks.synthetic_runner import report_commits, report_requests, run_worker, wait_for_first
 from benchmarks.synthetic_schema import Schema, prepare_synthetic_database
 from testkit.mount import run_pailfs
+from zinfandel.connections import EXTENSION_PREFIX
 from zinfandel.history import read_clock
 from zinfandel.process import WorkloadProcess
 
@@ -29,7 +30,7 @@ from zinfandel.process import WorkloadProcess
 _DURATION_SECONDS = 65
 _MIN_EXTRA_SECONDS = 2
 _REQUEST_INTERVAL_SECONDS = 0.2
-# The store's counters cannot tell compaction from syncs, but the mount logs each PUT's priority.
+# The store's counters cannot tell compaction from syncs, but the daemon logs each PUT's priority.
 _LOG_PUT = re.compile(r"PUT .*logs/.* size=(\d+) priority=(\w+)")
 
 
@@ -91,7 +92,7 @@ def _run_case(context: Context, report: Report, name: str, case: Case) -> None:
     for subject, url in targets.items():
         context.upload_database(source, url, f"{label}-{subject}-write")
     targets["local"] = str(shutil.copy(source, context.directory))
-    local_replica.publish_copy(Path(targets["local"]), 0, is_checkpointed=True)
+    targets["SQL"] = EXTENSION_PREFIX + targets["SQL"]
     context.store.reset_counters()
     with contextlib.ExitStack() as stack:
         processes = {
@@ -126,24 +127,19 @@ def _start_subject(
 ) -> tuple[WorkloadProcess, WorkloadProcess]:
     def start_worker(role: str, location: str, *arguments: str) -> WorkloadProcess:
         identity = (context, case.schema, f"{name}-{role}", role, location)
-        worker = run_worker(*identity, *arguments, through_mount=name.endswith("SQL"))
-        return stack.enter_context(worker)
+        return stack.enter_context(run_worker(*identity, *arguments))
 
     arguments = [f"--interval={case.commit_interval_seconds}"]
     arguments.append(f"--checkpoint-every={case.checkpoint_interval_commits}")
     reader_target = target
     if name.endswith("local"):
-        arguments.append("--publish-copies")
-        reader_target = str(local_replica.get_replica_path(Path(target)))
+        reader_target = str(prepare_synthetic_database(context.options, case.schema))
     writer = start_worker("write", target, *arguments)
     return writer, start_worker("read", reader_target, f"--interval={_REQUEST_INTERVAL_SECONDS}")
 
 
 def _report_storage(context: Context, report: Report, prefix: str, subject: str, name: str) -> None:
-    logs = [
-        *context.directory.glob(f"{name}-write-mount.log"),
-        *context.get_cache_directory(f"{name}-write").glob("logs/*.log"),
-    ]
+    logs = list(context.get_cache_directory(f"{name}-write").glob("logs/*.log"))
     puts = _LOG_PUT.findall("".join(path.read_text() for path in logs))
     if not puts:
         raise RuntimeError(f"the logs {logs} list no PUT of a log object")

@@ -12,34 +12,18 @@ from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
 from zinfandel import summary
 from zinfandel.history import Record, select_successes
 from zinfandel.process import WorkloadProcess
-from zinfandel.workload import DATABASE_FILE_NAME
 
 
 @contextlib.contextmanager
 def run_worker(
-    context: Context,
-    schema: Schema,
-    name: str,
-    role: str,
-    target: str,
-    *arguments: str,
-    through_mount: bool = False,
+    context: Context, schema: Schema, name: str, role: str, target: str, *arguments: str
 ) -> Iterator[WorkloadProcess]:
-    """Run a worker as the store client `name` during the block, and then check its history.
-
-    With `through_mount`, the worker uses plain SQL on a new mount of the volume `target`.
-    """
-    with contextlib.ExitStack() as stack:
-        if through_mount:
-            mount = stack.enter_context(context.start_mount(target, name, writer=role == "write"))
-            target = str(mount.latest / DATABASE_FILE_NAME)
-        arguments = (role, target, f"--schema={json.dumps(vars(schema))}", *arguments)
-        with WorkloadRunner(context) as runner:
-            process = runner.start_client(name, name, *arguments, module=synthetic_worker.__name__)
-            yield process
-            stop_worker(process)
-        if through_mount:
-            mount.unmount()
+    """Run a worker as the store client `name` during the block, and then check its history."""
+    arguments = (role, target, f"--schema={json.dumps(vars(schema))}", *arguments)
+    with WorkloadRunner(context) as runner:
+        process = runner.start_client(name, name, *arguments, module=synthetic_worker.__name__)
+        yield process
+        stop_worker(process)
     _check_answers(schema, process.read_records())
 
 
@@ -71,7 +55,9 @@ def report_requests(
     queries = [query for query in queries if window[0] <= query["arrived_at"] < window[1]]
     report.add_sample(f"{prefix}answers checked", subject, len(queries), "")
     report.add_percentiles(f"{prefix}request", subject, summary.list_request_latencies(queries))
-    report.add_percentiles(f"{prefix}staleness", subject, summary.list_staleness(commits + queries))
+    if "mount_pid" in select_successes(reader, "open")[0]:  # A local reader does not advance.
+        staleness = summary.list_staleness(commits + queries)
+        report.add_percentiles(f"{prefix}staleness", subject, staleness)
 
 
 def report_commits(report: Report, subject: str, prefix: str, writer: WorkloadProcess) -> None:

@@ -12,14 +12,15 @@ from pathlib import Path
 
 from duckdb import DuckDBPyConnection
 
-from benchmarks.local_replica import publish_copy
 from benchmarks.synthetic_schema import Schema
 from zinfandel import connections
-from zinfandel.connections import SnapshotSource, Target, describe_mount, find_database_path
+from zinfandel.connections import SnapshotSource, Target, describe_mount
 from zinfandel.history import HistoryWriter, read_clock
+from zinfandel.workload import DATABASE_FILE_NAME
 
 _WORKER_COUNT = 4
 _POLL_SECONDS = 0.1
+_THRESHOLD_QUERY = "SELECT parse_formatted_bytes(current_setting('checkpoint_threshold'))"
 
 
 class _Worker:
@@ -37,8 +38,8 @@ class _Worker:
         arguments = self._arguments
         with self._history.record_operation("open", target=arguments.target) as record:
             writer = connections.open_writer_connection(self._target, self._schema.row_group_size)
-            path = find_database_path(writer)
-            record.update(describe_mount(path))
+            [threshold_bytes] = _fetch_row(writer, _THRESHOLD_QUERY)
+            record.update(describe_mount(writer), checkpoint_threshold_bytes=threshold_bytes)
         for commit_number in itertools.count(1):
             next_commit_at = read_clock() + arguments.interval
             with self._history.record_operation("commit", commit_number=commit_number) as record:
@@ -46,10 +47,7 @@ class _Worker:
                 record["acknowledged_at"] = read_clock()
                 if arguments.checkpoint_every and commit_number % arguments.checkpoint_every == 0:
                     writer.execute("CHECKPOINT")
-                wal_path = Path(f"{path}.wal")
-                record["wal_bytes"] = wal_path.stat().st_size if wal_path.exists() else 0
-            if arguments.publish_copies:
-                publish_copy(path, commit_number, is_checkpointed=record["wal_bytes"] == 0)
+                record["wal_bytes"] = _get_wal_size(writer)
             if not self._wait_until(next_commit_at):
                 break
         writer.close()
@@ -59,7 +57,7 @@ class _Worker:
         with self._history.record_operation("open", target=self._arguments.target) as record:
             source = connections.open_snapshot_source(self._target)
             with source.cursor() as cursor:
-                record.update(describe_mount(find_database_path(cursor)))
+                record.update(describe_mount(cursor))
         generator = random.Random(0)
         with contextlib.closing(source), ThreadPoolExecutor(_WORKER_COUNT) as pool:
             self._run_request(source, 0, read_clock())
@@ -85,6 +83,13 @@ class _Worker:
         return not self._is_stopping
 
 
+def _get_wal_size(writer: DuckDBPyConnection) -> int:
+    if status := connections.read_daemon_status(writer):
+        return int(status["files"].get(f"{DATABASE_FILE_NAME}.wal", 0))
+    wal_path = Path(f"{connections.find_database_path(writer)}.wal")
+    return wal_path.stat().st_size if wal_path.exists() else 0
+
+
 def _fetch_row(cursor: DuckDBPyConnection, query: str) -> list[int]:
     [row] = cursor.execute(query).fetchall()
     return [value or 0 for value in row]  # The sum of no rows is NULL.
@@ -95,11 +100,10 @@ def main() -> None:
     parser = argparse.ArgumentParser()
     add = parser.add_argument
     add("role", choices=["write", "read"])
-    add("target", help="volume URL, or the path of a database file")
+    add("target", help="volume URL, pailfs:URL, or the path of a database file")
     add("--schema", required=True, help="the fields of a Schema, as JSON")
     add("--interval", type=float, required=True, help="seconds between commits or requests")
     add("--checkpoint-every", type=int, default=0, help="commits between CHECKPOINTs")
-    add("--publish-copies", action="store_true", help="maintain a local replica")
     add("--name", required=True)
     add("--history", type=Path, required=True)
     add("--cache-dir", type=Path)

@@ -22,12 +22,16 @@ def run_benchmark(tmp_path, name, metric):
 
 
 @pytest.mark.parametrize(
-    ("name", "metric"),
-    [("dashboard", "request p99"), ("commit", "transaction p50"), ("cold-start", "first commit")],
+    ("name", "metric", "subjects"),
+    [
+        ("dashboard", "request p99", {"pailfs", "SQL", "local"}),
+        ("commit", "transaction p50", {"pailfs", "local"}),
+        ("cold-start", "first commit", {"pailfs", "local"}),
+    ],
 )
-def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric):
+def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects):
     report = run_benchmark(tmp_path, name, metric)
-    assert report["measurements"][metric].keys() == {"pailfs", "local"}
+    assert report["measurements"][metric].keys() == subjects
     assert metric in " ".join(target["name"] for target in report["targets"])
 
 
