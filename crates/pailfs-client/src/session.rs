@@ -95,8 +95,9 @@ impl Session {
     /// return too.
     pub fn fail(&self, error: Error) -> Error {
         let failure = self.failure.get_or_init(|| error).clone();
-        if !self.is_inherited() {
-            self.control.shut_down();
+        // A fenced daemon can publish nothing, and reports its state until the session is closed.
+        if failure.kind != ErrorKind::Fenced {
+            self.disconnect();
         }
         failure
     }
@@ -104,6 +105,13 @@ impl Session {
     /// Ends the session and its blocked calls.
     pub fn close(&self) {
         self.fail(Error::describe_detach());
+        self.disconnect();
+    }
+
+    fn disconnect(&self) {
+        if !self.is_inherited() {
+            self.control.shut_down();
+        }
     }
 
     /// Sends a request that has no payload in either direction, and returns its reply.
