@@ -163,7 +163,13 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 		return {nullptr, nullptr, ErrorData()};
 	}
 	auto replica_transaction = schema->ParentCatalog().GetCatalogTransaction(transaction.GetContext());
-	return {schema, schema->LookupEntry(replica_transaction, lookup), ErrorData()};
+	auto entry = schema->LookupEntry(replica_transaction, lookup);
+	auto &state = transaction.GetContext().transaction;
+	if (!entry && lookup.GetCatalogType() == CatalogType::SCALAR_FUNCTION_ENTRY && state.IsAutoCommit() &&
+	    state.GetActiveQuery() == MAXIMUM_QUERY_ID) {
+		reader->record_name_check();
+	}
+	return {schema, entry, ErrorData()};
 }
 
 void ProxyCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {

@@ -18,8 +18,14 @@ def run_hook(instance: Instance, prepare_instance: PrepareInstance, version: int
     search_path = f"memory.main,system.main,{quote_identifier(instance.catalog)}.main"
     instance.call_function("pailfs_hold_version", version, connection=root)
     root.execute(f"SET search_path = {quote_string(search_path)}")
-    transaction_count: int = instance.get_reader_status()["transaction_count"]
+    use_count = _count_uses(instance)
     prepare_instance(root)
-    has_used_database: bool = instance.get_reader_status()["transaction_count"] > transaction_count
+    has_used_database = _count_uses(instance) > use_count
     instance.call_function("pailfs_release_snapshot", connection=root)
     return has_used_database
+
+
+def _count_uses(instance: Instance) -> int:
+    """`create_function` checks its name in every catalog, and does not depend on the data."""
+    status = instance.get_reader_status()
+    return int(status["transaction_count"] - status["name_check_count"])

@@ -133,7 +133,9 @@ def test_unsigned_extensions_are_allowed_only_by_config(open_writer, open_reader
 
 def test_configured_checkpoint_threshold_can_equal_the_default_of_duckdb(open_writer):
     writer = open_writer(config={"checkpoint_threshold": "16MiB"})
-    assert writer.sql("SELECT current_setting('checkpoint_threshold')").fetchall() == [("16.0 MiB",)]
+    assert writer.sql("SELECT current_setting('checkpoint_threshold')").fetchall() == [
+        ("16.0 MiB",)
+    ]
 
 
 def test_writer_saves_a_table_that_is_created_after_a_reset_of_search_path(writer, open_reader):
@@ -176,9 +178,7 @@ def test_prepare_instance_applies_to_each_snapshot(writer, open_reader, uses_dat
         connection.execute("CREATE MACRO add_one(x) AS abs(x) + 1; SET GLOBAL threads = 3")
         if uses_database:
             connection.execute("CREATE VIEW newest AS SELECT max(id) AS id FROM items")
-            connection.create_function("negate", lambda x: -x, [int], int)
-        else:
-            connection.execute("CREATE MACRO negate(x) AS -x")
+        connection.create_function("negate", lambda x: -x, [int], int)
 
     reader = open_reader(prepare_instance=prepare_instance)
     source = "newest" if uses_database else "(SELECT max(id) AS id FROM items)"

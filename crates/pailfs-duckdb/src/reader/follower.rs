@@ -65,6 +65,8 @@ pub struct ReaderStatus {
     pub replay_count: u64,
     /// Transactions that have accessed the database.
     pub transaction_count: u64,
+    /// Those of them that only found a function's name unused, as its registration does.
+    pub name_check_count: u64,
     /// Failed rounds of the background thread.
     pub failure_count: u64,
     /// The error of the last round, if it failed.
@@ -159,6 +161,13 @@ impl Follower {
         self.source
             .request_freshness(&Request::Poll { min_version: 0, max_staleness: Duration::MAX })?;
         Ok((status, self.source.get_session().call(&Request::GetStatus)?))
+    }
+
+    /// Counts a transaction in [`ReaderStatus::name_check_count`].
+    pub fn record_name_check(&self) {
+        if let Ok(mut state) = self.lock_state() {
+            state.status.name_check_count += 1;
+        }
     }
 
     /// `version` includes every commit that completed more than this long ago.
