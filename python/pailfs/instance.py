@@ -4,6 +4,7 @@ import itertools
 import json
 import logging
 import threading
+import time
 import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -21,6 +22,9 @@ from .sql import fetch_value, quote_identifier, quote_string
 
 logger = logging.getLogger("pailfs")
 
+_CLOSE_TIMEOUT_SECONDS = 30.0
+_CLOSE_RETRY_INTERVAL_SECONDS = 0.005
+
 
 class Instance:
     """Owns the root connection of a DuckDB instance, which runs none of the user's queries.
@@ -33,7 +37,7 @@ class Instance:
         self.is_inherited = False
         # Set once DuckDB has invalidated the instance, after which all of its queries fail.
         self.is_invalidated = False
-        self._lock = threading.RLock()
+        self._lock, self._close_lock = threading.RLock(), threading.RLock()
         self._is_closed = self._should_close_when_unused = False
         self._connection_ids = itertools.count()
         self._finalizers: dict[int, weakref.finalize[[], Any]] = {}
@@ -43,6 +47,7 @@ class Instance:
             self.root = cleanup.enter_context(create_root(options, spill_directory.path))
             register_for_fork(self)
             self.catalog = attach_volume(self.root, options)
+            cleanup.callback(_detach_volume, self.root, self.catalog)
             self._cleanup = cleanup.pop_all()
         self._catalog_literal = quote_string(self.catalog)
 
@@ -99,36 +104,29 @@ class Instance:
         """Closes the instance after its last connection, on the thread that releases that one."""
         with self._lock:
             self._should_close_when_unused = True
-            if not self._finalizers:
-                self.close()
+            if self._finalizers or self._is_closed:
+                return
+            self._is_closed = True
+        self.close()
 
     def close(self) -> None:
-        """Ends all queries, and closes the instance. In a forked child, does nothing."""
+        """Ends all queries, and closes the instance. In a forked child, does nothing.
+
+        Raises ResourceInUseException if a query does not end, and can then be called again.
+        """
         if self.is_inherited:
             return
         with self._lock:
-            if self._is_closed:
-                return
             self._is_closed = True
-        with self._cleanup:
-            for connection in self._list_connections():
-                with suppress(duckdb.Error):
-                    connection.interrupt()
-                    connection.close()
-            self._detach_volume()
+        with self._close_lock:
+            _close_connections(self._list_connections())
+            self._cleanup.close()
 
     def reset_after_fork(self) -> None:
         """Abandons the instance: its threads do not exist, and its destructor would checkpoint."""
         self.is_inherited = True
         for connection in (self.root, *self._list_connections()):
             leak_object(connection)
-
-    def _detach_volume(self) -> None:
-        """Releases the daemon now, although a result can keep the DuckDB instance alive."""
-        try:
-            self.root.execute(f"USE memory; DETACH {quote_identifier(self.catalog)}")
-        except duckdb.Error as error:
-            logger.warning("closing %s failed, which loses no commit: %s", self.catalog, error)
 
     def _list_connections(self) -> list[duckdb.DuckDBPyConnection]:
         states = [finalizer.peek() for finalizer in list(self._finalizers.values())]
@@ -138,3 +136,27 @@ class Instance:
         del self._finalizers[connection_id]
         if self._should_close_when_unused:
             self.close_when_unused()
+
+
+def _close_connections(connections: list[duckdb.DuckDBPyConnection]) -> None:
+    """DuckDB refuses to close a connection during a call, so this interrupts it until that ends."""
+    deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
+    while connections:
+        try:
+            connections[-1].close()
+            connections.pop()
+        except duckdb.ResourceInUseException:
+            if time.monotonic() > deadline:
+                raise
+            for connection in connections:
+                with suppress(duckdb.ConnectionException):
+                    connection.interrupt()
+            time.sleep(_CLOSE_RETRY_INTERVAL_SECONDS)
+
+
+def _detach_volume(root: duckdb.DuckDBPyConnection, catalog: str) -> None:
+    """Releases the daemon now, although a result can keep the DuckDB instance alive."""
+    try:
+        root.execute(f"USE memory; DETACH {quote_identifier(catalog)}")
+    except duckdb.Error as error:
+        logger.warning("closing %s failed, which loses no commit: %s", catalog, error)
