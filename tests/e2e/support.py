@@ -53,16 +53,13 @@ def is_mounted(mountpoint):
 
 
 def find_mount_processes(directory):
-    """Returns the ids of the mounts and daemons that have an argument below `directory`."""
+    """Returns the ids of the mounts and daemons that have an argument at or below `directory`."""
+    pattern = re.compile(b"(?s)pailfs\0(mount|serve)\0.*" + re.escape(bytes(directory)) + b"[/\0]")
     pids = []
     # `Path.glob` calls `stat` on each process, and lets the ESRCH of an exiting one propagate.
     for path in Path("/proc").iterdir():
         with suppress(OSError):
-            command = (path / "cmdline").read_bytes() if path.name.isdigit() else b""
-            if (
-                re.search(b"pailfs\0(mount|serve)\0", command)
-                and bytes(directory) + b"/" in command
-            ):
+            if path.name.isdigit() and pattern.search((path / "cmdline").read_bytes()):
                 pids.append(int(path.name))
     return pids
 

@@ -67,7 +67,9 @@ def test_takeover_fences_the_old_writer(writer, open_writer, open_reader, tmp_pa
     epoch = get_extension_status(new_writer)["daemon"]["epoch"]
     message = f"fenced by epoch {epoch}"
     for attempt in (statement, "INSERT INTO items VALUES (-2)"):
-        with pytest.raises(pailfs.FencedError, match=f"pailfs: {message}") as raised:
+        with pytest.raises(
+            pailfs.FencedError, match=f"pailfs: this writer was {message}"
+        ) as raised:
             writer.execute(attempt)
         for base in (duckdb.TransactionException, duckdb.FatalException, duckdb.IOException):
             assert isinstance(raised.value, base)

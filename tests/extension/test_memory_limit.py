@@ -38,7 +38,7 @@ CONTAINER_SCRIPT = """
 
 def measure_namespace_memory():
     total_bytes = 0
-    for path in Path("/proc").glob("[0-9]*"):
+    for path in (path for path in Path("/proc").iterdir() if path.name.isdigit()):
         with suppress(OSError):
             sizes = re.findall(r"Rss(?:Anon|Shmem):\s+(\d+)", (path / "status").read_text())
             total_bytes += 1024 * sum(map(int, sizes))

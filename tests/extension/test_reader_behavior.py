@@ -110,8 +110,13 @@ def test_interrupt_ends_a_statement_that_an_outage_blocks(
             print(count_rows(connection))
             input()
             try:
-                connection.execute({statement!r}).fetchall()
-                print("completed")
+                try:
+                    connection.execute({statement!r}).fetchall()
+                    print("completed")
+                except Exception:
+                    # Python raises a pending KeyboardInterrupt only after DuckDB's own error.
+                    time.sleep(0.1)
+                    raise
             except BaseException as error:
                 print("failed", type(error).__name__, repr(str(error)))
             input()
