@@ -47,6 +47,18 @@ def test_signal_publishes_closed_changes_and_no_others(cluster, signal_number, i
     assert read_directory(cluster.start_mount("reader").latest) == expected
 
 
+def test_sigkill_during_an_idle_publish_publishes_no_closed_change(cluster):
+    writer = cluster.start_mount("writer", writer=True)
+    write_file(writer.latest / "first", b"synced")
+    with cluster.store.add_rule("black_hole", method="PUT", key_contains="manifest") as rule:
+        (writer.latest / "first").rename(writer.latest / "renamed")
+        (writer.latest / "second").write_bytes(b"closed")
+        (writer.latest / "renamed").write_bytes(b"edited")
+        rule.wait_until_triggered()
+        writer.kill()
+    assert read_directory(cluster.start_mount("reader").latest) == {"first": b"synced"}
+
+
 def test_sync_that_timed_out_appears_whole_and_fails_later_calls(cluster):
     writer = cluster.start_mount("writer", "--sync-timeout=3s", writer=True)
     write_file(writer.latest / "first", b"old")
