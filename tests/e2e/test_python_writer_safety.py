@@ -1,5 +1,6 @@
 """A Python writer saves every commit that returns, and fences no one unless it opens."""
 
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -91,13 +92,22 @@ def test_setting_that_skips_the_sync_or_the_wal_loses_no_commit(
         f"SELECT 1; SET GLOBAL \"{name}\" TO '{value}'",
         f"PRAGMA {name} = '{value}'",
     ]
-    for index, statement in enumerate(statements, start=1):
-        writer = open_writer(config={} if statement else {name: value})
-        writer.execute(statement or "SELECT 1").execute("INSERT INTO items VALUES (?)", [index])
-        assert count_rows(open_writer()) == index + 1
+    # The second INSERT exceeds the threshold, so that DuckDB could skip the WAL for it.
+    config = {"checkpoint_threshold": "64KiB"}
+    inserts = [
+        "INSERT INTO items SELECT max(id) + 1 FROM items",
+        "INSERT INTO items SELECT range + (SELECT max(id) + 1 FROM items) FROM range(9999)",
+    ]
+    expected_count = 1
+    for statement, insert in itertools.product(statements, inserts):
+        writer = open_writer(config=config if statement else config | {name: value})
+        expected_count += writer.execute(statement or "SELECT 1").execute(insert).fetchall()[0][0]
+        with open_writer() as successor:
+            assert count_rows(successor) == expected_count
         with pytest.raises(pailfs.FencedError):
-            writer.execute("INSERT INTO items VALUES (-1)")
-    assert count_rows(open_reader()) == len(statements) + 1
+            writer.execute(insert)
+        writer.close()
+    assert count_rows(open_reader()) == len(statements) * 10_000 + 1
 
 
 @pytest.mark.parametrize(
