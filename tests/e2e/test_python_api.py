@@ -1,6 +1,7 @@
 """The writer and the cursor behave like DuckDB connections."""
 
 import gc
+import os
 import re
 import stat
 from pathlib import Path
@@ -19,7 +20,7 @@ from e2e.support import (
     wait_until,
 )
 from testkit.mount import REPOSITORY_ROOT, run_pailfs
-from zinfandel.process import is_running
+from zinfandel.process import find_daemon_socket, is_running
 
 
 def test_every_connection_attribute_is_available(writer, open_reader):
@@ -167,6 +168,25 @@ def test_directories_are_private(writer, open_reader, tmp_path):
     open_reader(cache_directory=cache_directory)
     paths = [cache_directory, *cache_directory.iterdir()]
     assert [path for path in paths if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the user id")
+@pytest.mark.parametrize(("user_id", "has_reply"), [(0, True), (65534, False)])
+def test_daemons_answer_only_their_own_user(writer, open_reader, start_python, user_id, has_reply):
+    for connection in (writer, open_reader()):
+        address = find_daemon_socket(get_mount_pid(connection)).replace("@", "\0")
+        process = start_python(f"""
+            import socket, struct
+            os.setuid({user_id})
+            client, reply = socket.socket(socket.AF_UNIX), b""
+            client.connect({address!r})
+            with suppress(BrokenPipeError, ConnectionResetError):
+                # `Request::GetStatus`, the only request that needs no token.
+                client.sendall(struct.pack("<IIB", 1, 0, 0))
+                reply = client.recv(1)
+            print(bool(reply))
+        """)
+        assert process.read_line() == str(has_reply)
 
 
 @pytest.mark.parametrize("uses_database", [False, True])
