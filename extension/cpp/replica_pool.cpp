@@ -10,6 +10,7 @@
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "replay_isolation.hpp"
 #include "replay_manager.hpp"
+#include "row_group_loading.hpp"
 
 #include <thread>
 
@@ -117,6 +118,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 	auto replayed_bytes = RunReplay(replica, [&] {
 		replica.database->Initialize(context);
 		replica.database->FinalizeLoad(context);
+		MakeRowGroupLoadsRestartable(*replica.database);
 	});
 	context.transaction.Rollback(nullptr);
 	lock_guard<mutex> guard(lock);

@@ -1,5 +1,6 @@
 #include "writer_catalog.hpp"
 
+#include "row_group_loading.hpp"
 #include "writer_manager.hpp"
 
 namespace pailfs {
@@ -23,6 +24,7 @@ void WriterCatalog::Initialize(bool load_builtin) {
 
 void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext>) {
 	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).FinishRecovery();
+	MakeRowGroupLoadsRestartable(GetAttached());
 }
 
 string WriterCatalog::GetDBPath() {
