@@ -24,9 +24,10 @@ struct InstanceState : StorageExtensionInfo {
 	mutex lock;
 	// The attachment with `main_database=true`, which starts the search path of each new connection.
 	Identifier main_database;
-	// The number of running replays on replicas, and the setting before the first. See ReplayIsolation.
+	// The number of running replays on replicas. See ReplayIsolation.
 	idx_t replay_count = 0;
-	bool was_invalidation_disabled = false;
+	// Whether a statement of the host has invalidated the instance during a replay.
+	bool is_invalidated_by_host = false;
 };
 
 } // namespace pailfs

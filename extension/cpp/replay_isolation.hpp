@@ -2,7 +2,7 @@
 //
 // DuckDB invalidates the whole instance if a replayed commit fails half-way, as after a read error or when memory
 // runs out. Only that replica is affected, and it is discarded. So invalidation takes no effect during a replay, and
-// is withdrawn if the replay caused it. One that another database caused takes effect when the replay ends.
+// is withdrawn if the replay caused it. One that a statement of the host caused takes effect when that statement ends.
 #pragma once
 
 #include "instance_state.hpp"
@@ -16,6 +16,7 @@ public:
 	ReplayIsolation(const ReplayIsolation &) = delete;
 	~ReplayIsolation();
 	void RecordFailure(const ErrorData &error);
+	static void RecordHostFailure(DatabaseInstance &instance, const ErrorData &error);
 
 private:
 	DatabaseInstance &instance;
