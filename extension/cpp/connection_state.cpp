@@ -6,9 +6,8 @@
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "instance_state.hpp"
+#include "replay_isolation.hpp"
 #include "replay_manager.hpp"
-
-#include <unistd.h>
 
 namespace pailfs {
 namespace {
@@ -49,8 +48,19 @@ ConnectionState &ConnectionState::Get(ClientContext &context) {
 }
 
 void ConnectionState::QueryBegin(ClientContext &context) {
-	initial_sigint_count = gettid() == getpid() ? count_sigints() : UINT64_MAX;
+	initial_sigint_count = observe_sigints();
 	running_context = context.shared_from_this();
+}
+
+void ConnectionState::QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) {
+	auto has_sigint = count_sigints() > initial_sigint_count.exchange(UINT64_MAX);
+	if (error && error->HasError()) {
+		ReplayIsolation::RecordHostFailure(*context.db, *error);
+		// This error tells the user that the commit's outcome is unknown, so no second one may replace it.
+		if (has_sigint && StringUtil::Contains(error->RawMessage(), "a write was interrupted")) {
+			clear_pending_sigint();
+		}
+	}
 }
 
 void ConnectionState::OnTaskStart(ClientContext &context) {

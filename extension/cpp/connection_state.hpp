@@ -14,6 +14,7 @@ public:
 
 	// These record which query a thread works for, so that a blocked read or commit can see its cancellation.
 	void QueryBegin(ClientContext &context) override;
+	void QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) override;
 	void OnTaskStart(ClientContext &context) override;
 
 	// The version that this connection keeps across transactions, by the oid of the attachment. Guarded by `lock`.

@@ -92,7 +92,8 @@ Value HoldSnapshot(const Call &call) {
 // A client that only binds it saves the execution of a query in each request. See journal/python-on-the-extension.md.
 unique_ptr<FunctionData> BindSnapshot(ClientContext &context, TableFunctionBindInput &input, vector<LogicalType> &types,
                                       vector<Identifier> &names) {
-	ConnectionState::Get(context).QueryBegin(context);
+	ConnectionState::Get(context).OnTaskStart(context);
+	observe_sigints();
 	auto hold = CallRust([&] { return HoldSnapshot(CreateCall(context, input.inputs)); });
 	auto &fields = StructValue::GetChildren(hold);
 	auto warning = fields[2].IsNull() ? "" : fields[2].ToString();

@@ -8,7 +8,7 @@ use pailfs_client::Result;
 use pailfs_duckdb::{AttachOptions, MemoryBudget};
 
 use crate::files::{Directory, OpenFile};
-use crate::interrupts::count_sigints;
+use crate::interrupts::{clear_pending_sigint, count_sigints, observe_sigints};
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::writer::{Pause, Writer, connect_writer};
 
@@ -46,7 +46,9 @@ pub(crate) mod ffi {
     }
 
     extern "Rust" {
+        fn observe_sigints() -> u64;
         fn count_sigints() -> u64;
+        fn clear_pending_sigint();
         fn find_resource_limits() -> ResourceLimits;
 
         type Options;
@@ -152,9 +154,6 @@ fn parse_options(
     let values = values.into_iter().map(|option| (option.name, option.value)).collect();
     let options =
         crate::contain_panic(|| AttachOptions::parse(path, values, Path::new(extension_path)))?;
-    if options.is_interrupted_by_sigint {
-        crate::interrupts::observe_sigint();
-    }
     Ok(Box::new(Options(options)))
 }
 

@@ -1,11 +1,16 @@
 //! Ends a blocked call whose query has been cancelled.
+//!
+//! Most hosts, such as DuckDB's CLI, interrupt the connection on SIGINT. Python handles a signal
+//! only on its main thread and between calls, so it cannot cancel a query that blocks that thread.
+//! An observer is therefore put in front of Python's handler. No other handler is ever replaced.
 
-#![expect(unsafe_code, reason = "chaining a signal handler has no safe interface")]
+#![expect(unsafe_code, reason = "signal handlers and Python's C API have no safe interface")]
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
+use std::{mem, ptr};
 
-use libc::c_int;
 use pailfs_client::{Error, ErrorKind, Result, read_clock};
 
 use crate::bridge::ffi::IsQueryInterrupted;
@@ -13,7 +18,12 @@ use crate::bridge::ffi::IsQueryInterrupted;
 /// A call that ends sooner is left to DuckDB's own cancellation, which keeps a writer usable.
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(1);
 
-static PREVIOUS_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// Python's C handler, once it has been seen.
+static PYTHON_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// The last handler that was found not to be Python's.
+static FOREIGN_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// False while the program has its own handler, as for a graceful shutdown.
+static DOES_SIGINT_CANCEL: AtomicBool = AtomicBool::new(false);
 /// The [`read_clock`] time of the last SIGINT.
 static SIGINT_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
 static SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -22,14 +32,17 @@ pub(crate) fn count_sigints() -> u64 {
     SIGINT_COUNT.load(SeqCst)
 }
 
+fn is_main_thread() -> bool {
+    // SAFETY: Neither call has a precondition.
+    unsafe { libc::gettid() == libc::getpid() }
+}
+
 pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     if blocked_for < MIN_BLOCKED_DURATION {
         return Ok(());
     }
-    // SAFETY: Neither call has a precondition.
-    let is_main_thread = unsafe { libc::gettid() == libc::getpid() };
     let sigint_at = Duration::from_millis(SIGINT_MILLISECONDS.load(SeqCst));
-    if IsQueryInterrupted() || (is_main_thread && sigint_at + blocked_for >= read_clock()) {
+    if IsQueryInterrupted() || (is_main_thread() && sigint_at + blocked_for >= read_clock()) {
         let message = format!("the query was cancelled after waiting for {blocked_for:.1?}");
         return Err(Error::new(ErrorKind::Interrupted, message));
     }
@@ -37,28 +50,108 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
 }
 
 extern "C" fn record_sigint(signal: c_int) {
-    SIGINT_COUNT.fetch_add(1, SeqCst);
-    SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
-    // SAFETY: `observe_sigint` stores a one-argument handler before it installs this one.
+    if DOES_SIGINT_CANCEL.load(SeqCst) {
+        SIGINT_COUNT.fetch_add(1, SeqCst);
+        SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
+    }
+    // SAFETY: `observe_sigints` stores a one-argument handler before it installs this one.
+    unsafe { mem::transmute::<usize, extern "C" fn(c_int)>(PYTHON_HANDLER.load(SeqCst))(signal) }
+}
+
+/// Installs the observer again if `signal.signal` has removed it, as a notebook does for each cell.
+/// Returns the count above which a SIGINT cancels a query that this thread starts now.
+pub(crate) fn observe_sigints() -> u64 {
+    if !is_main_thread() {
+        return u64::MAX;
+    }
+    let observer = record_sigint as extern "C" fn(c_int) as usize;
+    // SAFETY: All zeros is a valid `sigaction`, and both pointers are valid for the calls.
     unsafe {
-        std::mem::transmute::<usize, extern "C" fn(c_int)>(PREVIOUS_HANDLER.load(SeqCst))(signal)
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(libc::SIGINT, ptr::null(), &mut action);
+        let handler = action.sa_sigaction;
+        if ![observer, libc::SIG_DFL, FOREIGN_HANDLER.load(SeqCst)].contains(&handler) {
+            if action.sa_flags & libc::SA_SIGINFO == 0 && is_python_function(handler) {
+                DOES_SIGINT_CANCEL.store(has_default_python_handler() == Some(true), SeqCst);
+                PYTHON_HANDLER.store(handler, SeqCst);
+                action.sa_sigaction = observer;
+                libc::sigaction(libc::SIGINT, &action, ptr::null_mut());
+            } else {
+                FOREIGN_HANDLER.store(handler, SeqCst);
+            }
+        }
+    }
+    count_sigints()
+}
+
+/// Returns the process's function `name`. `F` must be its pointer type.
+unsafe fn find_function<F>(name: &CStr) -> Option<F> {
+    // SAFETY: `name` is terminated, and the caller vouches for `F`.
+    unsafe {
+        let address = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        (!address.is_null()).then(|| mem::transmute_copy(&address))
     }
 }
 
-/// Python handles a signal only on its main thread and between calls, so it cannot cancel a query
-/// that blocks that thread. This puts an observer in front of its handler, with the same flags.
-pub(crate) fn observe_sigint() {
-    let own_handler = record_sigint as extern "C" fn(c_int) as usize;
-    // SAFETY: All zeros is a valid `sigaction`, and both pointers are valid for the calls.
+/// Whether `address` is in the executable or library that holds the Python interpreter.
+fn is_python_function(address: usize) -> bool {
+    // SAFETY: All zeros is a valid `Dl_info`, and `dladdr` accepts any address.
     unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(libc::SIGINT, std::ptr::null(), &mut action);
-        let has_plain_handler = action.sa_flags & libc::SA_SIGINFO == 0
-            && ![libc::SIG_DFL, libc::SIG_IGN, own_handler].contains(&action.sa_sigaction);
-        if has_plain_handler {
-            PREVIOUS_HANDLER.store(action.sa_sigaction, SeqCst);
-            action.sa_sigaction = own_handler;
-            libc::sigaction(libc::SIGINT, &action, std::ptr::null_mut());
-        }
+        let find_base = |address: usize| {
+            let mut info: libc::Dl_info = mem::zeroed();
+            (libc::dladdr(address as *const c_void, &mut info) != 0).then_some(info.dli_fbase)
+        };
+        let python_base = find_function::<usize>(c"Py_IsInitialized").and_then(find_base);
+        python_base.is_some() && python_base == find_base(address)
     }
+}
+
+/// Runs `call` with Python's global interpreter lock, unless the interpreter has been finalized.
+fn run_with_gil<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
+    // SAFETY: The types are those of Python's stable ABI.
+    unsafe {
+        let is_initialized: extern "C" fn() -> c_int = find_function(c"Py_IsInitialized")?;
+        let acquire_gil: extern "C" fn() -> c_int = find_function(c"PyGILState_Ensure")?;
+        let release_gil: extern "C" fn(c_int) = find_function(c"PyGILState_Release")?;
+        let gil_state = (is_initialized() != 0).then(|| acquire_gil())?;
+        let result = call();
+        release_gil(gil_state);
+        result
+    }
+}
+
+/// Evaluates `signal.getsignal(SIGINT) is signal.default_int_handler`.
+fn has_default_python_handler() -> Option<bool> {
+    type Object = *mut c_void;
+    type Name = *const c_char;
+    // SAFETY: The types are those of Python's stable ABI.
+    run_with_gil(|| unsafe {
+        let import_module: extern "C" fn(Name) -> Object = find_function(c"PyImport_ImportModule")?;
+        let get_attribute: extern "C" fn(Object, Name) -> Object =
+            find_function(c"PyObject_GetAttrString")?;
+        let call_method: extern "C" fn(Object, Name, Name, ...) -> Object =
+            find_function(c"PyObject_CallMethod")?;
+        let release_object: extern "C" fn(Object) = find_function(c"Py_DecRef")?;
+        let clear_error: extern "C" fn() = find_function(c"PyErr_Clear")?;
+        // Unlike `signal`, the built-in module runs no bytecode, and so no pending handler.
+        let module = import_module(c"_signal".as_ptr());
+        let is_default = !module.is_null() && {
+            let default = get_attribute(module, c"default_int_handler".as_ptr());
+            let current = call_method(module, c"getsignal".as_ptr(), c"i".as_ptr(), libc::SIGINT);
+            release_object(default);
+            release_object(current);
+            !current.is_null() && current == default
+        };
+        release_object(module);
+        clear_error();
+        Some(is_default)
+    })
+}
+
+/// Withdraws the `KeyboardInterrupt` that Python would raise in the handler of the query's error.
+pub(crate) fn clear_pending_sigint() {
+    // SAFETY: The type is that of Python's stable ABI.
+    run_with_gil(|| unsafe {
+        find_function::<extern "C" fn() -> c_int>(c"PyOS_InterruptOccurred").map(|clear| clear())
+    });
 }

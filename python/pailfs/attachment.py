@@ -1,6 +1,5 @@
 """Attaches a volume to a new DuckDB instance, and applies the instance's settings in order."""
 
-import signal
 from pathlib import Path
 
 import duckdb
@@ -39,8 +38,7 @@ def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConne
 
 def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
     """Attaches the volume, and returns the name of its catalog."""
-    has_default_handler = signal.getsignal(signal.SIGINT) is signal.default_int_handler
-    values = options.attach_options | {"interrupt_on_sigint": has_default_handler}
+    values = options.attach_options
     # An error message can quote its statement, so credentials and keys are passed in variables.
     with root.cursor() as connection:
         for name, value in values.items():

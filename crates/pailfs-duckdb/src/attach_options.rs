@@ -29,8 +29,6 @@ pub struct AttachOptions {
     pub max_replicas: Option<usize>,
     /// Whether to name the database after its file, and make it every connection's default.
     pub is_main_database: bool,
-    /// Whether SIGINT ends a call that blocks the main thread.
-    pub is_interrupted_by_sigint: bool,
 }
 
 fn report_invalid<T>(message: String) -> Result<T> {
@@ -84,7 +82,7 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 13] = [
+    pub const NAMES: [&str; 12] = [
         "writer",
         "database",
         "snapshot",
@@ -96,7 +94,6 @@ impl AttachOptions {
         "url",
         "environment",
         "main_database",
-        "interrupt_on_sigint",
         "sharing_key",
     ];
 
@@ -122,7 +119,6 @@ impl AttachOptions {
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             max_replicas: None,
             is_main_database: false,
-            is_interrupted_by_sigint: false,
         };
         let mut cache_directory = None;
         for (name, value) in parse_query(query)?.into_iter().chain(options) {
@@ -165,7 +161,6 @@ impl AttachOptions {
                 self.command.environment.insert(variable.into(), content.into());
             }
             "main_database" => self.is_main_database = parse_boolean(name, &value)?,
-            "interrupt_on_sigint" => self.is_interrupted_by_sigint = parse_boolean(name, &value)?,
             _ => report_invalid(format!(
                 "unknown option '{name}'; the options are {}",
                 Self::NAMES.join(", ")
