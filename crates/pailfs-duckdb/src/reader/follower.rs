@@ -17,7 +17,7 @@ use crate::AttachOptions;
 use crate::file_names::choose_existing_database;
 
 /// How often a waiting request checks for its cancellation.
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a request that waits for a replica asks the daemon whether an outage has begun.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A waiting request fails after this many failed advances, since one can be a daemon's restart.
@@ -160,7 +160,7 @@ impl Follower {
         // Starts a daemon if the last one has exited.
         self.source
             .request_freshness(&Request::Poll { min_version: 0, max_staleness: Duration::MAX })?;
-        Ok((status, self.source.get_session().call(&Request::GetStatus)?))
+        Ok((status, self.source.call_daemon(|session| session.call(&Request::GetStatus))?))
     }
 
     /// Counts a transaction in [`ReaderStatus::name_check_count`].

@@ -6,9 +6,11 @@ use std::sync::{Arc, OnceLock};
 use pailfs_client::protocol::Request;
 use pailfs_client::{
     DaemonCommand, DaemonRole, Error, ErrorKind, FreshnessReport, InterruptCheck, Result, Session,
-    Snapshot,
+    Snapshot, read_clock,
 };
 use parking_lot::Mutex;
+
+use super::follower::CHECK_INTERVAL;
 
 /// For a call whose daemon exits before it answers.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -46,22 +48,33 @@ impl Source {
         self.session.lock().clone()
     }
 
-    /// Sends [`Request::Poll`] or [`Request::WaitForChange`], to a new daemon if necessary.
-    pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
-        let mut result = self.get_session().request_freshness(request);
+    /// Runs `call`, and repeats it on a new daemon if necessary.
+    pub fn call_daemon<T>(&self, call: impl Fn(&Session) -> Result<T>) -> Result<T> {
+        let mut result = call(&self.get_session());
         for _ in 1..MAX_ATTEMPT_COUNT {
             if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Disconnected) {
                 break;
             }
-            result = self.reconnect().and_then(|session| session.request_freshness(request));
+            result = self.reconnect().and_then(|session| call(&session));
         }
-        let report = result?;
+        result
+    }
+
+    /// Sends [`Request::Poll`] or [`Request::WaitForChange`], to a new daemon if necessary.
+    pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
+        let report = self.call_daemon(|session| session.request_freshness(request))?;
         self.check_identity(report.freshness.volume_id, report.freshness.version)?;
         Ok(report)
     }
 
     fn reconnect(&self) -> Result<Arc<Session>> {
-        let _guard = self.reconnection.lock();
+        let started_at = read_clock();
+        let _guard = loop {
+            match self.reconnection.try_lock_for(CHECK_INTERVAL) {
+                Some(guard) => break guard,
+                None => (self.check_interrupt)(read_clock() - started_at)?,
+            }
+        };
         if self.get_session().check_failure().is_err() && !self.is_closed.load(SeqCst) {
             let session = self.command.open_session(self.check_interrupt)?;
             *self.session.lock() = session;
