@@ -1,0 +1,99 @@
+"""Plain SQL attachments with default options, and faults that block or fail their reads."""
+
+import json
+import os
+import signal
+from contextlib import ExitStack, contextmanager
+from urllib.parse import urlencode
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.support import wait_until
+from extension.clients import BASE_CONFIG
+from zinfandel.process import is_running
+
+# The index of this many keys spans so many blocks that readahead does not download all of them.
+KEY_COUNT = 1_000_000
+CREATE_KEYS = f"""
+    CREATE TABLE keys (id UBIGINT PRIMARY KEY); CREATE TABLE commits (key_count BIGINT);
+    INSERT INTO keys SELECT hash(range) FROM range({KEY_COUNT});
+    INSERT INTO commits VALUES ({KEY_COUNT}); CHECKPOINT
+"""
+COUNT_KEYS = "SELECT (SELECT count(*) FROM db.keys), (SELECT max(key_count) FROM db.commits)"
+
+
+def attach_volume(url, cache_directory, *, config=None, clause="", **options):
+    """Returns the connection of a new instance that has the volume as `db`, its default."""
+    connection = duckdb.connect(
+        config=BASE_CONFIG | {"allow_unsigned_extensions": True, "threads": 4} | (config or {})
+    )
+    query = urlencode({"cache_directory": cache_directory} | options, doseq=True)
+    connection.execute(f"LOAD '{pailfs.get_extension_path()}'")
+    return connection.execute(f"ATTACH 'pailfs:{url}?{query}' AS db {clause}; USE db")
+
+
+@pytest.fixture(name="attach")
+def create_attach_function(store, url, cleanup, tmp_path):
+    """Attaches as the store client `name`, with a cache directory and a daemon of that name."""
+
+    def attach_as_client(name, **arguments):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint(name))
+            return cleanup.enter_context(attach_volume(url, tmp_path / name, **arguments))
+
+    return attach_as_client
+
+
+def fetch_row(connection, query):
+    [row] = connection.execute(query).fetchall()
+    return row
+
+
+def get_status(connection):
+    return json.loads(fetch_row(connection, "SELECT pailfs_status('db')")[0])
+
+
+def wait_for_writer(reader, writer):
+    """Returns once the next transaction of `reader` sees every commit of `writer`."""
+    [version] = fetch_row(writer, "SELECT pailfs_version('db')")
+    fetch_row(reader, f"SELECT pailfs_wait_for_version('db', {version})")
+
+
+def kill_process(pid):
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(pid))
+
+
+@contextmanager
+def pause_daemon(connection):
+    pid = get_status(connection)["daemon"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def commit_keys(writer, key_count):
+    """Commits `key_count` keys, and the new total. Only the keys' replay reads old blocks."""
+    [first] = fetch_row(writer, "SELECT max(key_count) FROM commits")
+    total = first + key_count
+    writer.execute(f"""
+        BEGIN; INSERT INTO commits VALUES ({total});
+        INSERT INTO keys SELECT hash(range) FROM range({first}, {total}); COMMIT
+    """)
+    return total
+
+
+@contextmanager
+def add_rules_for_stored_blocks(store, action, client, **arguments):
+    """Applies `action` to reads of today's large objects. Yields a count of the affected reads."""
+    keys = [key for key, size in store.list_objects().items() if size > 100_000]
+    with ExitStack() as stack:
+        filters = {"client": client, "method": "GET"} | arguments
+        rules = [
+            stack.enter_context(store.add_rule(action, key_contains=k, **filters)) for k in keys
+        ]
+        yield lambda: sum(rule.get_status().triggered_count for rule in rules)
