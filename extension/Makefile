@@ -2,6 +2,7 @@
 #
 #   make           the headers-only build, beside the pailfs binary: $(CARGO_TARGET_DIR)/release
 #   make static    the build with its own copy of DuckDB, in $(CARGO_TARGET_DIR)/release/static
+#   make lint      clang-format and clang-tidy, which must be on PATH
 #
 # Paths are relative by default, because make cannot handle a space in the checkout's path.
 
@@ -18,9 +19,12 @@ PLACEHOLDER_PREFIX := pailfs-host-placeholder-
 
 CXXFLAGS ?= -O2
 LDFLAGS ?= -s
+# With other flags, Cargo would rebuild the Rust library that all builds share.
+unexport CXXFLAGS LDFLAGS
 COMPILE := $(CXX) -std=c++17 -DNDEBUG -fPIC -fvisibility=hidden -ffunction-sections -fdata-sections $(CXXFLAGS)
 INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/include \
 	-isystem $(DUCKDB)/third_party/fmt/include
+LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*.cpp))
 
@@ -29,10 +33,12 @@ APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
 	field.encode().ljust(32, b"\0") for field in sys.argv[1:]) + bytes(256))' \
 	"" "" "" CPP 0.1.0 $(DUCKDB_VERSION) $(PLATFORM) 4 >>$@.partial && mv $@.partial $@
 
-.PHONY: headers-only static FORCE
+.PHONY: headers-only static duckdb-source duckdb-library lint FORCE
 .DELETE_ON_ERROR:
 headers-only: $(OUTPUT)/pailfs.duckdb_extension
 static: $(OUTPUT)/static/pailfs.duckdb_extension
+duckdb-source: $(DUCKDB)/manifest.json
+duckdb-library: $(DUCKDB_LIBRARY)
 
 # Cargo changes the library's timestamp only if it has rebuilt it.
 $(RUST_LIBRARY): FORCE
@@ -45,7 +51,7 @@ $(DUCKDB)/manifest.json:
 		for package in json.load(sys.stdin)["packages"] if package["name"] == "libduckdb-sys"))') \
 		&& tar --extract --touch --strip-components=1 --file "$$archive" --directory $(DUCKDB)
 
-$(BUILD)/%.o: cpp/%.cpp src/bridge.rs Makefile $(DUCKDB)/manifest.json | $(RUST_LIBRARY)
+$(BUILD)/%.o: cpp/%.cpp src/bridge.rs $(DUCKDB)/manifest.json | $(RUST_LIBRARY)
 	mkdir -p $(@D)
 	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MMD -MP -c $< -o $@
 
@@ -59,19 +65,22 @@ $(BUILD)/library.so: $(OBJECTS) $(RUST_LIBRARY) $(BUILD)/placeholder.so
 
 $(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so
 	mkdir -p $(@D)
-	$(COMPILE) -Wall -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"' \
-		-c $< -o $(BUILD)/loader.o
+	$(COMPILE) -Wall $(LOADER_DEFINES) -c $< -o $(BUILD)/loader.o
 	$(LINK) $(BUILD)/loader.o -o $@.partial
 	$(APPEND_FOOTER)
 
 $(DUCKDB)/libduckdb.a: | $(DUCKDB)/manifest.json
 	$(MAKE) --file duckdb.mk DUCKDB=$(DUCKDB)
 
-# The extension looks for the daemon's binary in its own directory.
 $(OUTPUT)/static/pailfs.duckdb_extension: $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY)
 	mkdir -p $(@D)
-	ln -sf ../pailfs $(@D)/pailfs
 	$(LINK) -Wl,--no-undefined $^ -o $@.partial
 	$(APPEND_FOOTER)
+
+lint: $(addprefix tidy/,$(wildcard */*.cpp))
+	clang-format --dry-run --Werror $(wildcard */*.cpp */*.hpp)
+
+tidy/%: % | $(DUCKDB)/manifest.json $(RUST_LIBRARY)
+	clang-tidy --quiet $< -- -std=c++17 -DNDEBUG -Wno-deprecated-declarations $(INCLUDES) $(LOADER_DEFINES)
 
 -include $(OBJECTS:.o=.d)
