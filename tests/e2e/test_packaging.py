@@ -39,6 +39,8 @@ def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
     assert "pailfs" in installed
     assert not installed & {"testkit", "zinfandel"}
     assert run_command("venv/bin/pailfs", "--version").startswith("pailfs ")
+    extension_path = tmp_path / "venv/bin/pailfs.duckdb_extension"
+    assert run_command("venv/bin/pailfs", "extension-path") == f"{extension_path}\n"
 
     store.s3.create_bucket(Bucket="bucket")
     run_command("venv/bin/python", "-c", example)
