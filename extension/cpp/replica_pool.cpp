@@ -129,7 +129,11 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 	auto &replica = GetReplica(id);
 	auto &storage = replica.database->GetStorageManager();
-	return RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
+	index_usage.PreloadIndexes(*replica.database);
+	auto replayed_bytes =
+	    RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
+	index_usage.RecordReplay(*replica.database);
+	return replayed_bytes;
 }
 
 void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const {
@@ -138,6 +142,9 @@ void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp
 	if (usage->HasChangedSince(replica.warmed_at)) {
 		usage->WarmUpDatabase(*replica.database, *GetReplica(reference_id).database, warm_up);
 		replica.warmed_at = warm_up.should_stop() ? replica.warmed_at : started_at;
+	}
+	if (!warm_up.should_stop()) {
+		index_usage.PreloadIndexes(*replica.database);
 	}
 }
 

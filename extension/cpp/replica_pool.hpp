@@ -4,6 +4,7 @@
 #include "column_usage.hpp"
 #include "duckdb/catalog/duck_catalog.hpp"
 #include "file_system.hpp"
+#include "index_usage.hpp"
 
 namespace pailfs {
 
@@ -62,6 +63,7 @@ private:
 	unordered_map<string, Value> options;
 	bool is_trial;
 	std::shared_ptr<ColumnUsage> usage = std::make_shared<ColumnUsage>();
+	mutable IndexUsage index_usage;
 	// Guards the members below. Only the background thread adds or removes a replica.
 	mutable mutex lock;
 	mutable Identifier name;
