@@ -30,6 +30,7 @@ from benchmarks import (
     sync,
     tail,
     transfer,
+    wal_size,
 )
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report
@@ -43,6 +44,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "load": load.measure_load,
     "scan": scan.measure_scan,
     "cold-start": cold_start.measure_cold_start,
+    "wal-size": wal_size.measure_wal_size,
     "transfer": transfer.measure_transfer,
     "transfer-memory": transfer.measure_transfer_memory,
     "link-rate": link_rate.measure_link_rate,

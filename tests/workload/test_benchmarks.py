@@ -41,6 +41,7 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
         ("commands", "writer.close", {"tiny", "large"}),
         ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
         ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
+        ("wal-size", "first commit", {"16 MiB", "64 MiB"}),
         ("database-shape", "Python: first answer", {"2 row groups", "320 row groups"}),
     ],
 )
