@@ -82,6 +82,12 @@ class Context:
                 shutil.copyfileobj(source, destination, _COPY_BYTES)
             mount.unmount()
 
+    def preload_cache(self, url: str, file_name: str, client_name: str) -> None:
+        """Read a file through a mount, which leaves it in the disk cache of `client_name`."""
+        with self.start_mount(url, client_name) as mount:
+            compute_file_digests(mount.latest / file_name)
+            mount.unmount()
+
     def count_traffic(self, client_name: str) -> tuple[int, float, float]:
         """Return the requests, uploaded megabytes and downloaded megabytes of one store client."""
         rows = self.store.get_counters(client=client_name)

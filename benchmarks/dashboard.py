@@ -10,7 +10,7 @@ import dataclasses
 import time
 from dataclasses import dataclass
 
-from benchmarks.context import Context, check_history, compute_file_digests
+from benchmarks.context import Context, check_history
 from benchmarks.datasets import copy_zinfandel_database, prepare_zinfandel_database
 from benchmarks.report import Report
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, SHIPMENT_COUNT, WorkloadRunner
@@ -25,7 +25,8 @@ _COMMIT_INTERVAL_SECONDS = 5
 # More often than with the default `checkpoint_threshold`, so that a run spans two checkpoints.
 _CHECKPOINT_INTERVAL_COMMITS = 37
 _DURATION_SECONDS = 400
-_INTERFACES = ("pailfs", "SQL")
+# The subjects that read the volume, and the prefix of its URL for each.
+_INTERFACES = {"pailfs": "", "SQL": EXTENSION_PREFIX}
 
 
 @dataclass(frozen=True)
@@ -79,13 +80,13 @@ def _run_scenario(context: Context, report: Report, scenario: _Scenario) -> None
         context, row_count, scenario.key_type, with_local=scenario.with_local
     )
     url = writer_targets["pailfs"]
-    reader_targets = {"pailfs": url, "SQL": EXTENSION_PREFIX + url}
+    reader_targets = {name: prefix + url for name, prefix in _INTERFACES.items()}
     if scenario.with_local:
         source = prepare_zinfandel_database(options, row_count, scenario.key_type)
         reader_targets["local"] = str(source)
     if not options.cold_cache:
         for name in _INTERFACES:
-            _preload_cache(context, url, f"{name}-reader")
+            context.preload_cache(url, DATABASE_FILE_NAME, f"{name}-reader")
 
     with WorkloadRunner(context) as runner:
         arguments = [f"--commit-interval={_COMMIT_INTERVAL_SECONDS}"]
@@ -117,13 +118,6 @@ def _run_scenario(context: Context, report: Report, scenario: _Scenario) -> None
         _report_commits(report, name, writer, window)
     for subject in subjects:
         _report_requests(report, subject, window)
-
-
-def _preload_cache(context: Context, url: str, client_name: str) -> None:
-    """Read the database through a mount, which leaves it in the disk cache of `client_name`."""
-    with context.start_mount(url, client_name) as mount:
-        compute_file_digests(mount.latest / DATABASE_FILE_NAME)
-        mount.unmount()
 
 
 def _start_readers(

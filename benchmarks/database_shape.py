@@ -1,7 +1,8 @@
 """A database with the row group count of 2 TB, without its bytes: row groups have 2,048 rows.
 
 Readers use the Python API or plain SQL on the extension, each with its own daemon. The floor serves
-the same requests from an open local database that never changes.
+the same requests from an open local database that never changes. It has the whole file in the page
+cache, so the daemons' caches are preloaded too, except for a first answer.
 
 The CPU time of an advance is that of the extension's background thread. The writer checkpoints far
 more often than by default, so "CPU per commit" is the cost of a replay, plus that of a checkpoint
@@ -13,6 +14,7 @@ import contextlib
 import dataclasses
 import os
 import shutil
+from contextlib import AbstractContextManager
 
 import duckdb
 
@@ -88,11 +90,15 @@ class _Run:
         self._source = prepare_synthetic_database(context.options, schema)
 
     def measure_ingest(self) -> None:
-        """Start readers with empty caches during ingest, and keep the last of each interface."""
+        """Start readers with empty caches during ingest, and then measure preloaded ones."""
         context = self._context
         self._describe_database()
         context.upload_database(self._source, self._url, "loader")
         shutil.rmtree(context.get_cache_directory("loader"))
+        for interface in _INTERFACES:
+            context.preload_cache(
+                self._url, self._source.name, self._format_name(interface, "warm")
+            )
         cycle_length = 2 * context.options.scale_sample_count(_HALF_CYCLE_COMMIT_COUNT)
         interval_seconds = _COMMIT_INTERVAL_SECONDS * min(max(context.options.time_scale, 0.2), 1)
         arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={cycle_length}"]
@@ -100,14 +106,15 @@ class _Run:
             identity = (context, self._schema, f"{self._schema.row_count}-writer", "write")
             writer = stack.enter_context(run_worker(*identity, self._url, *arguments))
             wait_for_first(writer, "commit")
-            readers: dict[str, WorkloadProcess] = {}
-            for repeat in reversed(range(context.options.repeat_count)):
-                for interface in ("local", *_INTERFACES):
-                    with contextlib.ExitStack() as reader_stack:
-                        reader = self._start_reader(reader_stack, interface, repeat)
-                        if repeat == 0:
-                            readers[interface] = reader
-                            stack.enter_context(reader_stack.pop_all())
+            readers = {
+                interface: stack.enter_context(self._run_reader(interface, "warm"))
+                for interface in ("local", *_INTERFACES)
+            }
+            for repeat in range(context.options.repeat_count):
+                for interface in readers:
+                    self._measure_first_answer(interface, str(repeat))
+            for reader in readers.values():
+                wait_for_first(reader, "query")
             window = self._measure_advances(writer, readers, cycle_length)
         report_commits(self._report, self.subject, "", writer)
         for interface, reader in readers.items():
@@ -122,22 +129,25 @@ class _Run:
         self._add_sample("file size", self._source.stat().st_size / MEGABYTE, "MB")
         self._add_sample("metadata blocks", block_count)
 
-    def _start_reader(
-        self, stack: contextlib.ExitStack, interface: str, repeat: int
-    ) -> WorkloadProcess:
-        """Start a reader with an empty cache, and record the time to its first answer."""
-        name = f"{self._schema.row_count}-{interface}-{repeat}"
+    def _format_name(self, interface: str, label: str) -> str:
+        return f"{self._schema.row_count}-{interface}-{label}"
+
+    def _run_reader(self, interface: str, label: str) -> AbstractContextManager[WorkloadProcess]:
         targets = {"local": self._source, "Python": self._url, "SQL": EXTENSION_PREFIX + self._url}
         arguments = ("read", str(targets[interface]), f"--interval={_REQUEST_INTERVAL_SECONDS}")
-        reader = stack.enter_context(run_worker(self._context, self._schema, name, *arguments))
-        answered_at = wait_for_first(reader, "query")["ended_at"]
-        seconds = answered_at - wait_for_first(reader, "open")["started_at"]
-        self._add_sample(f"{interface}: first answer", seconds, "s")
-        if interface != "local":
-            request_count, _, downloaded = self._context.count_traffic(name)
-            self._add_sample(f"{interface}: first answer requests", request_count)
-            self._add_sample(f"{interface}: first answer download", downloaded, "MB")
-        return reader
+        name = self._format_name(interface, label)
+        return run_worker(self._context, self._schema, name, *arguments)
+
+    def _measure_first_answer(self, interface: str, label: str) -> None:
+        """Start a reader with an empty cache, and record the time to its first answer."""
+        with self._run_reader(interface, label) as reader:
+            answered_at = wait_for_first(reader, "query")["ended_at"]
+            seconds = answered_at - wait_for_first(reader, "open")["started_at"]
+            self._add_sample(f"{interface}: first answer", seconds, "s")
+            if interface != "local":
+                request_count, _, downloaded = self._context.count_traffic(reader.name)
+                self._add_sample(f"{interface}: first answer requests", request_count)
+                self._add_sample(f"{interface}: first answer download", downloaded, "MB")
 
     def _measure_advances(
         self, writer: WorkloadProcess, readers: dict[str, WorkloadProcess], cycle_length: int
@@ -155,7 +165,7 @@ class _Run:
         # Both replicas open in the first half of a cycle, so the second half has only replays.
         half_length = cycle_length // 2
         commit_count = len(select_successes(writer.read_records(), "commit"))
-        first_commit = (commit_count // cycle_length + 1) * cycle_length + half_length
+        first_commit = (commit_count + half_length) // cycle_length * cycle_length + half_length
         boundaries = range(
             first_commit, first_commit + _CYCLE_COUNT * cycle_length + 1, cycle_length
         )
