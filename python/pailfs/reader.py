@@ -87,9 +87,10 @@ class Reader:
         except BaseException as error:
             # The traceback refers to the cursor, and would keep its snapshot open.
             cursor.close()
-            # The next request gets a new daemon, or a new instance.
             if not may_retry or not isinstance(error, MountError | duckdb.FatalException):
                 raise
+            # A new daemon may lack the blocks of the current snapshot, so the retry polls it.
+            max_staleness = 0 if isinstance(error, MountError) else max_staleness
         return self._execute(caller, query, parameters, min_version, max_staleness, may_retry=False)
 
 
