@@ -53,6 +53,11 @@ equal. It changes only a `memory_limit` that has DuckDB's default.
   the threads that read for it. Those now observe a SIGINT that arrives after the main thread started their query.
 - A forked child of a reader of a named snapshot started its own daemon, and so resolved the name again. It now
   joins its parent's through a random `sharing_key`.
+- DuckDB refuses to close a connection during a call, so `Reader.close()` raised and kept the instance. It now
+  interrupts each connection until it can close it.
+- After a daemon was killed, the retry of `execute` could get the same snapshot, whose blocks the new daemon lacked.
+  The retry now polls first.
+- A fenced writer's daemon exited at once, and with it the status that names the takeover.
 - `find_mount_processes` failed at random with `ProcessLookupError`. `Path.glob` calls `stat` on each
   `/proc/PID`, and ignores `ENOENT` but not the `ESRCH` of an exiting process.
 

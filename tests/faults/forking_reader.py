@@ -23,11 +23,12 @@ def run_server():
         inherited = SimpleNamespace(cursor=reader.cursor, close=lambda: None)
         for index in itertools.takewhile(lambda _: not signals, itertools.count()):
             read_latest_commit(reader)
-            if os.fork() == 0:
+            if (pid := os.fork()) == 0:
                 sys.argv += ["--requests=3", f"--request-seed={index}"]
                 with mock.patch("pailfs.open_reader", return_value=inherited):
                     os._exit(main())
-            _, wait_status = os.wait()
+            # The reader's own child, which starts a daemon, exits with 1 if another was faster.
+            _, wait_status = os.waitpid(pid, 0)
             assert wait_status == 0, f"child {index} ended with {wait_status=}"
 
 
