@@ -46,6 +46,8 @@ class SqlClient:
     def connect(self, min_version=None):
         """Returns a new connection. On a reader, it sees at least `min_version`."""
         connection = self._root.cursor()
+        # After 2 s, a statement would write a progress bar into the replies of `WriterProcess`.
+        connection.execute("SET enable_progress_bar = false")
         if min_version is not None:
             connection.execute(f"SELECT pailfs_wait_for_version('db', {min_version})").fetchall()
         return connection.execute("USE db")
