@@ -199,7 +199,11 @@ impl Lease {
                 *self.current.lock() = Some(Arc::new(LeaseTerm { id, volume, renewed_at }));
             }
         }
-        self.volume.known_leases.lock().own = Some((record, sent_at));
+        let own = &mut self.volume.known_leases.lock().own;
+        // A writer's process can also hold a reader's lease briefly.
+        if own.as_ref().is_none_or(|(known, _)| known.writer_epoch <= record.writer_epoch) {
+            *own = Some((record, sent_at));
+        }
         Ok(())
     }
 
