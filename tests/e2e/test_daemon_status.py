@@ -1,0 +1,89 @@
+"""`pailfs status` and the metrics of the daemons that the extension starts."""
+
+import json
+import os
+import signal
+import socket
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+from e2e.commands import run_expecting_error, run_successfully
+from e2e.daemons import create_unique_url  # noqa: F401
+from e2e.support import wait_until
+
+
+def list_daemons(url):
+    statuses = json.loads(run_successfully("status", "--json"))
+    return {name: status for name, status in statuses.items() if status.get("url") == url}
+
+
+def find_daemon(url, role):
+    [entry] = [entry for entry in list_daemons(url).items() if entry[1]["role"] == role]
+    return entry
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def read_endpoint(port, path):
+    with build_opener(ProxyHandler({})).open(f"http://127.0.0.1:{port}{path}") as response:
+        return response.read().decode()
+
+
+def read_metric(port, name):
+    lines = read_endpoint(port, "/metrics").splitlines()
+    [line] = [line for line in lines if line.startswith(f"{name}{{")]
+    return float(line.rpartition(" ")[2])
+
+
+def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
+    readers = [open_reader(), open_reader()]
+    daemons = list_daemons(url)
+    assert sorted(status["role"] for status in daemons.values()) == ["reader", "writer"]
+    listing = run_successfully("status")
+    for name, status in daemons.items():
+        assert name.startswith("@")
+        assert name in listing
+        assert (status["state"], status["version"]) == ("ok", writer.version)
+        assert status["open_files"] > 0
+        assert json.loads(run_successfully("status", name, "--json"))["pid"] == status["pid"]
+        assert url in run_successfully("status", name)
+
+    name, _ = find_daemon(url, "reader")
+    for reader in readers:
+        reader.close()
+    wait_until(lambda: name not in list_daemons(url))
+    assert "cannot connect" in run_expecting_error("status", name)
+
+
+def test_status_of_a_paused_daemon_times_out(url, writer):
+    name, status = find_daemon(url, "writer")
+    os.kill(status["pid"], signal.SIGSTOP)
+    try:
+        assert "did not answer" in run_expecting_error("status", name)
+    finally:
+        os.kill(status["pid"], signal.SIGCONT)
+
+
+def test_metrics_and_health_follow_a_reader_and_a_fenced_writer(url, open_writer, open_reader):
+    writer_port = find_free_port()
+    writer = open_writer(mount_options=[f"--metrics-address={writer_port}"])
+    reader_port = find_free_port()
+    writer.execute("CREATE TABLE items (id INTEGER)")
+    reader = open_reader(mount_options=[f"--metrics-address={reader_port}"])
+    writer.execute("INSERT INTO items VALUES (1)")
+    reader.cursor(min_version=writer.version).close()
+    for port, role in ((writer_port, "writer"), (reader_port, "reader")):
+        assert f'role="{role}"' in read_endpoint(port, "/metrics")
+        assert read_metric(port, "pailfs_version") == writer.version
+        assert json.loads(read_endpoint(port, "/health"))["state"] == "ok"
+
+    name, _ = find_daemon(url, "writer")
+    open_writer()
+    wait_until(lambda: list_daemons(url)[name]["state"] == "fenced")
+    with pytest.raises(HTTPError, match="503"):
+        read_endpoint(writer_port, "/health")
