@@ -1,5 +1,7 @@
 # Which DuckDB versions to support
 
+The guard described here was replaced by a [recovery](mount-recovery.md).
+
 ## Problem
 
 DuckDB 1.5 is widely installed, and two public reports describe faults in its WAL replay. A local

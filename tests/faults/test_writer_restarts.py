@@ -1,4 +1,4 @@
-"""Writers that end and are replaced during ingest: by a signal, by a refusal, or by an error."""
+"""Writers that end and are replaced during ingest: by a signal, or by an error."""
 
 import errno
 import os
@@ -10,7 +10,6 @@ from faults.block_file import BLOCK_BYTES
 from faults.cluster import SMALL_WORKLOAD, STEADY_INGEST, Ingest, build_import_environment
 from faults.concurrent_syncs import check_concurrent_syncs_and_kill_mount
 from reports.sql_client import DUCKDB_1_5, DUCKDB_2_0_0, get_package_directory
-from zinfandel.history import select_successes
 
 FAST_INGEST = "--commit-interval=0.1"
 UNFLUSHED_SYNC_LIMIT = 1024
@@ -54,19 +53,8 @@ def test_python_writers_are_killed_fenced_and_closed(cluster):
     cluster.check_promises()
 
 
-def check_old_duckdb_is_refused(cluster, environment, *arguments):
-    mount = cluster.start_mount("refused", writer=True)
-    version = mount.get_status()["version"]
-    refused = cluster.start_writer("refused", *arguments, mount=mount, environment=environment)
-    assert refused.process.process.wait(60) != 0
-    assert not select_successes(refused.process.read_records(), "commit")
-    assert mount.get_status()["state"] == "failed"
-    assert "can lose index entries" in mount.get_status()["error"]
-    assert cluster.get_volume_status()["version"] == version
-
-
 @pytest.mark.parametrize("packages", [DUCKDB_1_5, DUCKDB_2_0_0])
-def test_old_duckdb_is_refused_after_a_wal_replay_and_loses_nothing(cluster, packages):
+def test_old_duckdb_takes_over_a_wal_and_loses_nothing(cluster, packages):
     """The workload has a CREATE INDEX index. The readers have the supported version."""
     environment = build_import_environment(get_package_directory(packages))
     arguments = ("--initial-rows=2000", "--commit-interval=0.3", "--checkpoint-every=0")
@@ -75,12 +63,11 @@ def test_old_duckdb_is_refused_after_a_wal_replay_and_loses_nothing(cluster, pac
     cluster.wait_for_progress(ingest, readers)
     ingest.mount.kill()
 
-    check_old_duckdb_is_refused(cluster, environment)
-
-    # This writer only audits the indexes and closes the database, which checkpoints it.
-    cluster.start_writer("repair", "--commits=0").process.wait_for_success()
     ingest = cluster.start_writer("resumed", FAST_INGEST, environment=environment)
     cluster.wait_for_progress(ingest, readers, commit_count=4)
+    ingest.mount.kill()
+    # This writer only audits the indexes.
+    cluster.start_writer("auditor", "--commits=0").process.wait_for_success()
     cluster.check_promises()
 
 
@@ -91,7 +78,10 @@ def test_crash_during_concurrent_syncs_and_recovery_by_a_client_that_never_syncs
     readers = cluster.start_readers()
     check_concurrent_syncs_and_kill_mount(cluster, ingest.mount)
     environment = build_import_environment(get_package_directory(DUCKDB_2_0_0))
-    check_old_duckdb_is_refused(cluster, environment, "--set=fsync_mode=NONE")
+    arguments = ("--commits=0", "--set=fsync_mode=NONE")
+    recovering = cluster.start_writer("recovering", *arguments, environment=environment)
+    recovering.process.wait_for_success()
+    recovering.mount.unmount()
     cluster.wait_for_progress(cluster.start_writer("successor"), readers, commit_count=1)
     cluster.check_promises()
 
@@ -129,23 +119,14 @@ def test_writer_whose_flushes_fail_stops_and_loses_no_sync(cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace requires root")
-def test_unidentified_duckdb_is_refused_after_a_wal_replay_unless_allowed(cluster):
-    """The mounts have their own PID namespace, as in a sidecar container."""
+def test_client_outside_the_pid_namespace_of_the_mount_takes_over_a_wal(cluster):
+    """The mount has its own PID namespace, as in a sidecar container."""
     ingest = cluster.start_writer("crashed", "--commit-interval=0.3", "--checkpoint-every=0")
     readers = cluster.start_readers()
     cluster.wait_for_progress(ingest, readers)
     ingest.mount.kill()
 
-    mount = cluster.start_mount("refused", writer=True, is_pid_isolated=True)
-    version = mount.get_status()["version"]
-    refused = cluster.start_writer("refused", mount=mount)
-    assert refused.process.process.wait(60) != 0
-    assert not select_successes(refused.process.read_records(), "commit")
-    assert "release cannot be read" in mount.get_status()["error"]
-    assert cluster.get_volume_status()["version"] == version
-
-    option = "--allow-unidentified-duckdb"
-    mount = cluster.start_mount("allowed", option, writer=True, is_pid_isolated=True)
-    ingest = cluster.start_writer("allowed", FAST_INGEST, mount=mount)
+    mount = cluster.start_mount("isolated", writer=True, is_pid_isolated=True)
+    ingest = cluster.start_writer("isolated", FAST_INGEST, mount=mount)
     cluster.wait_for_progress(ingest, readers, commit_count=4)
     cluster.check_promises()

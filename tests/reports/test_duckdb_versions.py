@@ -23,7 +23,7 @@ def test_python_package_refuses_duckdb_1_5_before_any_request(store, url, functi
         text=True,
     )
     assert result.returncode == 1
-    assert "requires DuckDB 2.0.1 or later, but 1.5.6 is installed" in result.stderr
+    assert "requires DuckDB 2.0.1, but 1.5.6 is installed" in result.stderr
     assert store.count_requests() == 0
 
 

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
@@ -24,6 +25,8 @@ pub fn start_daemon() -> Result<()> {
     // The daemon would otherwise keep the pipes, sockets and locks of its starter open.
     close_fds::set_fds_cloexec_threadsafe(3, &[]);
     let mut child = Command::new(std::env::current_exe()?)
+        // A recovery looks for Python beside the path that the user has run, which can be a link.
+        .arg0(std::env::args_os().next().unwrap_or_default())
         .args(std::env::args_os().skip(1))
         .env(DAEMON_VARIABLE, "1")
         .stdin(Stdio::null())

@@ -10,6 +10,7 @@ mod logging;
 mod metrics;
 mod mount_table;
 mod output;
+mod recovery;
 mod session;
 mod socket_table;
 mod startup;

@@ -72,11 +72,19 @@ pub struct DaemonCommand {
     pub arguments: Vec<OsString>,
     /// The daemon's environment, which has the store's endpoint and credentials.
     pub environment: BTreeMap<OsString, OsString>,
+    /// The socket of a mount that recovers a WAL, to use instead of starting a daemon. Its token is
+    /// in `environment`.
+    pub socket: Option<String>,
 }
 
 impl DaemonCommand {
     /// Returns a session with a daemon for this command, and starts one if there is none.
     pub fn open_session(&self, check_interrupt: InterruptCheck) -> Result<Arc<Session>> {
+        if let Some(name) = self.socket.clone() {
+            let token = self.environment.get(&OsString::from(TOKEN_VARIABLE));
+            let token = token.map(|token| token.to_string_lossy().into_owned()).unwrap_or_default();
+            return Session::connect(&DaemonAddress { name, token }, check_interrupt);
+        }
         let mut address = self.compute_shared_address();
         // Any user can bind any abstract name, which must not block this one.
         let is_taken = |address: &DaemonAddress| {

@@ -82,7 +82,7 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 12] = [
+    pub const NAMES: [&str; 13] = [
         "writer",
         "database",
         "snapshot",
@@ -93,6 +93,7 @@ impl AttachOptions {
         "mount_options",
         "url",
         "environment",
+        "socket",
         "main_database",
         "sharing_key",
     ];
@@ -113,6 +114,7 @@ impl AttachOptions {
                 sharing_key: None,
                 arguments: Vec::new(),
                 environment: BTreeMap::new(),
+                socket: None,
             },
             database: None,
             max_staleness: Duration::MAX,
@@ -155,6 +157,7 @@ impl AttachOptions {
             }
             "mount_options" => self.command.arguments.push(value.into()),
             "sharing_key" => self.command.sharing_key = Some(value),
+            "socket" => self.command.socket = Some(value),
             "url" => self.command.url = value,
             "environment" => {
                 let (variable, content) = value.split_once('=').unwrap_or((&value, ""));

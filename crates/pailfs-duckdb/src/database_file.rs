@@ -10,6 +10,8 @@ use bytes::{Buf, Bytes};
 pub const HEADER_BYTES: u32 = 12_288;
 const DATABASE_HEADER_OFFSETS: [usize; 2] = [4_096, 8_192];
 const MAGIC_RANGE: Range<usize> = 8..12;
+const FLAGS_OFFSET: usize = 20;
+const ENCRYPTED_FLAG: u64 = 1;
 const ITERATION_OFFSET: usize = 8;
 const CATALOG_OFFSET: usize = 16;
 const FREE_LIST_OFFSET: usize = 24;
@@ -20,14 +22,15 @@ const CHECKSUM_BYTES: u64 = 8;
 const END_OF_CHAIN: u64 = u64::MAX;
 /// Bounds the work on a file that only looks like a database. It fits 2 million free blocks.
 const MAX_CHAIN_SLOTS: usize = 4096;
-/// Starts the catalog entry of a `CREATE INDEX` index: fields 99 and 100 both give entry type 4.
-const INDEX_ENTRY_PREFIX: [u8; 9] = [99, 0, 4, 100, 0, 1, 100, 0, 4];
-/// Starts the WAL entry that creates such an index: WAL entry type 23, then catalog entry type 4.
-pub const WAL_INDEX_ENTRY_PREFIX: [u8; 9] = [100, 0, 23, 101, 0, 1, 100, 0, 4];
 
 /// Whether a file that starts with `header` is a DuckDB database.
 pub fn is_database_header(header: &[u8]) -> bool {
     header.get(MAGIC_RANGE) == Some(b"DUCK")
+}
+
+/// Whether the database that starts with `header` is encrypted.
+pub fn is_encrypted(header: &[u8]) -> bool {
+    read_field(header, FLAGS_OFFSET).is_some_and(|flags| flags & ENCRYPTED_FLAG != 0)
 }
 
 pub(crate) fn read_field(bytes: &[u8], offset: usize) -> Option<u64> {
@@ -68,24 +71,12 @@ pub async fn read_block_lists<F: Future<Output = Option<Bytes>>>(
     block_bytes: u64,
     read_block: impl Fn(u64) -> F,
 ) -> Option<BlockLists> {
-    parse_block_lists(&read_chain(header, FREE_LIST_OFFSET, block_bytes, read_block).await?)
+    parse_block_lists(&read_free_list(header, block_bytes, read_block).await?)
 }
 
-/// Whether the catalog of the database with `header` has a `CREATE INDEX` index. A string in the
-/// catalog can cause a false positive.
-pub async fn has_secondary_index<F: Future<Output = Option<Bytes>>>(
+/// Returns the content of the free list, which is a chain of slots.
+async fn read_free_list<F: Future<Output = Option<Bytes>>>(
     header: &[u8],
-    block_bytes: u64,
-    read_block: impl Fn(u64) -> F,
-) -> Option<bool> {
-    let content = read_chain(header, CATALOG_OFFSET, block_bytes, read_block).await?;
-    Some(memchr::memmem::find(&content, &INDEX_ENTRY_PREFIX).is_some())
-}
-
-/// Returns the content of the chain of slots whose first pointer is at `field_offset`.
-async fn read_chain<F: Future<Output = Option<Bytes>>>(
-    header: &[u8],
-    field_offset: usize,
     block_bytes: u64,
     read_block: impl Fn(u64) -> F,
 ) -> Option<Vec<u8>> {
@@ -94,7 +85,7 @@ async fn read_chain<F: Future<Output = Option<Bytes>>>(
         return None;
     }
     let slot_bytes = (block_bytes - CHECKSUM_BYTES) / SLOTS_PER_BLOCK / 8 * 8;
-    let mut pointer = read_field(database_header, field_offset)?;
+    let mut pointer = read_field(database_header, FREE_LIST_OFFSET)?;
     let mut content = Vec::new();
     for _ in 0..MAX_CHAIN_SLOTS {
         if pointer == END_OF_CHAIN {

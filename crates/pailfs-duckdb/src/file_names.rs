@@ -20,7 +20,12 @@ const DEFAULT_DATABASE: &str = "pailfs.duckdb";
 
 /// Whether `name` is one of DuckDB's write-ahead logs.
 pub fn is_wal_name(name: &str) -> bool {
-    WAL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+    strip_wal_suffix(name).is_some()
+}
+
+/// Returns the name of the database, if `name` is one of its write-ahead logs.
+pub fn strip_wal_suffix(name: &str) -> Option<&str> {
+    WAL_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))
 }
 
 /// Whether `name` is a write-ahead log of the database `database_name`.

@@ -308,7 +308,7 @@ impl Filesystem for Adapter {
 
     fn write(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -323,7 +323,6 @@ impl Filesystem for Adapter {
         let length = data.len() as u32;
         self.get_mount().read_write_handles.record_write(handle, offset);
         if !is_synchronous
-            && !self.get_mount().replays.is_release_unchecked(handle)
             && let Ok(Handle::Writable(file)) = self.get_mount().get_handle(handle)
             && let Some(slot) = file.try_reserve_write(offset, data.len())
         {
@@ -333,11 +332,10 @@ impl Filesystem for Adapter {
             slot.fill(Bytes::copy_from_slice(data));
             return self.busy_poller.wait_for_next_write();
         }
-        let (data, thread_id) = (Bytes::copy_from_slice(data), request.pid());
+        let data = Bytes::copy_from_slice(data);
         self.run_request(|mount| async move {
             let result = async {
                 let file = mount.get_handle(handle)?;
-                mount.check_write(handle, thread_id).await?;
                 file.write_at(offset, data).await?;
                 if is_synchronous {
                     file.sync().await?;
@@ -354,21 +352,9 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn fsync(
-        &self,
-        request: &Request,
-        _: INodeNo,
-        handle: FileHandle,
-        is_data_only: bool,
-        reply: ReplyEmpty,
-    ) {
-        let thread_id = request.pid();
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         self.run_request(|mount| async move {
-            let result = async {
-                mount.check_sync(handle, is_data_only, thread_id).await?;
-                mount.get_handle(handle)?.sync().await
-            };
-            send_reply!(reply, result.await, () => reply.ok());
+            send_reply!(reply, async { mount.get_handle(handle)?.sync().await }.await, () => reply.ok());
         });
     }
 

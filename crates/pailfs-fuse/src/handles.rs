@@ -11,7 +11,7 @@ use pailfs_vfs::{FileRecord, SnapshotDirectory, WritableFile};
 
 use crate::error::FuseResult;
 use crate::inodes::{ControlFile, Node};
-use crate::wal_replay::Opener;
+use crate::wal_recovery::OpenRequest;
 use crate::{Mount, Role};
 
 #[derive(Clone)]
@@ -27,10 +27,8 @@ pub(crate) enum Handle {
 }
 
 impl Handle {
-    fn get_open_flags(&self, is_replay: bool) -> FopenFlags {
+    fn get_open_flags(&self) -> FopenFlags {
         match self {
-            // A replay reads 4 KiB at a time, so it uses the page cache, which each open empties.
-            Self::Writable(_) if is_replay => FopenFlags::empty(),
             // DuckDB reads a WAL twice, 4 KiB at a time. All of it is needed, so read-ahead helps.
             Self::Snapshot(file, directory) if directory.is_wal(file) => {
                 FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH
@@ -59,20 +57,23 @@ impl Mount {
         access_mode: OpenAccMode,
         thread_id: u32,
     ) -> FuseResult<(FileHandle, FopenFlags)> {
-        let opener = Opener { thread_id, is_writing: access_mode != OpenAccMode::O_RDONLY };
-        let handle = self.open_file(inode, opener.is_writing).await?;
-        let (number, mut is_replay) = (self.insert_handle(handle.clone())?, false);
-        if let (Role::Writer(directory), Handle::Writable(file)) = (self.get_role(), &handle)
-            && let record = file.get_record()
-            && let Some(file_name) = directory.find_name(record.id)
+        let is_writing = access_mode != OpenAccMode::O_RDONLY;
+        let node = self.inodes.lock().get_node(inode)?;
+        let (mut _guard, mut is_unrecovered) = (None, false);
+        if let (Role::Writer(directory), Node::WriterFile(file_id)) = (self.get_role(), node)
+            && let Some(file_name) = directory.find_name(file_id)
         {
-            is_replay = self.replays.record_open(number, file_name, record, opener);
-            if access_mode == OpenAccMode::O_RDWR {
-                self.read_write_handles.record_open(number, record.id, thread_id);
-            }
+            let request = OpenRequest { directory, inode, file_name, access_mode, thread_id };
+            let (guard, has_wal) = self.prepare_open(&request).await?;
+            (_guard, is_unrecovered) = (Some(guard), has_wal);
         }
-        let mut flags = handle.get_open_flags(is_replay);
-        if !opener.is_writing && matches!(handle, Handle::Writable(_)) {
+        let handle = self.open_file(inode, is_writing).await?;
+        let number = self.insert_handle(handle.clone())?;
+        if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
+            self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
+        }
+        let mut flags = handle.get_open_flags();
+        if !is_writing && matches!(handle, Handle::Writable(_)) {
             // A reader's close must not publish the first part of a copy that is still running.
             flags |= FopenFlags::FOPEN_NOFLUSH;
         }
@@ -84,7 +85,6 @@ impl Mount {
     }
 
     pub(crate) fn release_handle(&self, number: FileHandle) {
-        self.replays.record_release(number);
         self.read_write_handles.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));

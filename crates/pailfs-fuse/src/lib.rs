@@ -9,8 +9,6 @@
 
 mod adapter;
 mod busy_poll;
-mod checkpoint_guard;
-mod duckdb_release;
 mod error;
 mod handles;
 mod inodes;
@@ -22,7 +20,7 @@ mod names;
 mod open_databases;
 mod session;
 mod spill;
-mod wal_replay;
+mod wal_recovery;
 
 pub use error::MountError;
 pub use inodes::{SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
@@ -30,3 +28,4 @@ pub use mount::Mount;
 pub use mountpoint::{MountpointState, detach_mount, inspect_mountpoint};
 use pailfs_vfs::Role;
 pub use session::{Attachment, MountConfig, PendingMount};
+pub use wal_recovery::{RECOVERY_TASK_NAME, RecoverDatabase, RecoveryRequest};

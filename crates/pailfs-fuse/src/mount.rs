@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use fuser::Notifier;
 use pailfs_engine::Volume;
 use pailfs_vfs::Role;
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
 use crate::spill::SpillTree;
-use crate::wal_replay::ReplayTracker;
+use crate::wal_recovery::RecoveryLocks;
 
 /// A running mount.
 pub struct Mount {
@@ -25,7 +26,8 @@ pub struct Mount {
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) handles: Mutex<HashMap<u64, Handle>>,
     pub(crate) next_handle: AtomicU64,
-    pub(crate) replays: ReplayTracker,
+    pub(crate) recovery_locks: RecoveryLocks,
+    pub(crate) notifier: Notifier,
     pub(crate) read_write_handles: ReadWriteHandles,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
@@ -34,14 +36,15 @@ pub struct Mount {
 }
 
 impl Mount {
-    pub(crate) fn new(config: MountConfig) -> Self {
+    pub(crate) fn new(config: MountConfig, notifier: Notifier) -> Self {
         Self {
             id: config.volume.get_store().get_platform().generate_random(),
             config,
             inodes: Mutex::default(),
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
-            replays: ReplayTracker::default(),
+            recovery_locks: RecoveryLocks::default(),
+            notifier,
             read_write_handles: ReadWriteHandles::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),

@@ -44,6 +44,8 @@ struct ReadWriteHandle {
     file_id: FileId,
     process_id: Option<u32>,
     has_written_header: bool,
+    /// Whether the database had a WAL at the open.
+    is_unrecovered: bool,
 }
 
 /// The handles that are open for both reading and writing, which is how DuckDB opens a database.
@@ -51,9 +53,16 @@ struct ReadWriteHandle {
 pub(crate) struct ReadWriteHandles(Mutex<HashMap<FileHandle, ReadWriteHandle>>);
 
 impl ReadWriteHandles {
-    pub fn record_open(&self, handle_id: FileHandle, file_id: FileId, thread_id: u32) {
+    pub fn record_open(
+        &self,
+        handle_id: FileHandle,
+        file_id: FileId,
+        thread_id: u32,
+        is_unrecovered: bool,
+    ) {
         let process_id = find_process_id(thread_id);
-        let handle = ReadWriteHandle { file_id, process_id, has_written_header: false };
+        let handle =
+            ReadWriteHandle { file_id, process_id, has_written_header: false, is_unrecovered };
         self.0.lock().insert(handle_id, handle);
     }
 
@@ -65,6 +74,16 @@ impl ReadWriteHandles {
 
     pub fn record_release(&self, handle_id: FileHandle) {
         self.0.lock().remove(&handle_id);
+    }
+
+    /// Whether the process of `thread_id` has handles of `file_id`, and a WAL preceded them all.
+    pub fn is_unrecovered(&self, file_id: FileId, thread_id: u32) -> bool {
+        let (process_id, handles) = (find_process_id(thread_id), self.0.lock());
+        let is_own = |handle: &&ReadWriteHandle| {
+            handle.file_id == file_id && handle.process_id == process_id
+        };
+        let mut own_handles = handles.values().filter(is_own).peekable();
+        own_handles.peek().is_some() && own_handles.all(|handle| handle.is_unrecovered)
     }
 
     /// Whether a handle of `file_id` forbids `change` of that file.
@@ -94,10 +113,12 @@ pub(crate) enum Change {
     Truncation(Option<FileHandle>),
 }
 
-async fn is_database(directory: &Arc<WritableDirectory>, file_id: FileId) -> FuseResult<bool> {
+pub(crate) async fn read_header(
+    directory: &Arc<WritableDirectory>,
+    file_id: FileId,
+) -> FuseResult<Vec<u8>> {
     let file = directory.open_file(file_id)?;
-    let header = file.read_at(0, Grid::default().header_bytes as usize).await?;
-    Ok(is_database_header(&header.concat()))
+    Ok(file.read_at(0, Grid::default().header_bytes as usize).await?.concat())
 }
 
 impl Mount {
@@ -112,6 +133,7 @@ impl Mount {
         let (Node::Directory(_), Role::Writer(directory)) = (parent, self.get_role()) else {
             return Ok(());
         };
+        drop(self.recovery_locks.lock_database(name).await);
         let (handles, process_id) = (&self.read_write_handles, find_process_id(thread_id));
         for (database, record) in directory.list_files() {
             let is_forbidden = || match database == name {
@@ -121,7 +143,7 @@ impl Mount {
                 }
             };
             if is_forbidden()
-                && is_database(directory, record.id).await?
+                && is_database_header(&read_header(directory, record.id).await?)
                 && !self.wait_for_release(|_| !is_forbidden()).await
             {
                 tracing::warn!(

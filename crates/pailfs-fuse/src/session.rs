@@ -16,7 +16,9 @@ use tokio::sync::oneshot;
 use crate::adapter::Adapter;
 use crate::busy_poll::BusyPoller;
 use crate::mountpoint::find_mounted_device;
-use crate::{Mount, MountError, MountpointState, Role, detach_mount, inspect_mountpoint};
+use crate::{
+    Mount, MountError, MountpointState, RecoverDatabase, Role, detach_mount, inspect_mountpoint,
+};
 
 /// These threads copy cached data to the kernel. Requests that wait do not occupy them.
 const MAX_THREAD_COUNT: usize = 16;
@@ -31,8 +33,8 @@ pub struct MountConfig {
     pub role: Role,
     /// A local directory for the content of spill files.
     pub spill_directory: PathBuf,
-    /// Whether a DuckDB 2.0 client whose release is unknown may recover a database with indexes.
-    pub allow_unidentified_duckdb: bool,
+    /// Runs before a client opens a database that has a WAL.
+    pub recover_database: RecoverDatabase,
     /// Returns the content of `status.json`.
     pub render_status: RenderStatus,
     /// The timestamp of the directories.
@@ -125,7 +127,10 @@ impl PendingMount {
         self,
         config: MountConfig,
     ) -> (Arc<Mount>, Attachment, oneshot::Receiver<io::Result<()>>) {
-        let mount = self.mount.get_or_init(|| Arc::new(Mount::new(config))).clone();
+        let mount = self
+            .mount
+            .get_or_init(|| Arc::new(Mount::new(config, self.session.notifier())))
+            .clone();
         let (sender, receiver) = oneshot::channel();
         std::thread::spawn(move || sender.send(self.session.run()));
         (mount, self.attachment, receiver)

@@ -45,6 +45,8 @@ pub struct ServerConfig {
     pub role: Option<Role>,
     /// Fences older writers. `None` for a reader's daemon.
     pub open_writer: Option<OpenWriter>,
+    /// Whether the writer belongs to a mount, and so stays open when its client ends.
+    pub is_writer_borrowed: bool,
     /// Returns the status as JSON, given the role and the number of open handles.
     pub render_status: RenderStatus,
 }
@@ -193,7 +195,9 @@ impl Server {
     /// Releases the lease. Publishes nothing: a client that was killed can be inside a commit.
     pub async fn close_role(&self) {
         let _guard = self.role_change.lock().await;
-        if let Some(role) = self.role.send_replace(None) {
+        if let Some(role) = self.role.send_replace(None)
+            && !(self.config.is_writer_borrowed && matches!(role, Role::Writer(_)))
+        {
             role.close().await;
         }
     }

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -66,7 +67,8 @@ class Mount:
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
                 command,
-                env={**os.environ, **(environment or {})},
+                # The binary of a checkout has no interpreter beside it.
+                env={"PAILFS_PYTHON": sys.executable, **os.environ, **(environment or {})},
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -55,10 +55,9 @@ pub struct DaemonArguments {
     /// Give all users of this machine full access to the mount
     #[arg(long)]
     pub allow_other: bool,
-    /// Let a DuckDB client that /proc does not show recover a database with indexes; it must be
-    /// 2.0.1 or later
-    #[arg(long, overrides_with = "allow_unidentified_duckdb")]
-    pub allow_unidentified_duckdb: bool,
+    /// Has no effect; accepted so that existing service files keep working
+    #[arg(long = "allow-unidentified-duckdb", hide = true, action = clap::ArgAction::Count)]
+    _allow_unidentified_duckdb: u8,
     /// Exit once MOUNTPOINT/keepalive has been opened and is closed again
     #[arg(long)]
     pub exit_when_unused: bool,

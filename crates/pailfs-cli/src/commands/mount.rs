@@ -11,6 +11,7 @@ use super::daemon_arguments::DaemonArguments;
 use crate::connection::parse_url;
 use crate::local_path::create_path_parser;
 use crate::output::format_json;
+use crate::recovery::Recovery;
 use crate::startup::{Startup, open_role};
 use crate::status::MountStatus;
 use crate::{daemon, metrics};
@@ -47,11 +48,12 @@ pub async fn run_mount(Arguments { url, mountpoint, daemon: arguments }: Argumen
         )
     };
     let collect_metrics = collect_status.clone();
+    let recovery = Recovery::new(volume.clone(), url.to_string(), startup.cache_directory.clone());
     let (mount, attachment, session_end) = pending_mount.serve(MountConfig {
         volume,
         role,
         spill_directory: startup.cache_directory.clone(),
-        allow_unidentified_duckdb: arguments.allow_unidentified_duckdb,
+        recover_database: recovery.into_callback(),
         render_status: Box::new(move |mount| format_json(&collect_status(mount)).into()),
         started_at: SystemTime::now(),
     });

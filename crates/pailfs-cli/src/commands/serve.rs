@@ -53,6 +53,7 @@ pub async fn run_serve(Arguments { url, socket, daemon: arguments }: Arguments) 
         token,
         role,
         open_writer: arguments.writer.then(|| defer_writer(&volume, &arguments, url.to_string())),
+        is_writer_borrowed: false,
         render_status: Box::new(move |role, count| format_json(&collect_status(role, count))),
     });
     if let Some(listener) = startup.metrics_listener.take() {

@@ -85,8 +85,8 @@ impl BucketStatus {
 #[serde(rename_all = "lowercase")]
 pub enum MountState {
     Ok,
-    /// The mount needs an operator: its maintenance or its lease renewal keeps failing, or a client
-    /// is about to lose its snapshot.
+    /// The mount needs an operator: its maintenance or its lease renewal keeps failing, a WAL cannot
+    /// be recovered, or a client is about to lose its snapshot.
     Degraded,
     /// A reader that has not confirmed its snapshot within the freshness bound.
     Stale,
@@ -159,6 +159,11 @@ fn describe_imminent_release(snapshot: OpenSnapshot, lease_duration: Duration) -
     })
 }
 
+fn find_recovery_failure(volume: &Volume) -> Option<String> {
+    let error = volume.get_task_errors().remove(pailfs_fuse::RECOVERY_TASK_NAME)?;
+    (!error.recovered).then_some(error.message)
+}
+
 impl MountStatus {
     pub fn collect(volume: &Volume, role: &Role, open_files: usize, url: &str) -> Self {
         let (role_name, snapshot, error, snapshots) = match role {
@@ -179,6 +184,7 @@ impl MountStatus {
         let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader()?.get_lease_error());
         let lease_duration = volume.get_options().lease_duration;
         let degradation = (lease_error.as_ref().map(ToString::to_string))
+            .or_else(|| find_recovery_failure(volume))
             .or_else(|| volume.find_maintenance_failure())
             .or_else(|| describe_imminent_release(oldest_open?, lease_duration));
         let outage = store.find_outage(MAX_OUTAGE_DURATION).filter(|_| snapshots.is_none());

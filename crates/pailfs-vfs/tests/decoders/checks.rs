@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use pailfs_duckdb::database_file::{BlockLists, has_secondary_index, read_block_lists};
+use pailfs_duckdb::database_file::{BlockLists, read_block_lists};
 use pailfs_engine::format::{
     ChunkRef, ContentHash, Envelope, FORMAT_VERSION, Index, Key, LeaseRecord, LogIndex,
     MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord,
@@ -167,26 +167,22 @@ fn poll_once<T>(future: impl Future<Output = T>) -> T {
     value
 }
 
-/// The payload is one pointer for both the catalog and the free list, followed by the blocks.
-pub fn parse_duckdb_metadata(payload: &[u8]) -> (Option<BlockLists>, Option<bool>) {
-    let Some((pointer, blocks)) = payload.split_first_chunk::<8>() else { return (None, None) };
+/// The payload is the pointer to the free list, followed by the blocks.
+pub fn parse_duckdb_metadata(payload: &[u8]) -> Option<BlockLists> {
+    let (pointer, blocks) = payload.split_first_chunk::<8>()?;
     let mut header = vec![0; 12_288];
     header[8..12].copy_from_slice(b"DUCK");
     let fields = [1_u64.to_le_bytes(), *pointer, *pointer, [0; 8], BLOCK_BYTES.to_le_bytes()];
     header[4_104..4_144].copy_from_slice(fields.as_flattened());
     let blocks: Vec<_> = blocks.chunks(BLOCK_BYTES as usize).map(Bytes::copy_from_slice).collect();
     let read_block = |block: u64| ready(blocks.get(block as usize).cloned());
-    (
-        poll_once(read_block_lists(&header, BLOCK_BYTES, read_block)),
-        poll_once(has_secondary_index(&header, BLOCK_BYTES, read_block)),
-    )
+    poll_once(read_block_lists(&header, BLOCK_BYTES, read_block))
 }
 
 pub fn check_duckdb_metadata(payload: &[u8]) -> bool {
     // The input as a whole header exercises the bounds of its fields.
     poll_once(read_block_lists(payload, BLOCK_BYTES, |_| ready(None)));
-    let (Some(lists), has_index) = parse_duckdb_metadata(payload) else { return false };
-    assert!(has_index.is_some(), "one chain was both accepted and rejected");
+    let Some(lists) = parse_duckdb_metadata(payload) else { return false };
     assert!((lists.free.len() + lists.metadata.len()) * 8 <= payload.len());
     true
 }

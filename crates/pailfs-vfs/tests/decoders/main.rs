@@ -36,7 +36,7 @@ fn any_byte_can_be_replaced_by_a_boundary_value() {
 #[test]
 fn cyclic_metadata_chain_is_rejected() {
     // Every pointer is zero, so slot 0 refers to itself.
-    assert!(matches!(checks::parse_duckdb_metadata(&[0; 100]), (None, None)));
+    assert!(checks::parse_duckdb_metadata(&[0; 100]).is_none());
 }
 
 fn shuffle_slots() -> impl Strategy<Value = Vec<u64>> {
@@ -51,18 +51,8 @@ proptest! {
         slots in shuffle_slots(),
     ) {
         let content = encode_block_lists(&Vec::from_iter(free.clone()), &Vec::from_iter(metadata.clone()));
-        let lists = checks::parse_duckdb_metadata(&encode_chain(&content, &slots)).0;
+        let lists = checks::parse_duckdb_metadata(&encode_chain(&content, &slots));
         prop_assert_eq!(lists.map(|lists| (lists.free, lists.metadata)), Some((free, metadata)));
-    }
-
-    #[test]
-    fn index_entry_is_found_at_any_offset(offset in 0..500_usize, slots in shuffle_slots()) {
-        // The start of a catalog entry in a file that DuckDB wrote. A table has type 1.
-        for (entry_type, expected) in [(4, true), (1, false)] {
-            let entry = [0x63, 0, entry_type, 0x64, 0, 1, 0x64, 0, entry_type];
-            let payload = encode_chain(&[&vec![0; offset][..], &entry].concat(), &slots);
-            prop_assert_eq!(checks::parse_duckdb_metadata(&payload).1, Some(expected));
-        }
     }
 
     #[test]

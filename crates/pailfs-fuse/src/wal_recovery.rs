@@ -1,0 +1,221 @@
+//! Keeps a stock DuckDB that writes from replaying a WAL, since its checkpoint would make a replay
+//! fault permanent. See journal/mount-recovery.md.
+//!
+//! Invariants:
+//!
+//! - The first open of a database that has a WAL waits for a recovery, which checkpoints that WAL.
+//!   A read-only open does too: DuckDB 2.0 reads the header through one, and then reuses it.
+//! - No recovery runs while the database or a WAL is open. The kernel keeps the file locks, so any
+//!   handle can belong to a live client.
+//! - A process that has opened the database for writing without a recovery cannot open its WAL.
+//! - A thread that may have read the header before a recovery cannot open the database after it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, INodeNo, OpenAccMode};
+use futures::future::BoxFuture;
+use pailfs_duckdb::database_file::{is_database_header, is_encrypted};
+use pailfs_duckdb::file_names::{WAL_SUFFIX, is_wal_of, strip_wal_suffix};
+use pailfs_vfs::WritableDirectory;
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::Mount;
+use crate::error::FuseResult;
+use crate::handles::Handle;
+use crate::open_databases::read_header;
+
+/// The key of a recovery's error among the task errors of the status.
+pub const RECOVERY_TASK_NAME: &str = "recovery";
+/// A thread's read-only open is taken to reuse the header of its previous one for this long. Later
+/// it starts a new attempt, which may recover the WAL. An open for writing never starts one.
+const HEADER_REUSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The mount does not learn of a thread's exit, so it forgets a header read after this long.
+const HEADER_READ_RETENTION: Duration = Duration::from_secs(3600);
+
+/// A database that has a WAL, and that no client has open.
+pub struct RecoveryRequest {
+    /// The files.
+    pub directory: Arc<WritableDirectory>,
+    /// The file name of the database.
+    pub database: String,
+    /// Whether DuckDB needs a key to open it.
+    pub is_encrypted: bool,
+}
+
+/// Replays a WAL safely, and checkpoints it. The error is a message for the user.
+pub type RecoverDatabase =
+    Box<dyn Fn(RecoveryRequest) -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+
+/// A read-only open that has left a WAL in place.
+struct HeaderRead {
+    opened_at: Duration,
+    is_outdated: bool,
+}
+
+/// The last [`HeaderRead`] of each thread id.
+#[derive(Default)]
+pub(crate) struct DatabaseState(HashMap<u32, HeaderRead>);
+
+pub(crate) type DatabaseGuard = OwnedMutexGuard<DatabaseState>;
+
+/// A lock for each database name, which a recovery holds.
+#[derive(Default)]
+pub(crate) struct RecoveryLocks(Mutex<HashMap<String, Arc<tokio::sync::Mutex<DatabaseState>>>>);
+
+impl RecoveryLocks {
+    /// Waits for any recovery of the database `file_name`, or of the one whose WAL it is.
+    pub async fn lock_database(&self, file_name: &str) -> DatabaseGuard {
+        let database = strip_wal_suffix(file_name).unwrap_or(file_name);
+        let lock = {
+            let mut locks = self.0.lock();
+            locks.retain(|_, lock| {
+                Arc::strong_count(lock) > 1
+                    || lock.try_lock().is_ok_and(|state| !state.0.is_empty())
+            });
+            locks.entry(database.to_owned()).or_default().clone()
+        };
+        lock.lock_owned().await
+    }
+}
+
+/// DuckDB reads its other WAL files only if this one refers to them.
+fn has_wal(directory: &WritableDirectory, database: &str) -> bool {
+    directory.find_file(&format!("{database}{WAL_SUFFIX}")).is_ok_and(|file| file.size > 0)
+}
+
+/// Who opens which file, and how.
+pub(crate) struct OpenRequest<'a> {
+    pub directory: &'a Arc<WritableDirectory>,
+    pub inode: INodeNo,
+    pub file_name: String,
+    pub access_mode: OpenAccMode,
+    pub thread_id: u32,
+}
+
+impl Mount {
+    /// Recovers the file of `request`, if it is a database with a WAL. The caller must register its
+    /// handle before it drops the guard. Also returns whether a WAL remains.
+    pub(crate) async fn prepare_open(
+        &self,
+        request: &OpenRequest<'_>,
+    ) -> FuseResult<(DatabaseGuard, bool)> {
+        let OpenRequest { directory, file_name, access_mode, thread_id, .. } = request;
+        let arrived_at = self.get_volume().get_time();
+        let mut state = self.recovery_locks.lock_database(file_name).await;
+        if let Some(database) = strip_wal_suffix(file_name) {
+            self.check_wal_open(request, database)?;
+            return Ok((state, false));
+        }
+        if *access_mode == OpenAccMode::O_WRONLY {
+            return Ok((state, false));
+        }
+        let is_reused = |read: &HeaderRead| {
+            *access_mode == OpenAccMode::O_RDWR
+                || arrived_at < read.opened_at + HEADER_REUSE_TIMEOUT
+        };
+        match state.0.remove(thread_id).filter(is_reused) {
+            Some(HeaderRead { is_outdated: true, .. }) => {
+                tracing::warn!(file_name, "refused an open that has overlapped a recovery");
+                return Err(Errno::EBUSY.into());
+            }
+            Some(_) => {}
+            None if has_wal(directory, file_name) => {
+                // The lock would delay a live client, which creates and unlinks its WAL.
+                drop(state);
+                let is_busy = || has_wal(directory, file_name) && self.is_database_open(request);
+                self.wait_for_release(|_| !is_busy()).await;
+                state = self.recovery_locks.lock_database(file_name).await;
+                if has_wal(directory, file_name) && !self.is_database_open(request) {
+                    self.recover_database(request, &mut state).await?;
+                }
+            }
+            None => {}
+        }
+        let is_unrecovered = has_wal(directory, file_name)
+            && is_database_header(
+                &read_header(directory, directory.find_file(file_name)?.id).await?,
+            );
+        if is_unrecovered && *access_mode == OpenAccMode::O_RDONLY {
+            let now = self.get_volume().get_time();
+            state.0.retain(|_, read| now < read.opened_at + HEADER_READ_RETENTION);
+            state.0.insert(*thread_id, HeaderRead { opened_at: now, is_outdated: false });
+        }
+        Ok((state, is_unrecovered))
+    }
+
+    /// Whether the database of `request`, or one of its WALs, has a handle.
+    fn is_database_open(&self, OpenRequest { directory, file_name, .. }: &OpenRequest) -> bool {
+        let mut files = directory.list_files();
+        files.retain(|(name, _)| name == file_name || is_wal_of(name, file_name));
+        self.handles.lock().values().any(|handle| {
+            matches!(handle, Handle::Writable(file)
+                if files.iter().any(|(_, record)| record.id == file.get_record().id))
+        })
+    }
+
+    /// A failed recovery does not fail the open, so that the files can still be read and copied.
+    async fn recover_database(
+        &self,
+        OpenRequest { directory, inode, file_name, .. }: &OpenRequest<'_>,
+        state: &mut DatabaseState,
+    ) -> FuseResult<()> {
+        let file_id = directory.find_file(file_name)?.id;
+        let header = read_header(directory, file_id).await?;
+        if !is_database_header(&header) || directory.get_writer().check_failure().is_err() {
+            return Ok(());
+        }
+        // An unmount must not publish the middle of a checkpoint.
+        let handle = self.insert_handle(Handle::Writable(directory.open_file(file_id)?))?;
+        let started_at = self.get_volume().get_time();
+        state.0.values_mut().for_each(|read| read.is_outdated = true);
+        let request = RecoveryRequest {
+            directory: Arc::clone(directory),
+            database: file_name.clone(),
+            is_encrypted: is_encrypted(&header),
+        };
+        let mut result = (self.config.recover_database)(request).await;
+        self.release_handle(handle);
+        if result.is_ok() && has_wal(directory, file_name) {
+            result =
+                Err("DuckDB skipped the checkpoint, as it does if an index needs an extension \
+                          that is not loaded; mount again with a LOAD in PAILFS_RECOVERY_SQL"
+                    .to_owned());
+        }
+        if result.is_ok() {
+            let duration = self.get_volume().get_time() - started_at;
+            tracing::info!(file_name, ?duration, "recovered a WAL");
+        }
+        self.record_recovery(file_name, result);
+        // The kernel has cached the size. A negative offset invalidates only the attributes.
+        Ok(self.notifier.inval_inode(*inode, -1, 0)?)
+    }
+
+    fn record_recovery(&self, database: &str, result: Result<(), String>) {
+        let result = result.map_err(|cause| {
+            format!("{database:?} cannot be opened for writing until its WAL is recovered: {cause}")
+        });
+        self.get_volume().record_outcome(RECOVERY_TASK_NAME, &result);
+    }
+
+    /// Refuses the open with which DuckDB would start to replay a WAL of `database`.
+    fn check_wal_open(&self, request: &OpenRequest, database: &str) -> FuseResult<()> {
+        let Ok(record) = request.directory.find_file(database) else { return Ok(()) };
+        if !has_wal(request.directory, database)
+            || !self.read_write_handles.is_unrecovered(record.id, request.thread_id)
+        {
+            return Ok(());
+        }
+        let errors = self.get_volume().get_task_errors();
+        // Otherwise the status has the cause already.
+        if errors.get(RECOVERY_TASK_NAME).is_none_or(|error| error.recovered)
+            && request.directory.get_writer().check_failure().is_ok()
+        {
+            let cause = "another descriptor had it or its WAL open; close that, and open it again";
+            self.record_recovery(database, Err(cause.to_owned()));
+        }
+        Err(Errno::EIO.into())
+    }
+}
