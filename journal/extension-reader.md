@@ -42,6 +42,9 @@ Python's `cursor()` promises one snapshot across statements, and programs keep c
 memory would grow with their number. A hold retains only the daemon's snapshot. From four replicas on, the least recently used
 held one is advanced for other use, and the hold's next transaction waits for an open. Only a running transaction pins a replica.
 
+A result after `fetchone()` is such a transaction. Four idle connections of a pool took all replicas of a large database, and
+every request failed. The background thread now unpins queries that have computed all of their rows, as the writer does.
+
 ## What the mount cannot promise
 
 A writer on a mount can leave an `ALTER TABLE` with a volatile expression in the WAL. No replay gives the writer's values, so a

@@ -27,7 +27,9 @@ gives each replay its own result.
 | **Commit without the WAL, then checkpoint, with other commits blocked** | Chosen. The header's sync is the commit point |
 
 The change is classified at commit, from the undo buffer, so prepared statements, transactions and every client's API are covered.
-Only constants, columns and casts without a time zone count as safe. A checkpoint needs the other transactions to end; after
+Only constants count as safe. The first rule also accepted casts without a time zone, and a review broke it three ways: a cast to an
+`ENUM` failed in every replay, which left a volume that no one could open; a `VARIANT` can hold a `TIMESTAMPTZ`; and any `ALTER` binds the
+table's `CHECK`s again. A checkpoint needs the other transactions to end; after
 10 s the change is rolled back with an error, since the WAL would be wrong.
 
 A large commit takes the same path if it can. Through the WAL it would be uploaded twice, and every reader would replay it.

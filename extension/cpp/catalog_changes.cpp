@@ -7,7 +7,6 @@
 #include "duckdb/common/serializer/binary_deserializer.hpp"
 #include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/common/type_visitor.hpp"
-#include "duckdb/parser/expression/cast_expression.hpp"
 #include "duckdb/parser/expression/columnref_expression.hpp"
 #include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
@@ -47,10 +46,11 @@ unique_ptr<ParseInfo> DeserializeAlterInfo(data_ptr_t extra_data) {
 	return deserializer.ReadProperty<unique_ptr<ParseInfo>>(101, "alter_info");
 }
 
+// A VARIANT can contain any type.
 bool HasTimeZone(const LogicalType &type) {
 	return TypeVisitor::Contains(type, [](const LogicalType &part) {
 		return part.id() == LogicalTypeId::TIMESTAMP_TZ || part.id() == LogicalTypeId::TIME_TZ ||
-		       part.id() == LogicalTypeId::TIMESTAMP_TZ_NS;
+		       part.id() == LogicalTypeId::TIMESTAMP_TZ_NS || part.id() == LogicalTypeId::VARIANT;
 	});
 }
 
@@ -70,31 +70,24 @@ ReplayRisk AssessFunction(DatabaseInstance &instance, const Identifier &name) {
 	return ReplayRisk::POSSIBLE;
 }
 
-// Only constants, columns and casts are known to be independent of the session.
+// Only a constant is known to be independent of the session: even the type of a cast depends on the search path.
 ReplayRisk AssessExpression(TableCatalogEntry &table, const ParsedExpression &expression) {
 	auto risk = ReplayRisk::POSSIBLE;
 	switch (expression.GetExpressionClass()) {
 	case ExpressionClass::CONSTANT:
-	case ExpressionClass::TYPE:
 		risk = ReplayRisk::NONE;
 		break;
-	case ExpressionClass::CAST: {
-		auto type_name = StringUtil::Upper(expression.Cast<CastExpression>().TargetType().ToString());
-		auto is_zoned = StringUtil::Contains(type_name, "TZ") || StringUtil::Contains(type_name, "WITH TIME ZONE");
-		risk = is_zoned ? ReplayRisk::POSSIBLE : ReplayRisk::NONE;
-		break;
-	}
-	case ExpressionClass::COLUMN_REF: {
-		// A name that is not a column is a function such as `current_timestamp`, or a lambda's parameter.
-		auto &name = expression.Cast<ColumnRefExpression>().ColumnNames().back();
-		if (table.ColumnExists(name)) {
-			risk = HasTimeZone(table.GetColumn(name).Type()) ? ReplayRisk::CERTAIN : ReplayRisk::NONE;
-		} else if (StringUtil::CIStartsWith(name.GetIdentifierName(), "current_") ||
-		           StringUtil::CIStartsWith(name.GetIdentifierName(), "localtime")) {
-			risk = ReplayRisk::CERTAIN;
+	case ExpressionClass::COLUMN_REF:
+		// A name can be a table, a column, a field, a lambda's parameter, or a function such as `current_timestamp`.
+		for (auto &name : expression.Cast<ColumnRefExpression>().ColumnNames()) {
+			auto &text = name.GetIdentifierName();
+			if (table.ColumnExists(name)
+			        ? HasTimeZone(table.GetColumn(name).Type())
+					: StringUtil::CIStartsWith(text, "current_") || StringUtil::CIStartsWith(text, "localtime")) {
+				risk = ReplayRisk::CERTAIN;
+			}
 		}
 		break;
-	}
 	case ExpressionClass::FUNCTION:
 		risk =
 		    AssessFunction(table.ParentCatalog().GetDatabase(), expression.Cast<FunctionExpression>().FunctionName());
@@ -114,6 +107,14 @@ ReplayRisk AssessDefault(TableCatalogEntry &table, const ColumnDefinition &colum
 	}
 	return std::max(AssessExpression(table, column.DefaultValue()),
 	                HasTimeZone(type) ? ReplayRisk::POSSIBLE : ReplayRisk::NONE);
+}
+
+// The replay of any ALTER binds these expressions again, without the writer's search path.
+bool HasBoundExpressions(TableCatalogEntry &table) {
+	auto &constraints = table.GetConstraints();
+	return table.HasGeneratedColumns() || std::any_of(constraints.begin(), constraints.end(), [](auto &constraint) {
+		       return constraint->type == ConstraintType::CHECK;
+	       });
 }
 
 ReplayRisk AssessAlter(TableCatalogEntry &old_table, TableCatalogEntry &new_table, AlterTableInfo &info) {
@@ -161,6 +162,10 @@ CatalogChanges InspectCatalogChanges(DuckTransaction &transaction) {
 			if (info->Cast<AlterInfo>().type == AlterType::ALTER_TABLE) {
 				auto risk = AssessAlter(old_entry.Cast<TableCatalogEntry>(), new_entry.Cast<TableCatalogEntry>(),
 				                        info->Cast<AlterTableInfo>());
+				if (HasBoundExpressions(old_entry.Cast<TableCatalogEntry>()) ||
+				    HasBoundExpressions(new_entry.Cast<TableCatalogEntry>())) {
+					risk = std::max(risk, ReplayRisk::POSSIBLE);
+				}
 				record_risk(risk, "the ALTER of table", old_entry);
 			}
 		}

@@ -9,10 +9,16 @@
 #include "replay_isolation.hpp"
 #include "replay_manager.hpp"
 
+#include <thread>
+
 namespace pailfs {
 namespace {
 
 thread_local weak_ptr<ClientContext> running_context;
+// The tasks that this thread is running, nested, and their number when it took `attach_token`.
+thread_local idx_t task_depth = 0;
+thread_local idx_t attach_depth = 0;
+thread_local std::shared_ptr<void> attach_token;
 
 void SetSearchPath(ClientContext &context, const Identifier &main_database) {
 	auto &manager = DatabaseManager::Get(context);
@@ -65,6 +71,32 @@ void ConnectionState::QueryEnd(ClientContext &context, optional_ptr<ErrorData> e
 
 void ConnectionState::OnTaskStart(ClientContext &context) {
 	running_context = context.shared_from_this();
+	task_depth++;
+}
+
+void ConnectionState::SerializeAttach(ClientContext &context) {
+	auto &state = InstanceState::Get(*context.db);
+	unique_lock<mutex> guard(state.lock);
+	// Outside a task, DuckDB attaches only the main database, before there is another connection.
+	if (task_depth == 0) {
+		return;
+	}
+	while (!state.attach_token.expired()) {
+		guard.unlock();
+		context.InterruptCheck();
+		std::this_thread::sleep_for(std::chrono::milliseconds(10));
+		guard.lock();
+	}
+	state.attach_token = attach_token = std::make_shared<bool>();
+	attach_depth = task_depth;
+}
+
+void ConnectionState::OnTaskStop(ClientContext &) {
+	if (task_depth == attach_depth) {
+		attach_token.reset();
+	}
+	// The task that loaded the extension had no start.
+	task_depth -= task_depth > 0;
 }
 
 bool IsQueryInterrupted() {

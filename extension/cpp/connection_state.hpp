@@ -17,6 +17,10 @@ public:
 	void QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) override;
 	void OnTaskStart(ClientContext &context) override;
 
+	// Waits until no other connection is attaching a writer, and excludes them until this thread's task ends.
+	static void SerializeAttach(ClientContext &context);
+	void OnTaskStop(ClientContext &context) override;
+
 	// The version that this connection keeps across transactions, by the oid of the attachment. Guarded by `lock`.
 	std::map<idx_t, std::shared_ptr<rust::Box<Hold>>> holds;
 	mutex lock;

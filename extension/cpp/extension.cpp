@@ -94,7 +94,12 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	}
 	// DuckDB validates its own options only after the writer has fenced.
 	auto validated_options = options.options;
-	StorageOptions().Initialize(validated_options);
+	StorageOptions storage_options;
+	storage_options.Initialize(validated_options);
+	if (storage_options.encryption) {
+		// Fails if the loaded cryptography can only read, which the trial open does not detect.
+		context.db->GetEncryptionUtil(false);
+	}
 	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
 	auto writer = CallRust([&] { return connect_writer(parsed, trial_pool); });
 	if (parsed.is_main_database()) {
@@ -119,6 +124,9 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	// Without an alias, DuckDB takes the name from the last slash, which can be in a query parameter.
 	if (database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, FileSystem::GetFileSystem(context))) {
 		NameDatabase(context, database, string(parsed->get_url()));
+	}
+	if (parsed->is_writer()) {
+		ConnectionState::SerializeAttach(context);
 	}
 	CheckNameIsFree(context, database.GetName(), info);
 	// The main database's default spill directory is its path with a suffix, which here is not a local path.

@@ -1,6 +1,7 @@
 #include "file_system.hpp"
 
 #include "duckdb/common/file_system.hpp"
+#include "duckdb/common/random_engine.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 
 #include <charconv>
@@ -142,7 +143,8 @@ private:
 DirectoryRegistration::DirectoryRegistration(DatabaseInstance &instance, rust::Box<Directory> directory)
     : registry(InstanceState::Get(instance).registry) {
 	lock_guard<mutex> guard(registry->lock);
-	id = ++registry->next_id;
+	// SQL can open any path with the prefix, so the id must not be predictable.
+	id = RandomEngine().NextRandomInteger64();
 	registry->directories[id] = std::make_shared<rust::Box<Directory>>(std::move(directory));
 }
 

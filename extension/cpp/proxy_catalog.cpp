@@ -5,6 +5,7 @@
 #include "duckdb/storage/database_size.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
+#include "finished_queries.hpp"
 #include "replay_manager.hpp"
 
 #include <unistd.h>
@@ -39,6 +40,7 @@ public:
 		if (replayed_database && replayed_database->GetName() == db.GetName()) {
 			replica = replayed_database->shared_from_this();
 		} else {
+			EnlargeStreamingBuffer(context);
 			transaction->pin = PinReplica(context);
 			replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);
 		}
@@ -110,6 +112,15 @@ unique_ptr<TransactionManager> ProxyCatalog::CreateTransactionManager() {
 void ProxyCatalog::Initialize(bool) {
 	StopReadersAtExit();
 	CallRust([&] { reader->start(pool); });
+}
+
+void ProxyCatalog::ReleasePin(ClientContext &context) {
+	auto &transaction = GetProxyTransaction(context, *this);
+	if (auto replica_transaction = transaction.pin ? Transaction::TryGet(context, *transaction.replica) : nullptr) {
+		static_cast<ReplayManager &>(transaction.replica->GetTransactionManager())
+		    .ReleaseSnapshot(*replica_transaction);
+	}
+	transaction.pin.reset();
 }
 
 uint64_t ProxyCatalog::GetVersion(ClientContext &context) {

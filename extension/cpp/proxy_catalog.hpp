@@ -20,6 +20,9 @@ public:
 	uint64_t GetVersion(ClientContext &context);
 
 	void Initialize(bool load_builtin) override;
+	// Unpins the replica of the transaction of `context`, which will read nothing more.
+	void ReleasePin(ClientContext &context);
+
 	string GetCatalogType() override;
 	string GetDBPath() override;
 	bool InMemory() override;

@@ -2,7 +2,9 @@
 
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/catalog/duck_catalog.hpp"
+#include "duckdb/main/client_data.hpp"
 #include "duckdb/main/connection.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
@@ -12,6 +14,7 @@
 namespace pailfs {
 
 PAILFS_EXPOSE_MEMBER(VacuumThreshold, AttachedDatabase, vacuum_rebuild_threshold, optional_idx)
+PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
 
 namespace {
 
@@ -87,7 +90,17 @@ void ReplayManager::BindIndexes() {
 	is_binding = false;
 }
 
+void ReplayManager::ReleaseSnapshot(Transaction &transaction) {
+	lock_guard<mutex> guard(GetTransactionLock(*this));
+	transaction.Cast<DuckTransaction>().view.visibility_bound = VisibilityBound::AllCommitted();
+}
+
 Transaction &ReplayManager::StartTransaction(ClientContext &context) {
+	if (IsReplaying()) {
+		// A replay binds the names of types and macros again, and would search only the host's default database.
+		CatalogSearchEntry entry(db.GetName(), Identifier(DEFAULT_SCHEMA));
+		ClientData::Get(context).catalog_search_path->Set({entry}, CatalogSetPathType::SET_DIRECTLY);
+	}
 	if (IsReplaying() && !is_binding) {
 		auto outer_context = std::exchange(replay_context, context.shared_from_this()).lock();
 		if (outer_context && outer_context.get() != &context && outer_context->transaction.HasActiveTransaction()) {

@@ -29,6 +29,9 @@ public:
 	// Ends the replay of this thread, however it went.
 	static void ClearReplay();
 
+	// Stops `transaction`, which will read nothing more, from holding back the cleanup of later commits.
+	void ReleaseSnapshot(Transaction &transaction);
+
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
 

@@ -8,6 +8,9 @@
 #include "duckdb/storage/metadata/metadata_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
+#include "finished_queries.hpp"
+#include "proxy_catalog.hpp"
 #include "replay_isolation.hpp"
 #include "replay_manager.hpp"
 #include "row_group_loading.hpp"
@@ -54,6 +57,20 @@ bool ReplicaPool::RetainInstance() const {
 
 void ReplicaPool::ReleaseInstance() const {
 	auto last_reference = std::move(retained_instance);
+	if (is_close_deferred) {
+		CloseAllReplicas();
+	}
+}
+
+void ReplicaPool::ReleaseFinishedQueries() const {
+	ScanFinishedQueries(instance, nullptr, [&](ClientContext &context) {
+		for (auto &database : MetaTransaction::Get(context).OpenedTransactions()) {
+			auto proxy = dynamic_cast<ProxyCatalog *>(&database.get().GetCatalog());
+			if (proxy && proxy->pool.get() == this) {
+				proxy->ReleasePin(context);
+			}
+		}
+	});
 }
 
 ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {
@@ -160,6 +177,11 @@ void ReplicaPool::CloseReplica(uint64_t id) const {
 }
 
 void ReplicaPool::CloseAllReplicas() const {
+	// The background thread itself has dropped the last reference to a detached database, perhaps within a replay.
+	is_close_deferred = retained_instance != nullptr;
+	if (is_close_deferred) {
+		return;
+	}
 	unique_lock<mutex> guard(lock);
 	auto closed_replicas = std::exchange(replicas, {});
 	guard.unlock();

@@ -29,6 +29,7 @@ public:
 
 	bool RetainInstance() const override;
 	void ReleaseInstance() const override;
+	void ReleaseFinishedQueries() const override;
 	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
 	uint64_t ReplayWal(uint64_t id) const override;
 	void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const override;
@@ -60,6 +61,7 @@ private:
 	DatabaseInstance &instance;
 	weak_ptr<DatabaseInstance> weak_instance;
 	mutable shared_ptr<DatabaseInstance> retained_instance;
+	mutable bool is_close_deferred = false;
 	unordered_map<string, Value> options;
 	bool is_trial;
 	std::shared_ptr<ColumnUsage> usage = std::make_shared<ColumnUsage>();

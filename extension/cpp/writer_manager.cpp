@@ -1,27 +1,16 @@
 #include "writer_manager.hpp"
 
-#include "duckdb/execution/executor.hpp"
-#include "duckdb/main/active_query_context.hpp"
-#include "duckdb/main/client_config.hpp"
 #include "duckdb/main/connection.hpp"
-#include "duckdb/main/query_profiler.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-
-#include <optional>
+#include "finished_queries.hpp"
 
 namespace pailfs {
 
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
-PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
-PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
-PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
 
 namespace {
-
-// An unfetched result of up to this size is computed completely, so that it prevents no checkpoint.
-constexpr idx_t STREAMING_BUFFER_BYTES = idx_t(64) << 20;
 
 thread_local bool is_checkpointing = false;
 
@@ -44,15 +33,6 @@ struct TicketGuard {
 	const Writer &writer;
 	uint64_t ticket;
 };
-
-// Whether `context` is idle in an autocommit query that has computed all of its rows.
-bool HasFinishedQuery(ClientContext &context) {
-	auto &query = GetActiveQuery(context);
-	// A profile is rendered at the end of the query, from catalog entries that can be freed meanwhile.
-	return context.transaction.IsAutoCommit() && query && query->executor && !query->HasNextStatement() &&
-	       query->executor->ExecutionIsFinished() && !query->executor->HasError() &&
-	       !QueryProfiler::Get(context).IsEnabled();
-}
 
 } // namespace
 
@@ -84,11 +64,7 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	if (IsInternal()) {
 		return ReplayManager::StartTransaction(context);
 	}
-	auto &buffer_bytes = ClientConfig::GetConfig(context).max_streaming_buffer_size;
-	static const auto DEFAULT_BUFFER_BYTES = ClientConfig().max_streaming_buffer_size;
-	if (buffer_bytes == DEFAULT_BUFFER_BYTES) {
-		buffer_bytes = STREAMING_BUFFER_BYTES;
-	}
+	EnlargeStreamingBuffer(context);
 	TicketGuard ticket {writer, CallRust([&] { return writer.enter_transaction(); })};
 	auto &transaction = ReplayManager::StartTransaction(context).Cast<DuckTransaction>();
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
@@ -141,10 +117,11 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 	auto is_required = changes.risk != ReplayRisk::NONE;
 	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
 	if (is_required || properties.estimated_size > DBConfig::Get(db).options.checkpoint_wal_size) {
-		std::optional<rust::Box<Pause>> pause = writer.start_pause(is_required);
-		auto lock = WaitForCheckpointLock(context, **pause, transaction, properties.has_updates || changes.has_drops);
+		auto pause = writer.start_pause(is_required);
+		auto lock = WaitForCheckpointLock(context, *pause, transaction, properties.has_updates || changes.has_drops);
 		if (lock) {
-			return CommitByCheckpoint(context, transaction, [&] { pause.reset(); });
+			// The pause lasts until the commit is saved, so that no transaction reads it earlier.
+			return CommitByCheckpoint(context, transaction);
 		}
 	}
 	if (is_required) {
@@ -158,10 +135,10 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 	return ReplayManager::CommitTransaction(context, transaction);
 }
 
-ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
-                                            const std::function<void()> &end_pause) {
+ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction) {
 	// Every other commit waits until this one is saved, so none can see the changed mode or build on this commit.
 	unique_lock<std::shared_mutex> commit_guard(commit_lock);
+	auto wal_bytes = db.GetStorageManager().GetWALSize();
 	GetRecoveryMode(db) = RecoveryMode::NO_WAL_WRITES;
 	ErrorData error;
 	try {
@@ -171,7 +148,8 @@ ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransact
 		writer.fail(error.RawMessage());
 	}
 	GetRecoveryMode(db) = RecoveryMode::DEFAULT;
-	end_pause();
+	// DuckDB has added the commit's estimated size, even if it failed, and would later truncate the WAL to the sum.
+	db.GetStorageManager().SetWALSize(wal_bytes);
 	return error.HasError() ? error : RunCheckpoint(context, true);
 }
 
@@ -243,30 +221,16 @@ unique_ptr<StorageLockKey> WriterManager::WaitForCheckpointLock(ClientContext &c
 	return nullptr;
 }
 
-// A result that is not fetched to its end keeps its transaction open, and with it every later UPDATE's checkpoint
-// lock. Once the query has computed all rows, it reads nothing more, so its snapshot can be given up.
 void WriterManager::ReleaseFinishedQueries(ClientContext &own_context) {
-	vector<shared_ptr<ClientContext>> contexts;
-	{
-		lock_guard<mutex> guard(tickets_lock);
-		for (auto &entry : tickets) {
-			contexts.push_back(entry.first->context.lock());
-		}
-	}
 	bool has_released = false;
-	for (auto &context : contexts) {
-		if (!context || context.get() == &own_context) {
-			continue;
-		}
-		unique_lock<mutex> context_guard(GetContextLock(*context), std::try_to_lock);
-		auto transaction = context_guard && HasFinishedQuery(*context) ? Transaction::TryGet(*context, db) : nullptr;
+	ScanFinishedQueries(db.GetDatabase(), own_context, [&](ClientContext &context) {
+		auto transaction = Transaction::TryGet(context, db);
 		if (transaction && transaction->IsReadOnly()) {
 			TicketGuard ticket {writer, TakeTicket(*transaction)};
-			lock_guard<mutex> guard(GetTransactionLock(*this));
-			transaction->Cast<DuckTransaction>().view.visibility_bound = VisibilityBound::AllCommitted();
-			has_released = true;
+			ReleaseSnapshot(*transaction);
+			has_released |= ticket.ticket != 0;
 		}
-	}
+	});
 	if (has_released) {
 		// The end of any transaction cleans up those that no one can see any more.
 		CheckpointScope scope;

@@ -31,8 +31,7 @@ private:
 	bool IsInternal() const;
 	uint64_t TakeTicket(Transaction &transaction);
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
-	ErrorData CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
-	                             const std::function<void()> &end_pause);
+	ErrorData CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction);
 	void CheckpointIfDue(ClientContext &context);
 	// Requires the exclusive checkpoint lock.
 	ErrorData RunCheckpoint(ClientContext &context, bool is_required);

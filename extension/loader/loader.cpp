@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <filesystem>
 #include <map>
 #include <mutex>
 #include <stdexcept>
@@ -42,7 +43,9 @@ EntryPoint LoadLibrary(const std::string &host_path) {
 	if (descriptor < 0 || write(descriptor, image.data(), image.size()) != static_cast<ssize_t>(image.size())) {
 		ThrowLoadError(strerror(errno));
 	}
-	auto library = dlopen(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), RTLD_NOW | RTLD_LOCAL);
+	// A debugger opens the path too, and would resolve /proc/self to its own descriptors.
+	auto path = std::filesystem::canonical("/proc/self") / "fd" / std::to_string(descriptor);
+	auto library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
 	if (!library) {
 		close(descriptor);
 		ThrowLoadError(dlerror());

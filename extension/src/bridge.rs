@@ -33,6 +33,7 @@ pub(crate) mod ffi {
         type ReplicaHost;
         fn RetainInstance(&self) -> bool;
         fn ReleaseInstance(&self);
+        fn ReleaseFinishedQueries(&self);
         fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
         fn ReplayWal(&self, id: u64) -> Result<u64>;
         fn WarmUpReplica(&self, id: u64, reference_id: u64, warm_up: &WarmUp) -> Result<()>;

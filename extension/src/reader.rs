@@ -119,6 +119,10 @@ impl reader::ReplicaHost for Host {
         self.0.ReleaseInstance();
     }
 
+    fn release_finished_queries(&self) {
+        self.0.ReleaseFinishedQueries();
+    }
+
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64> {
         self.0.OpenReplica(id, Box::new(Directory(files))).map_err(convert_exception)
     }

@@ -19,6 +19,7 @@ SCHEMA = """
     ALTER SEQUENCE owned_ids OWNED BY sequence_owner;
 """
 CHICAGO = "SET TimeZone = 'America/Chicago'"
+MOOD = "CREATE TYPE mood AS ENUM ('a', 'B')"
 
 
 def add_column(definition):
@@ -37,6 +38,35 @@ REQUIRED_CHANGES = {
     "convert_to_timestamptz": [CHICAGO, "ALTER TABLE items ALTER local_time TYPE TIMESTAMPTZ"],
     "convert_to_date": ["ALTER TABLE items ALTER instant TYPE DATE"],
     "drop_sequence_owner": ["DROP TABLE sequence_owner"],
+}
+# These must succeed too. They depend on how names are resolved, or on the type of a value.
+BINDING_CHANGES = {
+    "convert_using_enum_cast": [MOOD, "ALTER TABLE items ALTER label TYPE mood USING label::mood"],
+    "convert_using_qualified_cast": [
+        "CREATE SCHEMA types; CREATE TYPE types.mood AS ENUM ('a', 'B')",
+        "SET search_path = 'main,types'",
+        "ALTER TABLE items ALTER label TYPE mood USING label::mood",
+    ],
+    "alter_beside_generated_cast": [
+        MOOD,
+        "CREATE TABLE moods (label VARCHAR, feeling mood AS (label::mood), id INTEGER)",
+        "ALTER TABLE moods ALTER id TYPE BIGINT",
+    ],
+    "alter_beside_checked_cast": [
+        MOOD,
+        "CREATE TABLE moods (label VARCHAR CHECK (label::mood IS NOT NULL), id INTEGER)",
+        "ALTER TABLE moods DROP id",
+    ],
+    "convert_variant_in_time_zone": [
+        "CREATE TABLE variants AS SELECT instant::VARIANT AS value FROM items",
+        CHICAGO,
+        "ALTER TABLE variants ALTER value TYPE DATE",
+    ],
+    "convert_using_field_named_as_column": [
+        "CREATE TABLE fields AS SELECT id, label, {'id': instant} AS nested FROM items",
+        CHICAGO,
+        "ALTER TABLE fields ALTER label TYPE VARCHAR USING nested.id::VARCHAR",
+    ],
 }
 OTHER_CHANGES = {
     "add_now": [add_column("TIMESTAMPTZ DEFAULT now()")],
@@ -89,10 +119,10 @@ CONTEXTS = {
 }
 
 
-@pytest.mark.parametrize("change", REQUIRED_CHANGES | OTHER_CHANGES)
+@pytest.mark.parametrize("change", REQUIRED_CHANGES | BINDING_CHANGES | OTHER_CHANGES)
 def test_schema_change(start_oracle, change):
     oracle = start_oracle(SCHEMA)
-    steps = (REQUIRED_CHANGES | OTHER_CHANGES)[change]
+    steps = (REQUIRED_CHANGES | BINDING_CHANGES | OTHER_CHANGES)[change]
     oracle.run_steps([*steps, INSERT], may_refuse=change in OTHER_CHANGES)
     oracle.check_takeover()
 

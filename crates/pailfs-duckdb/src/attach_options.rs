@@ -123,7 +123,12 @@ impl AttachOptions {
             is_main_database: false,
         };
         let mut cache_directory = None;
-        for (name, value) in parse_query(query)?.into_iter().chain(options) {
+        let parameters = parse_query(query)?;
+        // It can select the program to run, and paths come from forms and configuration files.
+        if parameters.iter().any(|(name, _)| name == "environment") {
+            report_invalid("environment must be an option of ATTACH, not part of the path".into())?;
+        }
+        for (name, value) in parameters.into_iter().chain(options) {
             match name.as_str() {
                 "cache_directory" => cache_directory = Some(PathBuf::from(value)),
                 _ => parsed.set_option(&name, value)?,

@@ -36,6 +36,9 @@ pub trait ReplicaHost: Send + Sync {
     /// Can destroy the instance, which calls [`Follower::stop`] on this thread.
     fn release_instance(&self);
 
+    /// Drops the pins of results that are computed completely, and not fetched to their end.
+    fn release_finished_queries(&self);
+
     /// Attaches `files` as the replica `id`, and replays their WAL. Returns the replayed bytes.
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64>;
 

@@ -68,6 +68,7 @@ impl Worker {
         if follower.state.lock().is_stopped || !self.host.retain_instance() {
             return false;
         }
+        self.host.release_finished_queries();
         let result =
             wait_result.and_then(|()| if is_idle { Ok(()) } else { self.update_replicas() });
         self.release_unneeded(is_idle);

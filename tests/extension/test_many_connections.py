@@ -1,0 +1,102 @@
+"""One connection's idle result, failed commit or attach does not harm the instance's others."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+import pailfs
+from extension.clients import BASE_CONFIG
+
+LARGE_INSERT = "INSERT INTO items SELECT range FROM range(50_000)"
+
+
+@pytest.fixture
+def instance(url):
+    """Depends on `url`, whose teardown waits for the exit of the daemons."""
+    with duckdb.connect(config=BASE_CONFIG | {"allow_unsigned_extensions": True}) as connection:
+        connection.load_extension(str(pailfs.get_extension_path()))
+        yield connection
+
+
+@pytest.fixture
+def items_writer(open_client):
+    writer = open_client("writer", is_writer=True, config={"checkpoint_threshold": "16KiB"})
+    writer.connect().execute("CREATE TABLE items (id BIGINT PRIMARY KEY)").close()
+    return writer
+
+
+def test_idle_results_do_not_exhaust_the_replicas(open_client, items_writer):
+    # This memory limit allows four replicas.
+    reader = open_client("reader", config={"memory_limit": "32MB"})
+    connections = []
+    with items_writer.connect() as writing:
+        for index in range(10):
+            writing.execute(f"DELETE FROM items; INSERT INTO items VALUES (0), ({index + 1})")
+            if index == 5:
+                writing.execute("CHECKPOINT")
+            connections.append(reader.connect(items_writer.get_version()))
+            assert connections[-1].execute("FROM items ORDER BY id").fetchone() == (0,)
+    assert [connection.fetchall() for connection in connections] == [[(i + 1,)] for i in range(10)]
+
+
+def test_failed_large_commit_leaves_the_wal_size_unchanged(items_writer):
+    query = "SELECT wal_size FROM pragma_database_size() WHERE database_name = current_database()"
+    with items_writer.connect() as large, items_writer.connect() as small:
+        large.execute(f"BEGIN; {LARGE_INSERT}").fetchall()
+        small.execute("INSERT INTO items VALUES (1)").fetchall()
+        wal_size = small.execute(query).fetchall()
+        with pytest.raises(duckdb.Error, match=r"(?i)duplicate key"):
+            large.execute("COMMIT").fetchall()
+        assert small.execute(query).fetchall() == wal_size
+
+
+def test_large_commit_is_invisible_until_it_is_saved(store, items_writer):
+    writing, reading = items_writer.connect(), items_writer.connect()
+    with writing, reading, ThreadPoolExecutor() as pool:
+        with store.add_rule("black_hole", method="PUT", key_contains="manifest") as rule:
+            commit = pool.submit(lambda: writing.execute(LARGE_INSERT).fetchall())
+            rule.wait_until_triggered()
+            read = pool.submit(lambda: reading.execute("SELECT count(*) FROM items").fetchall())
+            with pytest.raises(TimeoutError):
+                read.result(timeout=1)
+            rule.release_requests()
+        assert commit.result() == read.result() == [(50_000,)]
+
+
+def test_concurrent_attaches_do_not_fence_the_attached_writer(instance, url, tmp_path):
+    statement = f"ATTACH IF NOT EXISTS 'pailfs:{url}?writer&cache_directory={tmp_path}' AS db"
+    barrier = threading.Barrier(4)
+
+    def attach_writer(_):
+        with instance.cursor() as connection:
+            barrier.wait()
+            try:
+                connection.execute(statement).fetchall()
+            except duckdb.BinderException as error:
+                assert "already exists" in str(error)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(attach_writer, range(4)))
+    instance.execute("CREATE TABLE db.items (id BIGINT)").fetchall()
+    [(status,)] = instance.execute("SELECT pailfs_status('db')").fetchall()
+    assert '"epoch": 1,' in status
+
+
+def test_attach_that_cannot_encrypt_does_not_fence(instance, url, tmp_path):
+    path = f"pailfs:{url}?writer&cache_directory={tmp_path}"
+    statement = f"ATTACH '{path}' AS db (ENCRYPTION_KEY 'key')"
+    instance.execute(f"SET force_mbedtls_unsafe = 'true'; {statement}; USE db").fetchall()
+    instance.execute("CREATE TABLE items (id BIGINT)").fetchall()
+    config = BASE_CONFIG | {"allow_unsigned_extensions": True, "autoload_known_extensions": False}
+    with duckdb.connect(config=config) as other:
+        other.load_extension(str(pailfs.get_extension_path()))
+        with pytest.raises(duckdb.Error, match="read-only crypto"):
+            other.execute(statement).fetchall()
+    assert instance.execute("INSERT INTO items VALUES (1)").fetchall() == [(1,)]
+
+
+def test_path_cannot_set_the_environment(instance, url):
+    with pytest.raises(duckdb.Error, match="environment must be an option of ATTACH"):
+        instance.execute(f"ATTACH 'pailfs:{url}?environment=PAILFS_BINARY=/bin/true'").fetchall()
