@@ -104,7 +104,17 @@ class Cluster:
         [mount] = [item for item in self.mounts if item.mountpoint.name == f"{name}.mount"]
         return mount
 
-    def start_process(self, name, command, mount, arguments, environment=None, module="zinfandel"):
+    def start_process(
+        self,
+        name,
+        command,
+        mount,
+        arguments,
+        environment=None,
+        module="zinfandel",
+        launcher=(),
+        url_prefix="",
+    ):
         """Starts a workload process: on `mount` with plain SQL, or else with the Python API."""
         if mount:
             target = [
@@ -112,10 +122,10 @@ class Cluster:
                 "--set=storage_block_prefetch=ALWAYS_PREFETCH",
             ]
         else:
-            target = [self.url, f"--cache-dir={self.directory / name}.cache"]
+            target = [url_prefix + self.url, f"--cache-dir={self.directory / name}.cache"]
         environment = self.store.get_environment(name) | (environment or {})
         arguments = [command, *target, "--set=threads=2", *arguments]
-        process = WorkloadProcess(name, arguments, self.directory, environment, module)
+        process = WorkloadProcess(name, arguments, self.directory, environment, module, launcher)
         self.processes.append(process)
         return self.cleanup.enter_context(process)
 

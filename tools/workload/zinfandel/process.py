@@ -21,7 +21,8 @@ _MOUNT_EXIT_TIMEOUT_SECONDS = 30.0
 class WorkloadProcess:
     """`python -m MODULE ARGUMENTS`, with `NAME.jsonl` and `NAME.log` in `output_directory`.
 
-    `environment` is added to this process's variables.
+    `environment` is added to this process's variables. `launcher` is a command that executes the
+    rest of its arguments.
 
     The process has its own session, so Ctrl-C reaches only the parent. Leaving the `with` block
     kills the process if it still runs.
@@ -34,6 +35,7 @@ class WorkloadProcess:
         output_directory: Path,
         environment: Mapping[str, str] | None = None,
         module: str = "zinfandel",
+        launcher: Sequence[str] = (),
     ) -> None:
         self.name = name
         self.history_path = output_directory / f"{name}.jsonl"
@@ -41,7 +43,7 @@ class WorkloadProcess:
         self.history_path.touch(exist_ok=False)
         self._follower = HistoryFollower(self.history_path)
         self._records: list[Record] = []
-        command = [sys.executable, "-m", module, *map(str, arguments)]
+        command = [*launcher, sys.executable, "-m", module, *map(str, arguments)]
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
                 [*command, f"--name={name}", f"--history={self.history_path}"],

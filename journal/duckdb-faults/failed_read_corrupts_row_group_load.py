@@ -1,0 +1,29 @@
+"""After one failed read, DuckDB 2.0.1 cannot load a table's row groups until it is opened again.
+
+`RowGroupSegmentTree::LoadSegment` keeps its `MetadataReader` in the middle of a row group. The
+truncation stands for any transient read error. Expected: every later query returns 4096000.
+"""
+
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import duckdb
+
+with tempfile.TemporaryDirectory() as directory:
+    path = Path(directory, "test.duckdb")
+    with duckdb.connect() as writer:
+        writer.execute(f"ATTACH '{path}' AS db (ROW_GROUP_SIZE 2048, BLOCK_SIZE 16384)")
+        writer.execute("CREATE TABLE db.t AS SELECT 1 AS value FROM range(4096000); CHECKPOINT db")
+    content = path.read_bytes()
+    reader = duckdb.connect(path, read_only=True)
+    outcomes: Counter[str] = Counter()
+    path.write_bytes(b"")
+    for _ in range(100):
+        try:
+            outcomes[str(reader.execute("SELECT sum(value) FROM t").fetchall())] += 1
+        except duckdb.Error as error:
+            outcomes[type(error).__name__] += 1
+        if path.stat().st_size == 0:
+            path.write_bytes(content)
+    print(outcomes)
