@@ -1,8 +1,10 @@
-"""After one failed read, DuckDB 2.0.1 cannot load a table's row groups until it is opened again.
-
-`RowGroupSegmentTree::LoadSegment` keeps its `MetadataReader` in the middle of a row group. The
-truncation stands for any transient read error. Expected: every later query returns 4096000.
-"""
+# DuckDB 2.0.1: after one failed read, a table stays unreadable until the database is opened again.
+#
+# `RowGroupSegmentTree::LoadSegment` leaves its `MetadataReader` in the middle of a row group. The
+# truncation stands for any transient read error.
+#
+# Expected: one IOException, and 99 times [(4096000,)]
+# Actual:   one IOException, and 99 times SerializationException
 
 import tempfile
 from collections import Counter
