@@ -33,6 +33,12 @@ def run_pailfs(
     )
 
 
+def read_status(mountpoint: Path) -> dict[str, Any]:
+    """Returns the content of the `status.json` of the mount at `mountpoint`."""
+    status: dict[str, Any] = json.loads((mountpoint / "status.json").read_bytes())
+    return status
+
+
 class Mount:
     """A `pailfs mount --foreground` child process, ready when the constructor returns.
 
@@ -97,8 +103,7 @@ class Mount:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the content of `status.json`. Blocks while the mount is paused."""
-        status: dict[str, Any] = json.loads((self.mountpoint / "status.json").read_bytes())
-        return status
+        return read_status(self.mountpoint)
 
     def read_log(self) -> str:
         """Returns everything that the mounts at this mountpoint have printed."""

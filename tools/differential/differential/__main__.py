@@ -1,0 +1,128 @@
+"""Runs seeded histories on an emulator, and compares every answer with the writer's.
+
+Exits with 1 if a seed fails, after printing its statement history and the differing answer.
+"""
+
+import argparse
+import itertools
+import os
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from differential.child_process import ChildError, ChildProcess
+from differential.history import STEP_WEIGHTS, History, HistoryOptions
+from differential.routes import ROUTES
+from testkit.store import Store
+
+_STEP_TIMEOUT_SECONDS = 5
+_MIN_HISTORY_TIMEOUT_SECONDS = 200
+
+
+def _parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m differential", description=__doc__)
+    add = parser.add_argument
+    add("--route", choices=ROUTES, default="sql", help="default: %(default)s")
+    add("--seeds", type=int, nargs="+", metavar="SEED", help="run exactly these seeds")
+    add("--first-seed", type=int, default=1, help="without --seeds (default: %(default)s)")
+    add(
+        "--answers",
+        type=int,
+        default=100_000,
+        help="without --seeds, the answers to check (default: %(default)s)",
+    )
+    add("--steps", type=int, default=200, help="steps of each seed (default: %(default)s)")
+    add("--jobs", type=int, default=os.cpu_count(), help="parallel seeds (default: %(default)s)")
+    add("--max-failures", type=int, default=1, help="start no seed after this many (default: 1)")
+    add(
+        "--exclude",
+        nargs="+",
+        choices=STEP_WEIGHTS,
+        default=[],
+        metavar="STEP",
+        help="omit some of: %(choices)s",
+    )
+    return parser.parse_args()
+
+
+class _Run:
+    """Hands out seeds to the jobs, and adds up their results."""
+
+    def __init__(self, arguments: argparse.Namespace, store: Store, directory: Path) -> None:
+        self._arguments = arguments
+        self._store = store
+        self._directory = directory
+        self._seeds = iter(arguments.seeds or itertools.count(arguments.first_seed))
+        self._lock = threading.Lock()
+        self.answer_count = 0
+        self.passed_count = 0
+        self.failed_seeds: list[int] = []
+
+    def run_job(self) -> None:
+        while (seed := self._take_seed()) is not None:
+            self._run_seed(seed)
+
+    def _take_seed(self) -> int | None:
+        with self._lock:
+            has_enough = not self._arguments.seeds and self.answer_count >= self._arguments.answers
+            if has_enough or len(self.failed_seeds) >= self._arguments.max_failures:
+                return None
+            return next(self._seeds, None)
+
+    def _run_seed(self, seed: int) -> None:
+        options = HistoryOptions(
+            seed,
+            self._arguments.route,
+            self._store.get_url(f"seed-{seed}"),
+            self._arguments.steps,
+            tuple(self._arguments.exclude),
+            self._directory / f"seed-{seed}.sql",
+        )
+        options.log_path.touch()
+        timeout_seconds = _MIN_HISTORY_TIMEOUT_SECONDS + _STEP_TIMEOUT_SECONDS * options.step_count
+        try:
+            with ChildProcess(timeout_seconds, History, options) as child:
+                answer_count = child.call_method("run_steps")
+        except ChildError as error:
+            with self._lock:
+                self.failed_seeds.append(seed)
+                print(f"-- history of seed {seed}\n{options.log_path.read_text()}")
+                print(f"seed {seed} failed: {error}", flush=True)
+        else:
+            with self._lock:
+                self.answer_count += answer_count
+                self.passed_count += 1
+                print(f"seed {seed} passed: {answer_count} answers", flush=True)
+        for key in self._store.list_objects(f"seed-{seed}/"):
+            self._store.delete_object(key)
+
+
+def main() -> int:
+    """Run the seeds, print the totals, and return the exit status."""
+    arguments = _parse_arguments()
+    started_at = time.monotonic()
+    with (
+        Store(latency_ms=(0, 0), bandwidth=0) as store,
+        tempfile.TemporaryDirectory(
+            prefix="differential-", ignore_cleanup_errors=True
+        ) as directory,
+        ThreadPoolExecutor(arguments.jobs) as pool,
+    ):
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            del os.environ[name]
+        os.environ.update(store.get_environment())
+        run = _Run(arguments, store, Path(directory))
+        for job in [pool.submit(run.run_job) for _ in range(arguments.jobs)]:
+            job.result()
+    print(
+        f"{run.passed_count} seeds passed with {run.answer_count} answers in "
+        f"{time.monotonic() - started_at:.0f} s; failed seeds: {sorted(run.failed_seeds)}"
+    )
+    return 1 if run.failed_seeds else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,160 @@
+"""Opens writers and readers through the Python API, the extension, or stock DuckDB on a mount."""
+
+import tempfile
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+import duckdb
+from duckdb import DuckDBPyConnection
+
+import pailfs
+from testkit.mount import Mount, read_status
+
+_CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False, "threads": 2}
+_DATABASE_FILE_NAME = "differential.duckdb"
+
+# Takes a minimum version, and holds a connection on one snapshot, with that snapshot's version.
+Session = Callable[[int], AbstractContextManager[tuple[DuckDBPyConnection, int]]]
+# Returns a new session, for one thread, on the same reader.
+SessionFactory = Callable[[], Session]
+
+
+@dataclass(frozen=True)
+class WriterHandle:
+    """An open writer. `read_version` returns a version that includes every commit so far."""
+
+    open_connection: Callable[[], DuckDBPyConnection]
+    read_version: Callable[[], int]
+
+
+class Route(ABC):
+    """One way to open the volume at `url`. Its caches and mounts are below `directory`."""
+
+    def __init__(self, url: str, directory: Path, storage_version: str) -> None:
+        self.url = url
+        self._writer_config = _CONFIG | {"storage_compatibility_version": storage_version}
+        self._directory = directory
+        self._cache_directory = directory / "cache"
+
+    def prepare_writer(self, cleanup: ExitStack) -> Path | None:
+        """Start what a writer needs outside its process. Return the argument of `open_writer`."""
+        return None
+
+    @abstractmethod
+    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
+        """Open a writer, which lasts until its process ends."""
+
+    @abstractmethod
+    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
+        """Open a reader, of the named `snapshot` if given, which lasts until `cleanup` closes."""
+
+
+class PythonRoute(Route):
+    """`pailfs.open_writer` and `pailfs.open_reader`."""
+
+    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
+        writer = pailfs.open_writer(
+            self.url, cache_directory=self._cache_directory, config=self._writer_config
+        )
+        return WriterHandle(writer.cursor, lambda: writer.version)
+
+    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
+        reader = cleanup.enter_context(
+            pailfs.open_reader(
+                self.url, cache_directory=self._cache_directory, config=_CONFIG, snapshot=snapshot
+            )
+        )
+
+        @contextmanager
+        def hold_snapshot(min_version: int) -> Iterator[tuple[DuckDBPyConnection, int]]:
+            with reader.cursor(min_version=min_version) as cursor:
+                yield cursor, cursor.version
+
+        return lambda: hold_snapshot
+
+
+class ExtensionRoute(Route):
+    """Plain SQL on the extension. A session keeps its connection, and its prepared statements."""
+
+    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
+        instance = self._attach_volume(self._writer_config, writer="true")
+        return WriterHandle(lambda: _open_connection(instance), lambda: _read_version(instance))
+
+    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
+        options = {"snapshot": snapshot} if snapshot else {}
+        instance = cleanup.enter_context(self._attach_volume(_CONFIG, **options))
+
+        def open_session() -> Session:
+            connection = _open_connection(instance)
+
+            @contextmanager
+            def hold_snapshot(min_version: int) -> Iterator[tuple[DuckDBPyConnection, int]]:
+                if min_version:
+                    connection.execute(
+                        f"SELECT pailfs_wait_for_version('db', {min_version})"
+                    ).fetchall()
+                connection.execute("BEGIN")
+                try:
+                    yield connection, _read_version(connection)
+                finally:
+                    connection.execute("ROLLBACK")
+
+            return hold_snapshot
+
+        return open_session
+
+    def _attach_volume(self, config: dict[str, Any], **options: str) -> DuckDBPyConnection:
+        instance = duckdb.connect(config=config | {"allow_unsigned_extensions": True})
+        query = urlencode({"cache_directory": self._cache_directory, **options}, safe="/")
+        instance.execute(f"LOAD '{pailfs.get_extension_path()}'")
+        return instance.execute(f"ATTACH 'pailfs:{self.url}?{query}' AS db")
+
+
+class StockRoute(Route):
+    """The negative control: DuckDB alone on mounts, which replays the WAL for each snapshot."""
+
+    def prepare_writer(self, cleanup: ExitStack) -> Path:
+        return self._start_mount(cleanup, "--writer").mountpoint
+
+    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
+        assert mountpoint is not None
+        instance = duckdb.connect(config=self._writer_config)
+        instance.execute(f"ATTACH '{mountpoint / 'latest' / _DATABASE_FILE_NAME}' AS db")
+        return WriterHandle(
+            lambda: _open_connection(instance), lambda: int(read_status(mountpoint)["version"])
+        )
+
+    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
+        mount = self._start_mount(cleanup, *([f"--snapshot={snapshot}"] if snapshot else []))
+
+        @contextmanager
+        def hold_snapshot(min_version: int) -> Iterator[tuple[DuckDBPyConnection, int]]:
+            directory = (mount.mountpoint / ("latest" if snapshot else "refresh")).resolve()
+            with duckdb.connect(config=_CONFIG) as connection:
+                path = directory / _DATABASE_FILE_NAME
+                connection.execute(f"ATTACH '{path}' AS db (READ_ONLY); USE db")
+                # A version that changes no file keeps the directory of the previous one.
+                yield connection, max(int(directory.name), min_version)
+
+        return lambda: hold_snapshot
+
+    def _start_mount(self, cleanup: ExitStack, *options: str) -> Mount:
+        mountpoint = Path(tempfile.mkdtemp(dir=self._directory), "mount")
+        return cleanup.enter_context(Mount(self.url, mountpoint, options=options))
+
+
+ROUTES: dict[str, type[Route]] = {"python": PythonRoute, "sql": ExtensionRoute, "stock": StockRoute}
+
+
+def _open_connection(instance: DuckDBPyConnection) -> DuckDBPyConnection:
+    return instance.cursor().execute("USE db")
+
+
+def _read_version(connection: DuckDBPyConnection) -> int:
+    [(version,)] = connection.execute("SELECT pailfs_version('db')").fetchall()
+    return int(version)

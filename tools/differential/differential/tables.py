@@ -1,0 +1,49 @@
+"""The names that statements use, and the tables that exist."""
+
+from dataclasses import dataclass
+from random import Random
+
+from duckdb import DuckDBPyConnection
+
+SCHEMA_NAMES = ("schema_0",)
+TABLE_NAMES = ("main.table_0", "main.table_1", "main.table_2", "main.table_3", "schema_0.table_4")
+VIEW_NAMES = ("view_0", "view_1")
+MACRO_NAMES = ("macro_0", "macro_1")
+TABLE_MACRO_NAME = "table_macro"
+SEQUENCE_NAMES = ("sequence_0", "sequence_1")
+GENERATED_COLUMN = "doubled_id"
+# Most values of `id` are below this, so that statements and lookups often meet the same rows.
+ID_LIMIT = 3000
+
+
+@dataclass(frozen=True)
+class Table:
+    """Every table has the column `id`. `column_types` has the other writable columns."""
+
+    name: str
+    column_types: dict[str, str]
+    row_count: int
+
+    def draw_column(self, generator: Random, *preferred_types: str) -> tuple[str, str]:
+        """Return the name and type of a column, of one of `preferred_types` if there is one."""
+        columns = list(self.column_types.items()) or [("missing", "INTEGER")]
+        return generator.choice([item for item in columns if item[1] in preferred_types] or columns)
+
+
+def read_tables(connection: DuckDBPyConnection) -> list[Table]:
+    """Return the tables that `connection` sees."""
+    rows = connection.execute(f"""
+        SELECT schema_name || '.' || table_name,
+               list((column_name, data_type) ORDER BY column_index)
+                   FILTER (column_name NOT IN ('id', '{GENERATED_COLUMN}'))
+        FROM duckdb_columns()
+        WHERE database_name = current_database() AND starts_with(table_name, 'table_')
+        GROUP BY ALL ORDER BY 1""").fetchall()
+    return [
+        Table(
+            name,
+            dict(columns or []),
+            connection.execute(f"SELECT count(*) FROM {name}").fetchall()[0][0],
+        )
+        for name, columns in rows
+    ]
