@@ -134,3 +134,101 @@ impl Drop for Pause {
         self.gate.state_changed.notify_all();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use pailfs_client::{Error, ErrorKind};
+
+    use super::*;
+
+    fn create_gate() -> Arc<CheckpointGate> {
+        CheckpointGate::new(|_| Ok(()))
+    }
+
+    /// Returns a pause that started `age` ago, and has seen no transaction end.
+    fn start_old_pause(gate: &Arc<CheckpointGate>, is_required: bool, age: Duration) -> Pause {
+        let mut pause = gate.start_pause(is_required).unwrap();
+        pause.started_at -= age;
+        gate.state.lock().last_progress_at = None;
+        pause
+    }
+
+    #[test]
+    fn delays_a_transaction_until_every_pause_has_ended() {
+        let gate = create_gate();
+        let pauses = [false, true].map(|is_required| gate.start_pause(is_required).unwrap());
+        thread::scope(|scope| {
+            let transaction = scope.spawn(|| gate.enter_transaction());
+            for pause in pauses {
+                thread::sleep(3 * CHECK_INTERVAL);
+                assert!(!transaction.is_finished());
+                drop(pause);
+            }
+            assert_eq!(transaction.join().unwrap().unwrap(), 1);
+        });
+    }
+
+    #[test]
+    fn is_alone_once_the_other_transactions_have_ended() {
+        let gate = create_gate();
+        let [_own_ticket, other_ticket] = [(); 2].map(|()| gate.enter_transaction().unwrap());
+        let pause = gate.start_pause(true).unwrap();
+        assert!(!pause.is_alone());
+        gate.leave_transaction(other_ticket);
+        assert!(pause.is_alone());
+    }
+
+    #[test]
+    fn lets_only_a_required_pause_replace_an_optional_one() {
+        let gate = create_gate();
+        let optional_pause = gate.start_pause(false).unwrap();
+        assert!(gate.start_pause(false).is_none());
+        let _required_pause = gate.start_pause(true).unwrap();
+        assert!(!optional_pause.wait_for_progress());
+        drop(optional_pause);
+        assert!(gate.start_pause(false).is_none() && gate.start_pause(true).is_none());
+    }
+
+    #[test]
+    fn starts_no_optional_pause_while_a_transaction_outlasts_one() {
+        let gate = create_gate();
+        let ticket = gate.enter_transaction().unwrap();
+        assert!(!start_old_pause(&gate, false, 2 * MIN_PAUSE_TIMEOUT).wait_for_progress());
+        assert!(gate.start_pause(false).is_none());
+        assert!(gate.start_pause(true).is_some());
+        gate.leave_transaction(ticket);
+        assert!(gate.start_pause(false).is_some());
+    }
+
+    #[test]
+    fn extends_the_timeout_when_a_transaction_ends() {
+        let gate = create_gate();
+        let ticket = gate.enter_transaction().unwrap();
+        let pause = start_old_pause(&gate, true, 2 * REQUIRED_PAUSE_TIMEOUT);
+        assert!(!pause.wait_for_progress());
+        gate.leave_transaction(ticket);
+        assert!(pause.wait_for_progress());
+    }
+
+    #[test]
+    fn doubles_the_timeout_up_to_the_maximum_until_a_checkpoint() {
+        let gate = create_gate();
+        let keeps_waiting = |age| start_old_pause(&gate, false, age).wait_for_progress();
+        let age = MIN_PAUSE_TIMEOUT + CHECK_INTERVAL;
+        assert!(!keeps_waiting(age));
+        assert!(keeps_waiting(age));
+        assert!((0..40).all(|_| !keeps_waiting(MAX_PAUSE_TIMEOUT + CHECK_INTERVAL)));
+        gate.record_checkpoint();
+        assert!(!keeps_waiting(age));
+    }
+
+    #[test]
+    fn ends_both_waits_on_an_interrupt() {
+        let gate = CheckpointGate::new(|_| Err(Error::new(ErrorKind::Storage, "interrupted")));
+        let pause = gate.start_pause(true).unwrap();
+        assert!(!pause.wait_for_progress());
+        assert_eq!(gate.enter_transaction().unwrap_err().message, "interrupted");
+    }
+}
