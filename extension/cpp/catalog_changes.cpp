@@ -1,9 +1,13 @@
 #include "catalog_changes.hpp"
 
 #include "duckdb/catalog/catalog.hpp"
+#include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_entry/sequence_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_set.hpp"
+#include "duckdb/catalog/dependency_manager.hpp"
 #include "duckdb/common/serializer/binary_deserializer.hpp"
 #include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/common/type_visitor.hpp"
@@ -12,14 +16,39 @@
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
+#include "duckdb/storage/data_table.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 
 namespace pailfs {
 
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
+PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
+                     reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
 
 namespace {
+
+// PAILFS_EXPOSE_MEMBER for a private method.
+using DependencyCheck = void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &);
+DependencyCheck GetDependencyCheck();
+template <DependencyCheck POINTER>
+struct DependencyCheckAccess {
+	friend DependencyCheck GetDependencyCheck() {
+		return POINTER;
+	}
+};
+template struct DependencyCheckAccess<&DependencyManager::VerifyCommitDrop>;
+
+bool HasCommittedDrop(CatalogEntry &entry) {
+	lock_guard<mutex> guard(entry.set->GetCatalogLock());
+	for (auto version = &entry; version->HasParent();) {
+		version = &version->Parent();
+		if (version->deleted && version->timestamp < TRANSACTION_ID_START) {
+			return true;
+		}
+	}
+	return false;
+}
 
 // Calls `callback` with the replaced entry and the extra data of each catalog change, in order.
 template <class CALLBACK>
@@ -137,6 +166,35 @@ ReplayRisk AssessAlter(TableCatalogEntry &old_table, TableCatalogEntry &new_tabl
 	}
 }
 
+// The WAL would have the ALTER after an index that prohibits it. DuckDB makes this check only for a DROP.
+void CheckAlteredTable(DuckTransaction &transaction, CatalogEntry &table) {
+	auto &catalog = table.ParentCatalog();
+	CatalogTransaction latest(catalog.GetDatabase(), MAX_TRANSACTION_ID, VisibilityBound::AllCommitted());
+	try {
+		(*catalog.GetDependencyManager().*GetDependencyCheck())(latest, transaction.view.visibility_bound, table);
+	} catch (std::exception &exception) {
+		if (ErrorData(exception).Type() != ExceptionType::DEPENDENCY) {
+			throw;
+		}
+		throw TransactionException("pailfs: this transaction has altered table \"%s\", on which another has created a "
+		                           "dependent entry such as an index; repeat it",
+		                           table.name.GetIdentifierName());
+	}
+}
+
+// The WAL would have the table's name from another transaction's uncommitted RENAME.
+void CheckIndexedTable(DuckTransaction &transaction, DuckIndexEntry &index) {
+	CatalogTransaction own_view(index.ParentCatalog().GetDatabase(), transaction.GetTransactionId(),
+	                            transaction.view.visibility_bound);
+	auto table = index.schema.GetEntry(own_view, CatalogType::TABLE_ENTRY, index.GetTableName());
+	if (!table || table->type != CatalogType::TABLE_ENTRY ||
+	    table->Cast<TableCatalogEntry>().GetStorage().GetDataTableInfo().get() != &index.GetDataTableInfo()) {
+		throw TransactionException(
+		    "pailfs: this transaction has created index \"%s\", whose table another is renaming; repeat it",
+		    index.name.GetIdentifierName());
+	}
+}
+
 } // namespace
 
 CatalogChanges InspectCatalogChanges(DuckTransaction &transaction) {
@@ -171,6 +229,28 @@ CatalogChanges InspectCatalogChanges(DuckTransaction &transaction) {
 		}
 	});
 	return changes;
+}
+
+void CheckCatalogConflicts(DuckTransaction &transaction, bool has_catalog_changes) {
+	// The WAL would have the sequence's value after its drop.
+	for (auto &usage : GetSequenceUsage(transaction)) {
+		if (HasCommittedDrop(usage.first)) {
+			throw TransactionException("pailfs: this transaction has advanced sequence \"%s\", which another has "
+			                           "dropped or replaced; repeat it",
+			                           usage.first.get().name.GetIdentifierName());
+		}
+	}
+	if (!has_catalog_changes) {
+		return;
+	}
+	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
+		auto &new_entry = old_entry.Parent();
+		if (old_entry.type == CatalogType::TABLE_ENTRY && new_entry.type == CatalogType::TABLE_ENTRY) {
+			CheckAlteredTable(transaction, old_entry);
+		} else if (new_entry.type == CatalogType::INDEX_ENTRY && !new_entry.HasParent()) {
+			CheckIndexedTable(transaction, new_entry.Cast<DuckIndexEntry>());
+		}
+	});
 }
 
 } // namespace pailfs

@@ -26,4 +26,8 @@ struct CatalogChanges {
 
 CatalogChanges InspectCatalogChanges(DuckTransaction &transaction);
 
+// Throws if `transaction` conflicts with a schema change that has committed since its start, in a way that DuckDB
+// misses, and then cannot replay. No other schema change may commit between this call and the commit.
+void CheckCatalogConflicts(DuckTransaction &transaction, bool has_catalog_changes);
+
 } // namespace pailfs

@@ -5,6 +5,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "finished_queries.hpp"
+#include "storage_upgrade.hpp"
 
 namespace pailfs {
 
@@ -49,8 +50,9 @@ void WriterManager::FinishRecovery() {
 		return;
 	}
 	FinishReplay();
-	// A writer on a mount has left such a change. Until a checkpoint, each reader would compute its own values.
-	if (replayed_changes.risk != ReplayRisk::NONE) {
+	// Until a checkpoint, a replay would read new entries in the old storage format, or would compute its own values
+	// for a schema change that a writer on a mount has left.
+	if (PrepareStorageUpgrade(db) || replayed_changes.risk != ReplayRisk::NONE) {
 		auto connection = Connection::CreateInternal(db.GetDatabase());
 		auto lock = TryGetCheckpointLock();
 		auto error = RunCheckpoint(*connection.context, true);
@@ -111,8 +113,7 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		properties = transaction.GetUndoProperties();
 		changes = properties.has_catalog_changes ? InspectCatalogChanges(transaction) : CatalogChanges();
 	} catch (std::exception &exception) {
-		ReplayManager::RollbackTransaction(transaction);
-		return ErrorData(exception);
+		return RefuseCommit(transaction, exception);
 	}
 	auto is_required = changes.risk != ReplayRisk::NONE;
 	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
@@ -125,13 +126,30 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		}
 	}
 	if (is_required) {
-		ReplayManager::RollbackTransaction(transaction);
-		return ErrorData(TransactionException(
-		    "pailfs: a WAL replay could not reproduce %s, so it must commit by a checkpoint, which another "
-		    "transaction on this writer prevents; end the other transactions and unfinished results, and repeat it",
-		    changes.description));
+		return RefuseCommit(
+		    transaction,
+		    TransactionException(
+		        "pailfs: a WAL replay could not reproduce %s, so it must commit by a checkpoint, which another "
+		        "transaction on this writer prevents; end the other transactions and unfinished results, and repeat it",
+		        changes.description));
 	}
-	std::shared_lock<std::shared_mutex> commit_guard(commit_lock);
+	return CommitByWal(context, transaction, properties.has_catalog_changes);
+}
+
+ErrorData WriterManager::RefuseCommit(DuckTransaction &transaction, const std::exception &exception) {
+	ReplayManager::RollbackTransaction(transaction);
+	return ErrorData(exception);
+}
+
+ErrorData WriterManager::CommitByWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes) {
+	std::shared_lock<std::shared_mutex> shared_guard(commit_lock, std::defer_lock);
+	unique_lock<std::shared_mutex> exclusive_guard(commit_lock, std::defer_lock);
+	has_catalog_changes ? exclusive_guard.lock() : shared_guard.lock();
+	try {
+		CheckCatalogConflicts(transaction, has_catalog_changes);
+	} catch (std::exception &exception) {
+		return RefuseCommit(transaction, exception);
+	}
 	return ReplayManager::CommitTransaction(context, transaction);
 }
 

@@ -31,6 +31,8 @@ private:
 	bool IsInternal() const;
 	uint64_t TakeTicket(Transaction &transaction);
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
+	ErrorData RefuseCommit(DuckTransaction &transaction, const std::exception &exception);
+	ErrorData CommitByWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes);
 	ErrorData CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction);
 	void CheckpointIfDue(ClientContext &context);
 	// Requires the exclusive checkpoint lock.
@@ -40,7 +42,7 @@ private:
 	void ReleaseFinishedQueries(ClientContext &own_context);
 
 	const Writer &writer;
-	// Shared by the commits that write the WAL.
+	// Exclusive for a schema change and for a commit by a checkpoint, and shared by other commits.
 	std::shared_mutex commit_lock;
 	mutex tickets_lock;
 	// The running transactions of users, each with its ticket of the checkpoint gate.

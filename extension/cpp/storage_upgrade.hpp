@@ -1,0 +1,12 @@
+// Makes `ATTACH ... (STORAGE_VERSION ...)` safe on a database in an older storage format.
+#pragma once
+
+#include "common.hpp"
+
+namespace pailfs {
+
+// Returns whether `database` may have been attached with a newer format than its file has, so that it needs a
+// checkpoint before its first commit.
+bool PrepareStorageUpgrade(AttachedDatabase &database);
+
+} // namespace pailfs

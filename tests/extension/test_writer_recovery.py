@@ -1,0 +1,133 @@
+"""Commits whose WAL entries stock DuckDB cannot recover reach readers and the next writer."""
+
+import duckdb
+import pytest
+
+import pailfs
+from extension.clients import BASE_CONFIG, dump_database
+from extension.writer_process import StatementError, WriterProcess
+
+
+@pytest.fixture
+def interface():
+    """The Python package has no part in these cases."""
+    return "sql"
+
+
+@pytest.mark.parametrize("change", ["DROP SEQUENCE ids", "CREATE OR REPLACE SEQUENCE ids START 50"])
+def test_commit_fails_if_its_sequence_was_dropped(start_oracle, change):
+    query = "SELECT last_value FROM duckdb_sequences() WHERE database_name = current_database()"
+    oracle = start_oracle("CREATE SEQUENCE ids; CREATE TABLE items (id BIGINT)", [query])
+    oracle.writer.run_statement("BEGIN; INSERT INTO items VALUES (nextval('ids'))")
+    oracle.run_steps([("other", change)])
+    with pytest.raises(StatementError, match='advanced sequence "ids"'):
+        oracle.writer.run_statement("COMMIT")
+    oracle.run_steps(["INSERT INTO items VALUES (7)"])
+    oracle.check_takeover()
+
+
+def test_commit_succeeds_before_the_drop_of_its_sequence(start_oracle):
+    oracle = start_oracle("CREATE SEQUENCE ids; CREATE TABLE items (id BIGINT)")
+    insert = "BEGIN; INSERT INTO items VALUES (nextval('ids'))"
+    drop = ("other", "BEGIN; DROP SEQUENCE ids")
+    oracle.run_steps([insert, drop, "COMMIT", ("other", "COMMIT")])
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("change", ["ALTER label DROP NOT NULL", "RENAME label TO name"])
+def test_alter_fails_if_its_table_was_indexed(start_oracle, change):
+    oracle = start_oracle("CREATE TABLE items (id INTEGER, label VARCHAR NOT NULL)")
+    oracle.writer.run_statement(f"BEGIN; ALTER TABLE items {change}")
+    oracle.run_steps([("other", "CREATE INDEX items_id ON items (id)")])
+    with pytest.raises(StatementError, match='altered table "items"'):
+        oracle.writer.run_statement("COMMIT")
+    oracle.run_steps(["INSERT INTO items VALUES (2, 'b')"])
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+def test_index_fails_if_its_table_is_being_renamed(start_oracle, end):
+    oracle = start_oracle("CREATE TABLE items AS SELECT 1 AS id")
+    oracle.writer.run_statement("BEGIN; ALTER TABLE items RENAME TO renamed")
+    with pytest.raises(StatementError, match='created index "items_id"'):
+        oracle.writer.run_statement("CREATE INDEX items_id ON items (id)", "other")
+    oracle.run_steps([end])
+    oracle.check_takeover()
+
+
+SESSION_DEPENDENT_CHANGES = {
+    "field_with_a_column_name": "ALTER TABLE items ALTER label TYPE VARCHAR USING nested.label",
+    "variant": "ALTER TABLE items ALTER anything TYPE VARCHAR",
+    "temporary_type": """
+        CREATE TEMPORARY TYPE color AS ENUM('red');
+        ALTER TABLE items ADD COLUMN added VARCHAR DEFAULT 'red'::color""",
+    "temporary_macro": """
+        CREATE TEMPORARY MACRO add_one(x) AS x + 1;
+        CREATE TABLE checked (id INTEGER CHECK (add_one(id) > 0));
+        ALTER TABLE checked ADD COLUMN added INTEGER""",
+}
+
+
+@pytest.mark.parametrize("change", SESSION_DEPENDENT_CHANGES)
+def test_alter_that_depends_on_the_session(start_oracle, change):
+    oracle = start_oracle("""
+        CREATE TABLE items AS
+        SELECT 'a' AS label, {'label': instant} AS nested, instant::VARIANT AS anything
+        FROM (SELECT TIMESTAMPTZ '2024-01-01 03:00:00+00' AS instant)
+    """)
+    oracle.run_steps(["SET TimeZone = 'America/Chicago'", SESSION_DEPENDENT_CHANGES[change]])
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("old_version", ["v0.10.2", "v1.5.0"])
+def test_storage_upgrade(url, open_client, cleanup, tmp_path, old_version):
+    config = {"storage_compatibility_version": old_version}
+    old_writer = open_client("old", is_writer=True, config=config)
+    old_writer.connect().execute("CREATE TABLE items AS SELECT 1 AS id")
+    reader = open_client("following")
+    writer = cleanup.enter_context(WriterProcess("sql", f"{url}-unused", tmp_path / "unused"))
+    writer.run_statement(f"""
+        ATTACH 'pailfs:{url}?writer&cache_directory={tmp_path / "new"}' AS upgraded
+            (STORAGE_VERSION 'v2.0.0');
+        USE upgraded;
+        CREATE TABLE copy AS SELECT 2::VARIANT AS id;
+        CREATE TRIGGER clear_copy AFTER DELETE ON items FOR EACH STATEMENT DELETE FROM copy
+    """)
+    query = "SELECT trigger_name FROM duckdb_triggers()"
+    expected = {'FROM "items"': [["1"]], 'FROM "copy"': [["2"]], query: [["clear_copy"]]}
+    assert dump_database(open_client("fresh"), [query]).items() >= expected.items()
+
+    writer.run_statement("CHECKPOINT; UPDATE items SET id = 3")
+    writer.kill()
+    successor = open_client("successor", is_writer=True)
+    expected['FROM "items"'] = [["3"]]
+    assert dump_database(successor, [query]).items() >= expected.items()
+    assert dump_database(reader, [query], successor.get_version()).items() >= expected.items()
+
+
+def test_writer_as_the_main_database_finishes_its_recovery(
+    url, start_oracle, open_client, tmp_path
+):
+    oracle = start_oracle("""
+        CREATE TABLE items AS SELECT id, if(id = 7, NULL, 'text' || id % 10) AS label
+            FROM range(1000) AS ids(id);
+        CREATE INDEX items_id ON items (id)
+    """)
+    oracle.run_steps(
+        ["INSERT INTO items VALUES (1000, 'new')", "UPDATE items SET label = 'set' WHERE id = 7"]
+    )
+    oracle.writer.kill()
+    config = BASE_CONFIG | {
+        "allow_unsigned_extensions": True,
+        "extension_directory": str(tmp_path / "extensions"),
+    }
+    with duckdb.connect(config=config) as installer:
+        installer.execute(f"INSTALL '{pailfs.get_extension_path()}'")
+    path = f"pailfs:{url}?writer&cache_directory={tmp_path / 'main'}"
+    with duckdb.connect(path, config=config) as writer:
+        # During a recovery, a commit is not inspected, so this one would go to the WAL.
+        writer.execute("ALTER TABLE items ADD COLUMN IF NOT EXISTS key UUID DEFAULT uuid()")
+        query = "SELECT label, key FROM items WHERE id = 7"
+        [(label, key)] = writer.execute(query).fetchall()
+        assert label == "set"
+        assert open_client("fresh").connect().execute(query).fetchall() == [(label, key)]
