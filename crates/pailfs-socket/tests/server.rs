@@ -47,6 +47,7 @@ impl Daemon {
             token: address.token.clone(),
             role: Some(Role::Writer(directory.clone())),
             open_writer: None,
+            is_writer_borrowed: false,
             render_status: Box::new(|_, handle_count| format!("{handle_count} handles")),
         });
         let listener = bind_socket(&address.name).expect("the name is random");
