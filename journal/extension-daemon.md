@@ -11,8 +11,8 @@ A socket file can be deleted by a cleanup of `/tmp`, refused by a full disk, or 
 Binding an abstract name has none of these, and elects one daemon among several that start at once, with no lock file.
 
 Abstract names have no permissions, and everyone can list them. So both sides check the peer's user id, and the client sends a
-token. Name and token are the two halves of one hash over the URL, the options and the credentials, so clients with other
-credentials never share a daemon. If another user has bound the name, the client starts a private daemon under a random one.
+token. The token is a hash over the URL, the options and the credentials, so clients with other credentials never share a daemon.
+The name omits the secret key, which other users could otherwise guess offline. If another user has bound the name, or the token is refused, the client starts a private daemon under a random one.
 
 Containers with separate network namespaces do not share a daemon. They can still share its disk cache.
 

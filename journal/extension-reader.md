@@ -48,4 +48,6 @@ every request failed. The background thread now unpins queries that have compute
 ## What the mount cannot promise
 
 A writer on a mount can leave an `ALTER TABLE` with a volatile expression in the WAL. No replay gives the writer's values, so a
-replica refuses that version and names the remedy, rather than answer with values of its own.
+replica refuses that version and names the remedy, rather than answer with values of its own. It does so for volatile
+functions, macros and time zones. An expression that depends on another setting, such as `integer_division`, is not detected: refusing
+every function would stop readers after each ordinary `ALTER TYPE`.

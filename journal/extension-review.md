@@ -56,3 +56,9 @@ These had lost coverage:
 | `test_setting_that_skips_the_sync_or_the_wal_...` | It inserted one row, so its skip-WAL case could not fail | It also crosses `checkpoint_threshold` |
 | `test_directories_are_private` | The mountpoint's modes went with the mount, and nothing checked the socket | Another user gets no reply from either daemon |
 | `test_prepare_instance_applies_to_each_snapshot` | A macro had replaced its Python function, which hid bug 11 | The function is back |
+
+## Outcome
+
+Bugs 1 to 8, 11 to 13 and 15 are fixed. Of 14, macros and time zones are refused, and other settings are not detected. Bug 9
+loses nothing, and stays: an abandoned request leaves the file's state unknown. Bug 10 stays, and `DETACH` avoids it. Both are in
+[the manual](../docs/extension.md). Bugs 7 and 12 have no test.

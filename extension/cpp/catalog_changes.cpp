@@ -11,6 +11,7 @@
 #include "duckdb/common/serializer/binary_deserializer.hpp"
 #include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/parser/expression/cast_expression.hpp"
 #include "duckdb/parser/expression/columnref_expression.hpp"
 #include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
@@ -90,7 +91,11 @@ ReplayRisk AssessFunction(DatabaseInstance &instance, const Identifier &name) {
 	auto transaction = CatalogTransaction::GetSystemTransaction(instance);
 	auto &schema = Catalog::GetSystemCatalog(instance).GetSchema(transaction, Identifier(DEFAULT_SCHEMA));
 	auto entry = schema.GetEntry(transaction, CatalogType::SCALAR_FUNCTION_ENTRY, name);
-	if (entry && entry->type == CatalogType::SCALAR_FUNCTION_ENTRY) {
+	// A macro or a function of the user's can compute anything.
+	if (!entry || !entry->internal) {
+		return ReplayRisk::CERTAIN;
+	}
+	if (entry->type == CatalogType::SCALAR_FUNCTION_ENTRY) {
 		auto &functions = entry->Cast<ScalarFunctionCatalogEntry>().functions;
 		if (functions.GetFunctionByOffset(0)->GetStability() != FunctionStability::CONSISTENT) {
 			return ReplayRisk::CERTAIN;
@@ -106,6 +111,13 @@ ReplayRisk AssessExpression(TableCatalogEntry &table, const ParsedExpression &ex
 	case ExpressionClass::CONSTANT:
 		risk = ReplayRisk::NONE;
 		break;
+	case ExpressionClass::CAST: {
+		auto type_name = StringUtil::Upper(expression.Cast<CastExpression>().TargetType().ToString());
+		if (StringUtil::Contains(type_name, "TZ") || StringUtil::Contains(type_name, "WITH TIME ZONE")) {
+			risk = ReplayRisk::CERTAIN;
+		}
+		break;
+	}
 	case ExpressionClass::COLUMN_REF:
 		// A name can be a table, a column, a field, a lambda's parameter, or a function such as `current_timestamp`.
 		for (auto &name : expression.Cast<ColumnRefExpression>().ColumnNames()) {
@@ -135,7 +147,7 @@ ReplayRisk AssessDefault(TableCatalogEntry &table, const ColumnDefinition &colum
 		return ReplayRisk::NONE;
 	}
 	return std::max(AssessExpression(table, column.DefaultValue()),
-	                HasTimeZone(type) ? ReplayRisk::POSSIBLE : ReplayRisk::NONE);
+	                HasTimeZone(type) ? ReplayRisk::CERTAIN : ReplayRisk::NONE);
 }
 
 // The replay of any ALTER binds these expressions again, without the writer's search path.

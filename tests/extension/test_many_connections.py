@@ -100,3 +100,12 @@ def test_attach_that_cannot_encrypt_does_not_fence(instance, url, tmp_path):
 def test_path_cannot_set_the_environment(instance, url):
     with pytest.raises(duckdb.Error, match="environment must be an option of ATTACH"):
         instance.execute(f"ATTACH 'pailfs:{url}?environment=PAILFS_BINARY=/bin/true'").fetchall()
+
+
+def test_reader_with_another_secret_key_cannot_use_the_daemon(
+    open_client, items_writer, monkeypatch
+):
+    open_client("reader")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
+    with pytest.raises((duckdb.Error, pailfs.MountError), match="403"):
+        open_client("reader")

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 import pytest
 
+import pailfs
 from e2e.support import wait_until, write_file
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
 
@@ -353,3 +354,21 @@ def test_wal_of_a_file_that_is_not_a_duckdb_database_is_left_alone(start_mount):
         os.fsync(file.fileno())
     assert read_files(mount) == {"data": b"entry", "data.wal": b"entry"}
     assert mount.get_status()["state"] == "ok"
+
+
+@pytest.mark.parametrize(
+    "definition", ["UUID DEFAULT create_key()", "TIMESTAMPTZ DEFAULT '2024-01-01 12:00:00'"]
+)
+def test_extension_refuses_values_that_the_wal_of_a_mount_lacks(
+    start_writer, url, tmp_path, definition
+):
+    _, writer = start_writer("mount")
+    writer.run_query(
+        f"""CREATE MACRO create_key() AS uuid(); CREATE TABLE items AS FROM range(3); CHECKPOINT;
+        ALTER TABLE items ADD COLUMN IF NOT EXISTS added {definition}"""
+    )
+    with pytest.raises(Exception, match="run CHECKPOINT on that writer"):
+        pailfs.open_reader(url, cache_directory=tmp_path / "refused")
+    writer.run_query("CHECKPOINT")
+    with pailfs.open_reader(url, cache_directory=tmp_path / "accepted") as reader:
+        assert reader.execute("SELECT count(added) FROM items").fetchall() == [(3,)]

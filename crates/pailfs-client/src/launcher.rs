@@ -15,7 +15,8 @@ use sha2::{Digest, Sha256};
 
 use crate::connection::Connection;
 use crate::protocol::{
-    PROTOCOL_VERSION, SOCKET_IN_USE_MESSAGE, TOKEN_VARIABLE, get_socket_name_prefix,
+    PROTOCOL_VERSION, SOCKET_IN_USE_MESSAGE, TOKEN_REFUSED_MESSAGE, TOKEN_VARIABLE,
+    get_socket_name_prefix,
 };
 use crate::{Error, ErrorKind, InterruptCheck, Result, Session};
 
@@ -101,8 +102,13 @@ impl DaemonCommand {
         }
         let mut result = Session::connect(&address, check_interrupt);
         for _ in 0..MAX_START_ATTEMPTS {
-            if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Disconnected) {
-                break;
+            match &result {
+                // That daemon has the same configuration, and another secret key.
+                Err(error) if error.message == TOKEN_REFUSED_MESSAGE => {
+                    address = DaemonAddress::generate()?;
+                }
+                Err(error) if error.kind == ErrorKind::Disconnected => {}
+                _ => break,
             }
             let start_result = self.start_daemon(&address);
             // The start also fails if another process's daemon has bound the name first.
@@ -116,8 +122,15 @@ impl DaemonCommand {
         result
     }
 
-    /// Hashes everything that must be equal for two readers to share a daemon.
+    /// The name is public, so it must not let other users test guesses of the secret key.
     fn compute_shared_address(&self) -> DaemonAddress {
+        let mut public = self.clone();
+        public.environment.remove(&OsString::from("AWS_SECRET_ACCESS_KEY"));
+        DaemonAddress { name: public.hash_configuration().name, ..self.hash_configuration() }
+    }
+
+    /// Hashes everything that must be equal for two readers to share a daemon.
+    fn hash_configuration(&self) -> DaemonAddress {
         let has_keys = self.environment.contains_key(&OsString::from("AWS_ACCESS_KEY_ID"));
         let variables = self.environment.iter().filter(|(name, _)| {
             name.as_bytes().starts_with(b"AWS_") || (!has_keys && *name == "HOME")

@@ -25,6 +25,9 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// The environment variable that gives a new daemon the token of [`Request::Hello`].
 pub const TOKEN_VARIABLE: &str = "PAILFS_SOCKET_TOKEN";
 
+/// The error of a daemon whose token differs from the client's.
+pub const TOKEN_REFUSED_MESSAGE: &str = "the daemon refused the client's token";
+
 /// The error of a daemon that finds its socket name bound.
 pub const SOCKET_IN_USE_MESSAGE: &str = "another daemon listens on the socket";
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use pailfs_client::protocol::PROTOCOL_VERSION;
+use pailfs_client::protocol::{PROTOCOL_VERSION, TOKEN_REFUSED_MESSAGE};
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_engine::Volume;
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
@@ -150,10 +150,7 @@ impl Server {
             return Err(Error::new(ErrorKind::DaemonFailed, message));
         }
         if token != self.config.token {
-            return Err(Error::new(
-                ErrorKind::DaemonFailed,
-                "the daemon refused the client's token",
-            ));
+            return Err(Error::new(ErrorKind::DaemonFailed, TOKEN_REFUSED_MESSAGE));
         }
         let describe_end =
             || Error::new(ErrorKind::Disconnected, "the daemon has ended the session");
