@@ -2,7 +2,7 @@
 
 A model that had not written the extension listed its promises ([the table](../docs/promises.md#the-extension)),
 and tested each on running processes. Most held at once: killed daemons, read errors and lack of memory in a
-replay, exit and fork during one, the formats, the replica limit and prepared statements. Five did not.
+replay, exit and fork during one, the formats, the replica limit and prepared statements. Six did not.
 
 ## A failed transaction of the host could commit
 
@@ -47,6 +47,15 @@ A library that installs its own C handler before the first query, as a JVM does,
 An interrupted commit raised DuckDB's error, and then `KeyboardInterrupt` inside the program's `except` block. The
 pending signal is now cleared for that error, as DuckDB does for its own. After a read it stays pending, so
 that a retry loop cannot swallow it.
+
+## `exit` on another thread crashed
+
+A JVM exits that way. The exit handler that stops the readers then runs after the destructors of statics that were
+constructed later. With a commit every 0.1 s, the static build crashed in 15 of 60 such exits. The library now registers
+no destructor of a static: 0 of 52. The headers-only build uses the host's statics, and crashed in 2 of 58. It now
+registers the handler again after an attachment's first open: 0 of 124. That cannot cover a static that is constructed later.
+
+A forked child that ends with `sys.exit` can crash too, but so does stock DuckDB's (3 of 3).
 
 ## `pailfs_status` did not restart a killed daemon
 

@@ -12,6 +12,12 @@
 
 #include <optional>
 
+// Keeps this library's statics, which in the static build include DuckDB's, from being destroyed. A host such as a JVM
+// calls `exit` on another thread than the main one, and StopReadersAtExit then runs after some of the destructors.
+extern "C" int __cxa_atexit(void (*)(void *), void *, void *) noexcept { // NOLINT(bugprone-reserved-identifier)
+	return 0;
+}
+
 namespace pailfs {
 namespace {
 
@@ -90,7 +96,7 @@ void StopReadersAtExit() {
 		}
 	};
 	thread_local MainThreadGuard guard;
-	[[maybe_unused]] static const int REGISTRATION = std::atexit([] { stop_readers(); });
+	on_exit([](int, void *) { stop_readers(); }, nullptr);
 }
 
 } // namespace
@@ -112,6 +118,8 @@ unique_ptr<TransactionManager> ProxyCatalog::CreateTransactionManager() {
 void ProxyCatalog::Initialize(bool) {
 	StopReadersAtExit();
 	CallRust([&] { reader->start(pool); });
+	// The first open has constructed further statics.
+	StopReadersAtExit();
 }
 
 void ProxyCatalog::ReleasePin(ClientContext &context) {

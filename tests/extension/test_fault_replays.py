@@ -161,6 +161,7 @@ def start_reader_process(store, start_python, monkeypatch, tmp_path):
 EXITS = {
     "interpreter": "sys.exit(7)",
     "libc": "import ctypes; ctypes.CDLL(None).exit(7)",
+    "thread": "import ctypes, _thread; _thread.start_new(ctypes.CDLL(None).exit, (7,)); input()",
     "close": "reader.close(); sys.exit(7)",
     "detach": "reader.execute('USE memory; DETACH db'); sys.exit(7)",
 }
