@@ -34,6 +34,16 @@ replacing DuckDB's automatic checkpoint: the success path was right, and the fai
 Reading found no counterexample in the pinning of replicas, the WAL's prefix digests, the freshness
 arithmetic, or the rule that a failed change ends a writer's session.
 
+## After the fixes
+
+At `4ad6d7c`, the reproductions of bugs 1, 2, 3, 4, 5 and 8 pass. That commit also changes the causes of
+7, 12 and 13, and `129980a` that of 11; those were not run again. What remained there:
+
+- Bug 6 is fixed for results of one row. After `fetchone()` on 100,000 rows, only some idle connections
+  release their replica, and five of them exhausted a limit of 4. The cause was not traced.
+- In bug 4, the other threads fence no one, but fail with "already exists" despite `IF NOT EXISTS`.
+- Bug 10 still reproduced. Bugs 9, 14 and 15 were not checked again.
+
 ## Suspicions that were wrong
 
 - `BLOCK_SIZE`, `STORAGE_VERSION`, `ROW_GROUP_SIZE`, `COMPRESS`, an unknown option and a reserved name
@@ -41,13 +51,14 @@ arithmetic, or the rule that a failed change ends a writer's session.
 - `duckdb_databases()` and `PRAGMA database_list` show no credentials, and the former no encryption key.
 - Nine ways to set or reset `search_path` never made a Python writer create a table in `memory`.
 - `fsync_mode='NONE'`, `auto_checkpoint_skip_wal_threshold=0` and `debug_skip_checkpoint_on_commit` lose
-  no commit, also through `duckdb_connection`. They are accepted, where the mount's writer refused the first two.
+  no commit, also through `duckdb_connection`. They are accepted, where the Python writer on a mount refused the first two.
 - After an outage and a 20 s pause of its daemon, a Python reader waited, and returned the new row.
 
 ## Changed tests
 
-Every test that was changed or deleted since `69b2e59` was compared with its old version. Most changes
-follow from the idle publish, the lease rules, the cache's bounds, or the deletion of the reopen heuristics.
+Every test that was changed or deleted between `69b2e59` and `4ad6d7c` was compared with its old version. Most changes
+follow from the idle publish, the lease rules, the cache's bounds, or the deletion of the reopen heuristics
+and of the checkpoint guard, whose cases of lost index entries are now in `test_mount_recovery.py`.
 These had lost coverage:
 
 | Test | Loss | Now |
