@@ -1,9 +1,9 @@
 """TPC-H Q1, Q3 and Q6, each in a new process.
 
-A cold time starts with an empty cache, and includes the mount and the attach. A warm time is that
-of a new process on the same mount, with plain `ATTACH` as on the local file, or with `open_reader`,
-which also confirms freshness with one round trip. The bytes needed are those that DuckDB reads from
-a local file without prefetch. Every subject's rows must equal the local file's.
+The subject `pailfs` is plain `ATTACH` on the extension, with default settings. A cold time starts
+with an empty cache, and includes the daemon's start and the attach. A warm time is that of a new
+process on the same daemon, and includes the attach. The bytes needed are those that DuckDB reads
+from a local file without prefetch. Every subject's rows must equal the local file's.
 """
 
 import shutil
@@ -11,7 +11,6 @@ from pathlib import Path
 
 from benchmarks import datasets, sql_process
 from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
-from benchmarks.fuse_floor import FUSE_FLOOR_SUBJECT, mount_fuse_floor
 from benchmarks.report import Report
 from benchmarks.sql_process import DUCKLAKE_VERSION, HTTPFS_VERSION, SqlResult, run_sql
 from testkit.memory import read_peak_rss
@@ -68,24 +67,16 @@ class _QueryRun:
         local = run_sql(context, local_access, self._statements)
         self._expected_rows = local.rows
         report.add_sample(f"{self._name} read", "local", local.read_bytes / MEGABYTE, "MB")
-        access = sql_process.build_pailfs_access(client_name, "reader", url)
+        access = sql_process.build_extension_access(context, client_name, "reader", url)
         with sql_process.open_sql_process(context, access, self._statements) as cold:
-            assert cold.mount_pid and cold.mountpoint
+            assert cold.mount_pid
             self._add_cold_result("pailfs", client_name, cold)
             cpu_seconds = read_cpu_seconds(cold.mount_pid)
-            report.add_sample(f"{self._name} cold, mount CPU", "pailfs", cpu_seconds, "s")
-            mounted_path = Path(cold.mountpoint, "latest", path.name)
-            warm_accesses = {
-                "pailfs": sql_process.build_local_access(mounted_path, read_only=True),
-                "local": local_access,
-                "open_reader": access,
-            }
-            with mount_fuse_floor(context.directory, path) as floor_path:
-                floor_access = sql_process.build_local_access(floor_path, read_only=True)
-                warm_accesses[FUSE_FLOOR_SUBJECT] = floor_access
-                for subject, warm_access in [*warm_accesses.items()] * _WARM_SAMPLE_COUNT:
-                    self._add_time("warm", subject, run_sql(context, warm_access, self._statements))
-            report.add_sample("mount peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB")
+            report.add_sample(f"{self._name} cold, daemon CPU", "pailfs", cpu_seconds, "s")
+            warm_accesses = {"pailfs": access, "local": local_access}
+            for subject, warm_access in [*warm_accesses.items()] * _WARM_SAMPLE_COUNT:
+                self._add_time("warm", subject, run_sql(context, warm_access, self._statements))
+            report.add_sample("daemon peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB")
         shutil.rmtree(context.get_cache_directory(client_name))
 
     def measure_peers(self) -> None:
@@ -125,7 +116,7 @@ class _QueryRun:
 
 
 def measure_scan(context: Context, report: Report) -> None:
-    """TPC-H queries from an empty cache and from a warm mount."""
+    """TPC-H queries from an empty cache and from a warm daemon."""
     options, store = context.options, context.store
     report.parameters["tpch_scale_factor"] = datasets.get_tpch_scale_factor(options)
     directory = datasets.prepare_tpch_directory(options)
@@ -152,4 +143,4 @@ def measure_scan(context: Context, report: Report) -> None:
             _, best = min((cold[peer].value, peer) for peer in cold if peer.startswith("httpfs"))
             report.add_ratio_target(f"{name} cold", best, 0.5)
         report.add_ratio_target(f"{name} read", "local", 1.5)
-        report.add_ratio_target(f"{name} warm", "local", 1.15)
+        report.add_ratio_target(f"{name} warm", "local", 1.1)

@@ -13,12 +13,14 @@ from urllib.parse import urlsplit
 
 from benchmarks.context import DUCKDB_THREAD_COUNT, Context
 from benchmarks.datasets import prepare_virtual_environment
+from testkit.mount import REPOSITORY_ROOT
 from zinfandel.ingest import quote_string
 from zinfandel.process import wait_for_mount_exit
 
 # The newest DuckDB versions for which PyPI has each extension.
 HTTPFS_VERSION = "2.0.0"
 DUCKLAKE_VERSION = "1.5.5"
+_EXTENSION_PATH = REPOSITORY_ROOT / "target/release/pailfs.duckdb_extension"
 
 
 @dataclass(frozen=True)
@@ -43,7 +45,6 @@ class SqlResult:
     rows: list[list[Any]]
     read_bytes: int
     mount_pid: int | None = None
-    mountpoint: str | None = None
 
     @property
     def total_seconds(self) -> float:
@@ -86,6 +87,20 @@ def run_sql(context: Context, access: Access, statements: Sequence[str]) -> SqlR
 def build_pailfs_access(client_name: str, role: Literal["reader", "writer"], url: str) -> Access:
     """Open `url` through the Python API."""
     return Access(client_name, api_function=f"open_{role}", location=url)
+
+
+def build_extension_access(
+    context: Context, client_name: str, role: Literal["reader", "writer"], url: str
+) -> Access:
+    """Attach `url` with plain SQL on the extension."""
+    cache_directory = quote_string(str(context.get_cache_directory(client_name)))
+    options = f"WRITER {role == 'writer'}, CACHE_DIRECTORY {cache_directory}"
+    return Access(
+        client_name,
+        attach_statement=_build_attach(f"pailfs:{url}", options),
+        untimed_statements=[f"LOAD {quote_string(str(_EXTENSION_PATH))}"],
+        config={"threads": DUCKDB_THREAD_COUNT, "allow_unsigned_extensions": True},
+    )
 
 
 def build_local_access(path: Path, *, read_only: bool) -> Access:

@@ -51,10 +51,9 @@ def main() -> None:
         result["statement_seconds"].append(time.perf_counter() - started_at)
         result["rows"].append(rows)
     result["read_bytes"] = _count_read_bytes() - read_bytes_before
-    if request["api_function"]:
-        from zinfandel.connections import describe_mount, find_database_path
-
-        result |= describe_mount(find_database_path(database))
+    if request["api_function"] or "'pailfs:" in request["attach_statement"]:
+        [(status,)] = database.execute("SELECT pailfs_status(current_database())").fetchall()
+        result["mount_pid"] = json.loads(status)["daemon"]["pid"]
     print(json.dumps(result, default=str), flush=True)
     sys.stdin.read()
     database.close()

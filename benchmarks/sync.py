@@ -1,10 +1,13 @@
-"""Plain writes and `fdatasync` on a writer mount, against raw PUTs and SlateDB as a block store.
+"""Writes and syncs, against raw PUTs and SlateDB as a block store.
 
-All data is random and new. A new reader mount must return the bytes that were written.
+A writer mount gets plain writes and `fdatasync`. The extension gets its blocks from DuckDB, in one
+`CREATE TABLE AS` from memory. All data is random and new, and a new reader must return it.
 """
 
+import dataclasses
 import json
 import os
+import secrets
 import shutil
 import subprocess
 import time
@@ -13,6 +16,7 @@ from typing import BinaryIO
 
 import numpy as np
 
+from benchmarks import sql_process
 from benchmarks.context import (
     BLOCK_BYTES,
     HEADER_BYTES,
@@ -29,6 +33,7 @@ SMALL_SYNC_BYTES = 200_000
 _SMALL_SYNC_COUNT = 200
 _BLOCK_COUNT = 8_000
 _RAW_PUT_BYTES = 8 * MEBIBYTE
+_CHECKSUM_QUERY = "SELECT count(*), sum(value) FROM {}"
 _SLATEDB_METHODS = {"SlateDB, WAL on": "slatedb-wal", "SlateDB, WAL off": "slatedb-no-wal"}
 
 
@@ -74,6 +79,7 @@ def measure_large_sync(context: Context, report: Report) -> None:
             for subject, method in _SLATEDB_METHODS.items()
         }
     for repeat in range(context.options.repeat_count):
+        _measure_table_write(context, report, block_count, f"extension-{repeat}")
         _measure_block_writes(context, report, block_count, f"writer-{repeat}")
         for subject, (method, value_bytes, value_count) in peers.items():
             name = f"{method}-{repeat}"
@@ -84,8 +90,45 @@ def measure_large_sync(context: Context, report: Report) -> None:
             _report_traffic(context, report, subject, name, 1)
         for key in context.store.list_objects():
             context.store.delete_object(key)
-    report.add_ratio_target("write and sync", "raw PUT", 2)
+    report.add_ratio_target("write and sync", "raw PUT", 1.5)
     report.add_limit_target("peak RSS", 1024)
+
+
+def _measure_table_write(context: Context, report: Report, block_count: int, name: str) -> None:
+    """Time a table of about `block_count` blocks, on the extension and on a local file."""
+    first_key = secrets.randbits(62)
+    keys = f"range({first_key}, {first_key + block_count * BLOCK_BYTES // 8})"
+    create_source = f"CREATE TABLE source AS SELECT hash(range) AS value FROM {keys}"
+    statements = [
+        "CREATE TABLE data AS FROM memory.source",
+        _CHECKSUM_QUERY.format("memory.source"),
+    ]
+
+    def add_source(access: sql_process.Access) -> sql_process.Access:
+        untimed_statements = [*access.untimed_statements, create_source]
+        return dataclasses.replace(access, untimed_statements=untimed_statements)
+
+    url = context.store.get_url(name)
+    access = add_source(sql_process.build_extension_access(context, name, "writer", url))
+    with sql_process.open_sql_process(context, access, statements) as result:
+        assert result.mount_pid
+        report.add_sample("write and sync", "pailfs", result.statement_seconds[0], "s")
+        report.add_sample("daemon CPU", "pailfs", read_cpu_seconds(result.mount_pid), "s")
+        report.add_sample("peak RSS", "pailfs", read_peak_rss(result.mount_pid), "MiB")
+        _report_traffic(context, report, "pailfs", name, 1)
+    shutil.rmtree(context.get_cache_directory(name))
+
+    access = sql_process.build_extension_access(context, "verifier", "reader", url)
+    with sql_process.open_sql_process(context, access, [_CHECKSUM_QUERY.format("data")]) as copy:
+        if copy.rows[0] != result.rows[1]:
+            raise RuntimeError(f"{url} has checksum {copy.rows[0]}, expected {result.rows[1]}")
+    shutil.rmtree(context.get_cache_directory("verifier"))
+
+    local_path = context.directory / "local.duckdb"
+    access = add_source(sql_process.build_local_access(local_path, read_only=False))
+    local = sql_process.run_sql(context, access, statements[:1])
+    report.add_sample("write and sync", "local", local.statement_seconds[0], "s")
+    local_path.unlink()
 
 
 def _measure_block_writes(context: Context, report: Report, block_count: int, name: str) -> None:
@@ -102,11 +145,11 @@ def _measure_block_writes(context: Context, report: Report, block_count: int, na
         started_at = time.perf_counter()
         write_seconds = _time_block_writes(file, content)
         os.fdatasync(file.fileno())
-        report.add_sample("write and sync", "pailfs", time.perf_counter() - started_at, "s")
-        report.add_sample("write only", "pailfs", write_seconds, "s")
-        report.add_sample("mount CPU", "pailfs", read_cpu_seconds(mount.process.pid), "s")
-        report.add_sample("peak RSS", "pailfs", read_peak_rss(mount.process.pid), "MiB")
-        _report_traffic(context, report, "pailfs", name, 1)
+        report.add_sample("write and sync", "mount", time.perf_counter() - started_at, "s")
+        report.add_sample("write only", "mount", write_seconds, "s")
+        report.add_sample("daemon CPU", "mount", read_cpu_seconds(mount.process.pid), "s")
+        report.add_sample("peak RSS", "mount", read_peak_rss(mount.process.pid), "MiB")
+        _report_traffic(context, report, "mount", name, 1)
     shutil.rmtree(context.get_cache_directory(name))
     _verify_content(context, url, "data", content)
     with mount_fuse_floor(context.directory) as floor_path:
