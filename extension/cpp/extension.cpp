@@ -7,6 +7,7 @@
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
 #include "proxy_catalog.hpp"
+#include "read_ahead.hpp"
 #include "scan_optimizer.hpp"
 #include "sql_functions.hpp"
 #include "writer_catalog.hpp"
@@ -136,6 +137,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	}
 	FitIntoContainer(*context.db);
 	auto catalog = (parsed->is_writer() ? AttachWriter : AttachReader)(context, database, info, options, *parsed);
+	SetReadAheadDefaults(*context.db);
 	if (parsed->is_main_database()) {
 		SetMainDatabase(context, database.GetName());
 	}

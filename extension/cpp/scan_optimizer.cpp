@@ -2,6 +2,7 @@
 
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
+#include "read_ahead.hpp"
 #include "replica_pool.hpp"
 
 namespace pailfs {
@@ -33,11 +34,16 @@ void VisitScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &pla
 	}
 }
 
+void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
+	VisitScans(input, plan);
+	AdaptReadAheadDepth(input.context, *plan);
+}
+
 } // namespace
 
 void RegisterScanOptimizer(DatabaseInstance &instance) {
 	OptimizerExtension extension;
-	extension.optimize_function = VisitScans;
+	extension.optimize_function = OptimizeScans;
 	OptimizerExtension::Register(instance.config, extension);
 }
 
