@@ -30,6 +30,22 @@ rust::Slice<BYTE> CreateSlice(void *buffer, int64_t length) {
 	return {static_cast<BYTE *>(buffer), NumericCast<size_t>(length)};
 }
 
+struct Location {
+	std::shared_ptr<rust::Box<Directory>> directory;
+	string suffix;
+};
+
+Location ResolvePath(DirectoryRegistry &registry, const string &path) {
+	idx_t id = 0;
+	auto parsed = std::from_chars(path.data() + strlen(PATH_PREFIX), path.data() + path.size(), id);
+	lock_guard<mutex> guard(registry.lock);
+	auto entry = registry.directories.find(id);
+	if (entry == registry.directories.end()) {
+		throw IOException("pailfs: invalid argument: \"%s\" is not a file of an attached database", path);
+	}
+	return {entry->second, parsed.ptr};
+}
+
 class PailfsFileSystem : public FileSystem {
 public:
 	explicit PailfsFileSystem(std::shared_ptr<DirectoryRegistry> registry) : registry(std::move(registry)) {
@@ -53,7 +69,7 @@ public:
 	}
 
 	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener>) override {
-		auto location = ResolvePath(path);
+		auto location = ResolvePath(*registry, path);
 		auto may_create = flags.CreateFileIfNotExists() || flags.OverwriteExistingFile();
 		auto file = CallRust([&] { return (*location.directory)->open_file(location.suffix, may_create); });
 		if (!file) {
@@ -72,15 +88,15 @@ public:
 		return OpenFile(path, FileFlags::FILE_FLAGS_READ | FileFlags::FILE_FLAGS_NULL_IF_NOT_EXISTS, opener) != nullptr;
 	}
 	bool TryRemoveFile(const string &path, optional_ptr<FileOpener>) override {
-		auto location = ResolvePath(path);
+		auto location = ResolvePath(*registry, path);
 		return CallRust([&] { return (*location.directory)->remove_file(location.suffix); });
 	}
 	void RemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
 		TryRemoveFile(path, opener);
 	}
 	void MoveFile(const string &source, const string &target, optional_ptr<FileOpener>) override {
-		auto location = ResolvePath(source);
-		CallRust([&] { (*location.directory)->rename_file(location.suffix, ResolvePath(target).suffix); });
+		auto location = ResolvePath(*registry, source);
+		CallRust([&] { (*location.directory)->rename_file(location.suffix, ResolvePath(*registry, target).suffix); });
 	}
 
 	int64_t GetFileSize(FileHandle &handle) override {
@@ -119,22 +135,6 @@ public:
 	}
 
 private:
-	struct Location {
-		std::shared_ptr<rust::Box<Directory>> directory;
-		string suffix;
-	};
-
-	Location ResolvePath(const string &path) {
-		idx_t id = 0;
-		auto parsed = std::from_chars(path.data() + strlen(PATH_PREFIX), path.data() + path.size(), id);
-		lock_guard<mutex> guard(registry->lock);
-		auto entry = registry->directories.find(id);
-		if (entry == registry->directories.end()) {
-			throw IOException("pailfs: invalid argument: \"%s\" is not a file of an attached database", path);
-		}
-		return {entry->second, parsed.ptr};
-	}
-
 	std::shared_ptr<DirectoryRegistry> registry;
 };
 
@@ -168,6 +168,12 @@ void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state) {
 bool HasPailfsStorage(AttachedDatabase &database) {
 	return database.HasStorageManager() &&
 	       StringUtil::StartsWith(database.GetStorageManager().GetDBPath(), PATH_PREFIX);
+}
+
+bool IsCached(AttachedDatabase &database, const vector<uint64_t> &offsets) {
+	auto &registry = *InstanceState::Get(database.GetDatabase()).registry;
+	auto location = ResolvePath(registry, database.GetStorageManager().GetDBPath());
+	return CallRust([&] { return (*location.directory)->is_cached({offsets.data(), offsets.size()}); });
 }
 
 } // namespace pailfs

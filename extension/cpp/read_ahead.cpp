@@ -7,7 +7,11 @@
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
-#include "file_system.hpp"
+#include "duckdb/storage/table/column_data.hpp"
+#include "duckdb/storage/table/row_group.hpp"
+#include "duckdb/storage/table/row_group_collection.hpp"
+#include "duckdb/storage/table/row_group_segment_tree.hpp"
+#include "replica_pool.hpp"
 
 namespace pailfs {
 namespace {
@@ -22,6 +26,9 @@ constexpr idx_t FULL_SCAN_DEPTH = 256;
 constexpr idx_t FULL_SCAN_MEMORY_DIVISOR = 4;
 // A fixed depth ignores `memory_limit`, so a smaller instance keeps the automatic one.
 constexpr idx_t FIXED_DEPTH_MIN_MEMORY_BYTES = idx_t(2) << 30;
+// The cache is sampled in this many row groups, if a table has at least twice as many.
+constexpr idx_t SAMPLE_COUNT = 8;
+constexpr idx_t FIRST_BLOCK_OFFSET = 3 * Storage::FILE_HEADER_SIZE;
 constexpr int64_t AUTOMATIC_DEPTH = -1;
 constexpr idx_t DEPTH_INDEX = ReadAheadDepthSetting::SettingIndex;
 
@@ -64,7 +71,8 @@ optional_idx EstimateRowBytes(ClientContext &context, LogicalGet &scan, DuckTabl
 			row_bytes += GetTypeIdSize(type);
 			continue;
 		}
-		auto statistics = type == PhysicalType::VARCHAR ? table.GetStatistics(context, column.GetPrimaryIndex()) : nullptr;
+		auto statistics =
+		    type == PhysicalType::VARCHAR ? table.GetStatistics(context, column.GetPrimaryIndex()) : nullptr;
 		if (!statistics || statistics->GetStatsType() != StatisticsType::STRING_STATS ||
 		    !StringStats::HasMaxStringLength(*statistics)) {
 			return {};
@@ -87,8 +95,49 @@ idx_t FindFullScanDepth(ClientContext &context, LogicalGet &scan) {
 	return MinValue(FULL_SCAN_DEPTH, budget_bytes / row_bytes.GetIndex() / table->GetStorage().GetRowGroupSize());
 }
 
-// Adds the largest depth that suits each scan of a table or of files. `is_drained`: the parent reads all rows of `plan`.
-void CollectDepths(ClientContext &context, LogicalOperator &plan, bool is_drained, vector<idx_t> &depths) {
+bool IsLargeTable(DataTable &storage) {
+	return storage.GetTotalRows() >= 2 * SAMPLE_COUNT * storage.GetRowGroupSize();
+}
+
+// Whether a sample of the scanned blocks of a large table is in DuckDB's memory or in the daemon's cache.
+bool IsScanCached(LogicalGet &scan) {
+	auto &table = *scan.GetTable();
+	auto &database = table.ParentCatalog().GetAttached();
+	// A writer's checkpoint could replace the segments meanwhile.
+	if (!ReplicaPool::FindReplicaCatalog(database)) {
+		return false;
+	}
+	auto row_groups = table.GetStorage().GetRowGroupCollection()->GetRowGroups();
+	auto last_index = row_groups->GetSegmentByIndex(-1)->GetIndex();
+	vector<uint64_t> offsets;
+	for (idx_t sample = 0; sample < SAMPLE_COUNT; sample++) {
+		auto index = NumericCast<int64_t>(last_index * sample / (SAMPLE_COUNT - 1));
+		auto &row_group = row_groups->GetSegmentByIndex(index)->GetNode();
+		for (auto &column : scan.GetColumnIds()) {
+			if (column.IsVirtualColumn()) {
+				continue;
+			}
+			auto &data = row_group.GetRawColumnData(table.GetColumn(column.ToLogical()).StorageOid());
+			auto segment = data.GetSegmentTree().GetRootSegment();
+			auto block = segment ? segment->GetNode().GetBlockHandle() : nullptr;
+			if (block && block->BlockId() < MAXIMUM_BLOCK &&
+			    block->GetMemory().GetState() != BlockState::BLOCK_LOADED) {
+				offsets.push_back(FIRST_BLOCK_OFFSET +
+				                  NumericCast<idx_t>(block->BlockId()) * block->GetBlockAllocSize());
+			}
+		}
+	}
+	return offsets.empty() || IsCached(database, offsets);
+}
+
+struct PlannedScans {
+	// The largest depth that suits all scans of tables and files, or 0.
+	idx_t max_depth = FULL_SCAN_DEPTH;
+	vector<reference<LogicalGet>> large_scans;
+};
+
+// `is_drained` says whether the parent reads all rows of `plan`.
+void CollectScans(ClientContext &context, LogicalOperator &plan, bool is_drained, PlannedScans &scans) {
 	switch (plan.type) {
 	case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
 	case LogicalOperatorType::LOGICAL_ORDER_BY:
@@ -103,14 +152,18 @@ void CollectDepths(ClientContext &context, LogicalOperator &plan, bool is_draine
 		break;
 	case LogicalOperatorType::LOGICAL_GET:
 		if (auto &scan = plan.Cast<LogicalGet>(); scan.GetTable() || scan.function.get_multi_file_reader) {
-			depths.push_back(is_drained ? FindFullScanDepth(context, scan) : 0);
+			auto depth = is_drained ? FindFullScanDepth(context, scan) : 0;
+			scans.max_depth = MinValue(scans.max_depth, depth);
+			if (depth > 0 && IsLargeTable(scan.GetTable()->GetStorage())) {
+				scans.large_scans.emplace_back(scan);
+			}
 		}
 		break;
 	default:
 		break;
 	}
 	for (auto &child : plan.children) {
-		CollectDepths(context, *child, is_drained, depths);
+		CollectScans(context, *child, is_drained, scans);
 	}
 }
 
@@ -145,12 +198,15 @@ void AdaptReadAheadDepth(ClientContext &context, LogicalOperator &plan) {
 		statement.SetDepth(context, AUTOMATIC_DEPTH);
 		return;
 	}
-	vector<idx_t> depths;
-	CollectDepths(context, plan, false, depths);
-	auto depth = std::min_element(depths.begin(), depths.end());
-	if (depth != depths.end() && *depth > default_depth) {
-		statement.SetDepth(context, NumericCast<int64_t>(*depth));
+	PlannedScans scans;
+	CollectScans(context, plan, false, scans);
+	if (scans.large_scans.empty() || scans.max_depth == 0) {
+		return;
 	}
+	// From the cache, the automatic depth is the fastest.
+	auto is_cached = std::all_of(scans.large_scans.begin(), scans.large_scans.end(), IsScanCached);
+	statement.SetDepth(context,
+	                   is_cached ? AUTOMATIC_DEPTH : NumericCast<int64_t>(MaxValue(scans.max_depth, default_depth)));
 }
 
 } // namespace pailfs

@@ -68,6 +68,7 @@ pub(crate) mod ffi {
         type Directory;
         /// Returns null if the file does not exist and `may_create` is false.
         fn open_file(self: &Directory, suffix: &str, may_create: bool) -> Result<*mut OpenFile>;
+        fn is_cached(self: &Directory, offsets: &[u64]) -> Result<bool>;
         fn remove_file(self: &Directory, suffix: &str) -> Result<bool>;
         fn rename_file(self: &Directory, suffix: &str, new_suffix: &str) -> Result<()>;
 

@@ -22,6 +22,10 @@ impl Directory {
         Ok(file.map_or(std::ptr::null_mut(), create))
     }
 
+    pub fn is_cached(&self, offsets: &[u64]) -> Result<bool> {
+        contain_panic(|| Ok(self.0.is_cached(offsets)))
+    }
+
     pub fn remove_file(&self, suffix: &str) -> Result<bool> {
         contain_panic(|| self.0.remove_file(suffix))
     }

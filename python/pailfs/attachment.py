@@ -19,14 +19,20 @@ from .sql import (
 # These would forbid the LOAD, the ATTACH or `prepare_instance`. The values are DuckDB's defaults.
 _RESTRICTIONS = {"enable_external_access": True, "lock_configuration": False}
 # ATTACH replaces DuckDB's default for these, and cannot tell it from an equal value of the user's.
-_REAPPLIED_SETTINGS = ("checkpoint_threshold", "wal_autocheckpoint", "threads", "worker_threads")
-_FIXED_DEPTH_MIN_MEMORY_BYTES = 2 * 1024**3
+_REAPPLIED_SETTINGS = (
+    "checkpoint_threshold",
+    "wal_autocheckpoint",
+    "threads",
+    "worker_threads",
+    "async_threads",
+)
 
 
 def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConnection:
     """Returns a connection to a new instance. An invalid setting fails here, and fences no one."""
     config: dict[str, SettingValue] = {
         "storage_block_prefetch": "ALWAYS_PREFETCH",
+        # The value that ATTACH would set, at the cost of restarting the threads.
         "async_threads": 256,
         "temp_directory": str(spill_directory),
     }
@@ -53,8 +59,6 @@ def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
             raise_converted(error)
     for name in options.config.keys() & _REAPPLIED_SETTINGS:
         root.execute(f"SET GLOBAL {name} = {format_literal(options.config[name])}")
-    if "read_ahead_depth" not in options.config:
-        _set_read_ahead_depth(root)
     with root.cursor() as connection:
         return str(fetch_value(connection, "system.main.current_database()"))
 
@@ -74,14 +78,3 @@ def _list_restrictions(root: duckdb.DuckDBPyConnection, options: Options) -> lis
         and parse_boolean(root, options.config[name]) != default
         and fetch_value(root, f"current_setting('{name}')") == default
     ]
-
-
-def _set_read_ahead_depth(root: duckdb.DuckDBPyConnection) -> None:
-    """DuckDB's automatic depth keeps too few reads in flight for the latency of a bucket.
-
-    A fixed depth ignores `memory_limit`, so a small instance keeps the automatic one.
-    """
-    memory_bytes = fetch_value(root, "try(parse_formatted_bytes(current_setting('memory_limit')))")
-    if (memory_bytes or 0) >= _FIXED_DEPTH_MIN_MEMORY_BYTES:
-        thread_count = fetch_value(root, "current_setting('threads')")
-        root.execute(f"SET GLOBAL read_ahead_depth = {max(64, 4 * thread_count)}")

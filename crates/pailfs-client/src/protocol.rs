@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files.
@@ -138,6 +138,16 @@ pub enum Request {
     WaitForFailure,
     /// Publishes the writer's pending names, and releases its lease.
     CloseWriter,
+    /// Returns whether the daemon's cache has the bytes at all `offsets`, as a `bool`. Never waits
+    /// for the store.
+    IsCached {
+        /// The snapshot.
+        handle: u64,
+        /// The file.
+        file_id: u64,
+        /// The position of each byte.
+        offsets: Vec<u64>,
+    },
 }
 
 /// How current the daemon's snapshots are.

@@ -54,6 +54,12 @@ impl Snapshot {
         self.session.read_at(self.info.handle, file.id, offset, buffer)
     }
 
+    /// Returns whether the daemon's cache has the bytes of `file` at all `offsets`.
+    pub fn is_cached(&self, file: &FileInfo, offsets: &[u64]) -> Result<bool> {
+        let (handle, file_id) = (self.info.handle, file.id);
+        self.session.call(&Request::IsCached { handle, file_id, offsets: offsets.to_vec() })
+    }
+
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
     pub fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
         let (handle, file_id) = (self.info.handle, file.id);

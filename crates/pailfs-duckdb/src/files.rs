@@ -16,6 +16,11 @@ pub trait DatabaseFiles: Send + Sync {
     /// Returns `None` if the file does not exist and `may_create` is false.
     fn open_file(self: Arc<Self>, suffix: &str, may_create: bool) -> Result<Option<Box<dyn File>>>;
 
+    /// Returns whether the database file's bytes at all `_offsets` are known to be in the cache.
+    fn is_cached(&self, _offsets: &[u64]) -> bool {
+        false
+    }
+
     /// Returns whether the file existed.
     fn remove_file(&self, _suffix: &str) -> Result<bool> {
         report_read_only()

@@ -172,6 +172,9 @@ async fn run_request(
         Request::DigestPrefix { handle, file_id, length } => {
             reader::digest_prefix(session, handle, file_id, length).await.into()
         }
+        Request::IsCached { handle, file_id, offsets } => {
+            reader::is_cached(session, handle, file_id, &offsets).into()
+        }
         Request::Read { handle, file_id, offset, length } => Reply::with_payload(
             read_file(server, session, handle, file_id, offset, length as usize).await,
         ),

@@ -162,6 +162,12 @@ impl DatabaseFiles for ReplicaFiles {
         let file = SnapshotFile { files: self.clone(), suffix: suffix.to_owned() };
         Ok(self.find_file(suffix)?.1.map(|_| Box::new(file) as _))
     }
+
+    fn is_cached(&self, offsets: &[u64]) -> bool {
+        // The read that follows reports an error, or recovers from it.
+        let Ok((snapshot, Some(file))) = self.find_file("") else { return false };
+        snapshot.is_cached(&file, offsets).unwrap_or(false)
+    }
 }
 
 /// A file of whichever snapshot the replica has: a bulk commit adds blocks to the database file.

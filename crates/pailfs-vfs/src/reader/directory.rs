@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::RwLock;
@@ -59,6 +60,20 @@ impl SnapshotDirectory {
         let read =
             self.prefetcher.observe_read(&snapshot, file, &spans, snapshot.read_chunks(&keys));
         Ok(slice_spans(&spans, &read.await?))
+    }
+
+    /// Returns whether the bytes of `file` at all `offsets` can be read without a store request.
+    pub fn is_cached(&self, file: &FileRecord, offsets: &[u64]) -> Result<bool> {
+        let snapshot = self.get_snapshot()?;
+        let is_chunk_cached = |offset: u64| {
+            let keys = [file.get_chunk_key(file.grid.find_index(offset))];
+            // The lookup is pending only if it needs a table of the index from the store.
+            let lookup = snapshot.find_chunks(&keys, Priority::Background).now_or_never();
+            lookup
+                .and_then(|chunks| chunks.ok()?[0])
+                .is_some_and(|chunk| snapshot.get_volume().is_cached(chunk.hash))
+        };
+        Ok(offsets.iter().all(|&offset| offset < file.size && is_chunk_cached(offset)))
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
