@@ -48,6 +48,10 @@ unless the user has set them. The optimizer replaces that depth until the statem
 The sample is the first block of each scanned column in 8 row groups. Blocks in DuckDB's memory need no request, and
 the others share one, which never waits for the store. A wrong sample costs only time.
 
+The final code was timed only on a machine with a load average of 170, in one run of `scan`. Its warm queries took 0.98,
+0.64 and 0.81 times those on a local file, and 1.07, 0.77 and 1.05 times with the attach. The load hides the attach's
+round trip, so those figures do not show that the target is met.
+
 Known limits: a prepared statement that is not planned again runs at 64. A `SET GLOBAL` after the `ATTACH` to exactly
 the extension's value cannot be told from it, nor can an `async_threads` that equals DuckDB's default.
 
