@@ -33,7 +33,8 @@ recovers too.
 The same prefetch leaves a race: a thread reads the header while another client is alive, that client
 dies, and a recovery runs before the thread's second open. The mount therefore remembers each thread's
 read-only open that left a WAL in place. That thread's open for writing starts no recovery, and fails
-with `EBUSY` if another one has run.
+with `EBUSY` if another one has changed the header. At first any attempt counted, so recoveries that
+failed quickly made plain reads fail.
 
 The kernel keeps the file locks, so the mount cannot tell a live client from `cat`. No recovery runs
 while any handle is open, and the open succeeds, so that a second client still gets DuckDB's own lock

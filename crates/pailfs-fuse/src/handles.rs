@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode};
+use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_engine::FileId;
 use pailfs_vfs::{FileRecord, SnapshotDirectory, WritableFile};
 
 use crate::error::FuseResult;
@@ -27,8 +29,10 @@ pub(crate) enum Handle {
 }
 
 impl Handle {
-    fn get_open_flags(&self) -> FopenFlags {
+    fn get_open_flags(&self, is_replay: bool) -> FopenFlags {
         match self {
+            // A replay reads 4 KiB at a time, so it uses the page cache, which each open empties.
+            Self::Writable(_) if is_replay => FopenFlags::empty(),
             // DuckDB reads a WAL twice, 4 KiB at a time. All of it is needed, so read-ahead helps.
             Self::Snapshot(file, directory) if directory.is_wal(file) => {
                 FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH
@@ -59,25 +63,36 @@ impl Mount {
     ) -> FuseResult<(FileHandle, FopenFlags)> {
         let is_writing = access_mode != OpenAccMode::O_RDONLY;
         let node = self.inodes.lock().get_node(inode)?;
-        let (mut _guard, mut is_unrecovered) = (None, false);
+        let (mut _guard, mut is_unrecovered, mut is_replay) = (None, false, false);
         if let (Role::Writer(directory), Node::WriterFile(file_id)) = (self.get_role(), node)
             && let Some(file_name) = directory.find_name(file_id)
         {
             let request = OpenRequest { directory, inode, file_name, access_mode, thread_id };
             let (guard, has_wal) = self.prepare_open(&request).await?;
             (_guard, is_unrecovered) = (Some(guard), has_wal);
+            // A read-only client replays a WAL that could not be recovered.
+            is_replay =
+                !is_writing && is_wal_name(&request.file_name) && !self.is_file_open(file_id);
         }
         let handle = self.open_file(inode, is_writing).await?;
         let number = self.insert_handle(handle.clone())?;
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
         }
-        let mut flags = handle.get_open_flags();
+        let mut flags = handle.get_open_flags(is_replay);
         if !is_writing && matches!(handle, Handle::Writable(_)) {
             // A reader's close must not publish the first part of a copy that is still running.
             flags |= FopenFlags::FOPEN_NOFLUSH;
         }
         Ok((number, flags))
+    }
+
+    /// Whether a writer's file `file_id` has a handle.
+    pub(crate) fn is_file_open(&self, file_id: FileId) -> bool {
+        let handles = self.handles.lock();
+        handles.values().any(
+            |handle| matches!(handle, Handle::Writable(file) if file.get_record().id == file_id),
+        )
     }
 
     pub(crate) fn get_handle(&self, number: FileHandle) -> FuseResult<Handle> {

@@ -150,10 +150,7 @@ impl Mount {
     fn is_database_open(&self, OpenRequest { directory, file_name, .. }: &OpenRequest) -> bool {
         let mut files = directory.list_files();
         files.retain(|(name, _)| name == file_name || is_wal_of(name, file_name));
-        self.handles.lock().values().any(|handle| {
-            matches!(handle, Handle::Writable(file)
-                if files.iter().any(|(_, record)| record.id == file.get_record().id))
-        })
+        files.iter().any(|(_, record)| self.is_file_open(record.id))
     }
 
     /// A failed recovery does not fail the open, so that the files can still be read and copied.
@@ -170,7 +167,6 @@ impl Mount {
         // An unmount must not publish the middle of a checkpoint.
         let handle = self.insert_handle(Handle::Writable(directory.open_file(file_id)?))?;
         let started_at = self.get_volume().get_time();
-        state.0.values_mut().for_each(|read| read.is_outdated = true);
         let request = RecoveryRequest {
             directory: Arc::clone(directory),
             database: file_name.clone(),
@@ -178,6 +174,9 @@ impl Mount {
         };
         let mut result = (self.config.recover_database)(request).await;
         self.release_handle(handle);
+        if !read_header(directory, file_id).await.is_ok_and(|new_header| new_header == header) {
+            state.0.values_mut().for_each(|read| read.is_outdated = true);
+        }
         if result.is_ok() && has_wal(directory, file_name) {
             result =
                 Err("DuckDB skipped the checkpoint, as it does if an index needs an extension \
