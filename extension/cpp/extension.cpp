@@ -16,8 +16,8 @@
 namespace pailfs {
 namespace {
 
-// Replaces DuckDB's 16 MiB: every reader opens two replicas for each checkpoint. See journal/extension-speed.md.
-constexpr idx_t DEFAULT_CHECKPOINT_THRESHOLD = idx_t(32) << 20;
+// A larger WAL saves readers CPU, but delays a new writer's first commit beyond 3 s. See journal/extension-speed.md.
+constexpr idx_t DEFAULT_CHECKPOINT_THRESHOLD = idx_t(16) << 20;
 
 // Returns the file that LOAD or INSTALL was given. The daemon's binary is beside it.
 string FindExtensionPath(DatabaseInstance &instance) {
