@@ -27,6 +27,10 @@ INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/
 LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*.cpp))
+# ThreadSanitizer must see the bridge's reference counting, so this object overrides Cargo's.
+ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
+OBJECTS += $(BUILD)/generated-bridge.o
+endif
 
 # Appends the metadata that DuckDB checks before it loads a file: eight fields, and no signature.
 APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
@@ -54,6 +58,10 @@ $(DUCKDB)/manifest.json:
 $(BUILD)/%.o: cpp/%.cpp src/bridge.rs $(DUCKDB)/manifest.json | $(RUST_LIBRARY)
 	mkdir -p $(@D)
 	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MMD -MP -c $< -o $@
+
+$(BUILD)/generated-bridge.o: $(RUST_LIBRARY)
+	mkdir -p $(@D)
+	$(COMPILE) $(INCLUDES) -c $(CARGO_TARGET_DIR)/cxxbridge/pailfs-extension/src/bridge.rs.cc -o $@
 
 # An empty library whose long name the loader replaces with the host's path.
 $(BUILD)/placeholder.so:
