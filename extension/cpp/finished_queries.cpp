@@ -5,15 +5,28 @@
 #include "duckdb/main/client_config.hpp"
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/main/query_profiler.hpp"
+#include "duckdb/parallel/task_scheduler.hpp"
 
 namespace pailfs {
 
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
 PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
+PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
 
 namespace {
 
 constexpr idx_t STREAMING_BUFFER_BYTES = idx_t(64) << 20;
+
+// A fetch runs part of a task on the client's thread, and keeps the rest for the next fetch, which may never come.
+void ScheduleAbandonedTask(ClientContext &context) {
+	auto &query = GetActiveQuery(context);
+	if (!query || !query->executor || query->executor->HasError()) {
+		return;
+	}
+	if (auto task = std::exchange(GetPartialTask(*query->executor), nullptr)) {
+		TaskScheduler::GetScheduler(context).ScheduleTask(*task->token, task);
+	}
+}
 
 bool HasFinishedQuery(ClientContext &context) {
 	auto &query = GetActiveQuery(context);
@@ -40,7 +53,11 @@ void ScanFinishedQueries(DatabaseInstance &instance, optional_ptr<ClientContext>
 			continue;
 		}
 		unique_lock<mutex> context_guard(GetContextLock(*context), std::try_to_lock);
-		if (context_guard && HasFinishedQuery(*context)) {
+		if (!context_guard) {
+			continue;
+		}
+		ScheduleAbandonedTask(*context);
+		if (HasFinishedQuery(*context)) {
 			callback(*context);
 		}
 	}

@@ -12,7 +12,8 @@ namespace pailfs {
 void EnlargeStreamingBuffer(ClientContext &context);
 
 // Calls `callback` for each connection that is idle in an autocommit query that has computed all of its rows. The
-// connection is locked meanwhile. `own_context` is the one that the caller has locked, if any.
+// connection is locked meanwhile. `own_context` is the one that the caller has locked, if any. Other idle queries
+// continue in the background, so that a later call finds them.
 void ScanFinishedQueries(DatabaseInstance &instance, optional_ptr<ClientContext> own_context,
                          const std::function<void(ClientContext &)> &callback);
 

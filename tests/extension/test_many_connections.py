@@ -27,18 +27,21 @@ def items_writer(open_client):
     return writer
 
 
-def test_idle_results_do_not_exhaust_the_replicas(open_client, items_writer):
+@pytest.mark.parametrize("row_count", [2, 100_000])
+def test_idle_results_do_not_exhaust_the_replicas(open_client, items_writer, row_count):
     # This memory limit allows four replicas.
-    reader = open_client("reader", config={"memory_limit": "32MB"})
+    reader = open_client("reader", config={"memory_limit": "32MB", "threads": 2})
     connections = []
     with items_writer.connect() as writing:
+        writing.execute(f"CREATE TABLE counters AS SELECT 0 AS value FROM range({row_count})")
         for index in range(10):
-            writing.execute(f"DELETE FROM items; INSERT INTO items VALUES (0), ({index + 1})")
+            writing.execute(f"UPDATE counters SET value = {index} WHERE rowid = {row_count - 1}")
             if index == 5:
                 writing.execute("CHECKPOINT")
             connections.append(reader.connect(items_writer.get_version()))
-            assert connections[-1].execute("FROM items ORDER BY id").fetchone() == (0,)
-    assert [connection.fetchall() for connection in connections] == [[(i + 1,)] for i in range(10)]
+            assert connections[-1].execute("FROM counters").fetchone() == (0,)
+    for index, connection in enumerate(connections):
+        assert connection.fetchall() == [(0,)] * (row_count - 2) + [(index,)]
 
 
 def test_failed_large_commit_leaves_the_wal_size_unchanged(items_writer):
