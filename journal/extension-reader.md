@@ -44,6 +44,8 @@ held one is advanced for other use, and the hold's next transaction waits for an
 
 A result after `fetchone()` is such a transaction. Four idle connections of a pool took all replicas of a large database, and
 every request failed. The background thread now unpins queries that have computed all of their rows, as the writer does.
+That fixed only one-row results: a fetch keeps a partly run task that no thread continues. The thread hands that task to the
+scheduler, and unpins the query in a later round. With `threads=1` there is no one to run it.
 
 ## What the mount cannot promise
 

@@ -16,9 +16,6 @@
 namespace pailfs {
 namespace {
 
-// A larger WAL saves readers CPU, but delays a new writer's first commit beyond 3 s. See journal/extension-speed.md.
-constexpr idx_t DEFAULT_CHECKPOINT_THRESHOLD = idx_t(16) << 20;
-
 // Returns the file that LOAD or INSTALL was given. The daemon's binary is beside it.
 string FindExtensionPath(DatabaseInstance &instance) {
 	auto info = ExtensionManager::Get(instance).GetExtensionInfo("pailfs");
@@ -105,10 +102,6 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	auto writer = CallRust([&] { return connect_writer(parsed, trial_pool); });
 	if (parsed.is_main_database()) {
 		NameDatabase(context, database, string(writer->get_database()));
-	}
-	auto &threshold = DBConfig::GetConfig(context).options.checkpoint_wal_size;
-	if (threshold == DBConfigOptions().checkpoint_wal_size) {
-		threshold = DEFAULT_CHECKPOINT_THRESHOLD;
 	}
 	auto catalog = make_uniq<WriterCatalog>(database, info.path, string(parsed.get_url()), std::move(writer));
 	info.path = catalog->registration.GetPath();

@@ -19,13 +19,7 @@ from .sql import (
 # These would forbid the LOAD, the ATTACH or `prepare_instance`. The values are DuckDB's defaults.
 _RESTRICTIONS = {"enable_external_access": True, "lock_configuration": False}
 # ATTACH replaces DuckDB's default for these, and cannot tell it from an equal value of the user's.
-_REAPPLIED_SETTINGS = (
-    "checkpoint_threshold",
-    "wal_autocheckpoint",
-    "threads",
-    "worker_threads",
-    "async_threads",
-)
+_REAPPLIED_SETTINGS = ("threads", "worker_threads", "async_threads")
 
 
 def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConnection:

@@ -132,13 +132,6 @@ def test_unsigned_extensions_are_allowed_only_by_config(open_writer, open_reader
         assert result.fetchall() == [(value is True,)]
 
 
-def test_configured_checkpoint_threshold_can_equal_the_default_of_duckdb(open_writer):
-    writer = open_writer(config={"checkpoint_threshold": "16MiB"})
-    assert writer.sql("SELECT current_setting('checkpoint_threshold')").fetchall() == [
-        ("16.0 MiB",)
-    ]
-
-
 def test_writer_saves_a_table_that_is_created_after_a_reset_of_search_path(writer, open_reader):
     writer.execute("RESET search_path; CREATE TABLE other AS FROM range(2)")
     assert count_rows(open_reader(), "other") == 2
