@@ -28,9 +28,19 @@ With the emulator at no latency, on a busy 32-core machine:
 | `stock` | No deletes, bulk inserts, `CREATE INDEX`, retyping or unrepeatable defaults | 3 of 3 seeds passed, with 45,151 answers |
 | `python`, as of `69b2e59` | About the same | 3 of 4 seeds passed, with 85,210 answers in 54 s on 4 jobs. One failed on top-N, and was not traced |
 
+## Results on the extension
+
+| Code | Seeds | Answers | Wrong | Time, at a load average of 125 on 32 cores |
+|---|---|---|---|---|
+| `02eadb7` with the fixes below, except that of structs | 1 to 33 | 1,438,791 | 0 | 789 s on 10 jobs |
+| `1ab363c` | 101 to 104 | 196,346 | 0 | 227 s on 4 jobs |
+
+One early run of seed 12 ended at its 72nd statement, and a bug in the harness's cleanup hid the error. It
+passed twice afterwards, so the cause is unknown.
+
 ## Faults that it led to
 
-Twenty seeds of the extension had no wrong answer, but a seed has few transactions that mix schema
+These seeds found none of them: a seed has few transactions that mix schema
 changes. So a throwaway variant ran only such transactions, with a second connection and few probes, and
 about 75 cases were written from DuckDB's source. Each row has a reproduction in `duckdb-faults/` and a
 test in `tests/extension/test_writer_recovery.py`.
@@ -42,6 +52,7 @@ test in `tests/extension/test_writer_recovery.py`.
 | `CREATE INDEX` during an uncommitted `RENAME TO` | The test of the row above | The same, because the index is logged with the uncommitted name | The same |
 | An `ALTER` with a type or macro that is temporary, or on the search path | Source | The same | Commits by a checkpoint |
 | `ALTER ... USING` a `VARIANT`, or a struct's field with a column's name (the fault of `replay_ignores_time_zone.py`) | Source | Values in another time zone | The same |
+| An insert after checkpointed NULL structs, in an indexed table of a format before 2.0 | The variant | The writer itself reads NULL fields until its next checkpoint | Starts a new row group in such a table, as DuckDB does for `VARIANT`. These formats never merge them |
 | `STORAGE_VERSION` upgrades a file of DuckDB 1.5 | A report | No WAL of that writer matches the file | Patches the main header itself, and checkpoints before its first commit |
 
 The first guess on the upgrade was an obsolete WAL, visible for a second. The cause is an uninitialized

@@ -105,6 +105,21 @@ def test_storage_upgrade(url, open_client, cleanup, tmp_path, old_version):
     assert dump_database(reader, [query], successor.get_version()).items() >= expected.items()
 
 
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_struct_appended_after_checkpointed_nulls(open_client, is_reopened):
+    config = {"storage_compatibility_version": "v1.5.0"}
+    connection = open_client("first", is_writer=True, config=config).connect()
+    connection.execute("""
+        CREATE TABLE items (id BIGINT PRIMARY KEY, nested STRUCT(a INTEGER));
+        INSERT INTO items SELECT range, NULL FROM range(2500);
+        CHECKPOINT
+    """)
+    if is_reopened:
+        connection = open_client("second", is_writer=True).connect()
+    connection.execute("INSERT INTO items VALUES (2500, {'a': 12})")
+    assert connection.execute("FROM items").fetchall()[-1] == (2500, {"a": 12})
+
+
 def test_writer_as_the_main_database_finishes_its_recovery(
     url, start_oracle, open_client, tmp_path
 ):
