@@ -18,7 +18,7 @@ thread_local weak_ptr<ClientContext> running_context;
 // The tasks that this thread is running, nested, and their number when it took `attach_token`.
 thread_local idx_t task_depth = 0;
 thread_local idx_t attach_depth = 0;
-thread_local std::shared_ptr<void> attach_token;
+thread_local std::shared_ptr<ClientContext *> attach_token;
 
 void SetSearchPath(ClientContext &context, const Identifier &main_database) {
 	auto &manager = DatabaseManager::Get(context);
@@ -54,6 +54,9 @@ ConnectionState &ConnectionState::Get(ClientContext &context) {
 }
 
 void ConnectionState::QueryBegin(ClientContext &context) {
+	auto &query = context.GetCurrentQuery();
+	is_conditional_attach =
+	    query.find("pailfs") != string::npos && StringUtil::Contains(StringUtil::Lower(query), "attach if not exists");
 	initial_sigint_count = observe_sigints();
 	running_context = context.shared_from_this();
 }
@@ -72,22 +75,32 @@ void ConnectionState::QueryEnd(ClientContext &context, optional_ptr<ErrorData> e
 void ConnectionState::OnTaskStart(ClientContext &context) {
 	running_context = context.shared_from_this();
 	task_depth++;
+	// DuckDB evaluates IF NOT EXISTS before it calls the extension, so a pool's concurrent attaches must wait here.
+	if (is_conditional_attach) {
+		SerializeAttach(context);
+	}
 }
 
 void ConnectionState::SerializeAttach(ClientContext &context) {
 	auto &state = InstanceState::Get(*context.db);
 	unique_lock<mutex> guard(state.lock);
 	// Outside a task, DuckDB attaches only the main database, before there is another connection.
-	if (task_depth == 0) {
+	if (task_depth == 0 || attach_token) {
 		return;
 	}
-	while (!state.attach_token.expired()) {
+	// The tasks of one connection share the token, since one can wait for another.
+	while ((attach_token = state.attach_token.lock()) && *attach_token != &context) {
+		attach_token.reset();
+		if (context.IsInterrupted()) {
+			return;
+		}
 		guard.unlock();
-		context.InterruptCheck();
 		std::this_thread::sleep_for(std::chrono::milliseconds(10));
 		guard.lock();
 	}
-	state.attach_token = attach_token = std::make_shared<bool>();
+	if (!attach_token) {
+		state.attach_token = attach_token = std::make_shared<ClientContext *>(&context);
+	}
 	attach_depth = task_depth;
 }
 

@@ -17,13 +17,16 @@ public:
 	void QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) override;
 	void OnTaskStart(ClientContext &context) override;
 
-	// Waits until no other connection is attaching a writer, and excludes them until this thread's task ends.
+	// Waits until no other connection is attaching a volume, and excludes them until this thread's task ends.
+	// Returns early if the query is cancelled.
 	static void SerializeAttach(ClientContext &context);
 	void OnTaskStop(ClientContext &context) override;
 
 	// The version that this connection keeps across transactions, by the oid of the attachment. Guarded by `lock`.
 	std::map<idx_t, std::shared_ptr<rust::Box<Hold>>> holds;
 	mutex lock;
+	// Whether the query is an ATTACH IF NOT EXISTS of a volume.
+	atomic<bool> is_conditional_attach {false};
 	// A later SIGINT cancels the query, on all threads that work for it, if the main thread has started it.
 	atomic<uint64_t> initial_sigint_count {UINT64_MAX};
 };

@@ -121,6 +121,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	}
 	if (parsed->is_writer()) {
 		ConnectionState::SerializeAttach(context);
+		context.InterruptCheck();
 	}
 	CheckNameIsFree(context, database.GetName(), info);
 	// The main database's default spill directory is its path with a suffix, which here is not a local path.

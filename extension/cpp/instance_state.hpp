@@ -25,8 +25,8 @@ struct InstanceState : StorageExtensionInfo {
 	mutex lock;
 	// The attachment with `main_database=true`, which starts the search path of each new connection.
 	Identifier main_database;
-	// Held by a writer from the check of its name to the end of its ATTACH.
-	std::weak_ptr<void> attach_token;
+	// Held by a connection from the check of its name to the end of its ATTACH.
+	std::weak_ptr<ClientContext *> attach_token;
 	// The number of running replays on replicas. See ReplayIsolation.
 	idx_t replay_count = 0;
 	// Whether a statement of the host has invalidated the instance during a replay.

@@ -68,22 +68,28 @@ def test_large_commit_is_invisible_until_it_is_saved(store, items_writer):
         assert commit.result() == read.result() == [(50_000,)]
 
 
-def test_concurrent_attaches_do_not_fence_the_attached_writer(instance, url, tmp_path):
-    statement = f"ATTACH IF NOT EXISTS 'pailfs:{url}?writer&cache_directory={tmp_path}' AS db"
+def attach_concurrently(instance, statement):
+    """Returns the errors of four connections that run `statement` at once."""
     barrier = threading.Barrier(4)
 
-    def attach_writer(_):
+    def attach_volume():
         with instance.cursor() as connection:
             barrier.wait()
-            try:
-                connection.execute(statement).fetchall()
-            except duckdb.BinderException as error:
-                assert "already exists" in str(error)
+            connection.execute(statement).fetchall()
 
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(attach_writer, range(4)))
-    instance.execute("CREATE TABLE db.items (id BIGINT)").fetchall()
-    [(status,)] = instance.execute("SELECT pailfs_status('db')").fetchall()
+        futures = [pool.submit(attach_volume) for _ in range(4)]
+    return [str(future.exception()) for future in futures if future.exception()]
+
+
+@pytest.mark.parametrize(("clause", "error_count"), [("IF NOT EXISTS", 0), ("", 3)])
+def test_concurrent_attaches_open_one_writer(instance, url, tmp_path, clause, error_count):
+    path = f"pailfs:{url}?cache_directory={tmp_path}"
+    for name, suffix in [("writer", "&writer"), ("reader", "")]:
+        errors = attach_concurrently(instance, f"ATTACH {clause} '{path}{suffix}' AS {name}")
+        assert ["already exists" in error for error in errors] == [True] * error_count
+    instance.execute("CREATE TABLE writer.items (id BIGINT)").fetchall()
+    [(status,)] = instance.execute("SELECT pailfs_status('writer')").fetchall()
     assert '"epoch": 1,' in status
 
 
