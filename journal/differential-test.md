@@ -34,6 +34,7 @@ With the emulator at no latency, on a busy 32-core machine:
 |---|---|---|---|---|
 | `02eadb7` with the fixes below, except that of structs | 1 to 33 | 1,438,791 | 0 | 789 s on 10 jobs |
 | `1ab363c` | 101 to 104 | 196,346 | 0 | 227 s on 4 jobs |
+| `2fc95c9` | 32 seeds | 1,456,015 | 0 | 322 s on 10 jobs, at a load of about 40 |
 
 One early run of seed 12 ended at its 72nd statement, and a bug in the harness's cleanup hid the error. It
 passed twice afterwards, so the cause is unknown.
