@@ -36,10 +36,13 @@ def test_idle_results_do_not_exhaust_the_replicas(open_client, items_writer, row
         writing.execute(f"CREATE TABLE counters AS SELECT 0 AS value FROM range({row_count})")
         for index in range(10):
             writing.execute(f"UPDATE counters SET value = {index} WHERE rowid = {row_count - 1}")
+            writing.execute(f"DELETE FROM items; INSERT INTO items VALUES (0), ({index + 1})")
             if index == 5:
                 writing.execute("CHECKPOINT")
             connections.append(reader.connect(items_writer.get_version()))
             assert connections[-1].execute("FROM counters").fetchone() == (0,)
+            keys = reader.connect().execute("FROM items ORDER BY id").fetchall()
+            assert keys == [(0,), (index + 1,)]
     for index, connection in enumerate(connections):
         assert connection.fetchall() == [(0,)] * (row_count - 2) + [(index,)]
 

@@ -186,8 +186,21 @@ def test_recovery_keeps_the_storage_format_of_duckdb_1_5(start_mount, start_clie
     writer = attach_database(start_client(DUCKDB_1_5), mount.latest)
     assert writer.run_query(query) == expected
     assert writer.run_query("SELECT count(*) FROM labels") == [(1,)]
-    writer.run_query("CHECKPOINT")
-    assert writer.run_query(LOOKUP) == [(100_000,)]
+    crash_after_query(writer, "CHECKPOINT")
+    reopened = attach_database(start_client(DUCKDB_1_5), mount.latest)
+    assert reopened.run_query(LOOKUP) == [(100_000,)]
+
+
+@pytest.mark.parametrize("setup_query", [INDEX_IN_CHECKPOINT, INDEX_IN_WAL], ids=["file", "wal"])
+def test_unmount_publishes_the_checkpoint_of_a_killed_client_without_syncs(
+    start_writer, inspect_bucket, setup_query
+):
+    crash_after_query(start_writer("old", packages=DUCKDB_2_0_0)[1], setup_query)
+    mount, writer = start_writer("new", packages=DUCKDB_2_0_0, fsync_mode="NONE")
+    crash_after_query(writer, AUTOMATIC_CHECKPOINT)
+    mount.unmount()
+    query = f"SELECT ({LOOKUP}), count(*) FROM other"
+    assert inspect_bucket(lambda reader: reader.run_query(query)) == [(100_000, 1000)]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")
@@ -330,6 +343,21 @@ def test_encrypted_database_is_recovered_only_with_its_key(start_mount, start_cl
     mount = start_mount("with_key", writer=True)
     client = attach_database(start_client(), mount.latest, options)
     assert client.run_query(LABEL_QUERY) == [("updated",)]
+
+
+def test_encrypted_database_of_duckdb_1_5_loses_no_index_entry(
+    start_mount, start_client, monkeypatch
+):
+    monkeypatch.setenv("PAILFS_RECOVERY_SQL", ENABLE_ENCRYPTION)
+    monkeypatch.setenv("PAILFS_ENCRYPTION_KEY", "secret")
+    mount = start_mount("writer", writer=True)
+
+    def start_encrypting_client():
+        return attach_database(start_client(DUCKDB_1_5), mount.latest, "ENCRYPTION_KEY 'secret'")
+
+    crash_after_query(start_encrypting_client(), INDEX_IN_WAL)
+    crash_after_query(start_encrypting_client(), AUTOMATIC_CHECKPOINT)
+    assert start_encrypting_client().run_query(LOOKUP) == [(100_000,)]
 
 
 def test_recovery_sql_supplies_the_time_zone_of_the_writer(start_writer, monkeypatch):
