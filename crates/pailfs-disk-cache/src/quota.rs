@@ -38,12 +38,15 @@ pub(crate) struct Quota {
 #[derive(Default)]
 struct QuotaState {
     used_bytes: u64,
+    peak_used_bytes: u64,
     claimed_bytes: u64,
     step_bytes: u64,
     /// A larger claim was refused. None is attempted until the next `refresh_target`.
     is_exhausted: bool,
     /// The size of the reserve, if it is what keeps the cache below `limit_bytes`.
     limiting_reserve_bytes: Option<u64>,
+    /// Other files have left the disk no room for `peak_used_bytes`.
+    is_displaced: bool,
 }
 
 impl Quota {
@@ -74,6 +77,7 @@ impl Quota {
             return Ok(false);
         }
         state.used_bytes = required_bytes;
+        state.peak_used_bytes = state.peak_used_bytes.max(required_bytes);
         Ok(true)
     }
 
@@ -101,6 +105,12 @@ impl Quota {
         Err(io::Error::new(ErrorKind::StorageFull, message))
     }
 
+    /// Fails while other files occupy space that the cache once used, even if its current content fits.
+    pub(crate) fn check_displacement(&self) -> io::Result<()> {
+        let is_displaced = self.state.lock().is_displaced;
+        if is_displaced { self.check_free_space() } else { Ok(()) }
+    }
+
     fn update_claim(&self, state: &mut QuotaState, growth_bytes: u64) -> io::Result<()> {
         state.claimed_bytes = state.used_bytes;
         // A full disk can fail this write. The cache then cannot grow, but must still shrink.
@@ -126,6 +136,7 @@ impl Quota {
         let is_disk_limiting =
             disk_bytes < directory_limit_bytes && target_bytes < self.limit_bytes;
         state.limiting_reserve_bytes = is_disk_limiting.then_some(reserve_bytes);
+        state.is_displaced = disk_bytes < state.peak_used_bytes;
 
         let unclaimed_bytes = total_bytes.saturating_sub(running_claims.iter().sum());
         let granted_bytes =

@@ -138,7 +138,7 @@ impl Slab {
             }
         }
         self.state.lock().dequeue_value(key_hash, value);
-        is_written.and(replacement)
+        is_written.and(replacement).and_then(|()| self.quota.check_displacement())
     }
 
     /// Returns the disk space of the free slots to the file system, and evicts entries until the

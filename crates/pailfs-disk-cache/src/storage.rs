@@ -39,6 +39,7 @@ impl Storage {
             self.quota.refresh_target(),
             release_slots(),
             self.quota.refresh_target(),
+            self.quota.check_displacement(),
         ];
         results.into_iter().collect()
     }
