@@ -49,6 +49,10 @@ public:
 
 } // namespace
 
+void SetRunningContext(ClientContext &context) {
+	running_context = context.shared_from_this();
+}
+
 ConnectionState &ConnectionState::Get(ClientContext &context) {
 	return *context.registered_state->GetOrCreate<ConnectionState>("pailfs");
 }
@@ -58,7 +62,7 @@ void ConnectionState::QueryBegin(ClientContext &context) {
 	is_conditional_attach =
 	    query.find("pailfs") != string::npos && StringUtil::Contains(StringUtil::Lower(query), "attach if not exists");
 	initial_sigint_count = observe_sigints();
-	running_context = context.shared_from_this();
+	SetRunningContext(context);
 }
 
 void ConnectionState::QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) {
@@ -73,7 +77,7 @@ void ConnectionState::QueryEnd(ClientContext &context, optional_ptr<ErrorData> e
 }
 
 void ConnectionState::OnTaskStart(ClientContext &context) {
-	running_context = context.shared_from_this();
+	SetRunningContext(context);
 	task_depth++;
 	// DuckDB evaluates IF NOT EXISTS before it calls the extension, so a pool's concurrent attaches must wait here.
 	if (is_conditional_attach) {

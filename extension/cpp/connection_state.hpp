@@ -31,6 +31,9 @@ public:
 	atomic<uint64_t> initial_sigint_count {UINT64_MAX};
 };
 
+// Lets a blocked call of this thread see the cancellation of the query of `context`.
+void SetRunningContext(ClientContext &context);
+
 // Gives each new connection a ConnectionState, and the search path of the main database.
 void RegisterConnectionCallback(DatabaseInstance &instance);
 

@@ -73,7 +73,7 @@ private:
 	rust::Box<Pin> PinReplica(ClientContext &context) {
 		auto &state = ConnectionState::Get(context);
 		// A statement that is only being prepared has not begun a query.
-		state.OnTaskStart(context);
+		SetRunningContext(context);
 		observe_sigints();
 		unique_lock<mutex> guard(state.lock);
 		auto entry = state.holds.find(db.oid);

@@ -92,7 +92,7 @@ Value HoldSnapshot(const Call &call) {
 // A client that only binds it saves the execution of a query in each request. See journal/python-on-the-extension.md.
 unique_ptr<FunctionData> BindSnapshot(ClientContext &context, TableFunctionBindInput &input, vector<LogicalType> &types,
                                       vector<Identifier> &names) {
-	ConnectionState::Get(context).OnTaskStart(context);
+	SetRunningContext(context);
 	observe_sigints();
 	auto hold = CallRust([&] { return HoldSnapshot(CreateCall(context, input.inputs)); });
 	auto &fields = StructValue::GetChildren(hold);
