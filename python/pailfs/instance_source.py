@@ -118,7 +118,7 @@ class InstanceSource:
             return None
         try:
             return prepared.cursor()
-        except duckdb.InvalidInputException:
+        except (duckdb.InvalidInputException, duckdb.IOException):
             # The replacement of `current` has released its version.
             if current is self._current:
                 raise
