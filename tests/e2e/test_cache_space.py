@@ -99,7 +99,8 @@ def test_reader_starts_on_a_full_disk_and_caches_once_there_is_space(
     (disk / "filler").unlink()
     wait_until(lambda: read_and_get_usage() >= len(content))
     assert run_pailfs("unmount", mountpoint).returncode == 0
-    wait_until(lambda: "unmounted" in (cache_directory / "pailfs.log").read_text())
+    log_path = cache_directory / "pailfs.log"
+    wait_until(lambda: log_path.exists() and "unmounted" in log_path.read_text())
 
 
 def test_superseded_chunks_are_dropped_and_referenced_ones_stay(start_mount):

@@ -41,7 +41,8 @@ def read_metric(port, name):
 
 
 def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
-    readers = [open_reader(), open_reader()]
+    # An idle reader closes its files, and other tests' paused daemons delay the listing.
+    readers = [open_reader(idle_timeout=600) for _ in range(2)]
     daemons = list_daemons(url)
     assert sorted(status["role"] for status in daemons.values()) == ["reader", "writer"]
     listing = run_successfully("status")

@@ -20,7 +20,9 @@ MAX_TRAFFIC_RATIO = 1.25
 
 
 @pytest.fixture
-def network_namespace():
+def network_namespace(monkeypatch):
+    # With MinIO behind the emulator, each byte would cross the limited loopback device twice.
+    monkeypatch.setenv("PAILFS_TEST_STORE", "emulator")
     if not (shutil.which("ip") and shutil.which("tc")):
         pytest.skip("ip and tc (iproute2) are not installed")
     with ExitStack() as stack:
