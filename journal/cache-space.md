@@ -50,3 +50,9 @@ The benchmark does not call `run_maintenance`, so it does not time hits during h
 - A new mount beside a full one grows by a 64th of the directory's bound each second, at most 64 MiB.
 - A paused mount keeps its space.
 - The sweep's thresholds are estimates. Its cost on a large index was not measured.
+
+## Reporting a full disk
+
+The status showed the result of the last write. Once the cache had shrunk, a write into a freed slot cleared the error although
+other files still filled the disk, and the full-disk test failed in two suite runs. The error now stays while the disk has no room
+for the cache's peak size. The test then passed 18 of 18 runs.

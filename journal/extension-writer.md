@@ -49,3 +49,12 @@ and has a gate: once the WAL is too large, new transactions wait until the runni
 
 These mechanisms read private members of DuckDB through `PAILFS_EXPOSE_MEMBER`, so the extension is tied to one release. DuckDB
 refuses to load it into any other.
+
+## Concurrent attaches
+
+Three threads that attached one writer fenced it in 3 of 4 trials, since DuckDB checks a name only against finished attachments.
+A token for each instance now serializes them, from the name check to the end of the task.
+
+That left `IF NOT EXISTS` failing, because DuckDB evaluates it before it calls the extension. Such a query takes the token when each
+of its tasks starts, and is recognized by its text. A first version passed a flag from task to task, and one of four
+attaches still failed. The tasks of a connection now share the token; the test passed 5 of 5 runs.
