@@ -26,7 +26,7 @@ INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/
 	-isystem $(DUCKDB)/third_party/fmt/include
 LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
-OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*.cpp))
+OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*/*.cpp))
 # ThreadSanitizer must see the bridge's reference counting, so this object overrides Cargo's.
 ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
 OBJECTS += $(BUILD)/generated-bridge.o
@@ -85,8 +85,8 @@ $(OUTPUT)/static/pailfs.duckdb_extension: $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LI
 	$(LINK) -Wl,--no-undefined $^ -o $@.partial
 	$(APPEND_FOOTER)
 
-lint: $(addprefix tidy/,$(wildcard */*.cpp))
-	clang-format --dry-run --Werror $(wildcard */*.cpp */*.hpp)
+lint: $(addprefix tidy/,$(wildcard cpp/*/*.cpp loader/*.cpp))
+	clang-format --dry-run --Werror $(wildcard cpp/*.hpp cpp/*/*.?pp loader/*.cpp)
 
 tidy/%: % | $(DUCKDB)/manifest.json $(RUST_LIBRARY)
 	clang-tidy --quiet $< -- -std=c++17 -DNDEBUG -Wno-deprecated-declarations $(INCLUDES) $(LOADER_DEFINES)

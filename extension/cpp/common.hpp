@@ -23,19 +23,3 @@ auto CallRust(FUNCTION function) -> decltype(function()) {
 }
 
 } // namespace pailfs
-
-// Defines `Get<NAME>(object)`, which returns a private member. An explicit instantiation is exempt from access checks.
-// The extension loads only into the release whose headers it was compiled with, so the layout is fixed.
-// NOLINTBEGIN(bugprone-macro-parentheses)
-#define PAILFS_EXPOSE_MEMBER(NAME, CLASS, MEMBER, ...)                                                                 \
-	namespace {                                                                                                        \
-	__VA_ARGS__ &Get##NAME(CLASS &object);                                                                             \
-	template <__VA_ARGS__ CLASS::*POINTER>                                                                             \
-	struct NAME##Access {                                                                                              \
-		friend __VA_ARGS__ &Get##NAME(CLASS &object) {                                                                 \
-			return object.*POINTER;                                                                                    \
-		}                                                                                                              \
-	};                                                                                                                 \
-	template struct NAME##Access<&CLASS::MEMBER>;                                                                      \
-	}
-// NOLINTEND(bugprone-macro-parentheses)

@@ -1,4 +1,4 @@
-#include "file_system.hpp"
+#include "adapter/file_system.hpp"
 
 #include "duckdb/common/file_system.hpp"
 #include "duckdb/common/random_engine.hpp"

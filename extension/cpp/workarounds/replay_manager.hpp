@@ -6,8 +6,8 @@
 //   back the cleanup of every replayed commit. It is ended first.
 #pragma once
 
-#include "catalog_changes.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
+#include "workarounds/catalog_changes.hpp"
 
 namespace pailfs {
 

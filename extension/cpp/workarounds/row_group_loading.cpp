@@ -1,18 +1,14 @@
-#include "row_group_loading.hpp"
+#include "workarounds/row_group_loading.hpp"
 
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
-#include "replay_manager.hpp"
+#include "private_members.hpp"
+#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(Stream, RowGroupSegmentTree, reader, unique_ptr<MetadataReader>)
-PAILFS_EXPOSE_MEMBER(LoadedCount, RowGroupSegmentTree, current_row_group, idx_t)
-PAILFS_EXPOSE_MEMBER(ReadPointers, MetadataReader, read_pointers, optional_ptr<vector<MetaBlockPointer>>)
-
 namespace {
 
 // After an error, returns to the start of the current row group. The tree's lock guards every call.

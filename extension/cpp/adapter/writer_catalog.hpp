@@ -1,8 +1,8 @@
 // A writer's catalog: an ordinary DuckDB database on the extension's file system.
 #pragma once
 
+#include "adapter/file_system.hpp"
 #include "duckdb/catalog/duck_catalog.hpp"
-#include "file_system.hpp"
 
 namespace pailfs {
 

@@ -5,7 +5,7 @@
 // is withdrawn if the replay caused it. One that a statement of the host caused takes effect when that statement ends.
 #pragma once
 
-#include "instance_state.hpp"
+#include "adapter/instance_state.hpp"
 
 namespace pailfs {
 

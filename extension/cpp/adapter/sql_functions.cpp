@@ -1,10 +1,10 @@
-#include "sql_functions.hpp"
+#include "adapter/sql_functions.hpp"
 
-#include "connection_state.hpp"
+#include "adapter/connection_state.hpp"
+#include "adapter/proxy_catalog.hpp"
+#include "adapter/writer_catalog.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/database_manager.hpp"
-#include "proxy_catalog.hpp"
-#include "writer_catalog.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,5 +1,6 @@
-#include "read_ahead.hpp"
+#include "tuning/read_ahead.hpp"
 
+#include "adapter/replica_pool.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/main/client_context_state.hpp"
@@ -11,7 +12,6 @@
 #include "duckdb/storage/table/row_group.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
-#include "replica_pool.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,13 +1,13 @@
-#include "connection_state.hpp"
+#include "adapter/connection_state.hpp"
 
+#include "adapter/instance_state.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
-#include "instance_state.hpp"
-#include "replay_isolation.hpp"
-#include "replay_manager.hpp"
+#include "workarounds/replay_isolation.hpp"
+#include "workarounds/replay_manager.hpp"
 
 #include <thread>
 

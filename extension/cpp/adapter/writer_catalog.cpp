@@ -1,7 +1,7 @@
-#include "writer_catalog.hpp"
+#include "adapter/writer_catalog.hpp"
 
-#include "row_group_loading.hpp"
-#include "writer_manager.hpp"
+#include "workarounds/row_group_loading.hpp"
+#include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
 

@@ -1,17 +1,17 @@
 // The entry point, and `ATTACH 'pailfs:...'`.
-#include "connection_state.hpp"
+#include "adapter/connection_state.hpp"
+#include "adapter/proxy_catalog.hpp"
+#include "adapter/scan_optimizer.hpp"
+#include "adapter/sql_functions.hpp"
+#include "adapter/writer_catalog.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/extension_manager.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
-#include "proxy_catalog.hpp"
-#include "read_ahead.hpp"
-#include "scan_optimizer.hpp"
-#include "sql_functions.hpp"
-#include "writer_catalog.hpp"
-#include "writer_manager.hpp"
+#include "tuning/read_ahead.hpp"
+#include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
 namespace {

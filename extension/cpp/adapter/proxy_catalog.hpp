@@ -1,9 +1,9 @@
 // A reader's catalog. A transaction's first access pins a replica, and maps the catalog's name to it.
 #pragma once
 
+#include "adapter/replica_pool.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/transaction/transaction_manager.hpp"
-#include "replica_pool.hpp"
 
 namespace pailfs {
 

@@ -1,4 +1,4 @@
-#include "catalog_changes.hpp"
+#include "workarounds/catalog_changes.hpp"
 
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
@@ -19,26 +19,10 @@
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
+#include "private_members.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
-PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
-PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
-                     reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
-
 namespace {
-
-// PAILFS_EXPOSE_MEMBER for a private method.
-using DependencyCheck = void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &);
-DependencyCheck GetDependencyCheck();
-template <DependencyCheck POINTER>
-struct DependencyCheckAccess {
-	friend DependencyCheck GetDependencyCheck() {
-		return POINTER;
-	}
-};
-template struct DependencyCheckAccess<&DependencyManager::VerifyCommitDrop>;
 
 bool HasCommittedDrop(CatalogEntry &entry) {
 	lock_guard<mutex> guard(entry.set->GetCatalogLock());

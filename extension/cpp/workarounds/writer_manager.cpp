@@ -1,4 +1,4 @@
-#include "writer_manager.hpp"
+#include "workarounds/writer_manager.hpp"
 
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/common/type_visitor.hpp"
@@ -8,14 +8,11 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-#include "finished_queries.hpp"
-#include "storage_upgrade.hpp"
+#include "private_members.hpp"
+#include "workarounds/finished_queries.hpp"
+#include "workarounds/storage_upgrade.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
-PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
-
 namespace {
 
 thread_local bool is_checkpointing = false;

@@ -1,4 +1,4 @@
-#include "index_usage.hpp"
+#include "tuning/index_usage.hpp"
 
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
@@ -8,17 +8,12 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
-#include "replay_manager.hpp"
+#include "private_members.hpp"
+#include "workarounds/replay_manager.hpp"
 
 #include <future>
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)
-PAILFS_EXPOSE_MEMBER(DirtyFlag, FixedSizeBuffer, dirty, bool)
-PAILFS_EXPOSE_MEMBER(StoredBlock, FixedSizeBuffer, block_pointer, BlockPointer)
-PAILFS_EXPOSE_MEMBER(PinnedBuffer, FixedSizeBuffer, buffer_handle, BufferHandle)
-
 namespace {
 
 constexpr auto USAGE_TIMEOUT = std::chrono::minutes(10);

@@ -1,4 +1,4 @@
-#include "replay_manager.hpp"
+#include "workarounds/replay_manager.hpp"
 
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
@@ -10,12 +10,9 @@
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "private_members.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(VacuumThreshold, AttachedDatabase, vacuum_rebuild_threshold, optional_idx)
-PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
-
 namespace {
 
 thread_local AttachedDatabase *replayed_database = nullptr;

@@ -1,4 +1,4 @@
-#include "finished_queries.hpp"
+#include "workarounds/finished_queries.hpp"
 
 #include "duckdb/execution/executor.hpp"
 #include "duckdb/main/active_query_context.hpp"
@@ -6,13 +6,9 @@
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/main/query_profiler.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
+#include "private_members.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
-PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
-PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
-
 namespace {
 
 constexpr idx_t STREAMING_BUFFER_BYTES = idx_t(64) << 20;

@@ -7,7 +7,7 @@
 // - After a failed checkpoint the writer has failed, so no later commit builds on an unsaved one.
 #pragma once
 
-#include "replay_manager.hpp"
+#include "workarounds/replay_manager.hpp"
 
 #include <map>
 #include <shared_mutex>

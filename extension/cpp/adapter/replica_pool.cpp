@@ -1,5 +1,6 @@
-#include "replica_pool.hpp"
+#include "adapter/replica_pool.hpp"
 
+#include "adapter/proxy_catalog.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/main/connection.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
@@ -9,11 +10,10 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-#include "finished_queries.hpp"
-#include "proxy_catalog.hpp"
-#include "replay_isolation.hpp"
-#include "replay_manager.hpp"
-#include "row_group_loading.hpp"
+#include "workarounds/finished_queries.hpp"
+#include "workarounds/replay_isolation.hpp"
+#include "workarounds/replay_manager.hpp"
+#include "workarounds/row_group_loading.hpp"
 
 #include <thread>
 

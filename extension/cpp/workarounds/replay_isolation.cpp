@@ -1,13 +1,10 @@
-#include "replay_isolation.hpp"
+#include "workarounds/replay_isolation.hpp"
 
 #include "duckdb/main/settings.hpp"
 #include "duckdb/main/valid_checker.hpp"
+#include "private_members.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
-PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
-
 namespace {
 
 // Whether the commit that failed with `error` has invalidated `instance`, whose message then quotes the cause.

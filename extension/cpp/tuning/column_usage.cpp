@@ -1,4 +1,4 @@
-#include "column_usage.hpp"
+#include "tuning/column_usage.hpp"
 
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
@@ -6,12 +6,10 @@
 #include "duckdb/storage/table/row_group.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
-#include "replay_manager.hpp"
+#include "private_members.hpp"
+#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)
-
 namespace {
 
 // A column that no query has read for this long is not loaded again.

@@ -1,10 +1,10 @@
 // The replicas of one attachment: read-only AttachedDatabases that the DatabaseManager does not list.
 #pragma once
 
-#include "column_usage.hpp"
+#include "adapter/file_system.hpp"
 #include "duckdb/catalog/duck_catalog.hpp"
-#include "file_system.hpp"
-#include "index_usage.hpp"
+#include "tuning/column_usage.hpp"
+#include "tuning/index_usage.hpp"
 
 namespace pailfs {
 

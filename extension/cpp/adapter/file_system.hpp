@@ -1,7 +1,7 @@
 // The file system through which DuckDB reaches the files of replicas and writers.
 #pragma once
 
-#include "instance_state.hpp"
+#include "adapter/instance_state.hpp"
 
 namespace pailfs {
 

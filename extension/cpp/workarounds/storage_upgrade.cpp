@@ -1,18 +1,14 @@
-#include "storage_upgrade.hpp"
+#include "workarounds/storage_upgrade.hpp"
 
 #include "duckdb/common/checksum.hpp"
 #include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "private_members.hpp"
 
 #include <array>
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(RequestedOptions, StorageManager, storage_options, StorageOptions)
-PAILFS_EXPOSE_MEMBER(FileOptions, SingleFileBlockManager, options, StorageManagerOptions)
-PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_t)
-
 namespace {
 
 constexpr idx_t CHECKSUM_BYTES = sizeof(uint64_t);

@@ -1,22 +1,15 @@
-#include "proxy_catalog.hpp"
+#include "adapter/proxy_catalog.hpp"
 
-#include "connection_state.hpp"
+#include "adapter/connection_state.hpp"
+#include "adapter/process_exit.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/storage/database_size.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
-#include "finished_queries.hpp"
-#include "replay_manager.hpp"
-
-#include <unistd.h>
+#include "workarounds/finished_queries.hpp"
+#include "workarounds/replay_manager.hpp"
 
 #include <optional>
-
-// Keeps this library's statics, which in the static build include DuckDB's, from being destroyed. A host such as a JVM
-// calls `exit` on another thread than the main one, and StopReadersAtExit then runs after some of the destructors.
-extern "C" int __cxa_atexit(void (*)(void *), void *, void *) noexcept { // NOLINT(bugprone-reserved-identifier)
-	return 0;
-}
 
 namespace pailfs {
 namespace {
@@ -84,20 +77,6 @@ private:
 
 	ProxyCatalog &catalog;
 };
-
-// `exit` destroys DuckDB's statics while a background thread can be using them. It first runs the thread-local
-// destructors of its caller, and then the `atexit` handlers, after those of any static that was constructed later.
-void StopReadersAtExit() {
-	struct MainThreadGuard {
-		~MainThreadGuard() {
-			if (gettid() == getpid()) {
-				stop_readers();
-			}
-		}
-	};
-	thread_local MainThreadGuard guard;
-	on_exit([](int, void *) { stop_readers(); }, nullptr);
-}
 
 } // namespace
 

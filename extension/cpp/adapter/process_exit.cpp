@@ -1,0 +1,29 @@
+#include "adapter/process_exit.hpp"
+
+#include "common.hpp"
+
+#include <unistd.h>
+
+// Keeps this library's statics, which in the static build include DuckDB's, from being destroyed. A host such as a JVM
+// calls `exit` on another thread than the main one, and StopReadersAtExit then runs after some of the destructors.
+extern "C" int __cxa_atexit(void (*)(void *), void *, void *) noexcept { // NOLINT(bugprone-reserved-identifier)
+	return 0;
+}
+
+namespace pailfs {
+
+// `exit` destroys DuckDB's statics while a background thread can be using them. It first runs the thread-local
+// destructors of its caller, and then the `atexit` handlers, after those of any static that was constructed later.
+void StopReadersAtExit() {
+	struct MainThreadGuard {
+		~MainThreadGuard() {
+			if (gettid() == getpid()) {
+				stop_readers();
+			}
+		}
+	};
+	thread_local MainThreadGuard guard;
+	on_exit([](int, void *) { stop_readers(); }, nullptr);
+}
+
+} // namespace pailfs

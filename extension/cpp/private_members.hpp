@@ -1,0 +1,92 @@
+// Every private member of DuckDB that the extension uses, under the file that uses it. The compiler checks a member's
+// type, and not its meaning, so a port to another DuckDB release must reread each one's uses in DuckDB.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/catalog/dependency_manager.hpp"
+#include "duckdb/execution/executor.hpp"
+#include "duckdb/execution/index/fixed_size_allocator.hpp"
+#include "duckdb/main/active_query_context.hpp"
+#include "duckdb/main/valid_checker.hpp"
+#include "duckdb/storage/metadata/metadata_reader.hpp"
+#include "duckdb/storage/single_file_block_manager.hpp"
+#include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/storage/table/row_group.hpp"
+#include "duckdb/storage/table/row_group_collection.hpp"
+#include "duckdb/storage/table/row_group_segment_tree.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+#include "duckdb/transaction/duck_transaction_manager.hpp"
+
+// Defines `Get<NAME>(object)`, which returns a private member. An explicit instantiation is exempt from access checks.
+// The extension loads only into the release whose headers it was compiled with, so the layout is fixed.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define PAILFS_EXPOSE_MEMBER(NAME, CLASS, MEMBER, ...)                                                                 \
+	namespace {                                                                                                        \
+	[[maybe_unused]] __VA_ARGS__ &Get##NAME(CLASS &object);                                                            \
+	template <__VA_ARGS__ CLASS::*POINTER>                                                                             \
+	struct NAME##Access {                                                                                              \
+		friend __VA_ARGS__ &Get##NAME(CLASS &object) {                                                                 \
+			return object.*POINTER;                                                                                    \
+		}                                                                                                              \
+	};                                                                                                                 \
+	template struct NAME##Access<&CLASS::MEMBER>;                                                                      \
+	}
+// NOLINTEND(bugprone-macro-parentheses)
+
+namespace pailfs {
+
+// workarounds/catalog_changes.cpp
+PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
+PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
+PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
+                     reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
+namespace {
+// PAILFS_EXPOSE_MEMBER for a private method.
+using DependencyCheck = void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &);
+[[maybe_unused]] DependencyCheck GetDependencyCheck();
+template <DependencyCheck POINTER>
+struct DependencyCheckAccess {
+	friend DependencyCheck GetDependencyCheck() {
+		return POINTER;
+	}
+};
+template struct DependencyCheckAccess<&DependencyManager::VerifyCommitDrop>;
+} // namespace
+
+// workarounds/finished_queries.cpp
+PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
+PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
+PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
+
+// workarounds/replay_isolation.cpp, which writes `is_invalidated`
+PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
+PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
+
+// workarounds/replay_manager.cpp, which writes `vacuum_rebuild_threshold`
+PAILFS_EXPOSE_MEMBER(VacuumThreshold, AttachedDatabase, vacuum_rebuild_threshold, optional_idx)
+PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
+
+// workarounds/row_group_loading.cpp, which writes `reader`
+PAILFS_EXPOSE_MEMBER(Stream, RowGroupSegmentTree, reader, unique_ptr<MetadataReader>)
+PAILFS_EXPOSE_MEMBER(LoadedCount, RowGroupSegmentTree, current_row_group, idx_t)
+PAILFS_EXPOSE_MEMBER(ReadPointers, MetadataReader, read_pointers, optional_ptr<vector<MetaBlockPointer>>)
+
+// workarounds/storage_upgrade.cpp, which writes `options`
+PAILFS_EXPOSE_MEMBER(RequestedOptions, StorageManager, storage_options, StorageOptions)
+PAILFS_EXPOSE_MEMBER(FileOptions, SingleFileBlockManager, options, StorageManagerOptions)
+PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_t)
+
+// workarounds/writer_manager.cpp, which writes both
+PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
+PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
+
+// tuning/column_usage.cpp
+PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)
+
+// tuning/index_usage.cpp
+PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)
+PAILFS_EXPOSE_MEMBER(DirtyFlag, FixedSizeBuffer, dirty, bool)
+PAILFS_EXPOSE_MEMBER(StoredBlock, FixedSizeBuffer, block_pointer, BlockPointer)
+PAILFS_EXPOSE_MEMBER(PinnedBuffer, FixedSizeBuffer, buffer_handle, BufferHandle)
+
+} // namespace pailfs
