@@ -6,6 +6,8 @@
 #
 # Expected: the UPDATE raises an error, or 3000000 rows are updated after a reopen.
 # Actual:   the UPDATE returns [(3000000,)], and 0 rows are updated after a reopen.
+#
+# Workaround: extension/cpp/workarounds/writer_manager.hpp
 
 import ctypes
 import errno
@@ -65,4 +67,5 @@ with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(2) as execut
     second.close()
     first.close()
     with duckdb.connect(path, read_only=True, config=CONFIG) as reopened:
-        print("updated rows:", reopened.execute("SELECT sum(value) FROM large").fetchall())
+        print("expected:", [(0,)] if update.exception() else update.result())
+        print("actual:  ", reopened.execute("SELECT sum(value) FROM large").fetchall())

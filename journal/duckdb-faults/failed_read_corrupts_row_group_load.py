@@ -5,6 +5,8 @@
 #
 # Expected: one IOException, and 99 times [(4096000,)]
 # Actual:   one IOException, and 99 times SerializationException
+#
+# Workaround: extension/cpp/workarounds/row_group_loading.hpp
 
 import tempfile
 from collections import Counter
@@ -28,4 +30,5 @@ with tempfile.TemporaryDirectory() as directory:
             outcomes[type(error).__name__] += 1
         if path.stat().st_size == 0:
             path.write_bytes(content)
-    print(outcomes)
+    print("expected:", {"IOException": 1, "[(4096000,)]": 99})
+    print("actual:  ", dict(outcomes))

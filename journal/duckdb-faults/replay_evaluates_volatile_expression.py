@@ -4,6 +4,8 @@
 #
 # Expected: both lines show the same values.
 # Actual:   all three values differ.
+#
+# Workaround: extension/cpp/workarounds/catalog_changes.hpp
 
 import shutil
 import tempfile

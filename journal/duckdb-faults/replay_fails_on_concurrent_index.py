@@ -5,6 +5,8 @@
 # Expected: [(1,)]
 # Actual:   Dependency Error: Failure while replaying WAL file '...':
 #           Cannot alter entry "items" because there are entries that depend on it.
+#
+# Workaround: extension/cpp/workarounds/catalog_changes.hpp
 
 import shutil
 import tempfile

@@ -5,6 +5,8 @@
 # Expected: [(1,)]
 # Actual:   Catalog Error: Failure while replaying WAL file '...':
 #           Sequence with name item_ids does not exist!
+#
+# Workaround: extension/cpp/workarounds/catalog_changes.hpp
 
 import shutil
 import tempfile

@@ -3,6 +3,8 @@
 # Expected: [(0,)]
 # Actual:   Dependency Error: Failure while replaying WAL file '...':
 #           Cannot drop entry "item_ids" because there are entries that depend on it.
+#
+# Workaround: extension/cpp/workarounds/catalog_changes.hpp
 
 import shutil
 import tempfile

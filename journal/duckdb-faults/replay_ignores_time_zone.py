@@ -4,6 +4,8 @@
 #
 # Expected: [(1704132000.0,)]
 # Actual:   [(1704110400.0,)], which is 6 hours earlier
+#
+# Workaround: extension/cpp/workarounds/catalog_changes.hpp
 
 import shutil
 import tempfile

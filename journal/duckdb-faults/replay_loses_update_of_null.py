@@ -5,6 +5,8 @@
 #
 # Expected: [('updated',)]
 # Actual:   [(None,)]
+#
+# Workaround: extension/cpp/workarounds/replay_manager.hpp
 
 import shutil
 import tempfile

@@ -5,6 +5,8 @@
 # Expected: [('2024-01-01',)]
 # Actual:   Conversion Error: Failure while replaying WAL file '...':
 #           Unimplemented type for cast (TIMESTAMP WITH TIME ZONE -> DATE)
+#
+# Workaround: extension/cpp/workarounds/catalog_changes.hpp
 
 import shutil
 import tempfile

@@ -4,6 +4,8 @@
 #
 # Expected: (2500, {'a': 12})
 # Actual:   (2500, {'a': None})
+#
+# Workaround: extension/cpp/workarounds/writer_manager.hpp
 
 import tempfile
 

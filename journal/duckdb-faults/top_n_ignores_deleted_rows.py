@@ -4,6 +4,8 @@
 #
 # Expected: [(999,)]
 # Actual:   [(5,)]
+#
+# Workaround: extension/cpp/workarounds/scan_pruning.hpp
 
 import tempfile
 

@@ -4,6 +4,8 @@
 #
 # Expected: [(2,)]
 # Actual:   IO Error: Failure while replaying WAL file '...': WAL does not match database file.
+#
+# Workaround: extension/cpp/workarounds/storage_upgrade.hpp
 
 import shutil
 import tempfile

@@ -1,6 +1,14 @@
 // Finds the schema changes that DuckDB's WAL cannot reproduce.
 //
 // The WAL holds an ALTER's expression, not its values, and a replay evaluates it in another session.
+//
+// Reproduction: journal/duckdb-faults/replay_evaluates_volatile_expression.py
+// Reproduction: journal/duckdb-faults/replay_fails_on_concurrent_index.py
+// Reproduction: journal/duckdb-faults/replay_fails_on_dropped_sequence.py
+// Reproduction: journal/duckdb-faults/replay_fails_on_owned_sequence.py
+// Reproduction: journal/duckdb-faults/replay_ignores_search_path.py
+// Reproduction: journal/duckdb-faults/replay_ignores_time_zone.py
+// Reproduction: journal/duckdb-faults/replay_precedes_extension_load.py
 #pragma once
 
 #include "common.hpp"

@@ -1,5 +1,7 @@
 // A result that is not fetched to its end keeps its transaction open, which would prevent a writer's checkpoints and
 // pin a reader's replica. Once its query has computed all rows, it reads nothing more, so its snapshot can be given up.
+//
+// Reproduction: journal/duckdb-faults/unfetched_result_blocks_checkpoint.py
 #pragma once
 
 #include "common.hpp"

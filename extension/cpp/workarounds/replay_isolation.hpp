@@ -3,6 +3,8 @@
 // DuckDB invalidates the whole instance if a replayed commit fails half-way, as after a read error or when memory
 // runs out. Only that replica is affected, and it is discarded. So invalidation takes no effect during a replay, and
 // is withdrawn if the replay caused it. One that a statement of the host caused takes effect when that statement ends.
+//
+// Reproduction: journal/duckdb-faults/failed_replay_invalidates_instance.py
 #pragma once
 
 #include "adapter/instance_state.hpp"

@@ -4,6 +4,9 @@
 //   row group, where a later UPDATE of a NULL string is lost, and it buffers deletes that it then applies twice.
 // - The replay of `.wal.checkpoint` nests in that of `.wal`, whose unused transaction stays open and would hold
 //   back the cleanup of every replayed commit. It is ended first.
+//
+// Reproduction: journal/duckdb-faults/recovery_fails_after_concurrent_delete.py
+// Reproduction: journal/duckdb-faults/replay_loses_update_of_null.py
 #pragma once
 
 #include "duckdb/transaction/duck_transaction_manager.hpp"

@@ -1,4 +1,6 @@
 // Makes `ATTACH ... (STORAGE_VERSION ...)` safe on a database in an older storage format.
+//
+// Reproduction: journal/duckdb-faults/upgrade_changes_database_identifier.py
 #pragma once
 
 #include "common.hpp"

@@ -5,6 +5,9 @@
 // - A commit that succeeds has synced its WAL entries, or the header of a checkpoint that contains it.
 // - A schema change that a replay could not reproduce never reaches the WAL: it commits by a checkpoint, or fails.
 // - After a failed checkpoint the writer has failed, so no later commit builds on an unsaved one.
+//
+// Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
+// Reproduction: journal/duckdb-faults/scan_loses_fields_of_appended_struct.py
 #pragma once
 
 #include "workarounds/replay_manager.hpp"
