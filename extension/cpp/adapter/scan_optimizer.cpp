@@ -9,22 +9,28 @@
 namespace pailfs {
 namespace {
 
-void VisitScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
-	for (auto &child : plan->children) {
-		VisitScans(input, child);
+// Returns whether `plan` scans a table of a replica or a writer.
+bool VisitScans(LogicalOperator &plan) {
+	bool has_scan = false;
+	for (auto &child : plan.children) {
+		has_scan |= VisitScans(*child);
 	}
-	auto table = plan->type == LogicalOperatorType::LOGICAL_GET ? plan->Cast<LogicalGet>().GetTable() : nullptr;
+	if (has_scan) {
+		RestoreOffset(plan);
+	}
+	auto table = plan.type == LogicalOperatorType::LOGICAL_GET ? plan.Cast<LogicalGet>().GetTable() : nullptr;
 	if (!table || !HasPailfsStorage(table->ParentCatalog().GetAttached())) {
-		return;
+		return has_scan;
 	}
-	ClearRowLimit(plan->Cast<LogicalGet>());
+	ClearRowGroupPruning(plan.Cast<LogicalGet>());
 	if (auto replica = ReplicaPool::FindReplicaCatalog(table->ParentCatalog().GetAttached())) {
-		replica->usage->RecordScan(plan->Cast<LogicalGet>());
+		replica->usage->RecordScan(plan.Cast<LogicalGet>());
 	}
+	return true;
 }
 
 void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
-	VisitScans(input, plan);
+	VisitScans(*plan);
 	AdaptReadAheadDepth(input.context, *plan);
 }
 

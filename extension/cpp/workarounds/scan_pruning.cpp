@@ -1,17 +1,34 @@
 #include "workarounds/scan_pruning.hpp"
 
+#include "duckdb/function/table/table_scan.hpp"
+#include "duckdb/planner/operator/logical_limit.hpp"
+#include "duckdb/planner/operator/logical_top_n.hpp"
 #include "duckdb/storage/table/row_group_reorderer.hpp"
 
 namespace pailfs {
 
-void ClearRowLimit(LogicalGet &scan) {
-	if (!scan.row_group_order_options || !scan.row_group_order_options->row_limit.IsValid()) {
-		return;
+void ClearRowGroupPruning(LogicalGet &scan) {
+	// A scan that another optimizer has copied has the options only in its bind data.
+	auto bind_data = dynamic_cast<TableScanBindData *>(scan.bind_data.get());
+	if (bind_data && bind_data->order_options) {
+		auto &old = *bind_data->order_options;
+		scan.SetScanOrder(make_uniq<RowGroupOrderOptions>(old.column_idx, old.order_by, old.order_type, old.null_order,
+		                                                  old.column_type));
 	}
-	auto &old = *scan.row_group_order_options;
-	scan.SetScanOrder(make_uniq<RowGroupOrderOptions>(old.column_idx, old.order_by, old.order_type, old.null_order,
-	                                                  old.column_type, optional_idx(), old.row_group_offset,
-	                                                  old.leading_null_group_offset));
+}
+
+void RestoreOffset(LogicalOperator &ancestor) {
+	if (ancestor.type == LogicalOperatorType::LOGICAL_LIMIT) {
+		auto &limit = ancestor.Cast<LogicalLimit>();
+		if (limit.unpruned_offset.IsValid()) {
+			limit.offset_val = BoundLimitNode::ConstantValue(NumericCast<int64_t>(limit.unpruned_offset.GetIndex()));
+		}
+	} else if (ancestor.type == LogicalOperatorType::LOGICAL_TOP_N) {
+		auto &top_n = ancestor.Cast<LogicalTopN>();
+		if (top_n.unpruned_offset.IsValid()) {
+			top_n.offset = top_n.unpruned_offset.GetIndex();
+		}
+	}
 }
 
 } // namespace pailfs

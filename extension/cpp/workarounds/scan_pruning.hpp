@@ -1,6 +1,13 @@
-// Turns off the pruning of row groups that returns wrong rows.
+// Undoes the pruning of row groups for ORDER BY ... LIMIT ... OFFSET, which returns wrong rows.
+//
+// - For LIMIT, DuckDB drops row groups by a minimum or maximum that can belong to a deleted row.
+// - For OFFSET, it skips row groups by their row counts. That ignores a second sort key among NULLs, an `unnest` that
+//   multiplies the rows, and a LIMIT that is a percentage of all rows.
+//
+// The scan keeps its order of row groups, so the dynamic filter of a top-N still skips most of them.
 //
 // Reproduction: journal/duckdb-faults/top_n_ignores_deleted_rows.py
+// Reproduction: journal/duckdb-faults/offset_skips_wrong_row_groups.py
 #pragma once
 
 #include "common.hpp"
@@ -8,8 +15,10 @@
 
 namespace pailfs {
 
-// For ORDER BY ... LIMIT, DuckDB drops row groups by a minimum or maximum that can belong to a deleted row. Without
-// `row_limit` it still scans them in that order, and the dynamic filter of the top-N skips them.
-void ClearRowLimit(LogicalGet &scan);
+// Makes the table scan `scan` return all of its row groups. Each of its ancestors then needs RestoreOffset.
+void ClearRowGroupPruning(LogicalGet &scan);
+
+// Gives a LIMIT or a top-N the offset that the statement has, from which DuckDB has deducted the skipped rows.
+void RestoreOffset(LogicalOperator &ancestor);
 
 } // namespace pailfs
