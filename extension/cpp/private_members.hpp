@@ -35,9 +35,14 @@
 
 namespace pailfs {
 
-// workarounds/catalog_changes.cpp
+// adapter/undo_entries.cpp
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
+
+// workarounds/append_mode.cpp, which writes it
+PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
+
+// workarounds/catalog_changes.cpp
 PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
                      reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
 namespace {
@@ -62,8 +67,7 @@ PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
 PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
 
-// workarounds/replay_manager.cpp, which writes `vacuum_rebuild_threshold`
-PAILFS_EXPOSE_MEMBER(VacuumThreshold, AttachedDatabase, vacuum_rebuild_threshold, optional_idx)
+// workarounds/replay_manager.cpp
 PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
 
 // workarounds/row_group_loading.cpp, which writes `reader`
@@ -76,9 +80,8 @@ PAILFS_EXPOSE_MEMBER(RequestedOptions, StorageManager, storage_options, StorageO
 PAILFS_EXPOSE_MEMBER(FileOptions, SingleFileBlockManager, options, StorageManagerOptions)
 PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_t)
 
-// workarounds/writer_manager.cpp, which writes both
+// workarounds/writer_manager.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
-PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
 // tuning/column_usage.cpp
 PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)

@@ -6,7 +6,7 @@
 # Expected: [('updated',)]
 # Actual:   [(None,)]
 #
-# Workaround: extension/cpp/workarounds/replay_manager.hpp
+# Workaround: extension/cpp/workarounds/append_mode.hpp
 
 import shutil
 import tempfile

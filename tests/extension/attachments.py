@@ -24,14 +24,14 @@ CREATE_KEYS = f"""
 COUNT_KEYS = "SELECT (SELECT count(*) FROM db.keys), (SELECT max(key_count) FROM db.commits)"
 
 
-def attach_volume(url, cache_directory, *, config=None, clause="", **options):
-    """Returns the connection of a new instance that has the volume as `db`, its default."""
+def attach_volume(url, cache_directory, *, config=None, clause="", alias="db", **options):
+    """Returns the connection of a new instance that has the volume as `alias`, its default."""
     connection = duckdb.connect(
         config=BASE_CONFIG | {"allow_unsigned_extensions": True, "threads": 4} | (config or {})
     )
     query = urlencode({"cache_directory": cache_directory} | options, doseq=True)
     connection.execute(f"LOAD '{pailfs.get_extension_path()}'")
-    return connection.execute(f"ATTACH 'pailfs:{url}?{query}' AS db {clause}; USE db")
+    return connection.execute(f"ATTACH 'pailfs:{url}?{query}' AS {alias} {clause}; USE {alias}")
 
 
 @pytest.fixture(name="attach")

@@ -1,5 +1,6 @@
 #include "adapter/writer_catalog.hpp"
 
+#include "duckdb/planner/binder.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/writer_manager.hpp"
 
@@ -25,6 +26,14 @@ void WriterCatalog::Initialize(bool load_builtin) {
 void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext>) {
 	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).FinishRecovery();
 	MakeRowGroupLoadsRestartable(GetAttached());
+}
+
+unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, CreateStatement &statement,
+                                                           TableCatalogEntry &table, unique_ptr<LogicalOperator> scan) {
+	auto plan = DuckCatalog::BindCreateIndex(binder, statement, table, std::move(scan));
+	static_cast<WriterManager &>(GetAttached().GetTransactionManager())
+	    .RebindNewIndex(binder.context, plan->Cast<LogicalCreateIndex>());
+	return plan;
 }
 
 string WriterCatalog::GetDBPath() {

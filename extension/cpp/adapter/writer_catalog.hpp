@@ -13,6 +13,8 @@ public:
 	// DuckDB's recovery runs between these two calls.
 	void Initialize(bool load_builtin) override;
 	void FinalizeLoad(optional_ptr<ClientContext> context) override;
+	unique_ptr<LogicalOperator> BindCreateIndex(Binder &binder, CreateStatement &statement, TableCatalogEntry &table,
+	                                            unique_ptr<LogicalOperator> scan) override;
 	string GetDBPath() override;
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 	~WriterCatalog() override;

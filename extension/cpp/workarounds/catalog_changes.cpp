@@ -1,5 +1,6 @@
 #include "workarounds/catalog_changes.hpp"
 
+#include "adapter/undo_entries.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
@@ -16,7 +17,6 @@
 #include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
-#include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "private_members.hpp"
@@ -33,23 +33,6 @@ bool HasCommittedDrop(CatalogEntry &entry) {
 		}
 	}
 	return false;
-}
-
-// Calls `callback` with the replaced entry and the extra data of each catalog change, in order.
-template <class CALLBACK>
-void ScanCatalogEntries(DuckTransaction &transaction, CALLBACK callback) {
-	auto &allocator = GetUndoAllocator(GetUndoBuffer(transaction));
-	for (auto node = allocator.tail; node; node = node->prev) {
-		auto handle = allocator.buffer_manager.Pin(node->block);
-		auto cursor = handle.GetDataMutable();
-		for (auto end = cursor + node->position; cursor < end;) {
-			auto payload = cursor + sizeof(UndoFlags) + sizeof(uint32_t);
-			if (Load<UndoFlags>(cursor) == UndoFlags::CATALOG_ENTRY) {
-				callback(*Load<CatalogEntry *>(payload), payload + sizeof(CatalogEntry *));
-			}
-			cursor = payload + Load<uint32_t>(cursor + sizeof(UndoFlags));
-		}
-	}
 }
 
 unique_ptr<ParseInfo> DeserializeAlterInfo(data_ptr_t extra_data) {

@@ -1,36 +1,20 @@
 #include "workarounds/replay_manager.hpp"
 
-#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "adapter/undo_entries.hpp"
+#include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/catalog/duck_catalog.hpp"
 #include "duckdb/main/client_data.hpp"
-#include "duckdb/main/connection.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
-#include "duckdb/storage/table/row_group_collection.hpp"
-#include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+#include "workarounds/append_mode.hpp"
 
 namespace pailfs {
 namespace {
 
 thread_local AttachedDatabase *replayed_database = nullptr;
-
-// An index that needs an absent extension or function stays unbound, as it does in stock DuckDB.
-void BindTableIndexes(ClientContext &context, DataTable &table) {
-	try {
-		table.GetDataTableInfo()->BindIndexes(context, string("ART"));
-	} catch (std::exception &exception) {
-		auto type = ErrorData(exception).Type();
-		if (type != ExceptionType::BINDER && type != ExceptionType::CATALOG && type != ExceptionType::AUTOLOAD) {
-			throw;
-		}
-	}
-	if (table.GetDataTableInfo()->GetIndexes().HasUnbound()) {
-		table.GetRowGroupCollection()->SetRowGroupAppendMode(RowGroupAppendMode::REQUIRE_NEW);
-	}
-}
 
 } // namespace
 
@@ -60,31 +44,33 @@ bool ReplayManager::IsReplaying() const {
 
 void ReplayManager::BeginReplay() {
 	replayed_database = &db;
-	// With a storage format before 2.0, only this keeps replayed rows out of an indexed table's last row group.
-	vacuum_threshold = std::exchange(GetVacuumThreshold(db), idx_t(NumericLimits<int64_t>::Maximum()));
 }
 
 void ReplayManager::FinishReplay() {
-	BindIndexes();
-	GetVacuumThreshold(db) = vacuum_threshold;
+	PrepareTables();
 	ClearReplay();
 }
 
-void ReplayManager::BindIndexes() {
-	if (!std::exchange(has_unbound_indexes, false)) {
-		return;
+void ReplayManager::PrepareTables() {
+	if (!std::exchange(has_loaded_tables, true)) {
+		for (auto &table : ListCommittedTables(db)) {
+			PreventAppendsToCheckpointedRowGroups(table);
+			changed_tables.push_back(table.get().GetStorage().GetDataTableInfo());
+		}
 	}
-	auto connection = Connection::CreateInternal(db.GetDatabase());
-	auto &context = *connection.context;
-	// After an exception the database is discarded, so the flag need not be reset.
-	is_binding = true;
-	context.transaction.BeginTransaction();
-	MetaTransaction::Get(context).GetTransaction(db);
-	for (auto &table : ListCommittedTables(db)) {
-		BindTableIndexes(context, table.get().GetStorage());
+	for (auto &table : std::exchange(changed_tables, {})) {
+		index_session.BindStoredIndexes(*table);
 	}
-	context.transaction.Rollback(nullptr);
-	is_binding = false;
+}
+
+void ReplayManager::RebindNewIndex(ClientContext &context, LogicalCreateIndex &index) {
+	// As in a replay, the session's transaction must not wait for a checkpoint, which may be waiting for `context`.
+	BeginReplay();
+	auto error = index_session.RebindNewIndex(DuckTransaction::Get(context, db), index);
+	ClearReplay();
+	if (error.HasError()) {
+		error.Throw();
+	}
 }
 
 void ReplayManager::ReleaseSnapshot(Transaction &transaction) {
@@ -93,25 +79,41 @@ void ReplayManager::ReleaseSnapshot(Transaction &transaction) {
 }
 
 Transaction &ReplayManager::StartTransaction(ClientContext &context) {
-	if (IsReplaying()) {
+	if (IsReplaying() && !index_session.HasContext(context)) {
 		// A replay binds the names of types and macros again, and would search only the host's default database.
 		CatalogSearchEntry entry(db.GetName(), Identifier(DEFAULT_SCHEMA));
 		ClientData::Get(context).catalog_search_path->Set({entry}, CatalogSetPathType::SET_DIRECTLY);
-	}
-	if (IsReplaying() && !is_binding) {
 		auto outer_context = std::exchange(replay_context, context.shared_from_this()).lock();
 		if (outer_context && outer_context.get() != &context && outer_context->transaction.HasActiveTransaction()) {
 			outer_context->transaction.Rollback(nullptr);
 		}
-		BindIndexes();
+		PrepareTables();
 	}
 	return DuckTransactionManager::StartTransaction(context);
 }
 
+void ReplayManager::RecordChangedTables(DuckTransaction &transaction) {
+	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
+		auto &entry = old_entry.Parent();
+		if (entry.type == CatalogType::TABLE_ENTRY) {
+			changed_tables.push_back(entry.Cast<DuckTableEntry>().GetStorage().GetDataTableInfo());
+		} else if (entry.type == CatalogType::INDEX_ENTRY) {
+			changed_tables.push_back(entry.Cast<DuckIndexEntry>().info->info);
+		}
+	});
+}
+
 ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &transaction) {
 	auto &duck_transaction = transaction.Cast<DuckTransaction>();
-	if (IsReplaying() && duck_transaction.GetUndoProperties().has_catalog_changes) {
-		has_unbound_indexes = true;
+	auto has_catalog_changes = duck_transaction.GetUndoProperties().has_catalog_changes;
+	if (has_catalog_changes) {
+		// The commit appends the transaction's own rows to these tables.
+		for (auto &table : ListChangedTables(duck_transaction)) {
+			PreventAppendsToCheckpointedRowGroups(table);
+		}
+	}
+	if (IsReplaying() && has_catalog_changes) {
+		RecordChangedTables(duck_transaction);
 		auto changes = InspectCatalogChanges(duck_transaction);
 		if (changes.risk > replayed_changes.risk) {
 			replayed_changes = std::move(changes);

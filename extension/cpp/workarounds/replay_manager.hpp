@@ -1,16 +1,17 @@
 // A transaction manager under which DuckDB's own WAL replay is safe. Replicas and writers both use it.
 //
-// - Every index is bound before a row change reaches it. With an unbound index, a replay appends to a checkpointed
-//   row group, where a later UPDATE of a NULL string is lost, and it buffers deletes that it then applies twice.
+// - Every index is bound before a row change reaches it. An unbound index buffers deletes, which a replay then applies
+//   twice.
+// - No append enters a checkpointed row group. See append_mode.hpp.
 // - The replay of `.wal.checkpoint` nests in that of `.wal`, whose unused transaction stays open and would hold
 //   back the cleanup of every replayed commit. It is ended first.
 //
 // Reproduction: journal/duckdb-faults/recovery_fails_after_concurrent_delete.py
-// Reproduction: journal/duckdb-faults/replay_loses_update_of_null.py
 #pragma once
 
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "workarounds/catalog_changes.hpp"
+#include "workarounds/index_session.hpp"
 
 namespace pailfs {
 
@@ -32,6 +33,9 @@ public:
 	// Ends the replay of this thread, however it went.
 	static void ClearReplay();
 
+	// See IndexSession::RebindNewIndex. Throws its error.
+	void RebindNewIndex(ClientContext &context, LogicalCreateIndex &index);
+
 	// Stops `transaction`, which will read nothing more, from holding back the cleanup of later commits.
 	void ReleaseSnapshot(Transaction &transaction);
 
@@ -42,11 +46,13 @@ protected:
 	bool IsReplaying() const;
 
 private:
-	void BindIndexes();
+	// Prepares the checkpoint's tables at the first call, and then those that the last replayed commit has changed.
+	void PrepareTables();
+	void RecordChangedTables(DuckTransaction &transaction);
 
-	bool has_unbound_indexes = true;
-	bool is_binding = false;
-	optional_idx vacuum_threshold;
+	bool has_loaded_tables = false;
+	vector<shared_ptr<DataTableInfo>> changed_tables;
+	IndexSession index_session {db};
 	weak_ptr<ClientContext> replay_context;
 };
 

@@ -1,12 +1,8 @@
 #include "workarounds/writer_manager.hpp"
 
-#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
-#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/main/connection.hpp"
-#include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
-#include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
 #include "workarounds/finished_queries.hpp"
@@ -37,29 +33,6 @@ struct TicketGuard {
 	uint64_t ticket;
 };
 
-// With a storage format before 2.0, DuckDB appends to an indexed table's checkpointed row group. If a struct is NULL
-// in all its checkpointed rows, a scan then returns NULL for the fields of the appended rows.
-void PreventAppendsToCheckpointedStructs(AttachedDatabase &database) {
-	if (database.GetStorageManager().GetStorageVersion() >= StorageVersion::V2_0_0) {
-		return;
-	}
-	auto has_fields = [](const LogicalType &type) {
-		return TypeVisitor::Contains(
-		    type, [](const LogicalType &part) { return part.InternalType() == PhysicalType::STRUCT; });
-	};
-	for (auto &table : ListCommittedTables(database)) {
-		auto &storage = table.get().GetStorage();
-		auto types = storage.GetTypes();
-		if (storage.HasIndexes() && std::any_of(types.begin(), types.end(), has_fields)) {
-			auto row_groups = storage.GetRowGroupCollection();
-			auto was_allowed = std::exchange(GetCanAppendToCheckpoint(*row_groups), false);
-			if (was_allowed) {
-				row_groups->SetRowGroupAppendMode(RowGroupAppendMode::REQUIRE_NEW);
-			}
-		}
-	}
-}
-
 } // namespace
 
 WriterManager::WriterManager(AttachedDatabase &database, const Writer &writer)
@@ -75,7 +48,6 @@ void WriterManager::FinishRecovery() {
 		return;
 	}
 	FinishReplay();
-	PreventAppendsToCheckpointedStructs(db);
 	// Until a checkpoint, a replay would read new entries in the old storage format, or would compute its own values
 	// for a schema change that a writer on a mount has left.
 	if (PrepareStorageUpgrade(db) || replayed_changes.risk != ReplayRisk::NONE) {
@@ -176,11 +148,7 @@ ErrorData WriterManager::CommitByWal(ClientContext &context, DuckTransaction &tr
 	} catch (std::exception &exception) {
 		return RefuseCommit(transaction, exception);
 	}
-	auto error = ReplayManager::CommitTransaction(context, transaction);
-	if (has_catalog_changes) {
-		PreventAppendsToCheckpointedStructs(db);
-	}
-	return error;
+	return ReplayManager::CommitTransaction(context, transaction);
 }
 
 ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransaction &transaction) {
@@ -198,7 +166,6 @@ ErrorData WriterManager::CommitByCheckpoint(ClientContext &context, DuckTransact
 	GetRecoveryMode(db) = RecoveryMode::DEFAULT;
 	// DuckDB has added the commit's estimated size, even if it failed, and would later truncate the WAL to the sum.
 	db.GetStorageManager().SetWALSize(wal_bytes);
-	PreventAppendsToCheckpointedStructs(db);
 	return error.HasError() ? error : RunCheckpoint(context, true);
 }
 

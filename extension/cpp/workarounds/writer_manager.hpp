@@ -7,7 +7,6 @@
 // - After a failed checkpoint the writer has failed, so no later commit builds on an unsaved one.
 //
 // Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
-// Reproduction: journal/duckdb-faults/scan_loses_fields_of_appended_struct.py
 #pragma once
 
 #include "workarounds/replay_manager.hpp"

@@ -1,0 +1,33 @@
+#include "adapter/undo_entries.hpp"
+
+#include "duckdb/storage/buffer_manager.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+
+void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(CatalogEntry &, data_ptr_t)> &callback) {
+	auto &allocator = GetUndoAllocator(GetUndoBuffer(transaction));
+	for (auto node = allocator.tail; node; node = node->prev) {
+		auto handle = allocator.buffer_manager.Pin(node->block);
+		auto cursor = handle.GetDataMutable();
+		for (auto end = cursor + node->position; cursor < end;) {
+			auto payload = cursor + sizeof(UndoFlags) + sizeof(uint32_t);
+			if (Load<UndoFlags>(cursor) == UndoFlags::CATALOG_ENTRY) {
+				callback(*Load<CatalogEntry *>(payload), payload + sizeof(CatalogEntry *));
+			}
+			cursor = payload + Load<uint32_t>(cursor + sizeof(UndoFlags));
+		}
+	}
+}
+
+vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction) {
+	vector<reference<DuckTableEntry>> tables;
+	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
+		if (old_entry.Parent().type == CatalogType::TABLE_ENTRY) {
+			tables.push_back(old_entry.Parent().Cast<DuckTableEntry>());
+		}
+	});
+	return tables;
+}
+
+} // namespace pailfs

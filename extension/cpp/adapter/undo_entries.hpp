@@ -1,0 +1,16 @@
+// Lists what a transaction has changed in the catalog, from its undo buffer.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+namespace pailfs {
+
+// Calls `callback` with the replaced entry and the extra data of each catalog change, in order.
+void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(CatalogEntry &, data_ptr_t)> &callback);
+
+// Returns each version of a table that `transaction` has created, by a CREATE or an ALTER.
+vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction);
+
+} // namespace pailfs

@@ -1,0 +1,20 @@
+// Keeps appended rows out of checkpointed row groups.
+//
+// DuckDB appends to a checkpointed row group after an ALTER, and if the table has an index that a checkpoint cannot
+// remap. Such a row group loses a replayed UPDATE of a NULL string, and a scan of it can return NULL for the fields of
+// an appended struct.
+//
+// Reproduction: journal/duckdb-faults/replay_loses_update_of_null.py
+// Reproduction: journal/duckdb-faults/scan_loses_fields_of_appended_struct.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+
+namespace pailfs {
+
+// Makes the next append to `table` start a row group, and also the first append after each later checkpoint. To be
+// called at the load, and at each commit that creates or alters `table`, before another transaction can append to it.
+void PreventAppendsToCheckpointedRowGroups(DuckTableEntry &table);
+
+} // namespace pailfs

@@ -1,0 +1,42 @@
+// The session in which all index expressions of one database are bound, so that every process computes the same keys.
+//
+// DuckDB binds an index in whichever session creates or first uses it. The keys then depend on that session's settings,
+// search path and temporary macros, and a function such as `list_sort` keeps a reference to the session after its end.
+// This session has default settings, searches the schemas that the index depends on, and lives as long as the database.
+//
+// Reproduction: journal/duckdb-faults/index_depends_on_session.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/planner/operator/logical_create_index.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+namespace pailfs {
+
+class IndexSession {
+public:
+	explicit IndexSession(AttachedDatabase &database) : database(database) {
+	}
+
+	bool HasContext(const ClientContext &other) const {
+		return &other == context.get();
+	}
+	// Binds the unbound indexes of `table`, which no other thread may use meanwhile. An index that needs an absent
+	// extension or function stays unbound, as it does in stock DuckDB.
+	void BindStoredIndexes(DataTableInfo &table);
+	// Replaces the expressions of `index`, which `creator` has bound, by this session's. Returns an error if they
+	// differ.
+	ErrorData RebindNewIndex(DuckTransaction &creator, LogicalCreateIndex &index);
+
+private:
+	// Runs `bind` in a transaction whose search path is that of an index of `table` with `dependencies`.
+	ErrorData RunBinding(DataTableInfo &table, const LogicalDependencyList &dependencies,
+	                     const std::function<void()> &bind);
+
+	AttachedDatabase &database;
+	mutex lock;
+	shared_ptr<ClientContext> context;
+};
+
+} // namespace pailfs
