@@ -1,4 +1,4 @@
-"""Draws the plot of `docs/performance.md`: `python -m benchmarks.plot OUTPUT RESULTS...`."""
+"""Plots the results of a run: `python -m benchmarks.plot OUTPUT RESULTS...`."""
 
 import argparse
 import json

@@ -1,5 +1,5 @@
 # A reader mount as a sidecar. Needs Kubernetes 1.29 or later. Not tested on a cluster.
-# Replace the two images, the URL and the region. See docs/deployment.md.
+# Replace the two images, the URL and the region. See deploy/README.md.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

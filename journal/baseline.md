@@ -48,7 +48,7 @@ which nothing bounded for downloads in flight.
 
 ## The final figures
 
-Commit `404be7d`, as medians of three runs on an idle VM; [docs/performance.md](../docs/performance.md) has
+Commit `404be7d`, as medians of three runs on an idle VM; `docs/performance.md` at `2460cd4` has
 the ranges. The baseline ran once on a busy VM, so compare the CPU-bound rows through their floors.
 
 | | Baseline | Final |

@@ -1,6 +1,6 @@
 # Faults on the extension
 
-A model that had not written the extension listed its promises ([the table](../docs/promises.md#the-extension)),
+A model that had not written the extension listed its promises ([the table](../tests/README.md#the-extension)),
 and tested each on running processes. Most held at once: killed daemons, read errors and lack of memory in a
 replay, exit and fork during one, the formats, the replica limit and prepared statements. Six did not.
 

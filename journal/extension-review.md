@@ -72,5 +72,5 @@ These had lost coverage:
 
 Bugs 1 to 8, 11 to 13 and 15 are fixed. Of 14, macros and time zones are refused, and other settings are not detected. Bug 9
 loses nothing, and stays: an abandoned request leaves the file's state unknown. Bug 10 stays, and `DETACH` avoids it. Both are in
-[the manual](../docs/extension.md). Bugs 7 and 12 have no test.
+[the manual](../docs/sql.md). Bugs 7 and 12 have no test.
 The remainders of bugs 4 and 6 were fixed in 2fc95c9 and 43785fd.

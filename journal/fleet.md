@@ -2,7 +2,7 @@
 
 Until this run, every test had one machine and a store without a shared link. The first four
 bottlenecks come from what that hides: bytes through a finite link, multiplied by 60 mounts. None was in
-the manifest or lease protocol, where we had expected them. [docs/performance.md](../docs/performance.md#400-readers) has
+the manifest or lease protocol, where we had expected them. `docs/performance.md` at `2460cd4` has
 the current figures. Each number here is from one run.
 
 ## The harness
@@ -220,3 +220,5 @@ process from each other, and cannot lock a directory exclusively.
 
 - The cold start is limited by the store's link before it reaches 5,500 reads a second.
 - No run has had 400 readers, 100 GB and adequate caches at once.
+
+![60 machines: staleness, latency, bucket size, memory and CPU through the faults](fleet-timeline.png)

@@ -48,7 +48,7 @@ unlinked.
 ## Measurements
 
 `scripts/benchmark engine-shape` builds 8.4 million chunks of 64 bytes in 131,535 objects. Every target
-held on the first run; [docs/performance.md](../docs/performance.md#the-shape-of-2-tb) has the figures. A sync, a poll and a round
+held on the first run; `docs/performance.md` at `2460cd4` has the figures. A sync, a poll and a round
 cost the same as at 1 GB, and the manifest is 25 KiB.
 
 The benchmark itself was wrong at first. Its chunks repeated their index, so they compressed to a

@@ -3,7 +3,7 @@
 ## Problem
 
 Every optimization had been measured on one schema, with few row groups and an undisturbed writer.
-Four benchmarks cover the rest; [docs/workloads.md](../docs/workloads.md) has their current figures.
+Four benchmarks cover the rest; `docs/workloads.md` at `2460cd4` has their current figures.
 The figures here are single runs on a shared 32-core machine at a load average of 30-150, with the
 local-file control in the same run.
 

@@ -8,7 +8,7 @@ cause: 184 and 402 requests for only 16 MB, one after the other. DuckDB follows 
 metadata and through the index blocks that a WAL replay or an insert touches.
 
 All figures here are single runs on a loaded machine, at 50-150 ms for each request, unless a range
-is given. The gains are many times the noise. [docs/performance.md](../docs/performance.md) has the
+is given. The gains are many times the noise. `docs/performance.md` at `2460cd4` has the
 current figures from a quiet machine.
 
 ## 1. Hints from the writer

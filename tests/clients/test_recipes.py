@@ -1,4 +1,4 @@
-"""Each recipe of docs/clients.md opens a volume by its path, and follows the writer."""
+"""Each recipe of docs/sql.md opens a volume by its path, and follows the writer."""
 
 import json
 import os
@@ -40,8 +40,8 @@ assert engine.pool.checkedin() == 3
 
 def read_recipe(heading):
     """Returns the first code block below `heading`."""
-    text = (REPOSITORY_ROOT / "docs/clients.md").read_text()
-    return re.search(rf"^## {re.escape(heading)}\n.*?```\w+\n(.*?)```", text, re.S | re.M)[1]
+    text = (REPOSITORY_ROOT / "docs/sql.md").read_text()
+    return re.search(rf"^#+ {re.escape(heading)}\n.*?```\w+\n(.*?)```", text, re.S | re.M)[1]
 
 
 @pytest.fixture(autouse=True)

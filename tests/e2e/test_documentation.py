@@ -44,7 +44,7 @@ PAGES = {
 def test_marker_excludes_only_the_next_block():
     text = "<!-- not run: reason -->\n```sh\na\n```\n```sh\nb\n```\n```json\nc\n```\n"
     assert find_runnable_blocks(text) == [("sh", "b\n")]
-    assert {"README.md", "python.md", "operations.md", "deployment.md"} <= PAGES.keys()
+    assert {"README.md", "python.md", "sql.md", "backup.md", "mount.md"} <= PAGES.keys()
 
 
 @pytest.mark.parametrize("page", PAGES)

@@ -1,4 +1,4 @@
-"""The statements of docs/duckdb-versions.md that no public report covers."""
+"""The statements of docs/mount.md that no public report covers."""
 
 import itertools
 import os

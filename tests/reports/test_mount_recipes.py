@@ -12,8 +12,8 @@ from testkit.mount import REPOSITORY_ROOT
 
 
 def read_recipe(heading, mount):
-    """Returns the first SQL block below `heading` in docs/file-semantics.md."""
-    page = (REPOSITORY_ROOT / "docs/file-semantics.md").read_text()
+    """Returns the first SQL block below `heading` in docs/mount.md."""
+    page = (REPOSITORY_ROOT / "docs/mount.md").read_text()
     recipe = re.search(rf"^## {heading}$.*?```sql\n(.*?)```", page, re.DOTALL | re.MULTILINE)[1]
     return recipe.replace("MOUNTPOINT", str(mount.mountpoint))
 

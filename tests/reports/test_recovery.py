@@ -1,6 +1,6 @@
 """Reports about DuckDB's replay of a pending WAL, each with a control on a local directory.
 
-The test on DuckDB 1.5 asserts its fault, and the remedy that docs/duckdb-versions.md gives.
+The test on DuckDB 1.5 asserts its fault, and the remedy that docs/mount.md gives.
 """
 
 import itertools

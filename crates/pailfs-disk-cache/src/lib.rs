@@ -4,7 +4,7 @@
 //! damaged files, a power loss or a collision of 64-bit key hashes can return incorrect bytes.
 //!
 //! Each open cache locks one subdirectory. It holds two slabs of fixed-size slots, one for values
-//! of up to 32 KiB and one for values of up to 256 KiB. `docs/cache.md` describes how caches share
+//! of up to 32 KiB and one for values of up to 256 KiB. `quota.rs` describes how caches share
 //! a directory and a disk, and `journal/disk-cache.md` compares this design with the alternatives.
 
 mod claim;

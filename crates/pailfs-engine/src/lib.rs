@@ -2,7 +2,7 @@
 //!
 //! Chunks are packed into immutable log objects. A layered index maps each [`ChunkKey`] to its
 //! location. The manifest names the layers, and replacing it by conditional PUT is the only commit
-//! point. `docs/architecture.md` explains the protocol, and `docs/storage-format.md` the bytes.
+//! point. `docs/internals/protocol.md` explains the protocol, and `docs/internals/format.md` the bytes.
 
 mod bulk;
 mod cache;

@@ -1,7 +1,7 @@
 //! A flat directory of files over the pailfs chunk store, independent of any front end.
 //!
 //! A [`WritableDirectory`] is the writer's view, and a [`SnapshotSet`] holds a reader's immutable
-//! [`SnapshotDirectory`]s. `docs/file-semantics.md` states what a sync publishes.
+//! [`SnapshotDirectory`]s. `docs/mount.md` states what a sync publishes.
 
 mod error;
 mod grid;

@@ -1,4 +1,4 @@
-//! The stored formats, as `docs/storage-format.md` specifies them.
+//! The stored formats, as `docs/internals/format.md` specifies them.
 //!
 //! Decoders return an error for any damaged input, and allocate in proportion to its size.
 
