@@ -99,7 +99,6 @@ pub(crate) mod ffi {
         fn get_staleness(self: &Reader, version: u64) -> Result<f64>;
         /// Returns an empty string if there is none.
         fn find_warning(self: &Reader) -> Result<String>;
-        fn record_name_check(self: &Reader);
         fn render_status(self: &Reader) -> Result<String>;
 
         type Pin;

@@ -74,10 +74,6 @@ impl Reader {
         contain_panic(|| Ok(self.0.find_warning()?.unwrap_or_default()))
     }
 
-    pub fn record_name_check(&self) {
-        self.0.record_name_check();
-    }
-
     pub fn render_status(&self) -> Result<String> {
         let (reader, daemon) = contain_panic(|| self.0.get_status())?;
         Ok(format!(r#"{{"reader": {}, "daemon": {daemon}}}"#, serde_json::json!(reader)))

@@ -1,6 +1,8 @@
 """Attaches a volume to a new DuckDB instance, and applies the instance's settings in order."""
 
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeAlias
 
 import duckdb
 
@@ -16,29 +18,38 @@ from .sql import (
     quote_string,
 )
 
+PrepareInstance: TypeAlias = Callable[[duckdb.DuckDBPyConnection], object]
+
 # These would forbid the LOAD, the ATTACH or `prepare_instance`. The values are DuckDB's defaults.
 _RESTRICTIONS = {"enable_external_access": True, "lock_configuration": False}
-# ATTACH replaces DuckDB's default for these, and cannot tell it from an equal value of the user's.
-_REAPPLIED_SETTINGS = ("threads", "worker_threads", "async_threads")
+_THREAD_SETTINGS = {"threads", "worker_threads"}
 
 
 def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConnection:
     """Returns a connection to a new instance. An invalid setting fails here, and fences no one."""
-    config: dict[str, SettingValue] = {
-        "storage_block_prefetch": "ALWAYS_PREFETCH",
-        # The value that ATTACH would set, at the cost of restarting the threads.
-        "async_threads": 256,
-        "temp_directory": str(spill_directory),
-    }
+    config: dict[str, SettingValue] = {"temp_directory": str(spill_directory)}
     config |= {name: value for name, value in options.config.items() if name not in _RESTRICTIONS}
     root = connect_with_extension(options.extension_path, config)
     _list_restrictions(root, options)
     return root
 
 
+def run_hook(root: duckdb.DuckDBPyConnection, prepare_instance: PrepareInstance) -> None:
+    """Calls the hook. It precedes the ATTACH, so that nothing it creates can become stale."""
+    try:
+        prepare_instance(root)
+    except (duckdb.CatalogException, duckdb.BinderException) as error:
+        error.add_note(
+            "prepare_instance runs before the database is attached: "
+            "let the writer create the views and tables that depend on it"
+        )
+        raise
+
+
 def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
     """Attaches the volume, and returns the name of its catalog."""
     values = options.attach_options
+    thread_count = _get_thread_count(root)
     # An error message can quote its statement, so credentials and keys are passed in variables.
     with root.cursor() as connection:
         for name, value in values.items():
@@ -51,8 +62,9 @@ def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
             connection.execute(f"ATTACH {path} ({arguments})")
         except duckdb.Error as error:
             raise_converted(error)
-    for name in options.config.keys() & _REAPPLIED_SETTINGS:
-        root.execute(f"SET GLOBAL {name} = {format_literal(options.config[name])}")
+    # In a container, ATTACH lowers the default, and cannot tell it from an equal value in `config`.
+    if _THREAD_SETTINGS & options.config.keys() and _get_thread_count(root) != thread_count:
+        root.execute(f"SET GLOBAL threads = {thread_count}")
     with root.cursor() as connection:
         return str(fetch_value(connection, "system.main.current_database()"))
 
@@ -61,6 +73,10 @@ def restrict_instance(root: duckdb.DuckDBPyConnection, options: Options) -> None
     """Applies the settings of `options` that forbid file access and further settings."""
     for name, value in _list_restrictions(root, options):
         root.execute(f"SET {name} = {value}")
+
+
+def _get_thread_count(root: duckdb.DuckDBPyConnection) -> int:
+    return int(fetch_value(root, "current_setting('threads')"))
 
 
 def _list_restrictions(root: duckdb.DuckDBPyConnection, options: Options) -> list[tuple[str, bool]]:

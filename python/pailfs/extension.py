@@ -14,12 +14,13 @@ from .sql import SettingValue, parse_boolean, quote_string
 
 _DUCKDB_VERSION = "2.0.1"
 _EXTENSION_FILE_NAME = "pailfs.duckdb_extension"
+# Evaluated under the import lock, because the first use of `sysconfig` is not thread-safe.
+_SCRIPT_DIRECTORIES = (sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user"))
 
 
 def get_extension_path() -> str:
     """Returns the extension's file, for DuckDB's `LOAD`. It is beside the `pailfs` binary."""
-    directories = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user")]
-    search_path = os.pathsep.join([*directories, *os.get_exec_path()])
+    search_path = os.pathsep.join([*_SCRIPT_DIRECTORIES, *os.get_exec_path()])
     name = os.environ.get("PAILFS_BINARY") or "pailfs"
     if (binary := shutil.which(name, path=search_path)) is None:
         raise MountError(f"cannot run the pailfs binary {name!r}: install it, or set PAILFS_BINARY")

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 import duckdb
 
-from .attachment import attach_volume, create_root
+from .attachment import PrepareInstance, attach_volume, create_root, restrict_instance, run_hook
 from .directories import create_spill_directory
 from .errors import raise_converted
 from .forking import leak_object, register_finalizer, register_for_fork
@@ -33,7 +33,7 @@ class Instance:
     collected, which covers relations that outlive their cursor.
     """
 
-    def __init__(self, options: Options) -> None:
+    def __init__(self, options: Options, prepare_instance: PrepareInstance | None = None) -> None:
         self.is_inherited = False
         # Set once DuckDB has invalidated the instance, after which all of its queries fail.
         self.is_invalidated = False
@@ -46,8 +46,11 @@ class Instance:
             cleanup.callback(spill_directory.release)
             self.root = cleanup.enter_context(create_root(options, spill_directory.path))
             register_for_fork(self)
+            if prepare_instance is not None:
+                run_hook(self.root, prepare_instance)
             self.catalog = attach_volume(self.root, options)
             cleanup.callback(_detach_volume, self.root, self.catalog)
+            restrict_instance(self.root, options)
             self._cleanup = cleanup.pop_all()
         self._catalog_literal = quote_string(self.catalog)
 

@@ -1,11 +1,10 @@
-"""The arguments that `open_writer` and `open_reader` share, validated and with defaults applied."""
+"""The arguments that `open_writer` and `open_reader` share. The extension validates their values."""
 
 import os
 import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from .errors import MountError
 from .extension import check_duckdb_version, get_extension_path
 from .sql import SettingValue
 
@@ -37,17 +36,8 @@ class Options:
             raise TypeError(
                 f"url must be a str of the form s3://bucket/prefix, not {type(url).__name__}"
             )
-        if re.match(r"[^/]*//[^/]*[:@]", url):
-            raise MountError(
-                "url must have the form s3://bucket/prefix, with no credentials or port"
-            )
-        database = None if database is None else os.fspath(database)
-        if database is not None and (database in ("", ".", "..") or "/" in database):
-            raise ValueError(f"database must be a file name with no directory, not {database!r}")
         if isinstance(mount_options, str):
             raise TypeError("mount_options must be a sequence of arguments, not one string")
-        if "--writer" in mount_options:
-            raise ValueError("mount_options must not contain --writer: use open_writer")
         if cache_directory is None:
             cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "pailfs")
         self.url = url
@@ -65,7 +55,7 @@ class Options:
             "main_database": True,
         }
         if database is not None:
-            self.attach_options["database"] = database
+            self.attach_options["database"] = os.fspath(database)
 
 
 def _lower_names(values: Mapping[str, SettingValue] | None) -> dict[str, SettingValue]:

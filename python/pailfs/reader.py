@@ -10,11 +10,11 @@ from typing import NoReturn, Self
 
 import duckdb
 
+from .attachment import PrepareInstance
 from .cursor import Cursor
 from .errors import MountError
 from .instance_source import InstanceSource
 from .options import Options
-from .preparation import PrepareInstance
 from .sql import SettingValue
 
 _MAX_VERSION = 2**63 - 1
@@ -118,7 +118,8 @@ def open_reader(
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
         snapshot: A named snapshot to read. The reader then never advances.
         max_staleness: Seconds. A request raises StaleSnapshotError instead of reading older data.
-        prepare_instance: Called with a connection to each new DuckDB instance before it is used.
+        prepare_instance: Called with a connection to each new DuckDB instance, before the database
+            is attached to it.
         idle_timeout: Seconds without a request after which the reader stops advancing.
     """
     limit = math.inf if max_staleness is None else _check_staleness(max_staleness)
@@ -129,7 +130,7 @@ def open_reader(
     if snapshot is not None:
         # With the key, a forked child joins its parent's daemon instead of resolving the name.
         options.attach_options |= {"snapshot": snapshot, "sharing_key": os.urandom(16).hex()}
-    reader = Reader(InstanceSource(options, prepare_instance, idle_timeout), limit)
+    reader = Reader(InstanceSource(options, prepare_instance), limit)
     try:
         reader.cursor().close()
     except BaseException:

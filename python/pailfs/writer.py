@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 
 import duckdb
 
-from .attachment import restrict_instance
 from .connection import Connection
 from .errors import MountError
 from .instance import Instance
@@ -35,7 +34,6 @@ class Writer(WriterCursor):
     def __init__(self, options: Options) -> None:
         instance = Instance(options)
         try:
-            restrict_instance(instance.root, options)
             super().__init__(instance)
             instance.close_at_exit()
         finally:

@@ -236,7 +236,7 @@ def test_python_path_arguments(url, open_writer, open_reader):
 
 
 def test_writer_option_of_a_reader_does_not_fence_the_writer(writer, open_reader):
-    with pytest.raises(ValueError, match="use open_writer"):
+    with pytest.raises(duckdb.Error, match="mount_options must not contain --writer"):
         open_reader(mount_options=["--writer"])
     writer.execute("INSERT INTO items VALUES (1)")
 

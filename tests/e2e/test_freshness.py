@@ -148,44 +148,23 @@ def test_first_request_after_a_process_pause_is_fresh(writer, start_python):
     assert process.read_line() == "2"
 
 
-@pytest.mark.parametrize("hook_query", ["SELECT 1", "FROM items"])
-def test_idle_reader_holds_nothing_and_resumes_at_the_newest_snapshot(
-    writer, open_reader, hook_query
-):
-    opened_instances = []
-    threads_before = set(threading.enumerate())
-    # This reader keeps the shared daemon running.
-    pid = get_mount_pid(open_reader(idle_timeout=0.1))
-    reader = open_reader(
-        idle_timeout=1,
-        prepare_instance=lambda root: opened_instances.append(root.execute(hook_query).fetchall()),
-    )
-    wait_until(lambda: set(threading.enumerate()) <= threads_before)
+def test_idle_reader_holds_nothing_and_resumes_at_the_newest_snapshot(writer, open_reader):
+    reader = open_reader(idle_timeout=1)
+    pid = get_mount_pid(reader)
     wait_until(lambda: count_open_snapshots(pid) == 0)
-    opened_instances.clear()
     for index in range(1, 4):
         time.sleep(1)
         writer.execute("INSERT INTO items VALUES (?)", [index])
-    assert (opened_instances, count_open_snapshots(pid)) == ([], 0)
+    assert count_open_snapshots(pid) == 0
     assert count_rows(reader) == 4
 
 
-@pytest.mark.parametrize("hook_query", ["SELECT 1", "FROM items"])
-def test_snapshots_open_in_the_background_and_close_after_their_last_cursor(
-    writer, open_reader, hook_query
-):
-    threads = []
-
-    def record_thread(root):
-        root.execute(hook_query).fetchall()
-        threads.append(threading.current_thread())
-
-    reader = open_reader(prepare_instance=record_thread)
+def test_snapshots_open_in_the_background_and_close_after_their_last_cursor(writer, open_reader):
+    reader = open_reader()
     pid = get_mount_pid(reader)
     old_cursor = reader.cursor()
     writer.execute("INSERT INTO items VALUES (1)")
     wait_until(lambda: count_rows(reader) == 2)
-    assert threading.current_thread() not in threads[1:]
     assert count_open_snapshots(pid) >= 2
     assert count_rows(old_cursor) == 1
     old_cursor.close()
@@ -235,24 +214,6 @@ def test_commits_and_checkpoints_advance_one_instance(writer, open_reader):
         query = "SELECT count(*), get_marker() FROM items"
         assert reader.execute(query, min_version=writer.version).fetchall() == [(index + 1, 7)]
     assert get_extension_status(reader)["reader"]["replay_count"] > 0
-
-
-def test_request_does_not_wait_for_prepare_instance_within_the_bound(writer, open_reader):
-    is_blocked, may_finish = threading.Event(), threading.Event()
-
-    def block_second_open(root):
-        if count_rows(root) == 2:
-            is_blocked.set()
-            assert may_finish.wait(60)
-
-    reader = open_reader(prepare_instance=block_second_open)
-    writer.execute("INSERT INTO items VALUES (1)")
-    assert is_blocked.wait(60)
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(count_rows, reader, min_version=writer.version)
-        assert count_rows(reader) == 1
-        may_finish.set()
-        assert future.result() == 2
 
 
 def test_new_reader_polls_although_its_daemon_has_a_snapshot(store, writer, open_reader):

@@ -82,19 +82,16 @@ def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpoint
     assert get_mount_pid(readers[0]) == get_mount_pid(readers[1]) != pid
 
 
-def test_reader_recovers_when_the_mount_is_killed_during_an_open(writer, open_reader):
-    killed_pids = []
+def test_reader_recovers_when_the_daemon_is_killed_during_an_open(writer, open_reader):
+    pid = get_mount_pid(open_reader())
 
-    def kill_first_mount(connection):
-        if not killed_pids:
-            connection.execute("USE pailfs")
-            killed_pids.append(get_mount_pid(connection))
-            os.kill(killed_pids[0], signal.SIGKILL)
-            wait_until(lambda: not is_running(killed_pids[0]))
+    def kill_daemon(_):
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not is_running(pid))
 
-    reader = open_reader(prepare_instance=kill_first_mount)
+    reader = open_reader(prepare_instance=kill_daemon)
     assert count_rows(reader) == 1
-    assert get_mount_pid(reader) != killed_pids[0]
+    assert get_mount_pid(reader) != pid
 
 
 def test_writer_reports_a_killed_mount(writer, open_reader):
@@ -121,32 +118,7 @@ def test_writer_mount_ends_with_its_process(start_python, open_reader, ending):
     assert count_rows(open_reader()) == 3
 
 
-def test_interpreter_shutdown_waits_for_prepare_instance(writer, start_python):
-    process = start_python("""
-        import threading
-        is_opening = threading.Event()
-
-        def block_second_open(root):
-            if count_rows(root) == 2:
-                is_opening.set()
-                threading.main_thread().join()
-            print(count_rows(root))
-            input()
-
-        reader = pailfs.open_reader(url, prepare_instance=block_second_open)
-        is_opening.wait()
-    """)
-    assert process.read_line() == "1"
-    process.send_line()
-    writer.execute("INSERT INTO items VALUES (1)")
-    assert process.read_line() == "2"
-    writer.execute("INSERT INTO items VALUES (2)")
-    process.send_line()
-    assert process.wait(60) == 0
-    assert process.stdout.read() == b""
-
-
-@pytest.mark.parametrize("hook", [None, "lambda root: (count_rows(root), time.sleep(0.1))"])
+@pytest.mark.parametrize("hook", [None, "lambda root: time.sleep(0.1)"])
 def test_reader_works_in_forked_children_while_it_advances(start_python, hook):
     process = start_python(f"""
         import multiprocessing

@@ -87,17 +87,27 @@ def test_relation_outlives_its_writer_and_reader_objects(url):
     wait_until(lambda: gc.collect() >= 0 and not is_running(pid), timeout=120)
 
 
-def test_default_settings_and_overrides(writer, open_reader, tmp_path):
-    query = "SELECT current_setting('storage_block_prefetch'), current_setting('temp_directory')"
-    spill_directories = set()
-    for connection in (writer, open_reader(), open_reader()):
-        prefetch, spill_directory = connection.execute(query).fetchone()
-        assert prefetch == "ALWAYS_PREFETCH"
-        assert Path(spill_directory).is_relative_to(tmp_path / "default-cache")
-        spill_directories.add(spill_directory)
-    assert len(spill_directories) == 3
-    config = {"storage_block_prefetch": "NEVER", "temp_directory": str(tmp_path)}
-    assert open_reader(config=config).execute(query).fetchone() == ("NEVER", str(tmp_path))
+def test_each_instance_has_its_own_spill_directory(writer, open_reader, tmp_path):
+    query = "SELECT current_setting('temp_directory')"
+    connections = (writer, open_reader(), open_reader())
+    paths = {Path(connection.execute(query).fetchone()[0]) for connection in connections}
+    assert len(paths) == 3
+    assert all(path.is_relative_to(tmp_path / "default-cache") for path in paths)
+    reader = open_reader(config={"temp_directory": str(tmp_path)})
+    assert reader.execute(query).fetchone() == (str(tmp_path),)
+
+
+def test_first_opens_of_a_process_can_be_concurrent(writer, start_python):
+    process = start_python("""
+        import sysconfig
+        from concurrent.futures import ThreadPoolExecutor
+
+        # Its first call is not thread-safe, so an open must not make one.
+        sysconfig.get_path = None
+        with ThreadPoolExecutor(4) as executor:
+            print([count_rows(reader) for reader in executor.map(pailfs.open_reader, [url] * 4)])
+    """)
+    assert process.read_line() == "[1, 1, 1, 1]"
 
 
 @pytest.mark.parametrize(
@@ -182,24 +192,21 @@ def test_daemons_answer_only_their_own_user(writer, open_reader, start_python, u
         assert process.read_line() == str(has_reply)
 
 
-@pytest.mark.parametrize("uses_database", [False, True])
-def test_prepare_instance_applies_to_each_snapshot(writer, open_reader, uses_database):
+def test_prepare_instance_runs_once_for_all_snapshots(writer, open_reader):
     connections = []
 
     def prepare_instance(connection):
         connections.append(connection)
         connection.execute("CREATE MACRO add_one(x) AS abs(x) + 1; SET GLOBAL threads = 3")
-        if uses_database:
-            connection.execute("CREATE VIEW newest AS SELECT max(id) AS id FROM items")
+        connection.execute("SET GLOBAL lock_configuration = true")
         connection.create_function("negate", lambda x: -x, [int], int)
 
-    reader = open_reader(prepare_instance=prepare_instance)
-    source = "newest" if uses_database else "(SELECT max(id) AS id FROM items)"
-    query = f"SELECT add_one(id), negate(id), current_setting('threads') FROM {source}"
+    reader = open_reader(prepare_instance=prepare_instance, config={"threads": 2})
+    query = "SELECT add_one(max(id)), negate(max(id)), current_setting('threads') FROM items"
     assert reader.execute(query).fetchall() == [(1, 0, 3)]
     writer.execute("INSERT INTO items VALUES (7)")
     assert reader.execute(query, min_version=writer.version).fetchall() == [(8, -7, 3)]
-    assert len(connections) == 1 + uses_database
+    assert len(connections) == 1
     with pytest.raises(ZeroDivisionError):
         open_reader(prepare_instance=lambda connection: 1 / 0)
 
@@ -209,21 +216,13 @@ def test_prepare_instance_applies_to_each_snapshot(writer, open_reader, uses_dat
     [
         lambda root: root.execute("CREATE TABLE summary AS FROM items"),
         lambda root: root.table("items").create("summary"),
-        lambda root: root.execute(
-            f"CREATE TABLE summary AS FROM range({count_rows(root.cursor())})"
-        ),
+        lambda root: count_rows(root.cursor()),
     ],
     ids=["statement", "relation", "other_connection"],
 )
-def test_results_of_prepare_instance_match_their_snapshot(writer, open_reader, create_summary):
-    reader = open_reader(prepare_instance=create_summary)
-    first_cursor = reader.cursor()
-    for index in range(1, 4):
-        writer.execute("INSERT INTO items VALUES (?)", [index])
-        with reader.cursor() as cursor:
-            assert count_rows(cursor, "summary") == count_rows(cursor)
-        assert count_rows(reader, "summary", max_staleness=0) == index + 1
-    assert count_rows(first_cursor.cursor(), "summary") == count_rows(first_cursor.cursor()) == 1
+def test_prepare_instance_that_reads_the_database_fails(writer, open_reader, create_summary):
+    with pytest.raises(duckdb.CatalogException, match="before the database is attached"):
+        open_reader(prepare_instance=create_summary)
 
 
 @pytest.mark.parametrize("database", ['Größe "a", it\'s.duckdb', "memory.db", "main"])
@@ -262,7 +261,7 @@ def test_reader_on_a_volume_without_a_database(start_mount, open_reader):
 def test_invalid_arguments_fence_no_writer(writer, open_writer, open_reader):
     with pytest.raises(duckdb.Error, match="no_such_setting"):
         open_writer(config={"no_such_setting": 1})
-    with pytest.raises(ValueError, match="database"):
+    with pytest.raises(duckdb.Error, match="database must be a file name"):
         open_writer(database="../x.duckdb")
     with pytest.raises(pailfs.MountError, match="cache-size"):
         open_writer(mount_options=["--cache-size=many"])

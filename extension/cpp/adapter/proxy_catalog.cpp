@@ -165,11 +165,6 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 	}
 	auto replica_transaction = schema->ParentCatalog().GetCatalogTransaction(transaction.GetContext());
 	auto entry = schema->LookupEntry(replica_transaction, lookup);
-	auto &state = transaction.GetContext().transaction;
-	if (!entry && lookup.GetCatalogType() == CatalogType::SCALAR_FUNCTION_ENTRY && state.IsAutoCommit() &&
-	    state.GetActiveQuery() == MAXIMUM_QUERY_ID) {
-		reader->record_name_check();
-	}
 	return {schema, entry, ErrorData()};
 }
 

@@ -63,10 +63,6 @@ pub struct ReaderStatus {
     pub open_count: u64,
     /// Replays of new commits on an open replica.
     pub replay_count: u64,
-    /// Transactions that have accessed the database.
-    pub transaction_count: u64,
-    /// Those of them that only found a function's name unused, as its registration does.
-    pub name_check_count: u64,
     /// Failed rounds of the background thread.
     pub failure_count: u64,
     /// The error of the last round, if it failed.
@@ -163,13 +159,6 @@ impl Follower {
         Ok((status, self.source.call_daemon(|session| session.call(&Request::GetStatus))?))
     }
 
-    /// Counts a transaction in [`ReaderStatus::name_check_count`].
-    pub fn record_name_check(&self) {
-        if let Ok(mut state) = self.lock_state() {
-            state.status.name_check_count += 1;
-        }
-    }
-
     /// `version` includes every commit that completed more than this long ago.
     pub fn get_staleness(&self, version: u64) -> Result<Duration> {
         let staleness = self.lock_state()?.freshness.get_staleness(version, read_clock());
@@ -213,9 +202,7 @@ impl Follower {
                 && (current.version >= polled_version || freshness.is_outage(arrived_at))
                 && freshness.accepts_version(current.version, requirements, arrived_at)?
             {
-                let pin = self.pin_replica(current);
-                state.status.transaction_count += 1;
-                return Ok(pin);
+                return Ok(self.pin_replica(current));
             }
             self.check_wait(&state, arrived_at, failure_count)?;
             if read_clock() >= next_poll_at {
@@ -315,9 +302,7 @@ impl Hold {
                 state.replicas.find_replica(|replica| replica.version == self.version)
             {
                 replica.last_used_at = arrived_at;
-                let pin = follower.pin_replica(replica);
-                state.status.transaction_count += 1;
-                return Ok(pin);
+                return Ok(follower.pin_replica(replica));
             }
             follower.check_wait(&state, arrived_at, failure_count)?;
             self.update_held_version(&mut state, |held| held.waiter_count += 1);
