@@ -4,14 +4,19 @@
 #   make static    the build with its own copy of DuckDB, in $(CARGO_TARGET_DIR)/release/static
 #   make lint      clang-format and clang-tidy, which must be on PATH
 #
+# DUCKDB_SOURCE=DIRECTORY compiles against that checkout of DuckDB, instead of the source in the crate
+# libduckdb-sys. The static build then also needs DUCKDB_LIBRARY, the archives built from it.
+#
 # Paths are relative by default, because make cannot handle a space in the checkout's path.
 
-DUCKDB_VERSION := v2.0.1
+DUCKDB_VERSION := v$(shell sed -n 's/^dependencies = .*"duckdb==\([^"]*\)".*/\1/p' ../pyproject.toml)
 CARGO_TARGET_DIR ?= ../target
 RELEASE := $(CARGO_TARGET_DIR)/release
-BUILD ?= $(CARGO_TARGET_DIR)/extension
+BUILD ?= $(CARGO_TARGET_DIR)/extension$(subst /,-,$(abspath $(DUCKDB_SOURCE)))
 OUTPUT ?= $(RELEASE)
-DUCKDB := $(CARGO_TARGET_DIR)/duckdb-$(DUCKDB_VERSION)
+CRATE_SOURCE := $(CARGO_TARGET_DIR)/duckdb-$(DUCKDB_VERSION)
+DUCKDB := $(or $(DUCKDB_SOURCE),$(CRATE_SOURCE))
+DUCKDB_MARKER := $(if $(DUCKDB_SOURCE),$(DUCKDB)/src/include/duckdb.hpp,$(DUCKDB)/manifest.json)
 PLATFORM := linux_$(if $(filter aarch64,$(shell uname -m)),arm64,amd64)
 DUCKDB_LIBRARY ?= $(DUCKDB)/libduckdb.a
 RUST_LIBRARY := $(RELEASE)/libpailfs_extension.a
@@ -37,27 +42,37 @@ APPEND_FOOTER = python3 -c 'import sys; sys.stdout.buffer.write(b"".join( \
 	field.encode().ljust(32, b"\0") for field in sys.argv[1:]) + bytes(256))' \
 	"" "" "" CPP 0.1.0 $(DUCKDB_VERSION) $(PLATFORM) 4 >>$@.partial && mv $@.partial $@
 
-.PHONY: headers-only static duckdb-source duckdb-library lint FORCE
+.PHONY: headers-only static duckdb-version duckdb-source duckdb-library lint FORCE
 .DELETE_ON_ERROR:
 headers-only: $(OUTPUT)/pailfs.duckdb_extension
 static: $(OUTPUT)/static/pailfs.duckdb_extension
-duckdb-source: $(DUCKDB)/manifest.json
+duckdb-source: $(DUCKDB_MARKER)
 duckdb-library: $(DUCKDB_LIBRARY)
+
+duckdb-version:
+	@echo $(DUCKDB_VERSION:v%=%)
 
 # Cargo changes the library's timestamp only if it has rebuilt it.
 $(RUST_LIBRARY): FORCE
 	MAKEFLAGS= cargo build --release --package pailfs-extension --target-dir $(CARGO_TARGET_DIR)
 
-$(DUCKDB)/manifest.json:
-	mkdir -p $(DUCKDB)
+$(CRATE_SOURCE)/manifest.json:
+	rm -rf $(@D) && mkdir -p $(@D)
 	archive=$$(cargo metadata --format-version 1 | python3 -c 'import json, sys; print(*( \
 		package["manifest_path"].removesuffix("Cargo.toml") + "duckdb.tar.gz" \
 		for package in json.load(sys.stdin)["packages"] if package["name"] == "libduckdb-sys"))') \
-		&& tar --extract --touch --strip-components=1 --file "$$archive" --directory $(DUCKDB)
+		&& tar --extract --touch --strip-components=1 --file "$$archive" --directory $(@D)
+	grep --quiet 'define DUCKDB_VERSION "$(DUCKDB_VERSION)["-]' $(@D)/src/function/table/version/pragma_version.cpp \
+		|| { echo "libduckdb-sys is not DuckDB $(DUCKDB_VERSION): run scripts/follow-duckdb" >&2; exit 1; }
 
-$(BUILD)/%.o: cpp/%.cpp src/bridge.rs $(DUCKDB)/manifest.json | $(RUST_LIBRARY)
+# Changes with the version and with the build directory, so that the extension is linked again.
+$(OUTPUT)/pailfs.inputs: FORCE
 	mkdir -p $(@D)
-	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MMD -MP -c $< -o $@
+	echo $(DUCKDB_VERSION) $(BUILD) | cmp --silent - $@ || echo $(DUCKDB_VERSION) $(BUILD) >$@
+
+$(BUILD)/%.o: cpp/%.cpp src/bridge.rs $(DUCKDB_MARKER) | $(RUST_LIBRARY)
+	mkdir -p $(@D)
+	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MD -MP -c $< -o $@
 
 $(BUILD)/generated-bridge.o: $(RUST_LIBRARY)
 	mkdir -p $(@D)
@@ -71,24 +86,23 @@ $(BUILD)/placeholder.so:
 $(BUILD)/library.so: $(OBJECTS) $(RUST_LIBRARY) $(BUILD)/placeholder.so
 	$(LINK) $(OBJECTS) $(RUST_LIBRARY) -Wl,--no-as-needed $(BUILD)/placeholder.so -o $@
 
-$(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so
-	mkdir -p $(@D)
+$(OUTPUT)/pailfs.duckdb_extension: loader/loader.cpp $(BUILD)/library.so $(OUTPUT)/pailfs.inputs
 	$(COMPILE) -Wall $(LOADER_DEFINES) -c $< -o $(BUILD)/loader.o
 	$(LINK) $(BUILD)/loader.o -o $@.partial
 	$(APPEND_FOOTER)
 
-$(DUCKDB)/libduckdb.a: | $(DUCKDB)/manifest.json
-	$(MAKE) --file duckdb.mk DUCKDB=$(DUCKDB)
+$(CRATE_SOURCE)/libduckdb.a: | $(CRATE_SOURCE)/manifest.json
+	$(MAKE) --file duckdb.mk DUCKDB=$(@D)
 
-$(OUTPUT)/static/pailfs.duckdb_extension: $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY)
+$(OUTPUT)/static/pailfs.duckdb_extension: $(OBJECTS) $(RUST_LIBRARY) $(DUCKDB_LIBRARY) $(OUTPUT)/pailfs.inputs
 	mkdir -p $(@D)
-	$(LINK) -Wl,--no-undefined $^ -o $@.partial
+	$(LINK) -Wl,--no-undefined $(filter-out %.inputs,$^) -o $@.partial
 	$(APPEND_FOOTER)
 
 lint: $(addprefix tidy/,$(wildcard cpp/*/*.cpp loader/*.cpp))
 	clang-format --dry-run --Werror $(wildcard cpp/*.hpp cpp/*/*.?pp loader/*.cpp)
 
-tidy/%: % | $(DUCKDB)/manifest.json $(RUST_LIBRARY)
+tidy/%: % | $(DUCKDB_MARKER) $(RUST_LIBRARY)
 	clang-tidy --quiet $< -- -std=c++17 -DNDEBUG -Wno-deprecated-declarations $(INCLUDES) $(LOADER_DEFINES)
 
 -include $(OBJECTS:.o=.d)

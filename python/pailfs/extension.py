@@ -12,10 +12,12 @@ from .errors import MountError
 from .forking import FORK_LOCK
 from .sql import SettingValue, parse_boolean, quote_string
 
-_DUCKDB_VERSION = "2.0.1"
 _EXTENSION_FILE_NAME = "pailfs.duckdb_extension"
 # Evaluated under the import lock, because the first use of `sysconfig` is not thread-safe.
 _SCRIPT_DIRECTORIES = (sysconfig.get_path("scripts"), sysconfig.get_path("scripts", "posix_user"))
+# The field of an extension's footer that has the DuckDB version that it was built for.
+_VERSION_FIELD_OFFSET = -352
+_VERSION_FIELD_BYTES = 32
 
 
 def get_extension_path() -> str:
@@ -44,9 +46,12 @@ def connect_with_extension(
 
 def check_duckdb_version() -> None:
     """Enforces the pinned dependency, which a later `pip install duckdb==...` overrides."""
-    if duckdb.__version__ != _DUCKDB_VERSION:
+    with Path(get_extension_path()).open("rb") as extension:
+        extension.seek(_VERSION_FIELD_OFFSET, os.SEEK_END)
+        version = extension.read(_VERSION_FIELD_BYTES).decode().strip("v\0")
+    if duckdb.__version__ != version:
         raise duckdb.NotSupportedError(
-            f"pailfs requires DuckDB {_DUCKDB_VERSION}, but {duckdb.__version__} is installed: "
+            f"pailfs requires DuckDB {version}, but {duckdb.__version__} is installed: "
             "the extension loads only into the release that it was built for. "
-            f"Run: pip install duckdb=={_DUCKDB_VERSION}"
+            f"Run: pip install duckdb=={version}"
         )

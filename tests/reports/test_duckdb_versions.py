@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 
+import duckdb
 import pytest
 
 from reports.sql_client import DUCKDB_1_5, QueryError, get_package_directory
@@ -23,7 +24,7 @@ def test_python_package_refuses_duckdb_1_5_before_any_request(store, url, functi
         text=True,
     )
     assert result.returncode == 1
-    assert "requires DuckDB 2.0.1, but 1.5.6 is installed" in result.stderr
+    assert f"requires DuckDB {duckdb.__version__}, but 1.5.6 is installed" in result.stderr
     assert store.count_requests() == 0
 
 
