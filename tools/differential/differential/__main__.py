@@ -14,10 +14,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from differential.child_process import ChildError, ChildProcess
-from differential.history import STEP_WEIGHTS, History, HistoryOptions
-from differential.routes import ROUTES
+from differential.history import History, HistoryOptions
+from differential.routes import ROUTES, StorageOptions
+from differential.steps import EXCLUDABLE_STEPS
 from testkit.store import Store
 
+# v0.10.2 is the default of DuckDB 1.5.
+_STORAGE_VERSIONS = ("v0.10.2", "v2.0.0", "v2.0.0", "v1.5.0", "v2.0.0")
+# DuckDB's default, and its minimum.
+_ROW_GROUP_SIZES = (122_880, 2_048)
 _STEP_TIMEOUT_SECONDS = 5
 _MIN_HISTORY_TIMEOUT_SECONDS = 200
 
@@ -35,12 +40,18 @@ def _parse_arguments() -> argparse.Namespace:
         help="without --seeds, the answers to check (default: %(default)s)",
     )
     add("--steps", type=int, default=200, help="steps of each seed (default: %(default)s)")
+    add(
+        "--row-group-size",
+        type=int,
+        metavar="ROWS",
+        help="default: 122880 for even seeds, 2048 for odd ones",
+    )
     add("--jobs", type=int, default=os.cpu_count(), help="parallel seeds (default: %(default)s)")
     add("--max-failures", type=int, default=1, help="start no seed after this many (default: 1)")
     add(
         "--exclude",
         nargs="+",
-        choices=STEP_WEIGHTS,
+        choices=EXCLUDABLE_STEPS,
         default=[],
         metavar="STEP",
         help="omit some of: %(choices)s",
@@ -77,6 +88,10 @@ class _Run:
             seed,
             self._arguments.route,
             self._store.get_url(f"seed-{seed}"),
+            StorageOptions(
+                _STORAGE_VERSIONS[seed % len(_STORAGE_VERSIONS)],
+                self._arguments.row_group_size or _ROW_GROUP_SIZES[seed % len(_ROW_GROUP_SIZES)],
+            ),
             self._arguments.steps,
             tuple(self._arguments.exclude),
             self._directory / f"seed-{seed}.sql",
@@ -85,7 +100,7 @@ class _Run:
         timeout_seconds = _MIN_HISTORY_TIMEOUT_SECONDS + _STEP_TIMEOUT_SECONDS * options.step_count
         try:
             with ChildProcess(timeout_seconds, History, options) as child:
-                answer_count = child.call_method("run_steps")
+                answer_count, local_error = child.call_method("run_steps")
         except ChildError as error:
             with self._lock:
                 self.failed_seeds.append(seed)
@@ -95,7 +110,10 @@ class _Run:
             with self._lock:
                 self.answer_count += answer_count
                 self.passed_count += 1
-                print(f"seed {seed} passed: {answer_count} answers", flush=True)
+                ending = (
+                    f", until DuckDB failed on the local file: {local_error}" if local_error else ""
+                )
+                print(f"seed {seed} passed: {answer_count} answers{ending}", flush=True)
         for key in self._store.list_objects(f"seed-{seed}/"):
             self._store.delete_object(key)
 

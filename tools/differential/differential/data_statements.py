@@ -58,9 +58,29 @@ def _build_bulk_insert(generator: Random, table: Table) -> str:
     return f"INSERT INTO {table.name} BY NAME {build_row_query(generator, table.column_types, ids)}"
 
 
+def _build_append(generator: Random, table: Table) -> str:
+    start = table.max_id + 1
+    ids = range(start, start + generator.choice([1, 50, 2_500]))
+    return f"INSERT INTO {table.name} BY NAME {build_row_query(generator, table.column_types, ids)}"
+
+
+def _build_null_insert(generator: Random, table: Table) -> str:
+    start = table.max_id + 1
+    stop = start + generator.choice([100, 2_500, 5_000])
+    return f"INSERT INTO {table.name} (id) FROM range({start}, {stop})"
+
+
+def _build_id_fill(_generator: Random, table: Table) -> str:
+    """An index that still has a deleted key refuses this."""
+    return (
+        f"INSERT INTO {table.name} (id) FROM range({ID_LIMIT}) EXCEPT SELECT id FROM {table.name}"
+    )
+
+
 def _build_sequence_insert(generator: Random, table: Table) -> str:
-    sequence = generator.choice(SEQUENCE_NAMES)
-    return f"INSERT INTO {table.name} (id) SELECT {ID_LIMIT} + nextval('{sequence}') FROM range(3)"
+    """The values are not stored, because a takeover may repeat those of a rolled-back statement."""
+    return f"""INSERT INTO {table.name} (id) SELECT {table.max_id + 1} + range FROM range(3)
+        WHERE nextval('{generator.choice(SEQUENCE_NAMES)}') > 0"""
 
 
 def _build_upsert(generator: Random, table: Table) -> str:
@@ -95,6 +115,12 @@ def _build_null_update(generator: Random, table: Table) -> str:
         WHERE {draw_filter(generator)}"""
 
 
+def _build_null_fill(generator: Random, table: Table) -> str:
+    name, column_type = table.draw_column(generator, "VARCHAR")
+    value = draw_value(generator, column_type, "id")
+    return f"UPDATE {table.name} SET {name} = {value} WHERE {name} IS NULL"
+
+
 def _build_unrepeatable_update(generator: Random, table: Table) -> str:
     name, column_type = table.draw_column(generator)
     value = draw_unrepeatable_value(generator, column_type)
@@ -102,8 +128,10 @@ def _build_unrepeatable_update(generator: Random, table: Table) -> str:
 
 
 def _build_key_update(generator: Random, table: Table) -> str:
-    offset = generator.randrange(1, ID_LIMIT)
-    return f"UPDATE {table.name} SET id = id + {offset} WHERE {draw_filter(generator)}"
+    """Whether a key conflicts with one that is updated too depends on the order of the rows."""
+    new_id = f"id + {generator.randrange(1, ID_LIMIT)}"
+    return f"""UPDATE {table.name} SET id = {new_id}
+        WHERE {draw_filter(generator)} AND {new_id} NOT IN (SELECT id FROM {table.name})"""
 
 
 def _build_delete(generator: Random, table: Table) -> str:
@@ -127,6 +155,10 @@ def _build_truncate(_generator: Random, table: Table) -> str:
 DATA_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "insert": (20, _build_insert),
     "bulk_insert": (1.5, _build_bulk_insert),
+    "append": (4, _build_append),
+    "null_insert": (0.5, _build_null_insert),
+    "fill_ids": (0.5, _build_id_fill),
+    "fill_nulls": (1, _build_null_fill),
     "sequence_insert": (2, _build_sequence_insert),
     "upsert": (6, _build_upsert),
     "merge": (6, _build_merge),

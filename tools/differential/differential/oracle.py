@@ -34,12 +34,14 @@ class Oracle:
 
     Commits are serial, and each is recorded with a version that the writer reported before the
     next one began. A version between two records can come from a checkpoint, or from the later
-    commit, so it must have all the answers of one of the two.
+    commit, so it must have all the answers of one of the two. The exception is a record of several
+    concurrent commits: the answers of the versions before it are unknown.
     """
 
     def __init__(self) -> None:
         self._versions: list[int] = []
         self._answers: list[Answers] = []
+        self._is_single_commit: list[bool] = []
         self._is_finished = False
         self._condition = threading.Condition()
 
@@ -53,7 +55,7 @@ class Oracle:
         """The answers of the last record."""
         return self._answers[-1]
 
-    def record_answers(self, version: int, answers: Answers) -> None:
+    def record_answers(self, version: int, answers: Answers, is_single_commit: bool) -> None:
         """Add the writer's `answers`. `version` must include every commit so far."""
         with self._condition:
             if self._versions and version < self.latest_version:
@@ -62,6 +64,7 @@ class Oracle:
                 )
             self._versions.append(version)
             self._answers.append(answers)
+            self._is_single_commit.append(is_single_commit)
             self._condition.notify_all()
 
     def finish_recording(self) -> None:
@@ -76,8 +79,11 @@ class Oracle:
             self._condition.wait_for(lambda: self._is_finished or self.latest_version >= version)
 
     def list_candidates(self, version: int) -> list[Answers]:
-        """Return the answers that `version` may have, newest first."""
+        """Return the answers that `version` may have, newest first; none if they are unknown."""
         with self._condition:
             index = bisect.bisect_right(self._versions, version) - 1
-            count = 1 if self._versions[index] == version else 2
-            return self._answers[index : index + count][::-1]
+            if self._versions[index] == version:
+                return [self._answers[index]]
+            if not all(self._is_single_commit[index + 1 : index + 2]):
+                return []
+            return self._answers[index : index + 2][::-1]

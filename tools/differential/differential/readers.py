@@ -114,10 +114,9 @@ class Readers:
         version: int,
         prepared: _PreparedStatements | None = None,
     ) -> None:
-        candidates = self._oracle.list_candidates(version)
-        self._check_candidates(
-            f"a {kind} reader at version {version}", connection, candidates, prepared
-        )
+        if candidates := self._oracle.list_candidates(version):
+            description = f"a {kind} reader at version {version}"
+            self._check_candidates(description, connection, candidates, prepared)
 
     def _check_candidates(
         self,

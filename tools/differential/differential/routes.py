@@ -17,11 +17,24 @@ from testkit.mount import Mount, read_status
 
 _CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False, "threads": 2}
 _DATABASE_FILE_NAME = "differential.duckdb"
+_READER_ALIAS = "replica"
 
 # Takes a minimum version, and holds a connection on one snapshot, with that snapshot's version.
 Session = Callable[[int], AbstractContextManager[tuple[DuckDBPyConnection, int]]]
 # Returns a new session, for one thread, on the same reader.
 SessionFactory = Callable[[], Session]
+
+
+@dataclass(frozen=True)
+class StorageOptions:
+    """The storage format of a new database, and the size of a writer's row groups."""
+
+    version: str
+    row_group_size: int
+
+    def build_config(self) -> dict[str, Any]:
+        """Return the settings of a DuckDB instance that writes."""
+        return _CONFIG | {"storage_compatibility_version": self.version}
 
 
 @dataclass(frozen=True)
@@ -35,9 +48,9 @@ class WriterHandle:
 class Route(ABC):
     """One way to open the volume at `url`. Its caches and mounts are below `directory`."""
 
-    def __init__(self, url: str, directory: Path, storage_version: str) -> None:
+    def __init__(self, url: str, directory: Path, storage: StorageOptions) -> None:
         self.url = url
-        self._writer_config = _CONFIG | {"storage_compatibility_version": storage_version}
+        self.storage = storage
         self._directory = directory
         self._cache_directory = directory / "cache"
 
@@ -46,8 +59,8 @@ class Route(ABC):
         return None
 
     @abstractmethod
-    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
-        """Open a writer, which lasts until its process ends."""
+    def open_writer(self, mountpoint: Path | None, alias: str) -> WriterHandle:
+        """Open a writer, which lasts until its process ends. The Python API ignores `alias`."""
 
     @abstractmethod
     def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
@@ -57,9 +70,12 @@ class Route(ABC):
 class PythonRoute(Route):
     """`pailfs.open_writer` and `pailfs.open_reader`."""
 
-    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
+    def open_writer(self, mountpoint: Path | None, alias: str) -> WriterHandle:
         writer = pailfs.open_writer(
-            self.url, cache_directory=self._cache_directory, config=self._writer_config
+            self.url,
+            cache_directory=self._cache_directory,
+            config=self.storage.build_config(),
+            attach_options={"row_group_size": self.storage.row_group_size},
         )
         return WriterHandle(writer.cursor, lambda: writer.version)
 
@@ -81,26 +97,34 @@ class PythonRoute(Route):
 class ExtensionRoute(Route):
     """Plain SQL on the extension. A session keeps its connection, and its prepared statements."""
 
-    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
-        instance = self._attach_volume(self._writer_config, writer="true")
-        return WriterHandle(lambda: _open_connection(instance), lambda: _read_version(instance))
+    def open_writer(self, mountpoint: Path | None, alias: str) -> WriterHandle:
+        instance = self._attach_volume(
+            self.storage.build_config(),
+            alias,
+            f"WRITER, ROW_GROUP_SIZE {self.storage.row_group_size}",
+        )
+        return WriterHandle(
+            lambda: _open_connection(instance, alias), lambda: _read_version(instance, alias)
+        )
 
     def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
         options = {"snapshot": snapshot} if snapshot else {}
-        instance = cleanup.enter_context(self._attach_volume(_CONFIG, **options))
+        instance = cleanup.enter_context(
+            self._attach_volume(_CONFIG, _READER_ALIAS, "READ_ONLY", **options)
+        )
 
         def open_session() -> Session:
-            connection = _open_connection(instance)
+            connection = _open_connection(instance, _READER_ALIAS)
 
             @contextmanager
             def hold_snapshot(min_version: int) -> Iterator[tuple[DuckDBPyConnection, int]]:
                 if min_version:
                     connection.execute(
-                        f"SELECT pailfs_wait_for_version('db', {min_version})"
+                        f"SELECT pailfs_wait_for_version('{_READER_ALIAS}', {min_version})"
                     ).fetchall()
                 connection.execute("BEGIN")
                 try:
-                    yield connection, _read_version(connection)
+                    yield connection, _read_version(connection, _READER_ALIAS)
                 finally:
                     connection.execute("ROLLBACK")
 
@@ -108,11 +132,13 @@ class ExtensionRoute(Route):
 
         return open_session
 
-    def _attach_volume(self, config: dict[str, Any], **options: str) -> DuckDBPyConnection:
+    def _attach_volume(
+        self, config: dict[str, Any], alias: str, attach_options: str, **options: str
+    ) -> DuckDBPyConnection:
         instance = duckdb.connect(config=config | {"allow_unsigned_extensions": True})
         query = urlencode({"cache_directory": self._cache_directory, **options}, safe="/")
         instance.execute(f"LOAD '{pailfs.get_extension_path()}'")
-        return instance.execute(f"ATTACH 'pailfs:{self.url}?{query}' AS db")
+        return instance.execute(f"ATTACH 'pailfs:{self.url}?{query}' AS {alias} ({attach_options})")
 
 
 class StockRoute(Route):
@@ -121,12 +147,16 @@ class StockRoute(Route):
     def prepare_writer(self, cleanup: ExitStack) -> Path:
         return self._start_mount(cleanup, "--writer").mountpoint
 
-    def open_writer(self, mountpoint: Path | None) -> WriterHandle:
+    def open_writer(self, mountpoint: Path | None, alias: str) -> WriterHandle:
         assert mountpoint is not None
-        instance = duckdb.connect(config=self._writer_config)
-        instance.execute(f"ATTACH '{mountpoint / 'latest' / _DATABASE_FILE_NAME}' AS db")
+        instance = duckdb.connect(config=self.storage.build_config())
+        path = mountpoint / "latest" / _DATABASE_FILE_NAME
+        instance.execute(
+            f"ATTACH '{path}' AS {alias} (ROW_GROUP_SIZE {self.storage.row_group_size})"
+        )
         return WriterHandle(
-            lambda: _open_connection(instance), lambda: int(read_status(mountpoint)["version"])
+            lambda: _open_connection(instance, alias),
+            lambda: int(read_status(mountpoint)["version"]),
         )
 
     def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
@@ -151,10 +181,10 @@ class StockRoute(Route):
 ROUTES: dict[str, type[Route]] = {"python": PythonRoute, "sql": ExtensionRoute, "stock": StockRoute}
 
 
-def _open_connection(instance: DuckDBPyConnection) -> DuckDBPyConnection:
-    return instance.cursor().execute("USE db")
+def _open_connection(instance: DuckDBPyConnection, alias: str) -> DuckDBPyConnection:
+    return instance.cursor().execute(f"USE {alias}")
 
 
-def _read_version(connection: DuckDBPyConnection) -> int:
-    [(version,)] = connection.execute("SELECT pailfs_version('db')").fetchall()
+def _read_version(connection: DuckDBPyConnection, alias: str) -> int:
+    [(version,)] = connection.execute(f"SELECT pailfs_version('{alias}')").fetchall()
     return int(version)

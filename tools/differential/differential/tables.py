@@ -5,8 +5,23 @@ from random import Random
 
 from duckdb import DuckDBPyConnection
 
-SCHEMA_NAMES = ("schema_0",)
-TABLE_NAMES = ("main.table_0", "main.table_1", "main.table_2", "main.table_3", "schema_0.table_4")
+SCHEMA_NAMES = ("schema_0", "schema_1")
+TABLE_NAMES = (
+    "main.table_0",
+    "main.table_1",
+    "schema_0.table_2",
+    "schema_0.table_0",
+    "schema_1.table_3",
+)
+# The local file lacks this schema, and no random statement changes its types, macros or sequences.
+UNMIRRORED_SCHEMA = "unmirrored"
+UNMIRRORED_TABLE_NAMES = (f"{UNMIRRORED_SCHEMA}.table_0", f"{UNMIRRORED_SCHEMA}.table_1")
+# Each schema has another definition of this macro.
+KEY_MACRO_NAME = "get_key"
+# These two exist in every schema except `main`.
+SCHEMA_MACRO_NAME = "get_schema_key"
+SCHEMA_TYPE_NAME = "schema_type"
+TEMPORARY_MACRO_NAME = "get_temporary_key"
 VIEW_NAMES = ("view_0", "view_1")
 MACRO_NAMES = ("macro_0", "macro_1")
 TABLE_MACRO_NAME = "table_macro"
@@ -23,6 +38,17 @@ class Table:
     name: str
     column_types: dict[str, str]
     row_count: int
+    max_id: int
+
+    @property
+    def schema(self) -> str:
+        """The name of the table's schema."""
+        return self.name.partition(".")[0]
+
+    @property
+    def is_mirrored(self) -> bool:
+        """Whether the local file has the table too."""
+        return self.schema != UNMIRRORED_SCHEMA
 
     def draw_column(self, generator: Random, *preferred_types: str) -> tuple[str, str]:
         """Return the name and type of a column, of one of `preferred_types` if there is one."""
@@ -43,7 +69,7 @@ def read_tables(connection: DuckDBPyConnection) -> list[Table]:
         Table(
             name,
             dict(columns or []),
-            connection.execute(f"SELECT count(*) FROM {name}").fetchall()[0][0],
+            *connection.execute(f"SELECT count(*), ifnull(max(id), 0) FROM {name}").fetchall()[0],
         )
         for name, columns in rows
     ]

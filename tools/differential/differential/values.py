@@ -46,7 +46,7 @@ _TEMPLATES = {
 _UNREPEATABLE_EXPRESSIONS = {
     "UUID": ["uuid()", "uuidv7()"],
     "DOUBLE": ["random()"],
-    "INTEGER": ["(random() * 1000)::INTEGER", "hour(TIMESTAMPTZ '2026-06-01 00:00:00+00')"],
+    "INTEGER": ["(random() * 2e9)::INTEGER", "hour(TIMESTAMPTZ '2026-06-01 00:00:00+00')"],
     "VARCHAR": ["uuid()::VARCHAR", "current_setting('TimeZone')", "now()::VARCHAR"],
     "DATE": ["current_date", "TIMESTAMPTZ '2026-06-01 02:00:00+00'::DATE"],
     "TIMESTAMP": ["current_timestamp", "current_localtimestamp()"],
@@ -54,7 +54,7 @@ _UNREPEATABLE_EXPRESSIONS = {
 }
 TEMPORAL_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 UNREPEATABLE_TYPES = tuple(_UNREPEATABLE_EXPRESSIONS)
-_FREQUENT_TYPES = (*["VARCHAR"] * 10, *["INTEGER"] * 3, *[STRUCT_TYPE] * 2)
+_FREQUENT_TYPES = (*["VARCHAR"] * 10, *["INTEGER"] * 3, *[STRUCT_TYPE] * 5, *TYPE_NAMES)
 _COLUMN_TYPES = (*_TEMPLATES, *TYPE_NAMES, *TEMPORAL_TYPES, *_FREQUENT_TYPES)
 
 

@@ -1,19 +1,22 @@
 """The writer's side of a history. It runs in a `ChildProcess`, so that SIGKILL can end it."""
 
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from random import Random
 
-import duckdb
-from duckdb import DuckDBPyConnection
-
-from differential.oracle import Answers, Rows, find_difference
+from differential.connections import (
+    CONNECTION_COUNT,
+    Outcome,
+    Refusal,
+    open_connections,
+    try_statement,
+)
+from differential.oracle import Answers, DifferenceError, find_difference
 from differential.probes import draw_probes
 from differential.routes import Route
-from differential.tables import Table, read_tables
+from differential.tables import UNMIRRORED_SCHEMA, Table, read_tables
 
-CONNECTION_COUNT = 3
 _CHECKPOINT_SLEEP_MILLISECONDS = 300
 _CHECKPOINT_START_SECONDS = 0.05
 
@@ -21,23 +24,39 @@ _CHECKPOINT_START_SECONDS = 0.05
 class Writer:
     """Has `CONNECTION_COUNT` connections for statements, and one that sees only their commits."""
 
-    def __init__(self, route: Route, mountpoint: Path | None) -> None:
-        self._handle = route.open_writer(mountpoint)
-        self._connections = [self._handle.open_connection() for _ in range(CONNECTION_COUNT)]
+    def __init__(self, route: Route, mountpoint: Path | None, alias: str) -> None:
+        self._handle = route.open_writer(mountpoint, alias)
+        self._connections = open_connections(self._handle.open_connection)
         self._oracle_connection = self._handle.open_connection()
-        self._checkpoint_pool = ThreadPoolExecutor(1)
+        self._pool = ThreadPoolExecutor(CONNECTION_COUNT + 1)
+        self._statements: dict[int, Future[Outcome]] = {}
         self._checkpoint: Future[None] | None = None
 
-    def execute_statement(self, connection_index: int, statement: str) -> Rows | str:
-        """Return the statement's rows, or the error message if the writer refuses it."""
-        return _try_statement(self._connections[connection_index], statement)
+    def execute_statement(
+        self, connection_index: int, statement: str, timeout_seconds: float | None = None
+    ) -> Outcome | None:
+        """Return the outcome, or None if the statement is still running after `timeout_seconds`."""
+        future = self._pool.submit(try_statement, self._connections[connection_index], statement)
+        self._statements[connection_index] = future
+        return future.result() if wait([future], timeout_seconds).done else None
+
+    def wait_for_statement(self, connection_index: int) -> Outcome:
+        """Return the outcome of the connection's last statement."""
+        return self._statements[connection_index].result()
+
+    def run_transactions(self, sessions: list[list[list[str]]]) -> list[list[Refusal | None]]:
+        """Run each session's transactions on a thread and a connection of its own.
+
+        Return the refusal that ended each transaction, or None if all of its statements succeeded.
+        """
+        return list(self._pool.map(self._run_session, sessions))
 
     def start_checkpoint(self) -> None:
         """Start a slow checkpoint, unless one is running. The next statements overlap it."""
         if self._checkpoint is None or self._checkpoint.done():
             if self._checkpoint:
                 self._checkpoint.result()
-            self._checkpoint = self._checkpoint_pool.submit(self._run_slow_checkpoint)
+            self._checkpoint = self._pool.submit(self._run_slow_checkpoint)
             time.sleep(_CHECKPOINT_START_SECONDS)
 
     def read_version(self) -> int:
@@ -48,32 +67,43 @@ class Writer:
         """Return the committed tables."""
         return read_tables(self._oracle_connection)
 
-    def compute_answers(self, probe_seed: int) -> tuple[list[Table], Answers]:
+    def compute_answers(self, probe_seed: int, has_offsets: bool) -> tuple[list[Table], Answers]:
         """Return the committed tables, and the answer to each probe that the writer accepts."""
         tables = self.read_tables()
-        results = {
-            probe.query: _try_statement(self._oracle_connection, probe.oracle_query or probe.query)
-            for probe in draw_probes(Random(probe_seed), tables)
-        }
-        return tables, {query: rows for query, rows in results.items() if isinstance(rows, list)}
+        answers, independent_answers = {}, {}
+        for probe in draw_probes(Random(probe_seed), tables, has_offsets):
+            outcome = try_statement(self._oracle_connection, probe.oracle_query or probe.query)
+            if not isinstance(outcome, Refusal):
+                answers[probe.query] = outcome
+                if probe.oracle_query:
+                    independent_answers[probe.query] = outcome
+            elif outcome.is_fatal or not probe.may_fail:
+                raise DifferenceError(f"the writer cannot answer {probe}: {outcome.message}")
+        if difference := self.find_difference(independent_answers):
+            raise DifferenceError(f"the writer differs from an unoptimized query: {difference}")
+        return tables, answers
 
     def find_difference(self, answers: Answers) -> str | None:
-        """Compare this writer's answers with those of an earlier one."""
+        """Compare this writer's answers with `answers`."""
         connection = self._oracle_connection
         return find_difference(answers, lambda query: connection.execute(query).fetchall())
+
+    def _run_session(self, transactions: list[list[str]]) -> list[Refusal | None]:
+        refusals = []
+        with open_connections(self._handle.open_connection)[0] as connection:
+            connection.execute(f"USE {UNMIRRORED_SCHEMA}")
+            for statements in transactions:
+                outcomes = (try_statement(connection, statement) for statement in statements)
+                refusal = next((item for item in outcomes if isinstance(item, Refusal)), None)
+                if refusal:
+                    try_statement(connection, "ROLLBACK")
+                refusals.append(refusal)
+        return refusals
 
     def _run_slow_checkpoint(self) -> None:
         with self._handle.open_connection() as connection:
             connection.execute(f"SET debug_checkpoint_sleep_ms = {_CHECKPOINT_SLEEP_MILLISECONDS}")
-            _try_statement(connection, "CHECKPOINT")
+            outcome = try_statement(connection, "CHECKPOINT")
+            if isinstance(outcome, Refusal) and outcome.is_fatal:
+                raise RuntimeError(f"CHECKPOINT failed: {outcome.message}")
             connection.execute("RESET debug_checkpoint_sleep_ms")
-
-
-def _try_statement(connection: DuckDBPyConnection, statement: str) -> Rows | str:
-    """An I/O error, or one that invalidates the database, is no refusal, and propagates."""
-    try:
-        return connection.execute(statement).fetchall()
-    except (duckdb.FatalException, duckdb.IOException):
-        raise
-    except duckdb.Error as error:
-        return str(error).partition("\n")[0]

@@ -1,0 +1,194 @@
+"""Runs statements on the writer and on the local file, and checks the readers after each commit.
+
+Each statement is appended to the log before it runs, so the log survives a crash.
+"""
+
+import itertools
+from contextlib import ExitStack
+from pathlib import Path
+from random import Random
+from typing import TextIO
+
+from differential.child_process import ChildProcess
+from differential.connections import Outcome, Refusal
+from differential.local_file import Event, LocalFile
+from differential.oracle import Answers, DifferenceError, Oracle, Rows, find_difference
+from differential.probes import build_checksum_query
+from differential.readers import Readers
+from differential.refusals import is_blocked_by_transaction
+from differential.routes import Route
+from differential.tables import Table, read_tables
+from differential.writer import Writer
+
+_WRITER_TIMEOUT_SECONDS = 120
+_WRITER_ALIASES = ("db", "successor", "db")
+# A statement that takes longer may be waiting for the other transactions, which then roll back.
+_BLOCKED_STATEMENT_SECONDS = 0.3
+# Otherwise they stay idle, and the statement is refused after 10 s.
+_ROLLBACK_PROBABILITY = 0.998
+
+
+class Executor:
+    """One volume's writers, readers and local file, which last until `cleanup` closes."""
+
+    def __init__(
+        self,
+        route: Route,
+        directory: Path,
+        log: TextIO,
+        generator: Random,
+        cleanup: ExitStack,
+        has_offset_probes: bool,
+    ) -> None:
+        self.log = log
+        self.oracle = Oracle()
+        self.local_file = LocalFile(directory, route.storage, [])
+        self.readers: Readers | None = None
+        self.tables: list[Table] = []
+        self.open_transactions: set[int] = set()
+        # Whether every statement so far has the same result in another process.
+        self.is_repeatable = True
+        self.writer_answer_count = 0
+        self._route = route
+        self._directory = directory
+        self._generator = generator
+        self._has_offset_probes = has_offset_probes
+        self._aliases = itertools.cycle(_WRITER_ALIASES)
+        self._writer_cleanup = cleanup.enter_context(ExitStack())
+        self._start_writer()
+
+    @property
+    def mirrored_tables(self) -> list[Table]:
+        """The committed tables that the local file has too."""
+        return [table for table in self.tables if table.is_mirrored]
+
+    def execute_statement(
+        self, connection: int, statement: str, is_mirrored: bool = True
+    ) -> Rows | None:
+        """Return the rows, or None if the writer has correctly refused `statement`."""
+        was_blockable = bool(self.open_transactions - {connection})
+        outcome, rolled_back_connections = self._run_on_writer(connection, statement)
+        refusal = outcome if isinstance(outcome, Refusal) else None
+        # The writer ran the statement before or after these rollbacks, which only remove conflicts.
+        if not refusal:
+            self._roll_back_locally(rolled_back_connections)
+        if refusal and was_blockable and is_blocked_by_transaction(refusal):
+            self._roll_back_locally([connection])
+        elif is_mirrored:
+            _compare_outcomes(outcome, self.local_file.execute_statement(connection, statement))
+        elif refusal:
+            raise DifferenceError(f"the writer refused the last statement: {refusal.message}")
+        if isinstance(outcome, Refusal):
+            self._roll_back_locally(rolled_back_connections)
+            # Most errors abort the transaction, which would then refuse every statement.
+            self._roll_back_on_writer(connection)
+            self._roll_back_locally([connection])
+            return None
+        if connection not in self.open_transactions:
+            self.check_commit()
+        return outcome
+
+    def begin_transaction(self, connection: int) -> None:
+        """Start a transaction, unless `connection` has one."""
+        if connection not in self.open_transactions:
+            self.open_transactions.add(connection)
+            # DuckDB takes a transaction's snapshot at its first access to the database.
+            self.execute_statement(connection, "BEGIN; SELECT count(*) FROM duckdb_tables()")
+
+    def end_transaction(self, connection: int, statement: str) -> None:
+        """Run COMMIT or ROLLBACK, if `connection` has a transaction."""
+        if connection in self.open_transactions:
+            self.open_transactions.remove(connection)
+            self.execute_statement(connection, statement)
+
+    def check_commit(self, is_single_commit: bool = True) -> None:
+        """Compare the writer with the local file, and the readers with the writer."""
+        self.tables, answers = self.writer.call_method(
+            "compute_answers", self._generator.getrandbits(32), self._has_offset_probes
+        )
+        self._compare_with_local_file(answers)
+        self._record_answers(answers, is_single_commit)
+
+    def kill_writer(self) -> None:
+        """Send SIGKILL, which ends the open transactions."""
+        self.log.write("-- SIGKILL of the writer\n")
+        self._writer_cleanup.close()
+        self.open_transactions.clear()
+
+    def start_successor(self, answers: Answers, restored_events: list[Event] | None = None) -> None:
+        """Open a writer that must return `answers`. `restored_events` rewinds the local file."""
+        if restored_events is not None:
+            self.local_file = LocalFile(self._directory, self._route.storage, restored_events)
+        self.local_file.replace_connections()
+        self._start_writer()
+        if difference := self.writer.call_method("find_difference", answers):
+            raise DifferenceError(f"a new writer differs from the previous one: {difference}")
+        self.writer_answer_count += len(answers)
+        self.tables = self.writer.call_method("read_tables")
+        self._record_answers(answers, is_single_commit=True)
+
+    def _run_on_writer(self, connection: int, statement: str) -> tuple[Outcome, list[int]]:
+        """Return the outcome, and the connections that rolled back while the statement ran."""
+        self.log.write(f"/* connection {connection} */ {' '.join(statement.split())};\n")
+        others = sorted(self.open_transactions - {connection})
+        may_roll_back = self._generator.random() < _ROLLBACK_PROBABILITY
+        timeout_seconds = _BLOCKED_STATEMENT_SECONDS if others and may_roll_back else None
+        outcome = self.writer.call_method(
+            "execute_statement", connection, statement, timeout_seconds
+        )
+        rolled_back_connections = others if outcome is None else []
+        for other in rolled_back_connections:
+            self._roll_back_on_writer(other)
+        if outcome is None:
+            outcome = self.writer.call_method("wait_for_statement", connection)
+        if isinstance(outcome, Refusal):
+            self.log.write(f"-- refused: {outcome.message}\n")
+        return outcome, rolled_back_connections
+
+    def _roll_back_on_writer(self, connection: int) -> None:
+        if connection in self.open_transactions:
+            self.open_transactions.remove(connection)
+            self.log.write(f"/* connection {connection} */ ROLLBACK;\n")
+            self.writer.call_method("execute_statement", connection, "ROLLBACK")
+
+    def _roll_back_locally(self, connections: list[int]) -> None:
+        for connection in connections:
+            self.local_file.execute_statement(connection, "ROLLBACK")
+
+    def _compare_with_local_file(self, answers: Answers) -> None:
+        connection = self.local_file.oracle_connection
+        if (expected_tables := read_tables(connection)) != self.mirrored_tables:
+            raise DifferenceError(
+                f"the writer's tables differ from the local file's:\n"
+                f"  expected {expected_tables}\n  returned {self.mirrored_tables}"
+            )
+        if self.is_repeatable:
+            queries = [build_checksum_query(table.name) for table in expected_tables]
+            expected = {query: connection.execute(query).fetchall() for query in queries}
+            if difference := find_difference(expected, answers.__getitem__):
+                raise DifferenceError(f"the writer differs from the local file: {difference}")
+
+    def _record_answers(self, answers: Answers, is_single_commit: bool) -> None:
+        version = self.writer.call_method("read_version")
+        self.log.write(f"-- version {version}\n")
+        self.oracle.record_answers(version, answers, is_single_commit)
+        if self.readers:
+            self.readers.check_latest_version()
+
+    def _start_writer(self) -> None:
+        mountpoint = self._route.prepare_writer(self._writer_cleanup)
+        alias = next(self._aliases)
+        self.log.write(f"-- a writer opens as {alias}\n")
+        self.writer = self._writer_cleanup.enter_context(
+            ChildProcess(_WRITER_TIMEOUT_SECONDS, Writer, self._route, mountpoint, alias)
+        )
+
+
+def _compare_outcomes(outcome: Outcome, local_outcome: Outcome) -> None:
+    if isinstance(outcome, Refusal):
+        if outcome.is_fatal or not isinstance(local_outcome, Refusal):
+            raise DifferenceError(f"only the writer refused the last statement: {outcome.message}")
+    elif isinstance(local_outcome, Refusal):
+        raise DifferenceError(
+            f"only the local file refused the last statement: {local_outcome.message}"
+        )

@@ -1,0 +1,40 @@
+"""Decides whether the writer may refuse a statement."""
+
+import re
+
+import duckdb
+
+from differential.connections import Refusal
+
+# The only refusal that pailfs adds: a commit needs a checkpoint, which an idle transaction blocks.
+_IDLE_TRANSACTION = re.compile(r"\bidle\b")
+_BLOCKED_CHECKPOINT = "Cannot CHECKPOINT: there are other write transactions active"
+_CONFLICT = re.compile(
+    r"[Cc]onflict|another transaction|has been altered|[Cc]onstraint violat|outstanding updates"
+    r"|uncommitted|[Dd]epende"
+)
+_STATEMENT_ERROR_TYPES = (
+    duckdb.BinderException,
+    duckdb.CatalogException,
+    duckdb.ConstraintException,
+    duckdb.ConversionException,
+    duckdb.DependencyException,
+    duckdb.InvalidInputException,
+    duckdb.InvalidTypeException,
+    duckdb.NotImplementedException,
+)
+
+
+def is_blocked_by_transaction(refusal: Refusal) -> bool:
+    """Whether `refusal` is correct while another connection is idle in a transaction."""
+    return bool(_IDLE_TRANSACTION.search(refusal.message)) or _BLOCKED_CHECKPOINT in refusal.message
+
+
+def is_possible_locally(refusal: Refusal) -> bool:
+    """Whether concurrent transactions on a local file can get this kind of error.
+
+    Their order is unknown, so the local file cannot repeat them.
+    """
+    if refusal.error_type is duckdb.TransactionException:
+        return bool(_CONFLICT.search(refusal.message))
+    return refusal.error_type in _STATEMENT_ERROR_TYPES

@@ -1,0 +1,63 @@
+"""The kinds of step with their weights, and the series of steps that act on one table."""
+
+from collections.abc import Collection
+from random import Random
+
+from differential.data_statements import DATA_STATEMENTS
+from differential.object_statements import OBJECT_STATEMENTS
+from differential.schema_statements import SCHEMA_STATEMENTS
+
+STATEMENTS = DATA_STATEMENTS | SCHEMA_STATEMENTS | OBJECT_STATEMENTS
+_STEP_WEIGHTS = {kind: weight for kind, (weight, _) in STATEMENTS.items()} | {
+    "create_table": 4,
+    "begin": 6,
+    "commit": 14,
+    "rollback": 3,
+    "series": 10,
+    "checkpoint": 5,
+    "checkpoint_threshold": 0.7,
+    "slow_checkpoint": 3,
+    "concurrent": 3,
+    "alias": 0.5,
+    "low_memory": 0.2,
+    "takeover": 2,
+    "snapshot": 0.7,
+    "restore": 0.7,
+}
+OFFSET_PROBES = "offset_probes"
+EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, OFFSET_PROBES)
+
+_ROW_CHANGES = "insert upsert update null_update key_update delete"
+_COLUMN_CHANGES = "add_column drop_column alter_field retype_column"
+_TABLE_CHANGES = f"{_COLUMN_CHANGES} alter_column add_key index comment rename_table"
+_ANY_CHANGE = f"{_ROW_CHANGES} {_TABLE_CHANGES}"
+# Independent steps rarely meet on one table between two checkpoints. Each item has the kinds from
+# which one step is drawn. After "other:", the step runs on a second connection.
+_SERIES = (
+    ("checkpoint", _COLUMN_CHANGES, "insert", "fill_nulls"),
+    ("null_insert", "checkpoint", _COLUMN_CHANGES, "append", "null_update"),
+    ("begin", "delete key_update", "add_key unique_index", "commit", "takeover", "fill_ids"),
+    ("begin", "unique_index", "delete key_update", "commit", "takeover", "fill_ids"),
+    ("index", "checkpoint", _ROW_CHANGES, _ROW_CHANGES),
+    ("begin", _ANY_CHANGE, _ANY_CHANGE, _ANY_CHANGE, "commit"),
+    ("begin", _TABLE_CHANGES, f"other: {_ANY_CHANGE}", "commit rollback"),
+    ("append", "append", "delete", "append", "update", "checkpoint", "append"),
+)
+
+
+def select_weights(excluded_steps: Collection[str], is_repeatable: bool) -> dict[str, float]:
+    """Return the weight of each kind of step. A repeatable history has no volatile values."""
+    return {
+        kind: weight
+        for kind, weight in _STEP_WEIGHTS.items()
+        if kind not in excluded_steps and not (is_repeatable and "unrepeatable" in kind)
+    }
+
+
+def draw_series(generator: Random, allowed_kinds: Collection[str]) -> list[tuple[str, int]]:
+    """Return the kind of each step, and the offset of its connection's index."""
+    steps = [
+        (generator.choice(item.removeprefix("other:").split()), int(item.startswith("other:")))
+        for item in generator.choice(_SERIES)
+    ]
+    return [(kind, offset) for kind, offset in steps if kind in allowed_kinds]
