@@ -168,6 +168,24 @@ def test_commit_during_a_takeover_succeeds_only_if_the_successor_sees_it(history
     assert history.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize(("number", "expected"), [(2, []), (1, ["writer_reads"])])
+def test_writer_reads_only_commits_that_its_successor_has(history, number, expected):
+    history.add_commit("a", 6, 2, error="IOException")
+    history.add_record("writer_read", "a", 6.5, writer_name="a", commit_number=2)
+    history.add_writer("b", 10, "a", number)
+    assert history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(
+    ("time", "error", "expected"),
+    [(25.9, None, []), (26.1, None, ["writer_reads"]), (26.1, "fenced", [])],
+)
+def test_fenced_writer_answers_for_at_most_15_seconds(history, time, error, expected):
+    history.add_writer("b", 10, "a", 1)
+    history.add_record("writer_read", "a", time, writer_name="a", commit_number=1, error=error)
+    assert history.list_failed_checks() == expected
+
+
 @pytest.mark.parametrize(("error", "expected"), [("fenced", []), (None, ["fencing"])])
 def test_only_one_of_two_overlapping_takeovers_commits(history, error, expected):
     history.add_writer("b", 10, "a", 1)

@@ -164,6 +164,20 @@ def check_fencing(timeline: Timeline) -> Iterator[str]:
             yield f"two writers saved commits that were sent after both opened: {first}, {second}"
 
 
+def check_writer_reads(timeline: Timeline) -> Iterator[str]:
+    """A writer reads only saved commits, and answers for at most 15 s after its takeover."""
+    for read in timeline.writer_reads:
+        process, number = read["process"], read["commit_number"]
+        for name, opened in timeline.writer_opens.items():
+            takeover = timeline.takeovers[name]
+            if takeover.started_at <= timeline.takeovers[process].ended_at:
+                continue
+            if opened["commit_number"] < number:
+                yield f"{process} read commit {number}, but the newer writer {name} lacks it"
+            if (seconds := read["started_at"] - takeover.ended_at) > FRESHNESS_SECONDS:
+                yield f"{process} answered {seconds:.1f} s after the takeover by {name}"
+
+
 def check_lease(timeline: Timeline, lease_seconds: float = LEASE_SECONDS) -> Iterator[str]:
     """A request that is shorter than `lease_seconds` fails only during a recorded fault."""
     for record in timeline.records:
@@ -202,6 +216,7 @@ def find_violations(
         "monotonicity": check_streams(check_monotonicity),
         "freshness": check_streams(check_freshness),
         "fencing": check_streams(check_fencing),
+        "writer_reads": check_streams(check_writer_reads),
         "lease": list(check_lease(ingest, lease_seconds)),
     }
     return {name: violations for name, violations in results.items() if violations}

@@ -67,7 +67,8 @@ class Timeline:
         self.writer_opens = {item["process"]: item for item in opens if item["role"] == "writer"}
         self.reads = [item for item in opens if item["role"] == "reader"]
         self.reads += select_successes(self.records, "query")
-        self.observations = [*self.reads, *self.writer_opens.values()]
+        self.writer_reads = select_successes(self.records, "writer_read")
+        self.observations = [*self.reads, *self.writer_reads, *self.writer_opens.values()]
         self.commits = self._build_commits()
         self.takeovers = self._build_takeovers()
         self._faults = self._build_faults()

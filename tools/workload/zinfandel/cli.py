@@ -31,6 +31,7 @@ _WRITE_OPTIONS: list[tuple[str, str, type, str]] = [
     ("--commits", "commit_count", int, "stop after this many commits, not counting the bulk load"),
     ("--batches-per-commit", "batches_per_commit", int, "batches in each transaction"),
     ("--checkpoint-every", "checkpoint_interval_commits", int, "commits between CHECKPOINTs"),
+    ("--read-interval", "read_interval_seconds", float, "seconds between reads on the writer"),
 ]
 _READ_OPTIONS: list[tuple[str, str, type, str]] = [
     ("--rate", "request_rate", float, "requests each second; 0 sends them back to back"),

@@ -9,6 +9,7 @@ Every record has `type` and `process`, the name of the writer or reader. Times a
 | `commit_start` | `first_commit_number`, `commit_number`, `started_at` |
 | `commit` | the same, `ended_at`, `error`; `commit_sent_at`, `wal_bytes` |
 | `depot_commit_start`, `depot_commit` | `depot`, its index; the same without `wal_bytes` |
+| `writer_read` | `started_at`, `ended_at`, `error`; `commit_number`, `writer_name` |
 | `audit` | `started_at`, `ended_at`, `error`; `failures` |
 | `checkpoint`, `close` | `started_at`, `ended_at`, `error` |
 | `query` | `dashboard`, `key`, `arrived_at`, `started_at`, `ended_at`, `error`; and the `Answer` |
@@ -18,7 +19,9 @@ Every record has `type` and `process`, the name of the writer or reader. Times a
 - `commit_sent_at` is when the `COMMIT` statement was sent. `wal_bytes` is the WAL size afterwards,
   so 0 marks a checkpoint.
 - The `Answer` fields are `commit_number`, `writer_name` and `rows`.
-- If the database has depots, `open` and `query` have `depots`: those three fields for each depot.
+- If the database has depots, `open`, `query` and `writer_read` have `depots`: those three fields
+  for each depot.
+- A `writer_read` is a query on another connection of the writer.
 - In an `open` record, `commit_number` is the newest commit found, or -1 in an empty database.
   `writer_name` made that commit. On pailfs there is `mount_pid`, and on a mount `mountpoint`.
 """

@@ -21,6 +21,7 @@ from zinfandel.depots import list_depots, read_depot_fields
 from zinfandel.history import HistoryWriter, read_clock
 from zinfandel.transactions import commit_transaction
 from zinfandel.workload import DATABASE_FILE_NAME, Workload
+from zinfandel.writer_reads import run_writer_reads
 
 # Limits of one bulk transaction. They bound the memory that DuckDB needs for indexes and rows.
 _BULK_ROW_COUNT = 4_000_000
@@ -38,6 +39,7 @@ class WriterOptions:
     commit_count: int | None = None
     batches_per_commit: int = 1
     checkpoint_interval_commits: int | None = None
+    read_interval_seconds: float | None = None
     audit: bool = False
 
 
@@ -151,7 +153,12 @@ def run_writer(
     if options.audit:
         writer.run_audit()
     writer.load_rows(options.initial_row_count, stop_event)
-    with run_depots(writer.connection, writer.workload, history, stop_event):
+    with (
+        run_writer_reads(
+            writer.connection, writer.workload, history, options.read_interval_seconds
+        ),
+        run_depots(writer.connection, writer.workload, history, stop_event),
+    ):
         _commit_on_schedule(writer, options, stop_event, after_commit)
     writer.close()
 
