@@ -160,6 +160,6 @@ def _close_connections(connections: list[duckdb.DuckDBPyConnection]) -> None:
 def _detach_volume(root: duckdb.DuckDBPyConnection, catalog: str) -> None:
     """Releases the daemon now, although a result can keep the DuckDB instance alive."""
     try:
-        root.execute(f"USE memory; DETACH {quote_identifier(catalog)}")
+        root.execute(f"DETACH {quote_identifier(catalog)}")
     except duckdb.Error as error:
         logger.warning("closing %s failed, which loses no commit: %s", catalog, error)

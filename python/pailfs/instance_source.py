@@ -60,8 +60,9 @@ class InstanceSource:
         """Closes every instance, with its cursors."""
         self._is_closed = True
         with self._lock:
-            self._current = None
-            for instance in list(self._instances):
+            # `_current` can be the only strong reference to its instance.
+            instances, self._current = list(self._instances), None
+            for instance in instances:
                 instance.close()
 
     def close_when_unused(self) -> None:

@@ -1,4 +1,4 @@
-"""The arguments that `open_writer` and `open_reader` share. The extension validates their values."""
+"""The arguments that `open_writer` and `open_reader` share. The extension validates them."""
 
 import os
 import re
