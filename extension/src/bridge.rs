@@ -121,6 +121,7 @@ pub(crate) mod ffi {
         fn get_version(self: &Writer) -> Result<u64>;
         fn render_status(self: &Writer) -> Result<String>;
         fn check_failure(self: &Writer) -> Result<()>;
+        fn confirm_epoch(self: &Writer) -> Result<()>;
         fn fail(self: &Writer, cause: &str);
         fn enter_transaction(self: &Writer) -> Result<u64>;
         fn leave_transaction(self: &Writer, ticket: u64);

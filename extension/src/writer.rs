@@ -27,7 +27,8 @@ pub(crate) fn connect_writer(
     trial_host: &ffi::ReplicaHost,
 ) -> Result<Box<Writer>> {
     contain_panic(|| {
-        let (writer, trial_files) = writer::Writer::connect(options.0.clone(), check_interrupt)?;
+        let (mut writer, trial_files) =
+            writer::Writer::connect(options.0.clone(), check_interrupt)?;
         if let Some(files) = trial_files.map(Arc::new) {
             let result =
                 trial_host.OpenReplica(TRIAL_REPLICA_ID, Box::new(Directory(files.clone())));
@@ -62,6 +63,10 @@ impl Writer {
 
     pub fn check_failure(&self) -> Result<()> {
         contain_panic(|| self.writer.get_session().check_failure())
+    }
+
+    pub fn confirm_epoch(&self) -> Result<()> {
+        contain_panic(|| self.writer.confirm_epoch())
     }
 
     pub fn fail(&self, cause: &str) {

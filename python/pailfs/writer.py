@@ -64,5 +64,5 @@ def open_writer(
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
     """
     options = Options(url, database, cache_directory, config, mount_options, attach_options)
-    options.attach_options["writer"] = True
+    options.attach_options |= {"writer": True, "takeover": True}
     return Writer(options)

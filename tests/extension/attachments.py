@@ -38,7 +38,7 @@ def attach_volume(url, cache_directory, *, config=None, clause="", alias="db", *
 def create_attach_function(store, url, cleanup, tmp_path):
     """Attaches as the store client `name`, with a cache directory and a daemon of that name."""
 
-    def attach_as_client(name, **arguments):
+    def attach_as_client(name, *, url=url, **arguments):
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("AWS_ENDPOINT_URL", store.get_endpoint(name))
             return cleanup.enter_context(attach_volume(url, tmp_path / name, **arguments))

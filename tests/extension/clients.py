@@ -38,7 +38,7 @@ class SqlClient:
 
     def __init__(self, url, cache_directory, is_writer, config):
         config = BASE_CONFIG | {"allow_unsigned_extensions": True} | config
-        options = f"cache_directory={cache_directory}&writer={is_writer}"
+        options = f"cache_directory={cache_directory}&writer={is_writer}&takeover={is_writer}"
         self._root = duckdb.connect(config=config)
         self._root.execute(f"LOAD '{pailfs.get_extension_path()}'")
         self._root.execute(f"ATTACH 'pailfs:{url}?{options}' AS db")

@@ -2,7 +2,15 @@
 
 import pytest
 
-from e2e.conftest import cleanup, open_reader, open_writer, start_python, store, writer  # noqa: F401
+from e2e.conftest import (  # noqa: F401
+    cleanup,
+    open_reader,
+    open_writer,
+    start_mount,
+    start_python,
+    store,
+    writer,
+)
 from e2e.daemons import create_unique_url  # noqa: F401
 from extension import clients
 from extension.oracle import create_oracle_factory  # noqa: F401

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files.
@@ -90,8 +90,17 @@ pub enum Request {
         /// The snapshot or file.
         handle: u64,
     },
-    /// Opens the volume as its writer, which fences all older writers.
-    Fence,
+    /// Opens the volume as its writer, which fences all older writers. Returns the new
+    /// [`WriterIdentity`].
+    Fence {
+        /// If set, fails with [`ErrorKind::Fenced`] if another writer has opened since this one.
+        predecessor: Option<WriterIdentity>,
+    },
+    /// Returns how much longer the writer may answer statements, as a `Duration`.
+    ConfirmEpoch {
+        /// Whether to wait for the store if the last confirmation has expired.
+        may_wait: bool,
+    },
     /// Returns the writer's files, as a `Vec<FileInfo>`.
     ListFiles,
     /// Opens a writer's file. Returns its handle and size as an `Option<(u64, u64)>`.
@@ -150,6 +159,15 @@ pub enum Request {
     },
 }
 
+/// One open of a volume as its writer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterIdentity {
+    /// See [`Freshness::volume_id`].
+    pub volume_id: u64,
+    /// The random id that the writer has stored in the manifest.
+    pub writer_id: u64,
+}
+
 /// How current the daemon's snapshots are.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Freshness {
@@ -163,6 +181,8 @@ pub struct Freshness {
     pub staleness: Vec<(u64, Duration)>,
     /// How long the daemon may still hand out snapshots without renewing its lease.
     pub lease_remaining: Option<Duration>,
+    /// A version with a higher staleness may be released before the lease duration has passed.
+    pub lease_slack: Duration,
     /// The time from the arrival of the request to the measurement of the other fields.
     pub elapsed: Duration,
 }

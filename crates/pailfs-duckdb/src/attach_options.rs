@@ -29,6 +29,8 @@ pub struct AttachOptions {
     pub max_replicas: Option<usize>,
     /// Whether to name the database after its file, and make it every connection's default.
     pub is_main_database: bool,
+    /// Whether a writer may fence one of this process, or one that has fenced this process.
+    pub is_takeover: bool,
 }
 
 fn report_invalid<T>(message: String) -> Result<T> {
@@ -82,8 +84,9 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 13] = [
+    pub const NAMES: [&str; 14] = [
         "writer",
+        "takeover",
         "database",
         "snapshot",
         "cache_directory",
@@ -121,6 +124,7 @@ impl AttachOptions {
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             max_replicas: None,
             is_main_database: false,
+            is_takeover: false,
         };
         let mut cache_directory = None;
         let parameters = parse_query(query)?;
@@ -142,6 +146,7 @@ impl AttachOptions {
         match name {
             "writer" if parse_boolean(name, &value)? => self.set_role(DaemonRole::Writer)?,
             "writer" => {}
+            "takeover" => self.is_takeover = parse_boolean(name, &value)?,
             "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
             "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
                 report_invalid(format!("database must be a file name, not '{value}'"))?;

@@ -26,6 +26,16 @@ pub enum Error {
         /// The store's last error.
         cause: String,
     },
+    /// A newer writer may have opened. The writer answers again once the store confirms its epoch.
+    #[error(
+        "the store has not confirmed this writer's epoch for {timeout:?}, so its data may be outdated ({cause})"
+    )]
+    EpochNotConfirmed {
+        /// The configured sync timeout.
+        timeout: Duration,
+        /// The store's last error.
+        cause: String,
+    },
     /// The caller did not ask to fence the writer that has the volume open.
     #[error("the volume has a running writer: {0}")]
     WriterRunning(String),

@@ -33,6 +33,8 @@ const INTERVALS_PER_IDLE_POLL: u32 = 10;
 /// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
 /// themselves, so only this many of them run.
 const MAX_THROTTLED_POLLS: usize = 3;
+/// One failed poll proves nothing: a single connection or server can fail.
+const FAILED_POLLS_UNTIL_UNREACHABLE: u64 = 2;
 /// While the store is unreachable, waiting callers start a new poll this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a caller waits for such a poll, at least, before it accepts the old head.
@@ -82,6 +84,8 @@ struct PollState {
     manifest_error: Option<Error>,
     /// The number of polls that the store has answered.
     answered_count: u64,
+    /// The number of polls that have failed since the last answered one.
+    failed_count: u64,
     /// When and why a poll last failed to renew the lease.
     renewal_failure: Option<(Duration, Error)>,
 }
@@ -178,6 +182,15 @@ impl Reader {
         let failure = self.0.state.lock().renewal_failure.clone();
         let renewal_error = failure.filter(|_| !head.has_full_lease()).map(|(_, error)| error);
         head.snapshot.check_lease().err().or(renewal_error)
+    }
+
+    /// Whether the store answers polls. Failing writes of the lease alone are no outage: they would
+    /// exempt requests from the freshness bound while newer versions are known to exist.
+    pub fn is_store_reachable(&self) -> bool {
+        // The polls of a named snapshot send no request while its lease is renewed.
+        let are_polls_answered = self.0.snapshot_name.is_none()
+            && self.0.state.lock().failed_count < FAILED_POLLS_UNTIL_UNREACHABLE;
+        are_polls_answered || self.0.volume.store.is_reachable()
     }
 
     /// Keeps the reader polling at its full rate. Returns whether it was idle.
@@ -319,6 +332,7 @@ impl Poller {
         self.volume.record_outcome("poll", &outcome);
         let mut state = self.state.lock();
         state.running_count -= 1;
+        state.failed_count += u64::from(matches!(outcome, Err(Error::Store(_))));
         let is_permanent = matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
         if !is_permanent && !matches!(outcome, Err(Error::Store(_))) {
             state.manifest_error = outcome.err();
@@ -349,7 +363,10 @@ impl Poller {
             Some(_) if term.as_ref().is_some_and(|term| known.has_lease_term(term)) => None,
             Some(name) => self.check_named_snapshot(store, name, &known).await.map(|()| None)?,
         };
-        self.state.lock().answered_count += 1;
+        {
+            let mut state = self.state.lock();
+            (state.answered_count, state.failed_count) = (state.answered_count + 1, 0);
+        }
         let Some(term) = term.filter(|term| term.is_valid()) else { return Ok(false) };
         self.head.send_modify(|head| {
             head.confirmed_at = head.confirmed_at.max(sent_at);

@@ -152,7 +152,7 @@ impl Mount {
                 Ok(self.record_read_error(directory.read_at(&file, offset, length).await)?)
             }
             Handle::Writable(file) => {
-                Ok(self.record_read_error(file.read_at(offset, length).await)?)
+                Ok(self.record_read_error(file.read_confirmed_at(offset, length).await)?)
             }
             Handle::Control(_, content) => {
                 let start = content.len().min(offset as usize);

@@ -146,7 +146,7 @@ fn is_change(request: &Request) -> bool {
     use Request::{Close, CloseWriter, Fence, SetSize, Sync, Write};
     matches!(
         request,
-        Fence | Write { .. } | SetSize { .. } | Sync { .. } | Close { .. } | CloseWriter
+        Fence { .. } | Write { .. } | SetSize { .. } | Sync { .. } | Close { .. } | CloseWriter
     )
 }
 
@@ -182,7 +182,8 @@ async fn run_request(
             Some(Handle::File(file)) => file.flush().await.map_err(convert_error).into(),
             _ => Ok(()).into(),
         },
-        Request::Fence => writer::fence_writers(server).await.into(),
+        Request::Fence { predecessor } => writer::fence_writers(server, predecessor).await.into(),
+        Request::ConfirmEpoch { may_wait } => writer::confirm_epoch(server, may_wait).await.into(),
         Request::ListFiles => writer::list_files(server).into(),
         Request::OpenFile { name, may_create } => {
             writer::open_file(server, session, &name, may_create).into()

@@ -27,7 +27,7 @@ async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Resul
 
 fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Duration) -> Freshness {
     let elapsed = server.config.volume.get_time() - arrived_at;
-    let freshness = snapshots.get_freshness();
+    let (freshness, options) = (snapshots.get_freshness(), server.config.volume.get_options());
     let staleness = freshness.staleness_seconds.iter();
     Freshness {
         volume_id: snapshots.get_latest_snapshot().get_manifest().volume_id.0,
@@ -37,6 +37,7 @@ fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Durati
             .map(|(version, &seconds)| (version.0, Duration::from_secs_f64(seconds)))
             .collect(),
         lease_remaining: freshness.lease_remaining_seconds.map(Duration::from_secs_f64),
+        lease_slack: options.get_lease_validity() - options.lease_duration,
         elapsed,
     }
 }

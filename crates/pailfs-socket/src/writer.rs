@@ -1,9 +1,12 @@
 //! The requests of a writer.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use pailfs_client::protocol::FileInfo;
+use pailfs_client::protocol::{FileInfo, WriterIdentity};
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_vfs::{Role, WritableFile};
+use pailfs_engine::format::Manifest;
+use pailfs_vfs::{Role, WritableDirectory, WritableFile};
 
 use crate::Server;
 use crate::error::{convert_error, describe_invalid_request};
@@ -27,16 +30,48 @@ impl FileChange {
     }
 }
 
+fn identify_writer(manifest: &Manifest) -> WriterIdentity {
+    WriterIdentity { volume_id: manifest.volume_id.0, writer_id: manifest.writer_id.0 }
+}
+
+fn identify_directory(directory: &WritableDirectory) -> WriterIdentity {
+    identify_writer(directory.get_writer().get_snapshot().get_manifest())
+}
+
+/// Fails if another writer has opened the volume since `predecessor`, unless it is a new volume.
+async fn check_predecessor(server: &Server, predecessor: WriterIdentity) -> Result<()> {
+    let manifest = match server.config.volume.read_manifest().await {
+        Err(pailfs_engine::Error::VolumeNotFound) => return Ok(()),
+        result => result.map_err(convert_error)?.0,
+    };
+    let current = identify_writer(&manifest);
+    if current == predecessor || current.volume_id != predecessor.volume_id {
+        return Ok(());
+    }
+    let message = format!(
+        "this process's writer was fenced by epoch {} on {:?}: to take the volume back and fence \
+         that writer, attach with takeover=true or call pailfs.open_writer",
+        manifest.epoch, manifest.writer_host
+    );
+    Err(Error::new(ErrorKind::Fenced, message))
+}
+
 /// Replaces the reader that showed the files for the client's checks with the writer.
-pub(crate) async fn fence_writers(server: &Server) -> Result<()> {
+pub(crate) async fn fence_writers(
+    server: &Server,
+    predecessor: Option<WriterIdentity>,
+) -> Result<WriterIdentity> {
     let _guard = server.role_change.lock().await;
     let previous_role = server.get_role();
-    if matches!(previous_role, Some(Role::Writer(_))) {
-        return Ok(());
+    if let Some(Role::Writer(directory)) = &previous_role {
+        return Ok(identify_directory(directory));
     }
     let open_writer = server.config.open_writer.as_ref();
     let open_writer = open_writer
         .ok_or_else(|| describe_invalid_request("the daemon was started as a reader"))?;
+    if let Some(predecessor) = predecessor {
+        check_predecessor(server, predecessor).await?;
+    }
     let close_reader = async {
         if let Some(role) = previous_role {
             role.close().await;
@@ -44,8 +79,17 @@ pub(crate) async fn fence_writers(server: &Server) -> Result<()> {
     };
     let (directory, ()) = tokio::join!(open_writer(), close_reader);
     let directory = directory.map_err(|message| Error::new(ErrorKind::DaemonFailed, message))?;
+    let identity = identify_directory(&directory);
     server.role.send_replace(Some(Role::Writer(directory)));
-    Ok(())
+    Ok(identity)
+}
+
+pub(crate) async fn confirm_epoch(server: &Server, may_wait: bool) -> Result<Duration> {
+    let directory = server.get_directory()?;
+    if may_wait {
+        directory.get_writer().wait_for_confirmation().await.map_err(convert_error)?;
+    }
+    Ok(directory.get_writer().get_confirmation_validity())
 }
 
 pub(crate) fn list_files(server: &Server) -> Result<Vec<FileInfo>> {

@@ -36,6 +36,16 @@ unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, Creat
 	return plan;
 }
 
+optional_idx WriterCatalog::GetCatalogVersion(ClientContext &context) {
+	CallRust([&] { writer->confirm_epoch(); });
+	return DuckCatalog::GetCatalogVersion(context);
+}
+
+void WriterCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {
+	CallRust([&] { writer->confirm_epoch(); });
+	DuckCatalog::ScanSchemas(context, std::move(callback));
+}
+
 string WriterCatalog::GetDBPath() {
 	return "pailfs:" + url;
 }

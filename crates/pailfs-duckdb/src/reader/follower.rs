@@ -206,7 +206,8 @@ impl Follower {
             }
             self.check_wait(&state, arrived_at, failure_count)?;
             if read_clock() >= next_poll_at {
-                let bound = if must_poll { Duration::ZERO } else { FRESHNESS_BOUND };
+                let bound =
+                    if must_poll { Duration::ZERO } else { state.freshness.get_staleness_bound() };
                 let max_staleness = requirements.max_staleness.min(bound);
                 self.poll_daemon(
                     &mut state,

@@ -32,6 +32,7 @@ pub(super) struct FreshnessLog {
     last_report_at: Duration,
     is_outage: bool,
     lease_ends_at: Duration,
+    lease_slack: Duration,
 }
 
 impl FreshnessLog {
@@ -47,6 +48,7 @@ impl FreshnessLog {
             self.latest_version = freshness.version;
             self.is_outage = !freshness.is_reachable
                 && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
+            self.lease_slack = freshness.lease_slack;
             let lease_remaining = freshness.lease_remaining.unwrap_or(Duration::MAX);
             self.lease_ends_at = measured_at.saturating_add(lease_remaining);
         }
@@ -62,6 +64,13 @@ impl FreshnessLog {
         // A later version includes whatever an earlier one does.
         let confirmed_at = self.confirmations.range(..=version).next_back();
         time.saturating_sub(confirmed_at.map_or(Duration::ZERO, |(_, &time)| time))
+    }
+
+    /// Returns the highest staleness that a request accepts outside an outage. The daemon retains a
+    /// version for the lease duration and its slack from when it was superseded, not from when a
+    /// transaction gets it.
+    pub fn get_staleness_bound(&self) -> Duration {
+        FRESHNESS_BOUND.min(self.lease_slack)
     }
 
     /// Whether the bucket was unreachable shortly before `time`, or since.
@@ -82,7 +91,7 @@ impl FreshnessLog {
         }
         let staleness = self.get_staleness(version, arrived_at);
         if !self.is_outage(arrived_at) {
-            return Ok(staleness <= requirements.max_staleness.min(FRESHNESS_BOUND));
+            return Ok(staleness <= requirements.max_staleness.min(self.get_staleness_bound()));
         }
         if staleness > requirements.max_staleness {
             let message = format!(
@@ -124,6 +133,7 @@ mod tests {
             is_reachable,
             staleness: vec![(7, Duration::from_secs(staleness))],
             lease_remaining: Some(Duration::from_secs(100)),
+            lease_slack: Duration::from_secs(300),
             elapsed: Duration::ZERO,
         };
         let mut log = FreshnessLog::default();
@@ -140,6 +150,13 @@ mod tests {
         assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1013)), Ok(true));
         assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1014)), Ok(false));
         assert_eq!(log.accepts_version(6, ANY, Duration::from_secs(1000)), Ok(false));
+    }
+
+    #[test]
+    fn refuses_a_version_whose_age_exceeds_the_slack_of_a_short_lease() {
+        let log = FreshnessLog { lease_slack: Duration::from_secs(3), ..create_log(1000, 1, true) };
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1002)), Ok(true));
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1003)), Ok(false));
     }
 
     #[test]

@@ -70,11 +70,6 @@ impl ReplicaFiles {
         self.state.lock().tail.as_ref().map(|tail| tail.count_bytes())
     }
 
-    /// Whether DuckDB cannot replay the staged WAL in its stored order.
-    pub(crate) fn is_reordered(&self) -> bool {
-        self.state.lock().tail.as_ref().is_some_and(|tail| tail.is_reordered)
-    }
-
     /// Checks that DuckDB has replayed all staged bytes: it takes an entry that it cannot
     /// deserialize for the torn end of the WAL.
     pub fn finish_replay(&self, replayed_bytes: u64) -> Result<()> {

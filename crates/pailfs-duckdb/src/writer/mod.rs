@@ -3,9 +3,13 @@
 //! Invariants:
 //!
 //! - Nothing is fenced until the database has been chosen, and has opened read-only.
+//! - The fenced writer can have committed since that open, so every decision that depends on the
+//!   files is made after the fence.
 //! - The first failure is permanent. A writer never starts a second daemon, which would fence.
 
 mod checkpoint_gate;
+mod confirmation;
+mod registry;
 
 use std::sync::Arc;
 
@@ -13,6 +17,8 @@ pub use checkpoint_gate::{CheckpointGate, Pause};
 use pailfs_client::protocol::{FileInfo, Request};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
 
+use self::confirmation::Confirmation;
+use self::registry::Registration;
 use crate::AttachOptions;
 use crate::file_names::{
     CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,
@@ -28,8 +34,8 @@ pub struct Writer {
     session: Arc<Session>,
     options: AttachOptions,
     database: String,
-    /// Whether DuckDB cannot replay the WAL in its stored order.
-    is_wal_reordered: bool,
+    registration: Registration,
+    confirmation: Arc<Confirmation>,
 }
 
 impl Writer {
@@ -40,6 +46,7 @@ impl Writer {
         check_interrupt: InterruptCheck,
     ) -> Result<(Self, Option<ReplicaFiles>)> {
         let session = options.command.open_session(check_interrupt)?;
+        let registration = Registration::register_writer(&options, session.clone())?;
         let snapshot = session.open_snapshot()?;
         let no_files = WriterFiles { session: session.clone(), files: Vec::new() };
         let files = snapshot.as_deref().map_or(&no_files as &dyn FileSource, |snapshot| snapshot);
@@ -49,35 +56,37 @@ impl Writer {
             .filter(|snapshot| snapshot.find_file(&database).is_some_and(|file| file.size > 0));
         let trial_files =
             snapshot.map(|snapshot| ReplicaFiles::stage_open(snapshot, &database)).transpose()?;
-        let is_wal_reordered = trial_files.as_ref().is_some_and(ReplicaFiles::is_reordered);
-        Ok((Self { session, options, database, is_wal_reordered }, trial_files))
+        let confirmation = Confirmation::new(session.clone());
+        Ok((Self { session, options, database, registration, confirmation }, trial_files))
     }
 
     /// Fences all older writers, and prepares the files for DuckDB's recovery.
-    pub fn fence_writers(&self) -> Result<()> {
-        self.session.call::<()>(&Request::Fence)?;
+    pub fn fence_writers(&mut self) -> Result<()> {
+        self.registration.fence_writers()?;
+        self.confirmation.start_renewals()?;
         let files = self.session.call(&Request::ListFiles)?;
         let files = Arc::new(WriterFiles { session: self.session.clone(), files });
         let (url, requested) = (&self.options.command.url, self.options.database.as_deref());
-        let database = choose_writable_database(url, &*files, requested)?;
-        if database != self.database {
-            let message =
-                format!("another writer has just created '{database}' in {url}: open it again");
-            return Err(Error::new(ErrorKind::DatabaseNotFound, message));
+        self.database = choose_writable_database(url, &*files, requested)?;
+        match files.find_file(&self.database).map(|file| file.size) {
+            None => Ok(()),
+            // A writer that died while it created the database can leave an empty file.
+            Some(0) => self.remove_file("").map(drop),
+            Some(_) => self.reorder_wal(files),
         }
-        // A writer that died while it created the database can leave an empty file.
-        if files.find_file(&database).is_some_and(|file| file.size == 0) {
-            self.remove_file("")?;
-        }
-        if self.is_wal_reordered { self.rewrite_wal(files) } else { Ok(()) }
     }
 
-    /// Replaces the WAL files with one that DuckDB can replay.
-    fn rewrite_wal(&self, files: Arc<WriterFiles>) -> Result<()> {
+    /// To be called before each statement. Succeeds only if no newer writer had opened 15 s ago,
+    /// and waits through an outage, as a commit does, if that is unknown.
+    pub fn confirm_epoch(&self) -> Result<()> {
+        self.confirmation.wait_until_valid()
+    }
+
+    /// Replaces the WAL files with one that DuckDB can replay, if it cannot replay their order.
+    fn reorder_wal(&self, files: Arc<WriterFiles>) -> Result<()> {
         let start = CheckpointId::read(&*files, &self.database)?.into();
-        let Some(tail) = Tail::find(files, &self.database, &start)?.map(Arc::new) else {
-            return Ok(());
-        };
+        let tail = Tail::find(files, &self.database, &start)?;
+        let Some(tail) = tail.filter(|tail| tail.is_reordered).map(Arc::new) else { return Ok(()) };
         self.remove_file(RECOVERY_WAL_SUFFIX)?;
         let name = self.format_name(RECOVERY_WAL_SUFFIX)?;
         let Some(file) = self.session.open_file(&name, true)? else { return Ok(()) };
@@ -109,13 +118,6 @@ impl Writer {
             return Err(Error::new(ErrorKind::InvalidArgument, message));
         }
         Ok(format!("{}{suffix}", self.database))
-    }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        // Every commit has been synced. After a failure, the next writer recovers from the WAL.
-        self.session.call(&Request::CloseWriter).unwrap_or(());
     }
 }
 

@@ -150,12 +150,13 @@ async fn replace_manifest(
     manifest: Manifest,
     etag: ETag,
 ) -> (bool, Option<Error>) {
-    let store = state.get_store(Priority::Control);
+    let (store, sent_at) = (state.get_store(Priority::Control), state.volume.get_time());
     let current =
         match store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await {
             Ok(PutOutcome::Applied(etag)) => {
                 *state.head.lock() =
                     (Snapshot::new(&state.volume, manifest, &state.version_pins), etag);
+                state.record_confirmation(sent_at);
                 if state.needs_flush() {
                     state.flush_needed.notify_one();
                 }

@@ -14,6 +14,7 @@ mod committer;
 mod idle_check;
 mod log_object;
 mod monitor;
+mod ownership;
 mod sorted_batch;
 mod takeover;
 mod uploader;
@@ -70,6 +71,10 @@ pub(crate) struct WriterState {
     failure: OnceLock<Error>,
     /// The last manifest that this writer has published.
     head: Mutex<(Snapshot, ETag)>,
+    /// No newer writer had opened at this [`Volume::get_time`].
+    confirmed_at: Mutex<Duration>,
+    /// Held by the one waiting reader that polls for a confirmation.
+    confirmation_lock: tokio::sync::Mutex<()>,
     edits: mpsc::UnboundedSender<committer::Request>,
     /// Commits wait until this time, to let a new writer take over.
     paused_until: Mutex<Option<tokio::time::Instant>>,
@@ -155,6 +160,7 @@ impl Writer {
         predecessor: (Manifest, Condition),
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
+        let started_at = volume.get_time();
         let (manifest, etag) = takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
         tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
         let (opened_version, version_pins) = (manifest.version, Arc::default());
@@ -168,6 +174,8 @@ impl Writer {
             flush_needed: Notify::new(),
             shutdown: CancellationToken::new(),
             failure: OnceLock::new(),
+            confirmed_at: Mutex::new(started_at),
+            confirmation_lock: tokio::sync::Mutex::default(),
             edits,
             paused_until: Mutex::new(None),
         });

@@ -3,21 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_store::Priority;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::WriterState;
+use super::ownership::watch_ownership;
 use crate::format::{Envelope, TakeoverNotice};
 use crate::keys::TAKEOVER_KEY;
-use crate::{Error, Result};
 
 /// How often a writer that has committed since the last check looks for a takeover notice.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds what a notice can cost the current writer, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
-/// How often a writer that publishes nothing checks whether it has been fenced.
-const OWNERSHIP_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) fn start_monitoring(state: &Arc<WriterState>) {
     state.volume.spawn_task(&state.shutdown, watch_notices(state.clone()));
@@ -26,17 +23,8 @@ pub(super) fn start_monitoring(state: &Arc<WriterState>) {
 }
 
 impl WriterState {
-    /// Fails if the store's manifest belongs to another writer.
-    pub(super) async fn check_ownership(&self) -> Result<()> {
-        let etag = self.head.lock().1.clone();
-        match self.volume.poll_manifest(&self.get_store(Priority::Control), &etag).await? {
-            Some((manifest, _)) => self.check_owner(&manifest),
-            None => Ok(()),
-        }
-    }
-
     /// Returns once `interval` has passed, with whether a manifest was published in it.
-    async fn observe_commits(&self, interval: Duration) -> bool {
+    pub(super) async fn observe_commits(&self, interval: Duration) -> bool {
         let version = self.get_snapshot().get_manifest().version;
         sleep(interval).await;
         self.get_snapshot().get_manifest().version != version
@@ -65,21 +53,6 @@ async fn watch_notices(state: Arc<WriterState>) {
                 "takeover",
                 &state.volume.store.delete(&[TAKEOVER_KEY.into()]).await,
             );
-        }
-    }
-}
-
-/// Only the committer can tell whether a write in flight has landed, so this leaves the result
-/// to it: the empty edit queues behind that write, and then fails.
-async fn watch_ownership(state: Arc<WriterState>) {
-    loop {
-        if state.observe_commits(OWNERSHIP_INTERVAL).await {
-            continue;
-        }
-        match state.check_ownership().await {
-            Err(Error::Fenced(_)) => drop(state.publish(super::Edit::new(|_| {})).await),
-            Err(error @ Error::VolumeReplaced(_)) => drop(state.fail(error)),
-            outcome => state.volume.record_outcome("poll", &outcome),
         }
     }
 }

@@ -257,7 +257,7 @@ impl SnapshotSet {
         let get_staleness = |entry: &Retained| now.saturating_sub(entry.confirmed_at).as_secs_f64();
         Freshness {
             version: retained.keys().next_back().copied().unwrap_or_default(),
-            reachable: self.volume.get_store().is_reachable(),
+            reachable: self.reader.is_store_reachable(),
             staleness_seconds: retained
                 .iter()
                 .map(|(&version, entry)| (version, get_staleness(entry)))

@@ -51,6 +51,13 @@ impl WritableFile {
         self.with_state(|file| file.record)
     }
 
+    /// Like [`WritableFile::read_at`], for a client that does not check the writer's epoch itself.
+    /// See [`pailfs_engine::Writer::wait_for_confirmation`].
+    pub async fn read_confirmed_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        self.directory.writer.wait_for_confirmation().await?;
+        self.read_at(offset, length).await
+    }
+
     /// Returns up to `length` bytes at `offset`, in consecutive segments.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         let (record, spans, sources, snapshot) = self.with_state(|file| {

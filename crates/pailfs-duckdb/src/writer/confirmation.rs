@@ -1,0 +1,67 @@
+//! Until when a writer may answer statements: a newer writer may have opened since its daemon last
+//! confirmed the epoch.
+//!
+//! The deadline is kept in this process, on a clock that counts suspension, so it also passes while
+//! the daemon or the whole machine is paused. A thread renews it, so a statement only reads it.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use pailfs_client::protocol::Request;
+use pailfs_client::{Error, ErrorKind, Result, Session, read_clock};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Confirmation {
+    session: Arc<Session>,
+    /// A [`read_clock`] time.
+    deadline_milliseconds: AtomicU64,
+}
+
+impl Confirmation {
+    /// Returns a confirmation that has expired.
+    pub fn new(session: Arc<Session>) -> Arc<Self> {
+        Arc::new(Self { session, deadline_milliseconds: AtomicU64::new(0) })
+    }
+
+    /// Starts the thread, which ends with this value or with the writer's failure.
+    pub fn start_renewals(self: &Arc<Self>) -> Result<()> {
+        self.renew_deadline(false)?;
+        let confirmation = Arc::downgrade(self);
+        let thread = std::thread::Builder::new().name("pailfs-writer".into());
+        thread.spawn(move || renew_periodically(&confirmation)).map(drop).map_err(|error| {
+            Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
+        })
+    }
+
+    /// Succeeds only if no newer writer had opened 15 s before this call. After the deadline, waits
+    /// for the daemon to confirm the epoch.
+    pub fn wait_until_valid(&self) -> Result<()> {
+        self.session.check_failure()?;
+        if read_clock() < Duration::from_millis(self.deadline_milliseconds.load(SeqCst)) {
+            return Ok(());
+        }
+        self.renew_deadline(true)
+    }
+
+    fn renew_deadline(&self, may_wait: bool) -> Result<()> {
+        // Counted from the request, so that a reply that is handled late extends nothing.
+        let sent_at = read_clock();
+        let validity: Duration = self.session.call(&Request::ConfirmEpoch { may_wait })?;
+        self.deadline_milliseconds.fetch_max((sent_at + validity).as_millis() as u64, SeqCst);
+        Ok(())
+    }
+}
+
+fn renew_periodically(confirmation: &Weak<Confirmation>) {
+    loop {
+        std::thread::sleep(RENEWAL_INTERVAL);
+        let Some(confirmation) = confirmation.upgrade() else { return };
+        if confirmation.renew_deadline(false).is_err()
+            && confirmation.session.check_failure().is_err()
+        {
+            return;
+        }
+    }
+}

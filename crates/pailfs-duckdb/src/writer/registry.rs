@@ -1,0 +1,95 @@
+//! The writers of this process, in all of its DuckDB instances. A connection pool attaches again
+//! by itself, so an attach without `takeover=true` is no decision to fence anyone.
+//!
+//! Invariants, for such an attach:
+//!
+//! - It never fences a working writer of this process, unless it has another access key and so is
+//!   another client of the store.
+//! - Unless this process's last writer still owned the volume when it closed, the attach replaces
+//!   only that writer. This also covers a takeover that the process has not noticed.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::sync::{Arc, OnceLock};
+
+use pailfs_client::protocol::{Request, WriterIdentity};
+use pailfs_client::{Error, ErrorKind, Result, Session};
+use parking_lot::Mutex;
+
+use crate::AttachOptions;
+
+/// The URL, and the values of the variables that select the store's endpoint.
+type VolumeKey = (String, Vec<OsString>);
+
+static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct VolumeRecord {
+    /// The writers that are opening or open, each with its access key id.
+    sessions: Vec<(Arc<Session>, Option<OsString>)>,
+    /// The last writer that opened, until it closes as the volume's owner.
+    last_writer: Option<WriterIdentity>,
+}
+
+/// One writer's entry in the registry. Dropping it closes the writer.
+pub(super) struct Registration {
+    key: VolumeKey,
+    session: Arc<Session>,
+    /// The only writer that this one may replace. `None` allows any.
+    predecessor: Option<WriterIdentity>,
+    identity: OnceLock<WriterIdentity>,
+}
+
+impl Registration {
+    /// Fails if this process has a working writer of the volume, and `options` ask for no takeover.
+    pub fn register_writer(options: &AttachOptions, session: Arc<Session>) -> Result<Self> {
+        let variables = options.command.environment.iter();
+        let endpoints =
+            variables.filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_ENDPOINT_URL"));
+        let url = &options.command.url;
+        let key = (url.clone(), endpoints.map(|(_, value)| value.clone()).collect());
+        let access_key = options.command.environment.get(OsStr::new("AWS_ACCESS_KEY_ID")).cloned();
+        let mut volumes = VOLUMES.lock();
+        let record = volumes.entry(key.clone()).or_default();
+        let is_attached = record
+            .sessions
+            .iter()
+            .any(|(session, own_key)| *own_key == access_key && session.check_failure().is_ok());
+        if is_attached && !options.is_takeover {
+            let message = format!(
+                "this process has already attached {url} as the writer: use that attachment, \
+                 detach it first, or add takeover=true to fence it"
+            );
+            return Err(Error::new(ErrorKind::InvalidArgument, message));
+        }
+        record.sessions.push((session.clone(), access_key));
+        let predecessor = record.last_writer.filter(|_| !options.is_takeover);
+        Ok(Self { key, session, predecessor, identity: OnceLock::new() })
+    }
+
+    /// Fences all older writers.
+    pub fn fence_writers(&self) -> Result<()> {
+        let identity = self.session.call(&Request::Fence { predecessor: self.predecessor })?;
+        let identity = *self.identity.get_or_init(|| identity);
+        VOLUMES.lock().entry(self.key.clone()).or_default().last_writer = Some(identity);
+        Ok(())
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        // Every commit has been synced. After a failure, the next writer recovers from the WAL.
+        let was_owner = self.session.call::<()>(&Request::CloseWriter).is_ok();
+        // In a forked child, another thread of the parent can have left the lock held.
+        if self.session.is_inherited() {
+            return;
+        }
+        let mut volumes = VOLUMES.lock();
+        let record = volumes.entry(self.key.clone()).or_default();
+        record.sessions.retain(|(session, _)| !Arc::ptr_eq(session, &self.session));
+        record.last_writer.take_if(|writer| was_owner && self.identity.get() == Some(writer));
+        if record.sessions.is_empty() && record.last_writer.is_none() {
+            volumes.remove(&self.key);
+        }
+    }
+}
