@@ -11,7 +11,7 @@ from typing import TextIO
 
 from differential.child_process import ChildProcess
 from differential.connections import Outcome, Refusal
-from differential.local_file import Event, LocalFile
+from differential.local_file import Event, LocalFile, LocalFileError
 from differential.oracle import Answers, DifferenceError, Oracle, Rows, find_difference
 from differential.probes import build_checksum_query
 from differential.readers import Readers
@@ -66,16 +66,20 @@ class Executor:
         self, connection: int, statement: str, is_mirrored: bool = True
     ) -> Rows | None:
         """Return the rows, or None if the writer has correctly refused `statement`."""
-        was_blockable = bool(self.open_transactions - {connection})
+        has_other_transactions = bool(self.open_transactions - {connection})
         outcome, rolled_back_connections = self._run_on_writer(connection, statement)
         refusal = outcome if isinstance(outcome, Refusal) else None
         # The writer ran the statement before or after these rollbacks, which only remove conflicts.
         if not refusal:
             self._roll_back_locally(rolled_back_connections)
-        if refusal and was_blockable and is_blocked_by_transaction(refusal):
+        if refusal and has_other_transactions and is_blocked_by_transaction(refusal):
             self._roll_back_locally([connection])
         elif is_mirrored:
-            _compare_outcomes(outcome, self.local_file.execute_statement(connection, statement))
+            _compare_outcomes(
+                outcome,
+                self.local_file.execute_statement(connection, statement),
+                has_other_transactions,
+            )
         elif refusal:
             raise DifferenceError(f"the writer refused the last statement: {refusal.message}")
         if isinstance(outcome, Refusal):
@@ -184,11 +188,16 @@ class Executor:
         )
 
 
-def _compare_outcomes(outcome: Outcome, local_outcome: Outcome) -> None:
+def _compare_outcomes(
+    outcome: Outcome, local_outcome: Outcome, has_other_transactions: bool
+) -> None:
     if isinstance(outcome, Refusal):
         if outcome.is_fatal or not isinstance(local_outcome, Refusal):
             raise DifferenceError(f"only the writer refused the last statement: {outcome.message}")
     elif isinstance(local_outcome, Refusal):
+        # A failed ALTER can leave a table marked as altered until the database is opened again.
+        if "has been altered" in local_outcome.message and not has_other_transactions:
+            raise LocalFileError(local_outcome.message)
         raise DifferenceError(
             f"only the local file refused the last statement: {local_outcome.message}"
         )
