@@ -1,9 +1,6 @@
 """The ways to reach a database, and running timed SQL on each in a new process."""
 
 import contextlib
-import json
-import os
-import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -13,6 +10,8 @@ from urllib.parse import urlsplit
 
 from benchmarks.context import DUCKDB_THREAD_COUNT, Context
 from benchmarks.datasets import prepare_virtual_environment
+from benchmarks.sql_worker import SqlWorker
+from testkit.child_process import ChildProcess
 from testkit.mount import REPOSITORY_ROOT
 from zinfandel.ingest import quote_string
 from zinfandel.process import wait_for_mount_exit
@@ -59,21 +58,16 @@ def open_sql_process(
     """Run `statements` in a new process, which keeps the database open during the block."""
     cache_directory = context.get_cache_directory(access.client_name)
     request = {**vars(access), "statements": statements, "cache_directory": str(cache_directory)}
-    with subprocess.Popen(
-        [access.python, "-P", Path(__file__).with_name("sql_worker.py")],
-        env=os.environ | context.store.get_environment(access.client_name),
-        cwd=context.directory,
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        text=True,
+    with ChildProcess(
+        SqlWorker,
+        timeout_seconds=None,
+        python=access.python,
+        environment=context.store.get_environment(access.client_name),
+        working_directory=context.directory,
     ) as process:
-        assert process.stdin and process.stdout
-        print(json.dumps(request), file=process.stdin, flush=True)
-        line = process.stdout.readline()
-        if not line:
-            raise RuntimeError(f"{access.client_name} ended with exit status {process.wait()}")
-        result = SqlResult(**json.loads(line))
+        result = SqlResult(**process.call_method("run_request", request))
         yield result
+        process.call_method("close_database")
     if owns_mount and result.mount_pid:
         wait_for_mount_exit(result.mount_pid)
 

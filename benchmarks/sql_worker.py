@@ -1,12 +1,7 @@
-"""Times SQL statements in a new process. Runs in any environment that has some DuckDB version.
-
-Reads one JSON request from standard input and prints one JSON result. It then keeps the database
-open until standard input closes. `sql_process.py` describes both messages.
-"""
+"""Times SQL statements in a new process. Runs in any environment that has some DuckDB version."""
 
 import functools
 import json
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -36,28 +31,28 @@ def _import_opener(request: dict[str, Any]) -> Callable[[], Any]:
     return lambda: connection.execute(request["attach_statement"])
 
 
-def main() -> None:
-    """Serve one request."""
-    request = json.loads(sys.stdin.readline())
-    open_database = _import_opener(request)
-    read_bytes_before = _count_read_bytes()
-    started_at = time.perf_counter()
-    database = open_database()
-    result: dict[str, Any] = {"open_seconds": time.perf_counter() - started_at}
-    result |= {"statement_seconds": [], "rows": []}
-    for statement in request["statements"]:
+class SqlWorker:
+    """Keeps the database open after its statements, until `close_database`."""
+
+    def run_request(self, request: dict[str, Any]) -> dict[str, Any]:
+        """`request` has the fields of `sql_process.Access`, and the result those of `SqlResult`."""
+        open_database = _import_opener(request)
+        read_bytes_before = _count_read_bytes()
         started_at = time.perf_counter()
-        rows = database.execute(statement).fetchall()
-        result["statement_seconds"].append(time.perf_counter() - started_at)
-        result["rows"].append(rows)
-    result["read_bytes"] = _count_read_bytes() - read_bytes_before
-    if request["api_function"] or "'pailfs:" in request["attach_statement"]:
-        [(status,)] = database.execute("SELECT pailfs_status(current_database())").fetchall()
-        result["mount_pid"] = json.loads(status)["daemon"]["pid"]
-    print(json.dumps(result, default=str), flush=True)
-    sys.stdin.read()
-    database.close()
+        database = self._database = open_database()
+        result: dict[str, Any] = {"open_seconds": time.perf_counter() - started_at}
+        result |= {"statement_seconds": [], "rows": []}
+        for statement in request["statements"]:
+            started_at = time.perf_counter()
+            rows = database.execute(statement).fetchall()
+            result["statement_seconds"].append(time.perf_counter() - started_at)
+            result["rows"].append(json.loads(json.dumps(rows, default=str)))
+        result["read_bytes"] = _count_read_bytes() - read_bytes_before
+        if request["api_function"] or "'pailfs:" in request["attach_statement"]:
+            [(status,)] = database.execute("SELECT pailfs_status(current_database())").fetchall()
+            result["mount_pid"] = json.loads(status)["daemon"]["pid"]
+        return result
 
-
-if __name__ == "__main__":
-    main()
+    def close_database(self) -> None:
+        """Close the database of the request."""
+        self._database.close()

@@ -6,12 +6,11 @@ import signal
 from contextlib import ExitStack, contextmanager
 from urllib.parse import urlencode
 
-import duckdb
 import pytest
 
-import pailfs
 from e2e.support import wait_until
 from extension.clients import BASE_CONFIG
+from testkit.instances import connect_with_extension
 from zinfandel.process import is_running
 
 # The index of this many keys spans so many blocks that readahead does not download all of them.
@@ -26,11 +25,8 @@ COUNT_KEYS = "SELECT (SELECT count(*) FROM db.keys), (SELECT max(key_count) FROM
 
 def attach_volume(url, cache_directory, *, config=None, clause="", alias="db", **options):
     """Returns the connection of a new instance that has the volume as `alias`, its default."""
-    connection = duckdb.connect(
-        config=BASE_CONFIG | {"allow_unsigned_extensions": True, "threads": 4} | (config or {})
-    )
+    connection = connect_with_extension(BASE_CONFIG | {"threads": 4} | (config or {}))
     query = urlencode({"cache_directory": cache_directory} | options, doseq=True)
-    connection.execute(f"LOAD '{pailfs.get_extension_path()}'")
     return connection.execute(f"ATTACH 'pailfs:{url}?{query}' AS {alias} {clause}; USE {alias}")
 
 

@@ -2,9 +2,8 @@
 
 from contextlib import contextmanager
 
-import duckdb
-
 import pailfs
+from testkit.instances import connect_with_extension
 
 INTERFACES = ("python", "sql")
 BASE_CONFIG = {"autoinstall_known_extensions": False}
@@ -37,17 +36,13 @@ class SqlClient:
     """A stock DuckDB instance that has attached the volume as `db`."""
 
     def __init__(self, url, cache_directory, is_writer, config):
-        config = BASE_CONFIG | {"allow_unsigned_extensions": True} | config
         options = f"cache_directory={cache_directory}&writer={is_writer}&takeover={is_writer}"
-        self._root = duckdb.connect(config=config)
-        self._root.execute(f"LOAD '{pailfs.get_extension_path()}'")
+        self._root = connect_with_extension(BASE_CONFIG | config)
         self._root.execute(f"ATTACH 'pailfs:{url}?{options}' AS db")
 
     def connect(self, min_version=None):
         """Returns a new connection. On a reader, it sees at least `min_version`."""
         connection = self._root.cursor()
-        # After 2 s, a statement would write a progress bar into the replies of `WriterProcess`.
-        connection.execute("SET enable_progress_bar = false")
         if min_version is not None:
             connection.execute(f"SELECT pailfs_wait_for_version('db', {min_version})").fetchall()
         return connection.execute("USE db")
@@ -73,7 +68,7 @@ def open_client(interface, url, cache_directory, *, is_writer=False, config=None
 def dump_database(client, queries=(), min_version=None):
     """Returns the schema, the rows of every table and view, and the results of `queries`.
 
-    Values are text in UTC, so the result does not depend on a session, and survives JSON.
+    Values are text in UTC, so the result does not depend on a session.
     """
     with client.connect(min_version) as connection:
 

@@ -8,6 +8,7 @@ import pytest
 
 import pailfs
 from extension.clients import BASE_CONFIG
+from testkit.instances import connect_with_extension
 
 LARGE_INSERT = "INSERT INTO items SELECT range FROM range(50_000)"
 
@@ -15,8 +16,7 @@ LARGE_INSERT = "INSERT INTO items SELECT range FROM range(50_000)"
 @pytest.fixture
 def instance(url):
     """Depends on `url`, whose teardown waits for the exit of the daemons."""
-    with duckdb.connect(config=BASE_CONFIG | {"allow_unsigned_extensions": True}) as connection:
-        connection.load_extension(str(pailfs.get_extension_path()))
+    with connect_with_extension(BASE_CONFIG) as connection:
         yield connection
 
 

@@ -1,7 +1,6 @@
-"""A DuckDB client process that reads one JSON request per line and prints one JSON reply."""
+"""The side of `SqlClient` that runs in its child process."""
 
 import json
-import sys
 from contextlib import suppress
 
 import duckdb
@@ -9,22 +8,16 @@ import duckdb
 BASE_CONFIG = {"threads": 2, "autoinstall_known_extensions": False}
 
 
-def serve_requests():
-    connection = duckdb.connect(config=BASE_CONFIG)
-    for request in map(json.loads, sys.stdin):
-        try:
-            if "query" in request:
-                reply = {"rows": connection.execute(request["query"]).fetchall()}
-            else:
-                with suppress(duckdb.Error):
-                    connection.close()
-                config = BASE_CONFIG | request["config"]
-                connection = duckdb.connect(request["path"], request["read_only"], config)
-                reply = {"rows": []}
-        except duckdb.Error as error:
-            reply = {"error": f"{type(error).__name__}: {error}"}
-        print(json.dumps(reply, default=str), flush=True)
+class SqlServer:
+    def __init__(self):
+        self._connection = duckdb.connect(config=BASE_CONFIG)
 
+    def open_database(self, path, read_only, config):
+        with suppress(duckdb.Error):
+            self._connection.close()
+        self._connection = duckdb.connect(path, read_only, BASE_CONFIG | config)
 
-if __name__ == "__main__":
-    serve_requests()
+    def run_query(self, query):
+        """Returns the rows, in which a value that JSON lacks is a string."""
+        rows = json.loads(json.dumps(self._connection.execute(query).fetchall(), default=str))
+        return [tuple(row) for row in rows]

@@ -8,7 +8,7 @@
 | `probes` | The queries whose answers are compared |
 | `oracle` | The writer's answers at each version |
 | `routes` | Access through the Python API, the extension, or stock DuckDB on a mount |
-| `writer`, `child_process` | The writer, in a process that can be killed |
+| `writer` | The writer, in a process that can be killed |
 | `local_file`, `connections` | Stock DuckDB, whose rows and refusals the writer must have |
 | `refusals` | The errors that are correct although the local file has not given them |
 | `executor` | Runs each statement on both, and checks each commit |

@@ -13,10 +13,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from differential.child_process import ChildError, ChildProcess
 from differential.history import History, HistoryOptions
 from differential.routes import ROUTES, StorageOptions
 from differential.steps import EXCLUDABLE_STEPS
+from testkit.child_process import ChildError, ChildProcess
 from testkit.store import Store
 
 # v0.10.2 is the default of DuckDB 1.5.
@@ -56,6 +56,14 @@ def _parse_arguments() -> argparse.Namespace:
         metavar="STEP",
         help="omit some of: %(choices)s",
     )
+    add(
+        "--prefer",
+        nargs="+",
+        choices=EXCLUDABLE_STEPS,
+        default=[],
+        metavar="STEP",
+        help="draw these 20 times as often",
+    )
     return parser.parse_args()
 
 
@@ -94,18 +102,19 @@ class _Run:
             ),
             self._arguments.steps,
             tuple(self._arguments.exclude),
+            tuple(self._arguments.prefer),
             self._directory / f"seed-{seed}.sql",
         )
         options.log_path.touch()
         timeout_seconds = _MIN_HISTORY_TIMEOUT_SECONDS + _STEP_TIMEOUT_SECONDS * options.step_count
         try:
-            with ChildProcess(timeout_seconds, History, options) as child:
+            with ChildProcess(History, options, timeout_seconds=timeout_seconds) as child:
                 answer_count, local_error = child.call_method("run_steps")
         except ChildError as error:
             with self._lock:
                 self.failed_seeds.append(seed)
                 print(f"-- history of seed {seed}\n{options.log_path.read_text()}")
-                print(f"seed {seed} failed: {error}", flush=True)
+                print(f"seed {seed} failed: {error.__cause__ or error}", flush=True)
         else:
             with self._lock:
                 self.answer_count += answer_count

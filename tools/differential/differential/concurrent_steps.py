@@ -1,4 +1,4 @@
-"""Steps on `UNMIRRORED_SCHEMA`, whose outcome depends on timing or on the writer's alias."""
+"""Steps on `UNMIRRORED_SCHEMA`, whose outcome depends on timing, on an alias or on a reopen."""
 
 from random import Random
 
@@ -15,7 +15,8 @@ _NUMBERED_TABLE = f"{UNMIRRORED_SCHEMA}.numbered_rows"
 _COMMIT_TABLE = f"{UNMIRRORED_SCHEMA}.commits"
 SETUP_STATEMENTS = f"""
     CREATE SEQUENCE {_SEQUENCE};
-    CREATE TABLE {_NUMBERED_TABLE} AS SELECT 0::BIGINT AS number FROM range(1200000);
+    CREATE TABLE {_NUMBERED_TABLE} AS SELECT 0::BIGINT AS number, 0 AS flag
+        FROM range(2000000);
     CREATE TABLE {_COMMIT_TABLE} (id BIGINT PRIMARY KEY)"""
 _TRANSACTION_COUNT = 4
 _BUILDERS = [
@@ -108,16 +109,30 @@ def alter_table_with_alias(executor: Executor, generator: Random) -> None:
         executor.execute_statement(0, statement, is_mirrored=False)
 
 
+def drop_sequence_owner(executor: Executor, generator: Random) -> None:
+    """Drop a table that owns a sequence. DuckDB forgets the owner when it opens a file again."""
+    table = f"{UNMIRRORED_SCHEMA}.owner"
+    sequence = f"{UNMIRRORED_SCHEMA}.owned_{generator.getrandbits(32)}"
+    for statement in (
+        f"CREATE SEQUENCE {sequence}",
+        f"CREATE TABLE {table} (id BIGINT DEFAULT nextval('{sequence}'))",
+        f"ALTER SEQUENCE {sequence} OWNED BY {table}",
+        f"INSERT INTO {table} DEFAULT VALUES",
+        f"DROP TABLE {table}",
+    ):
+        executor.execute_statement(0, statement, is_mirrored=False)
+
+
 def number_rows_with_little_memory(executor: Executor) -> None:
     """Use a sequence in a transaction whose undo buffer is evicted, while another one is open."""
     executor.begin_transaction(1)
-    for statement in (
-        "SET checkpoint_threshold = '1GB'; SET memory_limit = '16MB'",
-        f"UPDATE {_NUMBERED_TABLE} SET number = nextval('{_SEQUENCE}'); RESET memory_limit",
-    ):
-        executor.writer.call_method("execute_statement", 0, statement)
-        executor.log.write(f"/* connection 0 */ {statement};\n")
-    executor.execute_statement(0, "RESET memory_limit", is_mirrored=False)
+    # DuckDB never evicts the first undo block, so another update precedes that of the sequence.
+    statements = f"""
+        SET checkpoint_threshold = '1GB'; SET threads = 1; SET memory_limit = '16MB';
+        BEGIN; UPDATE {_NUMBERED_TABLE} SET flag = flag + 1;
+        UPDATE {_NUMBERED_TABLE} SET number = nextval('{_SEQUENCE}'); COMMIT;
+        RESET memory_limit"""
+    executor.execute_statement(0, statements, is_mirrored=False)
 
 
 def check_row_numbers(executor: Executor) -> None:

@@ -9,18 +9,17 @@ from pathlib import Path
 from random import Random
 from typing import TextIO
 
-from differential.child_process import ChildProcess
 from differential.connections import Outcome, Refusal
 from differential.local_file import Event, LocalFile, LocalFileError
 from differential.oracle import Answers, DifferenceError, Oracle, Rows, find_difference
 from differential.probes import build_checksum_query
 from differential.readers import Readers
-from differential.refusals import is_blocked_by_transaction
+from differential.refusals import is_blocked_by_transaction, is_index_on_temporary_macro
 from differential.routes import Route
 from differential.tables import Table, read_tables
 from differential.writer import Writer
+from testkit.child_process import ChildProcess
 
-_WRITER_TIMEOUT_SECONDS = 120
 _WRITER_ALIASES = ("db", "successor", "db")
 # A statement that takes longer may be waiting for the other transactions, which then roll back.
 _BLOCKED_STATEMENT_SECONDS = 0.3
@@ -72,7 +71,10 @@ class Executor:
         # The writer ran the statement before or after these rollbacks, which only remove conflicts.
         if not refusal:
             self._roll_back_locally(rolled_back_connections)
-        if refusal and has_other_transactions and is_blocked_by_transaction(refusal):
+        if refusal and (
+            (has_other_transactions and is_blocked_by_transaction(refusal))
+            or is_index_on_temporary_macro(refusal)
+        ):
             self._roll_back_locally([connection])
         elif is_mirrored:
             _compare_outcomes(
@@ -184,7 +186,7 @@ class Executor:
         alias = next(self._aliases)
         self.log.write(f"-- a writer opens as {alias}\n")
         self.writer = self._writer_cleanup.enter_context(
-            ChildProcess(_WRITER_TIMEOUT_SECONDS, Writer, self._route, mountpoint, alias)
+            ChildProcess(Writer, self._route, mountpoint, alias)
         )
 
 

@@ -31,7 +31,7 @@ _REDUCTION_PROBABILITY = 0.3
 
 @dataclass(frozen=True)
 class HistoryOptions:
-    """`excluded_steps` has items of `steps.EXCLUDABLE_STEPS`."""
+    """`excluded_steps` and `preferred_steps` have items of `steps.EXCLUDABLE_STEPS`."""
 
     seed: int
     route: str
@@ -39,6 +39,7 @@ class HistoryOptions:
     storage: StorageOptions
     step_count: int
     excluded_steps: tuple[str, ...]
+    preferred_steps: tuple[str, ...]
     log_path: Path
 
 
@@ -66,7 +67,9 @@ class History:
             has_offset_probes=OFFSET_PROBES not in options.excluded_steps,
         )
         self._executor.is_repeatable = self._generator.random() < 0.7
-        self._weights = select_weights(options.excluded_steps, self._executor.is_repeatable)
+        self._weights = select_weights(
+            options.excluded_steps, options.preferred_steps, self._executor.is_repeatable
+        )
         self._snapshots: dict[str, tuple[Answers, list[Event]]] = {}
 
     def run_steps(self) -> tuple[int, str | None]:
@@ -108,6 +111,7 @@ class History:
             "checkpoint_threshold": lambda: self._set_checkpoint_threshold(connection),
             "slow_checkpoint": self._start_slow_checkpoint,
             "concurrent": lambda: self._run_alone(concurrent_steps.run_concurrent_transactions),
+            "sequence_owner": lambda: self._run_alone(concurrent_steps.drop_sequence_owner),
             "alias": lambda: self._run_alone(concurrent_steps.alter_table_with_alias),
             "low_memory": self._run_with_little_memory,
             "takeover": self._take_over,

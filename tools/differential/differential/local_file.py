@@ -45,7 +45,7 @@ class LocalFile:
         self.events.append((connection_index, statement))
         outcome = try_statement(self._connections[connection_index], statement)
         if isinstance(outcome, Refusal) and outcome.is_fatal:
-            raise LocalFileError(outcome.message)
+            raise LocalFileError(f"{outcome.message} in {statement}")
         return outcome
 
     def replace_connections(self) -> None:

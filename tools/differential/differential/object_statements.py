@@ -64,10 +64,6 @@ def _build_sequence(generator: Random, _table: Table) -> str:
     return _draw_creation_or_drop(generator, "SEQUENCE", name, options)
 
 
-def _build_sequence_owner(generator: Random, table: Table) -> str:
-    return f"ALTER SEQUENCE {generator.choice(tables.SEQUENCE_NAMES)} OWNED BY {table.name}"
-
-
 def _build_time_zone(generator: Random, _table: Table) -> str:
     return f"SET TimeZone = '{generator.choice(values.TIME_ZONES)}'"
 
@@ -85,7 +81,6 @@ OBJECT_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "schema": (1, _build_schema),
     "type": (1.5, _build_type),
     "sequence": (2.5, _build_sequence),
-    "sequence_owner": (1.5, _build_sequence_owner),
     "time_zone": (3, _build_time_zone),
     "use": (3, _build_use),
 }

@@ -5,8 +5,9 @@ import re
 import duckdb
 
 from differential.connections import Refusal
+from differential.tables import TEMPORARY_MACRO_NAME
 
-# The only refusal that pailfs adds: a commit needs a checkpoint, which an idle transaction blocks.
+# A commit needs a checkpoint, which an idle transaction blocks.
 _IDLE_TRANSACTION = re.compile(r"\bidle\b")
 _BLOCKED_CHECKPOINT = "Cannot CHECKPOINT: there are other write transactions active"
 _CONFLICT = re.compile(
@@ -28,6 +29,11 @@ _STATEMENT_ERROR_TYPES = (
 def is_blocked_by_transaction(refusal: Refusal) -> bool:
     """Whether `refusal` is correct while another connection is idle in a transaction."""
     return bool(_IDLE_TRANSACTION.search(refusal.message)) or _BLOCKED_CHECKPOINT in refusal.message
+
+
+def is_index_on_temporary_macro(refusal: Refusal) -> bool:
+    """Whether the writer refused an index that a local file could not use after a reopen."""
+    return "keys of index" in refusal.message and TEMPORARY_MACRO_NAME in refusal.message
 
 
 def is_possible_locally(refusal: Refusal) -> bool:

@@ -13,6 +13,7 @@ import duckdb
 from duckdb import DuckDBPyConnection
 
 import pailfs
+from testkit.instances import connect_with_extension
 from testkit.mount import Mount, read_status
 
 _CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False, "threads": 2}
@@ -135,9 +136,8 @@ class ExtensionRoute(Route):
     def _attach_volume(
         self, config: dict[str, Any], alias: str, attach_options: str, **options: str
     ) -> DuckDBPyConnection:
-        instance = duckdb.connect(config=config | {"allow_unsigned_extensions": True})
+        instance = connect_with_extension(config)
         query = urlencode({"cache_directory": self._cache_directory, **options}, safe="/")
-        instance.execute(f"LOAD '{pailfs.get_extension_path()}'")
         return instance.execute(f"ATTACH 'pailfs:{self.url}?{query}' AS {alias} ({attach_options})")
 
 

@@ -18,12 +18,14 @@ _STEP_WEIGHTS = {kind: weight for kind, (weight, _) in STATEMENTS.items()} | {
     "checkpoint_threshold": 0.7,
     "slow_checkpoint": 3,
     "concurrent": 3,
+    "sequence_owner": 0.5,
     "alias": 0.5,
-    "low_memory": 0.2,
+    "low_memory": 0.5,
     "takeover": 2,
     "snapshot": 0.7,
     "restore": 0.7,
 }
+_PREFERENCE_FACTOR = 20
 OFFSET_PROBES = "offset_probes"
 EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, OFFSET_PROBES)
 
@@ -45,10 +47,12 @@ _SERIES = (
 )
 
 
-def select_weights(excluded_steps: Collection[str], is_repeatable: bool) -> dict[str, float]:
+def select_weights(
+    excluded_steps: Collection[str], preferred_steps: Collection[str], is_repeatable: bool
+) -> dict[str, float]:
     """Return the weight of each kind of step. A repeatable history has no volatile values."""
     return {
-        kind: weight
+        kind: weight * (_PREFERENCE_FACTOR if kind in preferred_steps else 1)
         for kind, weight in _STEP_WEIGHTS.items()
         if kind not in excluded_steps and not (is_repeatable and "unrepeatable" in kind)
     }
