@@ -1,6 +1,5 @@
 """The disk cache shares its disk and its directory, and holds only what a version refers to."""
 
-import fcntl
 import os
 import random
 import shutil
@@ -179,20 +178,6 @@ def test_limit_bounds_all_mounts_of_a_directory(store, start_mount, tmp_path):
             mount.unmount()
         # A scan of the files is not atomic, so it can count space that moves between caches twice.
         wait_until(lambda: limit_bytes / 2 < get_cache_usage(shared_directory) <= limit_bytes)
-
-
-def test_unused_directories_of_the_previous_release_are_removed(start_mount, cleanup, tmp_path):
-    chunks = tmp_path / "shared/chunks"
-    for name in ("0", "1", "2"):
-        (chunks / name).mkdir(parents=True)
-        (chunks / name / "262144.data0").write_bytes(bytes(MIB))
-    descriptor = os.open(chunks / "1", os.O_RDONLY)
-    cleanup.callback(os.close, descriptor)
-    fcntl.flock(descriptor, fcntl.LOCK_EX)
-
-    start_mount("writer", writer=True, cache_directory=chunks.parent)
-    assert [path.name for path in chunks.glob("?")] == ["1"]
-    assert (chunks / "1/262144.data0").stat().st_size == MIB
 
 
 def test_cache_recovers_from_a_recursive_delete(start_mount, disk):

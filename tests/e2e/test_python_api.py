@@ -78,8 +78,10 @@ def test_relation_outlives_its_writer_and_reader_objects(url):
     relation = pailfs.open_writer(url).execute("CREATE TABLE items AS FROM range(5)").table("items")
     gc.collect()
     relation.insert([5])
-    pid = get_mount_pid(pailfs.open_reader(url, idle_timeout=0.1))
-    relation = pailfs.open_reader(url, idle_timeout=0.1).sql("SELECT count(*) FROM items")
+    reader = pailfs.open_reader(url, idle_timeout=0.1)
+    pid = get_mount_pid(reader)
+    relation = reader.sql("SELECT count(*) FROM items")
+    del reader
     gc.collect()
     assert relation.fetchall() == [(6,)]
     assert is_running(pid)

@@ -1,26 +1,61 @@
 //! The directory of `--cache-dir`, and the disk cache in it. A full disk fails neither.
 
-use std::fs::DirBuilder;
+use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf, absolute};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pailfs_engine::{CacheOwner, DiskCache, is_disk_full};
 use pailfs_store::VolumeUrl;
+use rustix::fs::{Access, access};
+use rustix::process::geteuid;
 
 use crate::commands::daemon_arguments::DaemonArguments;
 
-/// Returns the absolute path. If the disk is full, the disk cache creates the directory later.
-pub fn create_cache_directory(arguments: &DaemonArguments) -> Result<PathBuf> {
-    let directory = arguments.cache_dir.clone().or_else(|| Some(dirs::cache_dir()?.join("pailfs")));
-    let directory =
-        absolute(directory.context("this user has no home directory; set --cache-dir")?)?;
-    match create_private_directories(&directory) {
+const CHUNKS_NAME: &str = "chunks";
+/// The entries that a daemon or a mount creates in a cache directory.
+const ENTRY_NAMES: [&str; 3] = [CHUNKS_NAME, "logs", "pailfs.log"];
+
+/// Returns an absolute path. If the disk is full, the disk cache creates the directory later.
+///
+/// The default directory is replaced by a temporary one if it is unusable, as in a read-only home.
+/// Returns `None` if that is unusable too.
+pub fn create_cache_directory(arguments: &DaemonArguments) -> Result<Option<PathBuf>> {
+    let default = dirs::cache_dir().map(|directory| directory.join("pailfs"));
+    // The extension passes the default directory as an argument.
+    if let Some(directory) = &arguments.cache_dir
+        && arguments.cache_dir != default
+    {
+        return claim_directory(directory).map(Some);
+    }
+    let temporary = std::env::temp_dir().join(format!("pailfs-{}", geteuid().as_raw()));
+    let temporary = Some(temporary).filter(|directory| !is_foreign(directory));
+    Ok(default.into_iter().chain(temporary).find_map(|directory| claim_directory(&directory).ok()))
+}
+
+/// Returns `directory`, or this user's subdirectory of it if another user's entries are there.
+fn claim_directory(directory: &Path) -> Result<PathBuf> {
+    let has_foreign_entry =
+        |directory: &Path| ENTRY_NAMES.iter().any(|name| is_foreign(&directory.join(name)));
+    let mut directory = absolute(directory)?;
+    if has_foreign_entry(&directory) {
+        directory.push(format!("user-{}", geteuid().as_raw()));
+        ensure!(
+            !is_foreign(&directory) && !has_foreign_entry(&directory),
+            "cache directory {directory:?} belongs to another user"
+        );
+    }
+    let check_access = |()| Ok(access(&directory, Access::WRITE_OK | Access::EXEC_OK)?);
+    match create_private_directories(&directory).and_then(check_access) {
         Err(error) if is_disk_full(&error) => {}
         result => result.with_context(|| format!("cannot create cache directory {directory:?}"))?,
     }
     Ok(directory)
+}
+
+fn is_foreign(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|metadata| metadata.uid() != geteuid().as_raw())
 }
 
 pub fn create_private_directories(path: &Path) -> io::Result<()> {
@@ -40,7 +75,7 @@ pub async fn open_disk_cache(
         },
         role: if arguments.writer { "writer" } else { "reader" },
     };
-    DiskCache::open(&cache_directory.join("chunks"), owner, arguments.cache_size.as_u64())
+    DiskCache::open(&cache_directory.join(CHUNKS_NAME), owner, arguments.cache_size.as_u64())
         .await
         .with_context(|| format!("cannot open the cache in {cache_directory:?}"))
 }

@@ -16,20 +16,24 @@ pub fn parse_url(text: &str) -> Result<VolumeUrl> {
     Ok(text.parse()?)
 }
 
-async fn connect_store(url: &VolumeUrl) -> Result<Store> {
+/// Resolves the store's configuration, and loads the credentials. Sends no request to the store.
+pub async fn connect_backend(url: &VolumeUrl) -> Result<Arc<S3Backend>> {
     // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(Store::new(Arc::new(S3Backend::connect(url).await?), Arc::new(SystemPlatform::default())))
+    Ok(Arc::new(S3Backend::connect(url).await?))
 }
 
-/// Configures the connection to `url`. Sends no request to the store.
-pub async fn connect_volume(
-    url: &VolumeUrl,
+fn create_store(backend: Arc<S3Backend>) -> Store {
+    Store::new(backend, Arc::new(SystemPlatform::default()))
+}
+
+pub fn create_volume(
+    backend: Arc<S3Backend>,
     options: Options,
     disk_cache: Option<DiskCache>,
-) -> Result<Arc<Volume>> {
-    Ok(Volume::new(connect_store(url).await?, options, disk_cache, describe_process()))
+) -> Arc<Volume> {
+    Volume::new(create_store(backend), options, disk_cache, describe_process())
 }
 
 /// Like [`connect_with_options`], with the default settings.
@@ -42,7 +46,8 @@ pub async fn connect_for_command(url: &str) -> Result<Arc<Volume>> {
 pub async fn connect_with_options(url: &str, options: Options) -> Result<Arc<Volume>> {
     let policy =
         RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
-    let store = connect_store(&parse_url(url)?).await?.with_deferred_retry_policy(policy);
+    let store =
+        create_store(connect_backend(&parse_url(url)?).await?).with_deferred_retry_policy(policy);
     Ok(Volume::new(store, options, None, describe_process()))
 }
 

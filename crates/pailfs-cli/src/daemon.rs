@@ -1,6 +1,6 @@
-//! Running a mount in the background.
+//! Running a mount or a socket daemon in the background.
 //!
-//! The command starts a copy of itself, and waits until that copy closes its standard streams:
+//! The command starts a copy of itself. `mount` waits until that copy closes its standard streams:
 //! by reporting that it is ready, or by exiting with an error.
 
 use std::fs::File;
@@ -9,31 +9,44 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
+use rustix::process::getppid;
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 use crate::writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
 const DAEMON_VARIABLE: &str = "PAILFS_DAEMON";
 const READY_MESSAGE: &str = "ready\n";
 
-/// Whether this process was started by [`start_daemon`].
+/// Whether this process was started by [`start_daemon`] or [`spawn_socket_daemon`].
 pub fn is_daemon() -> bool {
     std::env::var_os(DAEMON_VARIABLE).is_some()
 }
 
-/// Runs this command again in the background, and returns once it is ready.
-pub fn start_daemon() -> Result<()> {
+/// Returns the command that runs this command again, as the daemon.
+fn build_daemon_command() -> Result<Command> {
     // The daemon would otherwise keep the pipes, sockets and locks of its starter open.
     close_fds::set_fds_cloexec_threadsafe(3, &[]);
-    let mut child = Command::new(std::env::current_exe()?)
-        // A recovery looks for Python beside the path that the user has run, which can be a link.
-        .arg0(std::env::args_os().next().unwrap_or_default())
-        .args(std::env::args_os().skip(1))
-        .env(DAEMON_VARIABLE, "1")
-        .stdin(Stdio::null())
-        .stdout(Stdio::null())
-        .stderr(Stdio::piped())
-        .spawn()
-        .context("cannot start the mount process")?;
+    let mut command = Command::new(std::env::current_exe()?);
+    // A recovery looks for Python beside the path that the user has run, which can be a link.
+    command.arg0(std::env::args_os().next().unwrap_or_default());
+    command.args(std::env::args_os().skip(1)).env(DAEMON_VARIABLE, "1");
+    Ok(command)
+}
+
+/// Runs `pailfs serve` again with the same standard streams, and returns at once. The daemon then
+/// is no child of DuckDB's process, which would have to reap it.
+pub fn spawn_socket_daemon() -> Result<()> {
+    // This process has the affinity of the thread that started it, which DuckDB may have pinned to
+    // one CPU. If the parent's main thread cannot be inspected, the daemon still works.
+    sched_getaffinity(getppid()).and_then(|cpus| sched_setaffinity(None, &cpus)).unwrap_or(());
+    build_daemon_command()?.spawn().map(drop).context("cannot start the daemon process")
+}
+
+/// Runs this command again in the background, and returns once it is ready.
+pub fn start_daemon() -> Result<()> {
+    let mut command = build_daemon_command()?;
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut child = command.spawn().context("cannot start the mount process")?;
     let mut output = String::new();
     child.stderr.take().context("the mount process has no pipe")?.read_to_string(&mut output)?;
     if output.ends_with(READY_MESSAGE) {
@@ -50,10 +63,11 @@ pub fn start_daemon() -> Result<()> {
 }
 
 /// Lets the starting command return. Standard error goes to `log_file` from now on.
+///
+/// The working directory stays, because credentials are reloaded from paths that can be relative.
 pub fn report_ready(log_file: &File) -> Result<()> {
     // Until now, Ctrl-C in the starting terminal has reached this process too.
     rustix::process::setsid()?;
-    std::env::set_current_dir("/")?;
     std::io::stderr().write_all(READY_MESSAGE.as_bytes())?;
     Ok(rustix::stdio::dup2_stderr(log_file)?)
 }

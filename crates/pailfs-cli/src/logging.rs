@@ -8,6 +8,7 @@ use std::io::{self, IsTerminal};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -31,6 +32,7 @@ pub struct LogFile {
     path: PathBuf,
     /// The file, and whether it is `/dev/null` because the disk was too full to create `path`.
     current: Mutex<(Arc<File>, bool)>,
+    may_recreate: AtomicBool,
 }
 
 impl LogFile {
@@ -41,7 +43,12 @@ impl LogFile {
             result => (result.with_context(|| format!("cannot open log file {path:?}"))?, false),
         };
         let current = Mutex::new((Arc::new(file), is_discarding));
-        Ok(Arc::new(Self { path: absolute(path)?, current }))
+        Ok(Arc::new(Self { path: absolute(path)?, current, may_recreate: true.into() }))
+    }
+
+    /// Keeps the current file, even if it is deleted.
+    pub fn disable_recreation(&self) {
+        self.may_recreate.store(false, SeqCst);
     }
 
     /// Returns the file, and first tries to create it if it is absent or has been deleted.
@@ -49,6 +56,7 @@ impl LogFile {
         let (file, is_discarding) = &mut *self.current.lock();
         let is_deleted = file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
         if (*is_discarding || is_deleted)
+            && self.may_recreate.load(SeqCst)
             && let Ok(new_file) = open_for_append(&self.path)
         {
             (*file, *is_discarding) = (Arc::new(new_file), false);

@@ -5,6 +5,7 @@ mod cache_directory;
 mod commands;
 mod connection;
 mod daemon;
+mod election;
 mod local_path;
 mod logging;
 mod metrics;
@@ -23,7 +24,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    export, extension_path, gc, import, mount, restore, serve, snapshot, unmount, verify,
+    export, extension_path, gc, import, install_extension, mount, restore, serve, snapshot,
+    unmount, verify,
 };
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
@@ -66,6 +68,8 @@ enum Command {
     Restore(restore::Arguments),
     /// Print the path of the DuckDB extension, for LOAD or INSTALL
     ExtensionPath,
+    /// Put the DuckDB extension where DuckDB finds it by name; repeat after each upgrade
+    InstallExtension(install_extension::Arguments),
     /// Serve a volume on a Unix socket; the extension runs this command
     #[command(hide = true)]
     Serve(serve::Arguments),
@@ -85,6 +89,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Restore(arguments) => restore::run_restore(arguments).await,
         Command::Serve(arguments) => serve::run_serve(arguments).await,
         Command::ExtensionPath => extension_path::print_extension_path(),
+        Command::InstallExtension(arguments) => install_extension::run_install(arguments),
         Command::Gc(arguments) => gc::run_gc(arguments).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
     }

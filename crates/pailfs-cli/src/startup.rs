@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use pailfs_engine::{Options, Volume};
-use pailfs_store::VolumeUrl;
+use pailfs_store::{S3Backend, VolumeUrl};
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
@@ -15,7 +15,7 @@ use tracing::Level;
 
 use crate::cache_directory::{create_cache_directory, open_disk_cache};
 use crate::commands::daemon_arguments::DaemonArguments;
-use crate::connection::connect_volume;
+use crate::connection::{connect_backend, create_volume};
 use crate::logging::LogFile;
 use crate::termination::TerminationSignals;
 use crate::writer_id_file::resume_writer;
@@ -42,15 +42,36 @@ impl Startup {
         arguments: &DaemonArguments,
         default_log_name: &str,
     ) -> Result<Self> {
+        Self::prepare_with_backend(url, connect_backend(url), options, arguments, default_log_name)
+            .await
+    }
+
+    /// Like [`Startup::prepare`]. `backend` is awaited once logging has started.
+    pub async fn prepare_with_backend(
+        url: &VolumeUrl,
+        backend: impl Future<Output = Result<Arc<S3Backend>>>,
+        options: Options,
+        arguments: &DaemonArguments,
+        default_log_name: &str,
+    ) -> Result<Self> {
         let cache_directory = create_cache_directory(arguments)?;
-        let default_log_path =
-            (!arguments.foreground).then(|| cache_directory.join(default_log_name));
+        let default_log_path = (!arguments.foreground).then(|| match &cache_directory {
+            Some(directory) => directory.join(default_log_name),
+            None => "/dev/null".into(),
+        });
         let log_path = arguments.log_file.clone().or(default_log_path);
         let log_file = log_path.map(|path| LogFile::open(&path)).transpose()?;
         logging::start_logging(Level::INFO, arguments.log_format, log_file.clone());
         let signals = TerminationSignals::new()?;
-        let disk_cache = open_disk_cache(&cache_directory, url, arguments).await?;
-        let volume = connect_volume(url, options, Some(disk_cache)).await?;
+        let disk_cache = match &cache_directory {
+            Some(directory) => Some(open_disk_cache(directory, url, arguments).await?),
+            None => {
+                tracing::warn!("there is no writable directory for a disk cache; set --cache-dir");
+                None
+            }
+        };
+        let cache_directory = cache_directory.unwrap_or_else(std::env::temp_dir);
+        let volume = create_volume(backend.await?, options, disk_cache);
         let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
         if arguments.foreground {
             // Tests the socket. An empty status is the initial one.
@@ -69,6 +90,12 @@ impl Startup {
             result = operation => result,
             () = self.signals.wait_for_signal() => Err(anyhow!("interrupted by a signal")),
         }
+    }
+
+    /// Completes the cache's writes. No file or directory is created afterwards.
+    pub async fn close_local_files(&self) {
+        self.background_log_file.iter().for_each(|log_file| log_file.disable_recreation());
+        self.volume.close_cache().await;
     }
 
     /// Tells the supervisor, or the starting command, that the daemon serves requests.

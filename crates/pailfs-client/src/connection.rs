@@ -2,12 +2,17 @@
 
 use std::io::{self, IoSlice, Read};
 use std::net::Shutdown;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixStream};
+use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
+use nix::sys::socket::getsockopt;
+use nix::sys::socket::sockopt::PeerCredentials;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    AddressFamily, SendAncillaryBuffer, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
+    connect, sendmsg, socket_with, sockopt,
+};
 use serde::de::DeserializeOwned;
 
 use crate::protocol::{
@@ -17,6 +22,8 @@ use crate::{Error, ErrorKind, Result};
 
 /// How often a blocked call checks whether it should end.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A connect blocks while the backlog is full, which any user can arrange for a free name.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The kernel's default holds less than one block. It caps this value at `net.core.wmem_max`.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 
@@ -48,14 +55,32 @@ fn transfer_bytes(
     }
 }
 
+fn connect_socket(name: &str) -> io::Result<UnixStream> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    let stream = UnixStream::from(socket);
+    stream.set_write_timeout(Some(CONNECT_TIMEOUT))?;
+    let address = SocketAddrUnix::new_abstract_name(name.as_bytes())?;
+    retry_on_intr(|| connect(&stream, &address))?;
+    // rustix cannot represent the pid 0 of a peer in another PID namespace.
+    if getsockopt(&stream, PeerCredentials)?.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    Ok(stream)
+}
+
 impl Connection {
-    /// Connects to the abstract socket `name`. Fails with `PermissionDenied`, before it sends
-    /// anything, if another user listens there.
-    pub fn connect(name: &str) -> io::Result<Self> {
-        let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?)?;
-        if sockopt::socket_peercred(&stream)?.uid != rustix::process::geteuid() {
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
+    /// Connects to the abstract socket `name`. Sends nothing if another user listens there.
+    pub fn connect_to_daemon(name: &str) -> Result<Self> {
+        connect_socket(name).and_then(Self::from_stream).map_err(|error| {
+            use io::ErrorKind::{ConnectionRefused, PermissionDenied};
+            // Any other error, such as EMFILE, says nothing about the daemon.
+            let is_gone = matches!(error.kind(), ConnectionRefused | PermissionDenied);
+            let kind = if is_gone { ErrorKind::Disconnected } else { ErrorKind::DaemonFailed };
+            Error::new(kind, format!("cannot connect to the daemon's socket @{name}: {error}"))
+        })
+    }
+
+    pub fn from_stream(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
         stream.set_read_timeout(Some(CHECK_INTERVAL))?;
         stream.set_write_timeout(Some(CHECK_INTERVAL))?;

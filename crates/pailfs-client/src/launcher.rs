@@ -1,30 +1,30 @@
-//! Finds or starts a daemon.
+//! Finds or starts a daemon, by running `pailfs serve`.
 //!
-//! A daemon listens on an abstract socket, so there is no file that a cleanup could delete or a
-//! full disk could refuse, and binding the name elects one daemon among several that start at once.
+//! That command resolves the store's configuration as this process would, and decides whether a
+//! running daemon may be shared. Its standard input is a socket, on which it sends one frame: a
+//! `Result<DaemonAddress>`.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
-use sha2::{Digest, Sha256};
+use rustix::fs::{Access, access};
+use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
-use crate::protocol::{
-    PROTOCOL_VERSION, SOCKET_IN_USE_MESSAGE, TOKEN_REFUSED_MESSAGE, TOKEN_VARIABLE,
-    get_socket_name_prefix,
-};
+use crate::protocol::{TOKEN_VARIABLE, get_socket_name_prefix};
 use crate::{Error, ErrorKind, InterruptCheck, Result, Session};
 
-/// An attempt fails if the daemon that it finds is about to exit.
-const MAX_START_ATTEMPTS: usize = 3;
+/// An attempt fails if the last other client of its daemon detaches before the session starts.
+const MAX_START_ATTEMPTS: usize = 10;
 
 /// Where a daemon listens, and what it accepts.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DaemonAddress {
     /// The abstract socket name, which every process can list.
     pub name: String,
@@ -33,8 +33,8 @@ pub struct DaemonAddress {
 }
 
 impl DaemonAddress {
-    fn from_secret(secret: [u8; 32]) -> Self {
-        let (name, token) = secret.split_at(16);
+    /// Returns the address with the public `name` and the secret `token`.
+    pub fn new(name: &[u8], token: &[u8]) -> Self {
         Self { name: get_socket_name_prefix() + &hex::encode(name), token: hex::encode(token) }
     }
 
@@ -43,14 +43,14 @@ impl DaemonAddress {
         let mut secret = [0; 32];
         rustix::rand::getrandom(&mut secret, rustix::rand::GetRandomFlags::empty())
             .map_err(|error| Error::new(ErrorKind::DaemonFailed, format!("getrandom: {error}")))?;
-        Ok(Self::from_secret(secret))
+        Ok(Self::new(&secret[..16], &secret[16..]))
     }
 }
 
 /// What a daemon serves.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DaemonRole {
-    /// Follows the newest version. Clients with the same configuration share the daemon.
+    /// Follows the newest version. Clients with the same store and rights share the daemon.
     Reader,
     /// Shows one named snapshot. Not shared by default, since the name can move to another version.
     NamedSnapshot(String),
@@ -73,6 +73,8 @@ pub struct DaemonCommand {
     pub arguments: Vec<OsString>,
     /// The daemon's environment, which has the store's endpoint and credentials.
     pub environment: BTreeMap<OsString, OsString>,
+    /// The base of the relative paths in `arguments`, `environment` and the AWS profiles.
+    pub working_directory: Option<PathBuf>,
     /// The socket of a mount that recovers a WAL, to use instead of starting a daemon. Its token is
     /// in `environment`.
     pub socket: Option<String>,
@@ -86,97 +88,64 @@ impl DaemonCommand {
             let token = token.map(|token| token.to_string_lossy().into_owned()).unwrap_or_default();
             return Session::connect(&DaemonAddress { name, token }, check_interrupt);
         }
-        let mut address = self.compute_shared_address();
-        // Any user can bind any abstract name, which must not block this one.
-        let is_taken = |address: &DaemonAddress| {
-            Connection::connect(&address.name)
-                .is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
-        };
-        let is_shared = match self.role {
-            DaemonRole::Reader => true,
-            DaemonRole::NamedSnapshot(_) => self.sharing_key.is_some(),
-            DaemonRole::Writer => false,
-        };
-        if !is_shared || is_taken(&address) {
-            address = DaemonAddress::generate()?;
-        }
-        let mut result = Session::connect(&address, check_interrupt);
-        for _ in 0..MAX_START_ATTEMPTS {
-            match &result {
-                // That daemon has the same configuration, and another secret key.
-                Err(error) if error.message == TOKEN_REFUSED_MESSAGE => {
-                    address = DaemonAddress::generate()?;
-                }
+        let connect = || Session::connect(&self.find_daemon(check_interrupt)?, check_interrupt);
+        for _ in 1..MAX_START_ATTEMPTS {
+            match connect() {
                 Err(error) if error.kind == ErrorKind::Disconnected => {}
-                _ => break,
-            }
-            let start_result = self.start_daemon(&address);
-            // The start also fails if another process's daemon has bound the name first.
-            result = Session::connect(&address, check_interrupt);
-            if let (Err(_), Err(error)) = (&result, start_result)
-                && !error.message.contains(SOCKET_IN_USE_MESSAGE)
-            {
-                return Err(error);
+                result => return result,
             }
         }
-        result
+        connect()
     }
 
-    /// The name is public, so it must not let other users test guesses of the secret key.
-    fn compute_shared_address(&self) -> DaemonAddress {
-        let mut public = self.clone();
-        public.environment.remove(&OsString::from("AWS_SECRET_ACCESS_KEY"));
-        DaemonAddress { name: public.hash_configuration().name, ..self.hash_configuration() }
-    }
-
-    /// Hashes everything that must be equal for two readers to share a daemon.
-    fn hash_configuration(&self) -> DaemonAddress {
-        let has_keys = self.environment.contains_key(&OsString::from("AWS_ACCESS_KEY_ID"));
-        let variables = self.environment.iter().filter(|(name, _)| {
-            name.as_bytes().starts_with(b"AWS_") || (!has_keys && *name == "HOME")
-        });
-        let release = format!("{} {PROTOCOL_VERSION}", env!("CARGO_PKG_VERSION"));
-        let mut hasher = Sha256::new();
-        let group = format!("{:?} {:?}", self.role, self.sharing_key);
-        let fields = [release.as_bytes(), self.url.as_bytes(), group.as_bytes()]
-            .into_iter()
-            .chain(self.arguments.iter().map(|argument| argument.as_bytes()))
-            .chain(variables.flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]));
-        for field in fields {
-            hasher.update(field);
-            hasher.update([0]);
+    /// Returns the address of a daemon that is ready.
+    fn find_daemon(&self, check_interrupt: InterruptCheck) -> Result<DaemonAddress> {
+        let (connection, mut child) = self.spawn_serve().map_err(|error| {
+            let remedy = match error.kind() {
+                io::ErrorKind::NotFound => "; put it on PATH, or set PAILFS_BINARY",
+                io::ErrorKind::WouldBlock => {
+                    "; the limit on processes and threads is reached (ulimit -u, or pids.max)"
+                }
+                _ => "",
+            };
+            let message = format!("cannot run the pailfs binary {:?}: {error}", self.binary);
+            Error::new(ErrorKind::DaemonFailed, message + remedy)
+        })?;
+        // The child exits as soon as it has started a background copy of itself. A host that
+        // ignores SIGCHLD gets no exit status, which the reply makes unnecessary.
+        drop(child.wait());
+        match connection.receive_reply(&mut [], &check_interrupt) {
+            Err(error) if error.kind == ErrorKind::Disconnected => {
+                // An invalid argument, a panic or a signal has ended the command without a reply.
+                let output = child.stderr.take().and_then(|pipe| io::read_to_string(pipe).ok());
+                let cause = match output.as_deref().map_or("", str::trim) {
+                    "" => "`pailfs serve` exited without a message",
+                    output => output.trim_start_matches("error: "),
+                };
+                Err(Error::new(ErrorKind::DaemonFailed, cause))
+            }
+            result => result?,
         }
-        DaemonAddress::from_secret(hasher.finalize().into())
     }
 
-    /// Runs `pailfs serve`, which returns once the daemon is ready.
-    fn start_daemon(&self, address: &DaemonAddress) -> Result<()> {
+    fn spawn_serve(&self) -> io::Result<(Connection, Child)> {
+        let (stream, child_stream) = UnixStream::pair()?;
+        let connection = Connection::from_stream(stream)?;
         let mut command = Command::new(&self.binary);
-        command.arg("serve").arg(format!("--socket={}", address.name)).args(&self.arguments);
+        command.arg("serve").args(&self.arguments);
+        command.args(self.sharing_key.iter().map(|key| format!("--sharing-key={key}")));
         match &self.role {
             DaemonRole::Reader => &mut command,
             DaemonRole::NamedSnapshot(name) => command.arg(format!("--snapshot={name}")),
             DaemonRole::Writer => command.arg("--writer"),
         };
         command.args(["--", &self.url]).env_clear().envs(&self.environment);
-        command.env(TOKEN_VARIABLE, &address.token);
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
-        let mut child = command.spawn().map_err(|error| {
-            let message = format!(
-                "cannot run the pailfs binary {:?}: {error}; put it on PATH, or set PAILFS_BINARY",
-                self.binary
-            );
-            Error::new(ErrorKind::DaemonFailed, message)
-        })?;
-        let output = child.stderr.take().and_then(|pipe| io::read_to_string(pipe).ok());
-        let output = output.unwrap_or_default();
-        // A host that ignores SIGCHLD gets no exit status, so the output decides.
-        let has_failed = child.wait().map_or(!output.is_empty(), |status| !status.success());
-        if has_failed {
-            let cause = output.trim();
-            let cause = cause.strip_prefix("error: ").unwrap_or(cause);
-            return Err(Error::new(ErrorKind::DaemonFailed, cause));
+        // An absent or forbidden directory would fail the spawn, although it is rarely needed.
+        let is_searchable = |path: &&PathBuf| access(*path, Access::EXEC_OK).is_ok();
+        if let Some(directory) = self.working_directory.as_ref().filter(is_searchable) {
+            command.current_dir(directory);
         }
-        Ok(())
+        command.stdin(OwnedFd::from(child_stream)).stdout(Stdio::null()).stderr(Stdio::piped());
+        Ok((connection, command.spawn()?))
     }
 }

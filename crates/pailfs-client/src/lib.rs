@@ -3,6 +3,7 @@
 //! The client starts no thread, installs no signal handler and changes no limit of its process.
 
 mod connection;
+mod daemon_requests;
 mod error;
 mod launcher;
 pub mod protocol;
@@ -11,8 +12,9 @@ mod snapshot;
 mod writable_file;
 
 pub use connection::InterruptCheck;
+pub use daemon_requests::{check_sharing, request_status};
 pub use error::{Error, ErrorKind, Result};
 pub use launcher::{DaemonAddress, DaemonCommand, DaemonRole};
-pub use session::{Session, request_status};
+pub use session::Session;
 pub use snapshot::{FreshnessReport, Snapshot, read_clock};
 pub use writable_file::WritableFile;

@@ -22,14 +22,8 @@ pub const FRAME_PREFIX_BYTES: usize = 8;
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A longer read or write is split.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
-/// The environment variable that gives a new daemon the token of [`Request::Hello`].
+/// The environment variable that has the token for [`crate::DaemonCommand::socket`].
 pub const TOKEN_VARIABLE: &str = "PAILFS_SOCKET_TOKEN";
-
-/// The error of a daemon whose token differs from the client's.
-pub const TOKEN_REFUSED_MESSAGE: &str = "the daemon refused the client's token";
-
-/// The error of a daemon that finds its socket name bound.
-pub const SOCKET_IN_USE_MESSAGE: &str = "another daemon listens on the socket";
 
 /// Returns what the abstract socket names of all daemons of this user start with.
 pub fn get_socket_name_prefix() -> String {
@@ -49,6 +43,21 @@ pub enum Request {
         token: String,
         /// The session to join.
         session_id: Option<u64>,
+    },
+    /// Succeeds if the daemon can serve a further client. Needs no [`Request::Hello`].
+    CheckSharing {
+        /// As in [`Request::Hello`].
+        token: String,
+        /// The volume that the client has read with its own credentials.
+        volume_id: u64,
+    },
+    /// Ends a session. Needs no [`Request::Hello`]. Returns whether it was the last, as a `bool`.
+    /// In that case the daemon exits, and closes this connection once it writes no more files.
+    EndSession {
+        /// As in [`Request::Hello`].
+        token: String,
+        /// The session.
+        session_id: u64,
     },
     /// Returns [`Freshness`] once `version` is superseded, or after half a second.
     WaitForChange {

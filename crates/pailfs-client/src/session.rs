@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::connection::Connection;
+use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 
@@ -27,28 +28,6 @@ pub struct Session {
     check_interrupt: InterruptCheck,
 }
 
-/// Returns the JSON status of the daemon on the abstract socket `name`.
-pub fn request_status(name: &str, timeout: Duration) -> Result<String> {
-    let check_wait = |blocked_for| {
-        let message = format!("the daemon did not answer within {timeout:?}");
-        if blocked_for > timeout {
-            Err(Error::new(ErrorKind::DaemonFailed, message))
-        } else {
-            Ok(())
-        }
-    };
-    connect_to_daemon(name)?.call(&Request::GetStatus, &check_wait)
-}
-
-fn connect_to_daemon(name: &str) -> Result<Connection> {
-    Connection::connect(name).map_err(|error| {
-        // Any other error, such as EMFILE, says nothing about the daemon.
-        let is_gone = error.kind() == std::io::ErrorKind::ConnectionRefused;
-        let kind = if is_gone { ErrorKind::Disconnected } else { ErrorKind::DaemonFailed };
-        Error::new(kind, format!("cannot connect to the daemon's socket @{name}: {error}"))
-    })
-}
-
 fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
     Request::Hello { protocol_version: PROTOCOL_VERSION, token: address.token.clone(), session_id }
 }
@@ -56,7 +35,7 @@ fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
 impl Session {
     /// Starts a session with the daemon at `address`.
     pub fn connect(address: &DaemonAddress, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
-        let control = connect_to_daemon(&address.name)?;
+        let control = Connection::connect_to_daemon(&address.name)?;
         let id = control.call(&create_hello(address, None), &check_interrupt)?;
         control.send_request(&Request::WaitForFailure, &[], &check_interrupt)?;
         Ok(Arc::new(Self {
@@ -102,9 +81,14 @@ impl Session {
         failure
     }
 
-    /// Ends the session and its blocked calls.
+    /// Ends the session and its blocked calls. The daemon's last session also ends the daemon.
     pub fn close(&self) {
-        self.fail(Error::describe_detach());
+        let is_first_failure = self.failure.set(Error::describe_detach()).is_ok();
+        let is_fenced = self.failure.get().is_some_and(|error| error.kind == ErrorKind::Fenced);
+        if (is_first_failure || is_fenced) && !self.is_inherited() {
+            // A daemon that has exited needs no request, and a paused one finds the disconnection.
+            end_session(&self.address, self.id).unwrap_or(());
+        }
         self.disconnect();
     }
 
@@ -165,7 +149,7 @@ impl Session {
     }
 
     fn join_session(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<Connection> {
-        let connection = connect_to_daemon(&self.address.name)?;
+        let connection = Connection::connect_to_daemon(&self.address.name)?;
         connection.call::<u64>(&create_hello(&self.address, Some(self.id)), check_wait)?;
         Ok(connection)
     }

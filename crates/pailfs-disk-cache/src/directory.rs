@@ -10,7 +10,11 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{CWD, Mode, OFlags, RenameFlags, openat, renameat_with};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RenameFlags, fchmod, openat, renameat_with, statat, unlinkat,
+};
+use rustix::io::Errno;
+use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_SUBDIRECTORY_COUNT: u32 = 4096;
@@ -62,6 +66,10 @@ impl LockedDirectory {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
                 result => result?,
             }
+            if fs::metadata(&path).is_ok_and(|metadata| metadata.uid() != geteuid().as_raw()) {
+                fs::remove_dir(&path)?;
+                return Err(io::Error::other("its file system gives new files to another user"));
+            }
             if let Some(directory) = Self::lock_exclusive(path)? {
                 return Ok(directory);
             }
@@ -69,18 +77,20 @@ impl LockedDirectory {
         Err(io::Error::other(format!("all {MAX_SUBDIRECTORY_COUNT} subdirectories are locked")))
     }
 
-    /// Prevents an owner from starting in `path`. Returns `None` if one is running.
+    /// Prevents an owner from starting in `path`. Returns `None` if one is running, or if `path`
+    /// belongs to another user.
     pub(crate) fn lock_shared(path: PathBuf) -> io::Result<Option<Self>> {
-        let lock = File::open(&path)?;
+        let Some(lock) = open_own_directory(&path)? else { return Ok(None) };
         Ok(is_acquired(lock.try_lock_shared())?.then(|| Self { path, lock }))
     }
 
-    /// Returns `None` if `path` has a running owner, or another process has removed it.
+    /// Returns `None` if `path` has a running owner, belongs to another user, or was removed.
     fn lock_exclusive(path: PathBuf) -> io::Result<Option<Self>> {
-        let directory = match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => Self { lock: result?, path },
+        let lock = match open_own_directory(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            result => result?,
         };
+        let Some(directory) = lock.map(|lock| Self { lock, path }) else { return Ok(None) };
         for _ in 0..MAX_LOCK_ATTEMPT_COUNT {
             if is_acquired(directory.lock.try_lock())? {
                 return Ok(directory.is_linked().then_some(directory));
@@ -106,6 +116,11 @@ impl LockedDirectory {
     pub(crate) fn open_file(&self, name: &str, max_bytes: u64) -> io::Result<(File, u64)> {
         // Relative to the descriptor: after a recursive delete, `path` can have another owner.
         let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
+        let status = statat(&self.lock, name, AtFlags::SYMLINK_NOFOLLOW);
+        // Another user may have such a file open already.
+        if status.is_ok_and(|status| status.st_uid != geteuid().as_raw()) {
+            unlinkat(&self.lock, name, AtFlags::empty())?;
+        }
         let file = File::from(openat(&self.lock, name, flags, Mode::RUSR | Mode::WUSR)?);
         let length = file.metadata()?.len();
         if length > max_bytes {
@@ -120,6 +135,23 @@ impl Drop for LockedDirectory {
         // Closing is not sufficient: a child process shares the lock between `fork` and `exec`.
         let _ = self.lock.unlock();
     }
+}
+
+/// Opens the directory `path` and makes it private. Returns `None` if it belongs to another user.
+fn open_own_directory(path: &Path) -> io::Result<Option<File>> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let directory = match openat(CWD, path, flags, Mode::empty()) {
+        Err(Errno::ACCESS) => return Ok(None),
+        result => File::from(result?),
+    };
+    let metadata = directory.metadata()?;
+    if metadata.uid() != geteuid().as_raw() {
+        return Ok(None);
+    }
+    if metadata.mode() & 0o077 != 0 {
+        fchmod(&directory, Mode::RWXU)?;
+    }
+    Ok(Some(directory))
 }
 
 /// Returns the names of the directories in `parent`, without following symbolic links.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use crate::claim::{CLAIM_FILE_NAME, Claim, get_file_age};
-use crate::directory::{LockedDirectory, is_cache_name, is_number, list_subdirectories};
+use crate::directory::{LockedDirectory, is_cache_name, list_subdirectories};
 use crate::files::{STRIPE_COUNT, is_data_file, is_index_file};
 use crate::{LARGE_SLOT_BYTES, MIN_CAPACITY_BYTES};
 
@@ -26,17 +26,14 @@ pub(crate) struct Neighbor {
     pub(crate) idle_duration: Option<Duration>,
 }
 
-/// Returns the caches beside `own_path`, the longest idle first. Removes the expired ones, and the
-/// idle ones of release 0.1, whose names are numbers that identify no volume.
+/// Returns the caches beside `own_path`, the longest idle first. Removes the expired ones.
 pub(crate) fn scan_neighbors(own_path: &Path) -> io::Result<Vec<Neighbor>> {
     let parent = own_path.parent().unwrap_or(own_path);
     let mut neighbors = Vec::new();
     // A subdirectory that cannot be read is being removed, or belongs to another user.
     for name in list_subdirectories(parent)? {
         let path = parent.join(&name);
-        if is_number(&name) {
-            drop(truncate_idle_cache(&path, 0));
-        } else if is_cache_name(&name)
+        if is_cache_name(&name)
             && path != own_path
             && let Ok(neighbor) = inspect_neighbor(path)
         {

@@ -117,6 +117,7 @@ impl AttachOptions {
                 sharing_key: None,
                 arguments: Vec::new(),
                 environment: BTreeMap::new(),
+                working_directory: std::env::current_dir().ok(),
                 socket: None,
             },
             database: None,

@@ -89,12 +89,24 @@ impl Connection {
         Ok(())
     }
 
-    /// Answers status requests until a valid [`Request::Hello`]. Also returns whether this
+    /// Answers the requests that need no session, until a valid [`Request::Hello`]. Also returns whether this
     /// connection has started the session.
     async fn receive_hello(&mut self, server: &Server) -> io::Result<(Arc<Session>, bool)> {
         loop {
             let reply = match self.receive_request().await?.0 {
                 Request::GetStatus => server.render_status().into(),
+                Request::CheckSharing { token, volume_id } => {
+                    server.check_sharing(&token, volume_id).into()
+                }
+                Request::EndSession { token, session_id } => {
+                    let result = server.end_session(&token, session_id);
+                    let is_last = result == Ok(true);
+                    self.send_reply(result.into()).await?;
+                    if is_last {
+                        server.last_client_release.cancelled().await;
+                    }
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
                 Request::Hello { protocol_version, token, session_id } => {
                     match server.open_session(protocol_version, &token, session_id) {
                         Ok(session) => return Ok((session, session_id.is_none())),
@@ -161,7 +173,7 @@ async fn run_request(
     };
     match request {
         Request::GetStatus => server.render_status().into(),
-        Request::Hello { .. } => {
+        Request::Hello { .. } | Request::CheckSharing { .. } | Request::EndSession { .. } => {
             Result::<()>::Err(describe_invalid_request("the session has started")).into()
         }
         Request::WaitForChange { version } => reader::wait_for_change(server, version).await.into(),

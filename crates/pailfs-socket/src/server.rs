@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use pailfs_client::protocol::{PROTOCOL_VERSION, TOKEN_REFUSED_MESSAGE};
+use pailfs_client::protocol::PROTOCOL_VERSION;
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_engine::Volume;
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
@@ -16,14 +16,13 @@ use parking_lot::Mutex;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::connection::serve_connection;
 use crate::error::describe_invalid_request;
 use crate::session::Session;
 
 const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(60);
-/// A shared daemon outlives its last session by this long, for a client that attaches again.
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Fences older writers. The error is a message for the user.
@@ -60,6 +59,8 @@ pub struct Server {
     sessions: watch::Sender<HashMap<u64, Arc<Session>>>,
     /// `None` once the server has decided to end.
     next_session_id: Mutex<Option<u64>>,
+    /// Lets the close of the last session return.
+    pub(crate) last_client_release: CancellationToken,
 }
 
 /// Binds the abstract socket `name`. Connections wait until [`Server::accept_connections`].
@@ -68,6 +69,10 @@ pub fn bind_socket(name: &str) -> io::Result<UnixListener> {
         std::os::unix::net::UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
     listener.set_nonblocking(true)?;
     UnixListener::from_std(listener)
+}
+
+fn create_ended_error() -> Error {
+    Error::new(ErrorKind::Disconnected, "the daemon has ended the session")
 }
 
 impl Server {
@@ -80,6 +85,7 @@ impl Server {
             role_change: tokio::sync::Mutex::default(),
             sessions: watch::Sender::default(),
             next_session_id: Mutex::new(Some(first_session_id)),
+            last_client_release: CancellationToken::new(),
             config,
         })
     }
@@ -135,6 +141,30 @@ impl Server {
         }
     }
 
+    fn check_token(&self, token: &str) -> Result<()> {
+        if token != self.config.token {
+            return Err(Error::new(
+                ErrorKind::DaemonFailed,
+                "the daemon refused the client's token",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the daemon serves `volume_id`, with credentials that the store accepts.
+    pub(crate) fn check_sharing(&self, token: &str, volume_id: u64) -> Result<()> {
+        self.check_token(token)?;
+        self.next_session_id.lock().ok_or_else(create_ended_error)?;
+        let snapshots = self.get_snapshots()?;
+        if snapshots.get_latest_snapshot().get_manifest().volume_id.0 != volume_id {
+            return Err(describe_invalid_request("the daemon serves another volume"));
+        }
+        if self.config.volume.get_store().is_read_rejected() {
+            return Err(describe_invalid_request("the store refuses the daemon's credentials"));
+        }
+        Ok(())
+    }
+
     /// Starts a session, or returns the session `session_id`.
     pub(crate) fn open_session(
         &self,
@@ -149,16 +179,12 @@ impl Server {
             );
             return Err(Error::new(ErrorKind::DaemonFailed, message));
         }
-        if token != self.config.token {
-            return Err(Error::new(ErrorKind::DaemonFailed, TOKEN_REFUSED_MESSAGE));
-        }
-        let describe_end =
-            || Error::new(ErrorKind::Disconnected, "the daemon has ended the session");
+        self.check_token(token)?;
         if let Some(id) = session_id {
-            return self.sessions.borrow().get(&id).cloned().ok_or_else(describe_end);
+            return self.sessions.borrow().get(&id).cloned().ok_or_else(create_ended_error);
         }
         let mut next_id = self.next_session_id.lock();
-        let id = next_id.ok_or_else(describe_end)?;
+        let id = next_id.ok_or_else(create_ended_error)?;
         if self.config.open_writer.is_some() && !self.sessions.borrow().is_empty() {
             return Err(describe_invalid_request("the writer's daemon has a client already"));
         }
@@ -173,18 +199,34 @@ impl Server {
         self.sessions.send_modify(|sessions| drop(sessions.remove(&session.id)));
     }
 
+    /// Closes the session `session_id`. Returns whether it was the last; then no other can start.
+    pub(crate) fn end_session(&self, token: &str, session_id: u64) -> Result<bool> {
+        self.check_token(token)?;
+        let session = self.sessions.borrow().get(&session_id).cloned();
+        self.close_session(&*session.ok_or_else(create_ended_error)?);
+        // The recovery of a mount continues after its client has detached.
+        Ok(!self.config.is_writer_borrowed && self.stop_if_unused())
+    }
+
+    fn stop_if_unused(&self) -> bool {
+        let mut next_id = self.next_session_id.lock();
+        next_id.take_if(|_| self.sessions.borrow().is_empty());
+        next_id.is_none()
+    }
+
+    /// Lets the last client's close return before this process has exited.
+    pub fn release_last_client(&self) {
+        self.last_client_release.cancel();
+    }
+
     /// Returns once the last session has ended, or none has started. No session starts afterwards.
     pub async fn wait_until_unused(&self) {
         let mut sessions = self.sessions.subscribe();
         drop(timeout(FIRST_SESSION_TIMEOUT, sessions.changed()).await);
         loop {
             drop(sessions.wait_for(HashMap::is_empty).await);
-            if self.config.open_writer.is_none() {
-                drop(timeout(UNUSED_TIMEOUT, sessions.changed()).await);
-            }
-            let mut next_id = self.next_session_id.lock();
-            if self.sessions.borrow().is_empty() {
-                return *next_id = None;
+            if self.stop_if_unused() {
+                return;
             }
         }
     }

@@ -51,6 +51,7 @@ struct State {
     failed_at: Duration,
     is_outage_logged: bool,
     is_throttling: bool,
+    is_read_rejected: bool,
     last_error: Option<String>,
     latency: Option<Duration>,
     /// When the store last processed a write.
@@ -84,6 +85,8 @@ impl Health {
             if state.last_write_error.is_none() {
                 state.written_at = Some(Instant::now());
             }
+        } else {
+            state.is_read_rejected = matches!(error, Some(StoreError::Rejected(_)));
         }
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
@@ -105,6 +108,10 @@ impl Health {
         if take(&mut state.is_outage_logged) {
             tracing::info!("the store is reachable again");
         }
+    }
+
+    pub fn is_read_rejected(&self) -> bool {
+        self.0.lock().is_read_rejected
     }
 
     pub fn count_answers(&self) -> u64 {

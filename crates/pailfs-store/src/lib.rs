@@ -28,6 +28,6 @@ pub use platform::{Platform, SystemPlatform};
 pub use priority::{Priority, SharedPriority};
 pub use probe::PROBE_PREFIX;
 pub use retry::RetryPolicy;
-pub use s3::S3Backend;
+pub use s3::{AccessIdentity, S3Backend};
 pub use store::Store;
 pub use url::VolumeUrl;

@@ -16,7 +16,8 @@ const INCREASE_PER_ROUND_TRIP: usize = 2;
 /// On a full link every request is slow, and hedging them all would halve the throughput.
 const SUCCESSES_PER_HEDGE: usize = 20;
 const MAX_HEDGE_CREDIT: usize = 8 * SUCCESSES_PER_HEDGE;
-/// When many connections are dead, each duplicate that replaces one pays for two more.
+/// The limit on credit that useful hedges earn. A hedge that answers before its original request
+/// earns credit for two more, so that a pool with many dead connections recovers quickly.
 const MAX_REFUNDED_HEDGE_CREDIT: usize = 64 * SUCCESSES_PER_HEDGE;
 
 pub(crate) struct Limiter {

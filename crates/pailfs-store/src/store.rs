@@ -131,6 +131,11 @@ impl Store {
         self.executor.health.is_throttling()
     }
 
+    /// Returns whether the store refused the most recent read, as it does for revoked credentials.
+    pub fn is_read_rejected(&self) -> bool {
+        self.executor.health.is_read_rejected()
+    }
+
     /// Returns the error of the most recent request, if it failed or was throttled.
     pub fn get_last_error(&self) -> Option<String> {
         self.executor.health.get_last_error()

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -148,9 +149,14 @@ def is_running(pid: int) -> bool:
 
 def find_daemon_socket(pid: int) -> str:
     """Return the argument for `pailfs status` that selects the daemon `pid`. Raises OSError."""
-    for argument in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
-        if argument.startswith("--socket="):
-            return argument.replace("--socket=", "@")
+    targets = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            targets.add(str(path.readlink()))
+    for line in Path(f"/proc/{pid}/net/unix").read_text(errors="replace").splitlines():
+        *_, inode, name = line.split()
+        if name.startswith("@pailfs/") and f"socket:[{inode}]" in targets:
+            return name
     raise ProcessLookupError(f"{pid=} is not a running `pailfs serve`")
 
 

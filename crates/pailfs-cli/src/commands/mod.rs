@@ -5,6 +5,7 @@ pub mod export;
 pub mod extension_path;
 pub mod gc;
 pub mod import;
+pub mod install_extension;
 pub mod mount;
 pub mod restore;
 pub mod serve;

@@ -11,7 +11,7 @@ use pailfs_engine::Options;
 use pailfs_fuse::{MountpointState, STATUS_FILE_NAME, inspect_mountpoint};
 use serde_json::json;
 
-use crate::connection::{connect_volume, parse_url};
+use crate::connection::{connect_backend, create_volume, parse_url};
 use crate::local_path::resolve_path;
 use crate::mount_table::list_own_mountpoints;
 use crate::output::{format_json, print_text};
@@ -35,7 +35,7 @@ pub async fn run_status(Arguments { target, json }: Arguments) -> Result<()> {
     let Some(target) = target else { return print_all_mounts(json).await };
     let text = if target.contains("://") || target.starts_with("s3:") {
         let url = parse_url(&target)?;
-        let volume = connect_volume(&url, Options::default(), None).await?;
+        let volume = create_volume(connect_backend(&url).await?, Options::default(), None);
         let status = BucketStatus::collect(&volume, &url.to_string()).await;
         let status = status.with_context(|| format!("cannot read {url}"))?;
         if json { format_json(&status) } else { status.to_string() }

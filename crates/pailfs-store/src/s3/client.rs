@@ -1,9 +1,12 @@
 //! Assembles the `object_store` client.
 
+use std::sync::Arc;
+
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, RetryConfig};
 
+use super::identity::AccessIdentity;
 use super::settings::Settings;
 use super::signing::SigningService;
 use super::transport::Transport;
@@ -16,6 +19,7 @@ pub(super) struct Client {
     pub http: HttpClient,
     /// The URL of the store, without a trailing slash.
     pub endpoint: String,
+    pub identity: Arc<AccessIdentity>,
 }
 
 #[derive(Debug)]
@@ -34,7 +38,9 @@ pub(super) async fn build_client(url: &VolumeUrl) -> Result<Client> {
         |error: object_store::Error| StoreError::InvalidConfiguration(error.to_string());
     let settings = Settings::load().await?;
     let transport = HttpClient::new(Transport::new(&settings.endpoint)?);
-    let http = HttpClient::new(SigningService::new(transport, &settings).await?);
+    let signer = SigningService::new(transport, &settings).await?;
+    let identity = Arc::new(AccessIdentity::new(&settings, &signer.get_credentials()));
+    let http = HttpClient::new(signer);
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(&url.bucket)
         .with_endpoint(&settings.endpoint)
@@ -49,5 +55,6 @@ pub(super) async fn build_client(url: &VolumeUrl) -> Result<Client> {
         objects: builder.build().map_err(convert_error)?,
         http,
         endpoint: settings.endpoint,
+        identity,
     })
 }

@@ -46,6 +46,11 @@ pub(super) fn build_connector(endpoint: &Uri) -> io::Result<(Connector, Option<H
     Ok((Connector::new(forwarder), authorization))
 }
 
+/// Returns the proxy that requests to `endpoint` pass through, without its credentials.
+pub(super) fn find_proxy_uri(endpoint: &str) -> Option<Uri> {
+    Some(Matcher::from_env().intercept(&endpoint.parse().ok()?)?.uri().clone())
+}
+
 fn is_https(uri: &Uri) -> bool {
     uri.scheme_str() == Some("https")
 }

@@ -6,6 +6,7 @@ mod client;
 mod clock;
 mod connector;
 mod credentials;
+mod identity;
 mod listing;
 mod settings;
 mod signing;
@@ -25,6 +26,8 @@ use crate::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, Result, StoreError, VolumeUrl,
 };
 
+pub use identity::AccessIdentity;
+
 /// One volume's prefix in an S3 bucket.
 pub struct S3Backend {
     client: client::Client,
@@ -35,6 +38,11 @@ impl S3Backend {
     /// Configures a client for `url` from the standard AWS settings, and loads the credentials.
     pub async fn connect(url: &VolumeUrl) -> Result<Self> {
         Ok(Self { client: client::build_client(url).await?, url: url.clone() })
+    }
+
+    /// Returns what the configuration resolved to when the backend was connected.
+    pub fn get_identity(&self) -> &AccessIdentity {
+        &self.client.identity
     }
 
     fn build_path(&self, key: &str) -> Result<Path> {

@@ -2,7 +2,7 @@
 
 use aws_config::environment::EnvironmentVariableRegionProvider;
 use aws_config::meta::region::RegionProviderChain;
-use aws_config::profile::ProfileFileRegionProvider;
+use aws_config::profile::{ProfileFileRegionProvider, ProfileSet};
 use aws_config::{BehaviorVersion, Region, SdkConfig};
 use aws_types::sdk_config::RequestChecksumCalculation;
 use aws_types::service_config::ServiceConfigKey;
@@ -19,6 +19,7 @@ pub(super) struct Settings {
     pub endpoint: String,
     /// False for stores that refuse the CRC64NVME header. Bodies are then signed instead.
     pub sends_checksum: bool,
+    pub profiles: ProfileSet,
 }
 
 impl Settings {
@@ -50,7 +51,7 @@ impl Settings {
         };
         let sends_checksum =
             config.request_checksum_calculation() != Some(RequestChecksumCalculation::WhenRequired);
-        Ok(Self { region, endpoint, sends_checksum })
+        Ok(Self { region, endpoint, sends_checksum, profiles })
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use async_trait::async_trait;
 use aws_config::Region;
+use aws_credential_types::Credentials;
 use aws_sigv4::http_request::{
     PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings,
     UriPathNormalizationMode, sign,
@@ -41,6 +42,10 @@ impl SigningService {
         let clock = Arc::new(SigningClock::default());
         let credentials = CredentialCache::load(region.clone(), clock.clone()).await?;
         Ok(Self { transport, region, signs_body: !settings.sends_checksum, clock, credentials })
+    }
+
+    pub fn get_credentials(&self) -> Credentials {
+        self.credentials.get_credentials()
     }
 
     async fn sign_request(&self, request: &mut HttpRequest) -> std::result::Result<(), BoxError> {
