@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use pailfs_client::Result;
-use pailfs_duckdb::{AttachOptions, MemoryBudget};
+use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
 use crate::files::{Directory, OpenFile};
 use crate::interrupts::{clear_pending_sigint, count_sigints, observe_sigints};
@@ -62,6 +62,12 @@ pub(crate) mod ffi {
         fn is_writer(self: &Options) -> bool;
         fn is_main_database(self: &Options) -> bool;
         fn get_url(self: &Options) -> &str;
+        fn apply_secret(
+            self: &mut Options,
+            name: &str,
+            provider: &str,
+            values: Vec<OptionValue>,
+        ) -> Result<()>;
     }
 
     extern "Rust" {
@@ -166,6 +172,17 @@ impl Options {
 
     fn is_main_database(&self) -> bool {
         self.0.is_main_database
+    }
+
+    fn apply_secret(
+        &mut self,
+        name: &str,
+        provider: &str,
+        values: Vec<ffi::OptionValue>,
+    ) -> Result<()> {
+        let parameters = values.into_iter().map(|option| (option.name, option.value)).collect();
+        Secret { name: name.into(), provider: provider.into(), parameters }
+            .apply_to(&mut self.0.command)
     }
 
     fn get_url(&self) -> &str {

@@ -8,9 +8,11 @@ pub mod database_size;
 pub mod file_names;
 mod files;
 pub mod reader;
+mod secret;
 pub mod wal;
 pub mod writer;
 
 pub use attach_options::AttachOptions;
 pub use container::MemoryBudget;
 pub use files::{DatabaseFiles, File, FileCursor};
+pub use secret::Secret;

@@ -2,6 +2,7 @@
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/scan_optimizer.hpp"
+#include "adapter/secrets.hpp"
 #include "adapter/sql_functions.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "duckdb/main/database_manager.hpp"
@@ -115,6 +116,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 		throw PermissionException("pailfs: ATTACH is disabled, because enable_external_access is false");
 	}
 	auto parsed = TakeOptions(*context.db, info.path, options);
+	ApplyMatchingSecret(context, *parsed);
 	// Without an alias, DuckDB takes the name from the last slash, which can be in a query parameter.
 	if (database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, FileSystem::GetFileSystem(context))) {
 		NameDatabase(context, database, string(parsed->get_url()));

@@ -1,0 +1,149 @@
+//! Applies a DuckDB secret, from `CREATE SECRET`, to the environment of a daemon.
+//!
+//! As in DuckDB, a parameter that the secret lacks comes from the environment. A parameter that
+//! pailfs cannot honour refuses the attachment. No error quotes a value.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+
+use pailfs_client::{DaemonCommand, Error, ErrorKind, Result};
+
+/// Holds the parameters that the statement gave to a provider, for a secret with `REFRESH`.
+const REFRESH_PREFIX: &str = "refresh_info.";
+/// These have no effect on the store that is reached, or on the rights.
+const NEUTRAL_PARAMETERS: [&str; 5] =
+    ["url_style", "url_compatibility_mode", "refresh", "validation", "account_id"];
+const APPLIED_PARAMETERS: [&str; 7] =
+    ["key_id", "secret", "session_token", "region", "endpoint", "use_ssl", "profile"];
+/// The `aws` extension stores this endpoint for a secret that names none.
+const GLOBAL_ENDPOINT: &str = "s3.amazonaws.com";
+
+type Environment = BTreeMap<OsString, OsString>;
+
+/// The secret whose scope is the best match for a volume.
+pub struct Secret {
+    /// The name in `CREATE SECRET`.
+    pub name: String,
+    /// `config` or `credential_chain`.
+    pub provider: String,
+    /// The values by lowercase name. A field of a struct is named `struct.field`.
+    pub parameters: BTreeMap<String, String>,
+}
+
+impl Secret {
+    /// Makes `command` use this secret, or fails with its name.
+    pub fn apply_to(&self, command: &mut DaemonCommand) -> Result<()> {
+        // A mount's recovery uses the mount's connection to the store.
+        if command.socket.is_some() {
+            return Ok(());
+        }
+        self.set_variables(&mut command.environment).map_err(|cause| {
+            let message = format!(
+                "the secret '{}' matches {}, but {cause}; change it, drop it, or narrow its SCOPE",
+                self.name, command.url
+            );
+            Error::new(ErrorKind::InvalidArgument, message)
+        })
+    }
+
+    fn get_value(&self, name: &str) -> Option<&str> {
+        self.parameters.get(name).map(|value| value.trim()).filter(|value| !value.is_empty())
+    }
+
+    fn set_variables(&self, environment: &mut Environment) -> std::result::Result<(), String> {
+        if !matches!(&*self.provider, "config" | "credential_chain") {
+            return Err(format!("pailfs does not support PROVIDER {}", self.provider));
+        }
+        // Temporary keys from a provider expire, so the daemon must ask the provider itself.
+        let is_renewed = self.provider == "credential_chain"
+            && self.get_value("session_token").is_some()
+            && self.parameters.keys().any(|name| name.starts_with(REFRESH_PREFIX));
+        for (name, value) in &self.parameters {
+            let name = match name.strip_prefix(REFRESH_PREFIX) {
+                Some(_) if !is_renewed => continue,
+                field => field.unwrap_or(name),
+            };
+            let is_known = APPLIED_PARAMETERS.contains(&name) || NEUTRAL_PARAMETERS.contains(&name);
+            let default_value = if name == "verify_ssl" { "true" } else { "false" };
+            if !is_known && !value.is_empty() && value != default_value {
+                return Err(format!("pailfs does not support {}", name.to_uppercase()));
+            }
+        }
+        let mut set_variable = |name: &str, value: Option<&str>| match value {
+            Some(value) => environment.insert(name.into(), value.into()),
+            None => environment.remove(OsStr::new(name)),
+        };
+        let profile = self.get_value("refresh_info.profile").filter(|_| is_renewed);
+        let (key_id, secret_key) = (self.get_value("key_id"), self.get_value("secret"));
+        if key_id.is_some() != secret_key.is_some() {
+            return Err("it has only one of KEY_ID and SECRET".into());
+        } else if profile.is_some() {
+            // The variables would take precedence over the profile.
+            set_variable("AWS_ACCESS_KEY_ID", None);
+            set_variable("AWS_PROFILE", profile);
+        } else if key_id.is_some() && !is_renewed {
+            set_variable("AWS_ACCESS_KEY_ID", key_id);
+            set_variable("AWS_SECRET_ACCESS_KEY", secret_key);
+            set_variable("AWS_SESSION_TOKEN", self.get_value("session_token"));
+        }
+        if let Some(region) = self.get_value("region") {
+            set_variable("AWS_REGION", Some(region));
+        }
+        if let Some(endpoint) = self.format_endpoint() {
+            set_variable("AWS_ENDPOINT_URL_S3", Some(&endpoint));
+            set_variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", None);
+        }
+        Ok(())
+    }
+
+    fn format_endpoint(&self) -> Option<String> {
+        let scheme = if self.get_value("use_ssl") == Some("false") { "http" } else { "https" };
+        Some(match (self.get_value("endpoint")?, self.get_value("region")) {
+            (GLOBAL_ENDPOINT, Some(region)) => format!("{scheme}://s3.{region}.amazonaws.com"),
+            (endpoint, _) if endpoint.contains("://") => endpoint.to_owned(),
+            (endpoint, _) => format!("{scheme}://{endpoint}"),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHAIN_KEYS: &str = "key_id=k secret=s session_token=t refresh_info.refresh=auto";
+
+    /// Returns the variables after a secret with `parameters`, or the cause of its refusal.
+    fn apply_secret(provider: &str, parameters: &str) -> String {
+        let pairs = parameters.split(' ').filter_map(|pair| pair.split_once('='));
+        let parameters = pairs.map(|(name, value)| (name.into(), value.into())).collect();
+        let secret = Secret { name: "s".into(), provider: provider.into(), parameters };
+        let mut environment = Environment::from([("AWS_SESSION_TOKEN".into(), "old".into())]);
+        secret.set_variables(&mut environment).err().unwrap_or(format!("{environment:?}"))
+    }
+
+    #[test]
+    fn keys_replace_the_session_token_of_the_environment() {
+        assert_eq!(
+            apply_secret("config", "key_id=k secret=s requester_pays=false"),
+            r#"{"AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}"#
+        );
+    }
+
+    #[test]
+    fn global_endpoint_becomes_regional() {
+        let variables = apply_secret("config", "endpoint=s3.amazonaws.com region=eu-west-1");
+        assert!(variables.contains("https://s3.eu-west-1.amazonaws.com"), "{variables}");
+    }
+
+    #[test]
+    fn temporary_keys_of_a_chain_are_loaded_by_the_daemon() {
+        assert_eq!(
+            apply_secret("credential_chain", &format!("{CHAIN_KEYS} refresh_info.profile=p")),
+            r#"{"AWS_PROFILE": "p", "AWS_SESSION_TOKEN": "old"}"#
+        );
+        assert_eq!(
+            apply_secret("credential_chain", &format!("{CHAIN_KEYS} refresh_info.chain=sso")),
+            "pailfs does not support CHAIN"
+        );
+    }
+}

@@ -1,0 +1,91 @@
+"""A DuckDB secret whose scope matches the volume is used, or refused by name."""
+
+from pathlib import Path
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.commands import run_successfully
+from extension.attachments import get_status
+from testkit.store_processes import ACCESS_KEY, SECRET_KEY
+
+# Only httpfs can create an `s3` secret, but every DuckDB reads one. So these tests store an `http`
+# secret, and rename its type and its parameters in the file.
+S3_NAMES = {
+    "http": "s3",
+    "http_proxy_username": "key_id",
+    "http_proxy_password": "secret",
+    "http_proxy": "endpoint",
+    "verify_ssl": "use_ssl",
+    "bearer_token": "kms_key_id",
+}
+
+
+@pytest.fixture
+def secret_directory(tmp_path):
+    return tmp_path / "secrets"
+
+
+@pytest.fixture
+def store_secret(store, secret_directory):
+    def store_with_scope(scope, further_parameters=""):
+        with duckdb.connect(config={"secret_directory": str(secret_directory)}) as connection:
+            connection.execute(f"""
+                CREATE PERSISTENT SECRET production (
+                    TYPE http, SCOPE '{scope}', VERIFY_SSL false, {further_parameters}
+                    HTTP_PROXY '{store.get_endpoint().removeprefix("http://")}',
+                    HTTP_PROXY_USERNAME '{ACCESS_KEY}', HTTP_PROXY_PASSWORD '{SECRET_KEY}')
+            """)
+        path = secret_directory / "production.duckdb_secret"
+        content = path.read_bytes()
+        for names in S3_NAMES.items():
+            content = content.replace(*(bytes([len(name)]) + name.encode() for name in names))
+        path.write_bytes(content)
+
+    return store_with_scope
+
+
+@pytest.fixture
+def connection(cleanup, secret_directory):
+    config = {"allow_unsigned_extensions": True, "secret_directory": str(secret_directory)}
+    connection = cleanup.enter_context(duckdb.connect(config=config | {"threads": 2}))
+    return connection.execute(f"LOAD '{pailfs.get_extension_path()}'")
+
+
+@pytest.mark.parametrize("is_manager_used", [False, True])
+def test_secret_selects_the_store_and_keys(
+    url, connection, store_secret, tmp_path, monkeypatch, is_manager_used
+):
+    store_secret(url + "/")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:0")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    monkeypatch.setenv("PAILFS_LOG", "trace")
+    if is_manager_used:
+        connection.execute("FROM duckdb_secrets()").fetchall()
+    connection.execute(f"ATTACH 'pailfs:{url}?writer' AS w; CREATE TABLE w.t AS SELECT 5; DETACH w")
+    assert connection.execute(f"ATTACH 'pailfs:{url}' AS db; FROM db.t").fetchall() == [(5,)]
+    status = get_status(connection)
+    for text in (
+        str(status),
+        Path(f"/proc/{status['daemon']['pid']}/cmdline").read_text(),
+        (tmp_path / "default-cache/pailfs/logs/daemon.log").read_text(),
+        run_successfully("status", "--json"),
+    ):
+        assert SECRET_KEY not in text
+
+
+def test_unsupported_secret_is_refused_before_a_writer_fences(
+    url, writer, connection, store_secret
+):
+    store_secret("s3://", "BEARER_TOKEN 'confidential',")
+    with pytest.raises(duckdb.Error, match=r"secret 'production' .* KMS_KEY_ID") as refusal:
+        connection.execute(f"ATTACH 'pailfs:{url}?writer' AS db")
+    assert "confidential" not in str(refusal.value)
+    writer.execute("INSERT INTO items VALUES (1)")
+
+
+def test_secret_with_another_scope_has_no_effect(url, writer, connection, store_secret, tmp_path):
+    store_secret(url + "-other", "BEARER_TOKEN 'confidential',")
+    assert connection.execute(f"ATTACH 'pailfs:{url}' AS db; FROM db.items").fetchall() == [(0,)]
+    connection.execute(f"SET secret_directory = '{tmp_path}'")
