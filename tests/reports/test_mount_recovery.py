@@ -204,11 +204,8 @@ def test_unmount_publishes_the_checkpoint_of_a_killed_client_without_syncs(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")
-@pytest.mark.parametrize("options", [[], ["--allow-unidentified-duckdb"]], ids=["default", "flag"])
-def test_client_in_another_pid_namespace_recovers(
-    crashed_mount, start_mount, start_client, options
-):
-    mount = start_mount("isolated", writer=True, is_pid_isolated=True, options=options)
+def test_client_in_another_pid_namespace_recovers(crashed_mount, start_mount, start_client):
+    mount = start_mount("isolated", writer=True, is_pid_isolated=True)
     client = start_client().open_database(mount.latest)
     client.run_query("CHECKPOINT")
     assert client.run_query(LABEL_QUERY) == [("updated",)]

@@ -1,43 +1,10 @@
-//! The global allocator: mimalloc for small blocks, and one glibc arena for buffers.
+//! Limits glibc's allocator to one arena.
 //!
-//! A buffer is allocated by one thread and freed by another. With a heap for each thread, every
+//! A buffer is allocated by one thread and freed by another. With an arena for each thread, every
 //! thread retains its own peak, and the process holds the sum of those peaks. With one arena, any
-//! thread reuses a freed buffer. Small blocks are too frequent to share that arena's lock.
-//! journal/allocator.md has the measurements.
+//! thread reuses a freed buffer. journal/allocator.md has the measurements.
 
-#![expect(unsafe_code, reason = "`GlobalAlloc` and `mallopt` have no safe interface")]
-
-use std::alloc::{GlobalAlloc, Layout, System};
-
-use mimalloc::MiMalloc;
-
-/// mimalloc keeps blocks of up to this size in its smallest pages, of 64 KiB.
-const MAX_SMALL_BLOCK_BYTES: usize = 8 << 10;
-
-#[global_allocator]
-static ALLOCATOR: SizeRoutedAllocator = SizeRoutedAllocator;
-
-struct SizeRoutedAllocator;
-
-fn select_allocator(layout: Layout) -> &'static dyn GlobalAlloc {
-    if layout.size() <= MAX_SMALL_BLOCK_BYTES { &MiMalloc } else { &System }
-}
-
-// SAFETY: Each call is forwarded unchanged. `dealloc` receives the layout that the block was
-// allocated with, so it selects the same allocator. The default `realloc` calls `alloc` and `dealloc`.
-unsafe impl GlobalAlloc for SizeRoutedAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { select_allocator(layout).alloc(layout) }
-    }
-
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { select_allocator(layout).alloc_zeroed(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        unsafe { select_allocator(layout).dealloc(pointer, layout) }
-    }
-}
+#![expect(unsafe_code, reason = "`mallopt` has no safe interface")]
 
 /// Must be called before a second thread starts, since that thread would create its own arena.
 pub fn configure_buffer_arena() {

@@ -134,9 +134,6 @@ impl Mount {
                         .into(),
                 )
             }
-            (Node::Control(file @ ControlFile::Keepalive), _) => {
-                Handle::Control(file, Bytes::new())
-            }
             _ => return Err(Errno::EACCES.into()),
         })
     }

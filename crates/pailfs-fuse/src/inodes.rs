@@ -19,7 +19,6 @@ pub const SHUTDOWN_FILE_NAME: &str = ".shutdown";
 pub(crate) enum ControlFile {
     Status,
     Freshness,
-    Keepalive,
     Shutdown,
 }
 

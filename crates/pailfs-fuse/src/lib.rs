@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! latest -> writers/<writer id> | snapshots/<version>
-//! status.json  keepalive                           both roles
+//! status.json                                      both roles
 //! freshness.json  refresh -> snapshots/<version>   reader
 //! snapshots -> snapshots-<mount id>                reader
 //! ```

@@ -12,14 +12,11 @@ use crate::{Mount, Role};
 
 /// The kernel reports a close after `close` has returned, so a refusal waits briefly for it.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
-const FIRST_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Usage {
     open_file_count: usize,
-    keepalive_count: usize,
-    /// Set when the mount has decided to end. No data file or keepalive opens afterwards.
+    /// Set when the mount has decided to end. No data file opens afterwards.
     is_closing: bool,
     /// Set when the client that asked for the shutdown has read the result.
     is_shutdown_acknowledged: bool,
@@ -31,7 +28,6 @@ impl Usage {
             Handle::Writable(_) | Handle::Snapshot(..) | Handle::Spill(_) => {
                 Some(&mut self.open_file_count)
             }
-            Handle::Control(ControlFile::Keepalive, _) => Some(&mut self.keepalive_count),
             Handle::Control(..) | Handle::Directory(_) => None,
         }
     }
@@ -79,20 +75,6 @@ impl Mount {
             usage.is_closing |= condition(usage);
             usage.is_closing
         })
-    }
-
-    /// Returns once `keepalive` has been opened and is closed by everyone, or was never opened.
-    pub async fn wait_until_unused(&self) {
-        let is_used = |usage: &Usage| usage.keepalive_count > 0;
-        drop(timeout(FIRST_KEEPALIVE_TIMEOUT, self.wait_for_usage(is_used)).await);
-        loop {
-            self.wait_for_usage(|usage| !is_used(usage)).await;
-            let stayed_unused =
-                timeout(UNUSED_TIMEOUT, self.wait_for_usage(is_used)).await.is_err();
-            if stayed_unused && self.start_closing_if(|usage| !is_used(usage)) {
-                return;
-            }
-        }
     }
 
     /// Returns once `pailfs unmount` has shut the mount down, and has read the result.

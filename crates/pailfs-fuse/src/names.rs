@@ -34,7 +34,6 @@ impl Mount {
         let snapshots_name = self.format_snapshots_name();
         let mut entries = vec![
             ("latest", Node::LatestLink),
-            ("keepalive", Node::Control(ControlFile::Keepalive)),
             (STATUS_FILE_NAME, Node::Control(ControlFile::Status)),
         ];
         match self.get_role() {

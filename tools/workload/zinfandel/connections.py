@@ -184,7 +184,7 @@ def describe_mount(source: DuckDBPyConnection | Path) -> dict[str, Any]:
             {"mount_pid": status["pid"]} if status else describe_mount(find_database_path(source))
         )
     mountpoint = source.parent.parent.parent
-    if not mountpoint.is_mount() or not (mountpoint / "keepalive").exists():
+    if not mountpoint.is_mount() or not (mountpoint / "status.json").exists():
         return {}
     pid = json.loads((mountpoint / "status.json").read_bytes())["pid"]
     return {"mountpoint": str(mountpoint), "mount_pid": pid}

@@ -55,12 +55,6 @@ pub struct DaemonArguments {
     /// Give all users of this machine full access to the mount
     #[arg(long)]
     pub allow_other: bool,
-    /// Has no effect; accepted so that existing service files keep working
-    #[arg(long = "allow-unidentified-duckdb", hide = true, action = clap::ArgAction::Count)]
-    _allow_unidentified_duckdb: u8,
-    /// Exit once MOUNTPOINT/keepalive has been opened and is closed again
-    #[arg(long)]
-    pub exit_when_unused: bool,
     /// Serve /metrics and /health over HTTP; HOST defaults to 127.0.0.1
     #[arg(long, value_name = "[HOST:]PORT", value_parser = parse_address)]
     pub metrics_address: Option<SocketAddr>,

@@ -67,7 +67,6 @@ pub async fn run_mount(Arguments { url, mountpoint, daemon: arguments }: Argumen
     // A file that is still open, or whose process was killed, can be in the middle of a commit.
     let publish_files = tokio::select! {
         () = mount.wait_for_unmount_request() => true,
-        () = mount.wait_until_unused(), if arguments.exit_when_unused => false,
         () = startup.signals.wait_for_signal() => mount.stop_if_files_closed().await,
         _ = session_end => mount.stop_if_files_closed().await,
     };
