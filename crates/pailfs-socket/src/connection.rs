@@ -89,8 +89,8 @@ impl Connection {
         Ok(())
     }
 
-    /// Answers the requests that need no session, until a valid [`Request::Hello`]. Also returns whether this
-    /// connection has started the session.
+    /// Answers the requests that need no session, until a valid [`Request::Hello`]. Also returns
+    /// whether this connection has started the session.
     async fn receive_hello(&mut self, server: &Server) -> io::Result<(Arc<Session>, bool)> {
         loop {
             let reply = match self.receive_request().await?.0 {
