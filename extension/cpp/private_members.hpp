@@ -16,6 +16,7 @@
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
+#include "duckdb/transaction/local_storage.hpp"
 
 // Defines `Get<NAME>(object)`, which returns a private member. An explicit instantiation is exempt from access checks.
 // The extension loads only into the release whose headers it was compiled with, so the layout is fixed.
@@ -35,14 +36,18 @@
 
 namespace pailfs {
 
+// adapter/writer_catalog.cpp, which writes it
+PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database, bool)
+
 // adapter/undo_entries.cpp
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
-// workarounds/append_mode.cpp, which writes it
+// workarounds/append_mode.cpp, which writes the second
+PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
-// workarounds/catalog_changes.cpp
+// workarounds/catalog_changes.cpp, and workarounds/sequence_values.cpp, which writes `sequence_usage`
 PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
                      reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
 namespace {

@@ -8,7 +8,9 @@ use pailfs_client::Result;
 use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
 use crate::files::{Directory, OpenFile};
-use crate::interrupts::{clear_pending_sigint, count_sigints, observe_sigints};
+use crate::interrupts::{
+    SigintDeferral, count_sigints, defer_sigints, deliver_deferred_sigint, install_sigint_observer,
+};
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::writer::{Pause, Writer, connect_writer};
 
@@ -47,9 +49,11 @@ pub(crate) mod ffi {
     }
 
     extern "Rust" {
-        fn observe_sigints() -> u64;
+        fn install_sigint_observer() -> u64;
         fn count_sigints() -> u64;
-        fn clear_pending_sigint();
+        type SigintDeferral;
+        fn defer_sigints() -> Box<SigintDeferral>;
+        fn deliver_deferred_sigint();
         fn find_resource_limits() -> ResourceLimits;
 
         type Options;

@@ -3,13 +3,16 @@
 //! Most hosts, such as DuckDB's CLI, interrupt the connection on SIGINT. Python handles a signal
 //! only on its main thread and between calls, so it cannot cancel a query that blocks that thread.
 //! An observer is therefore put in front of Python's handler. No other handler is ever replaced.
+//!
+//! A SIGINT during a commit reaches Python only after that statement has returned, since its
+//! `KeyboardInterrupt` would report a saved commit as failed.
 
 #![expect(unsafe_code, reason = "signal handlers and Python's C API have no safe interface")]
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
-use std::{mem, ptr};
+use std::{mem, ptr, thread};
 
 use pailfs_client::{Error, ErrorKind, Result, read_clock};
 
@@ -17,6 +20,8 @@ use crate::bridge::ffi::IsQueryInterrupted;
 
 /// A call that ends sooner is left to DuckDB's own cancellation, which keeps a writer usable.
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(1);
+/// The time that the program has to note a commit's success, unless it starts a query sooner.
+const SIGINT_DELAY: Duration = Duration::from_millis(250);
 
 /// Python's C handler, once it has been seen.
 static PYTHON_HANDLER: AtomicUsize = AtomicUsize::new(0);
@@ -27,6 +32,44 @@ static DOES_SIGINT_CANCEL: AtomicBool = AtomicBool::new(false);
 /// The [`read_clock`] time of the last SIGINT.
 static SIGINT_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
 static SIGINT_COUNT: AtomicU64 = AtomicU64::new(0);
+/// True while the main thread commits.
+static IS_DEFERRING: AtomicBool = AtomicBool::new(false);
+static HAS_DEFERRED_SIGINT: AtomicBool = AtomicBool::new(false);
+
+/// Keeps SIGINTs from Python until it is dropped. Has no effect outside the main thread.
+pub(crate) struct SigintDeferral;
+
+pub(crate) fn defer_sigints() -> Box<SigintDeferral> {
+    IS_DEFERRING.fetch_or(is_main_thread(), SeqCst);
+    Box::new(SigintDeferral)
+}
+
+impl Drop for SigintDeferral {
+    fn drop(&mut self) {
+        if is_main_thread() && IS_DEFERRING.swap(false, SeqCst) && HAS_DEFERRED_SIGINT.load(SeqCst)
+        {
+            // If no thread can start, the next query delivers the signal.
+            drop(thread::Builder::new().spawn(|| {
+                thread::sleep(SIGINT_DELAY);
+                send_deferred_sigint();
+            }));
+        }
+    }
+}
+
+/// Cancels the query that the main thread is starting, if the last commit has deferred a SIGINT.
+pub(crate) fn deliver_deferred_sigint() {
+    if HAS_DEFERRED_SIGINT.load(SeqCst) && !IS_DEFERRING.load(SeqCst) && is_main_thread() {
+        send_deferred_sigint();
+    }
+}
+
+fn send_deferred_sigint() {
+    if HAS_DEFERRED_SIGINT.swap(false, SeqCst) {
+        // SAFETY: Neither call has a precondition. The main thread's id is that of the process.
+        unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::getpid(), libc::SIGINT) };
+    }
+}
 
 pub(crate) fn count_sigints() -> u64 {
     SIGINT_COUNT.load(SeqCst)
@@ -43,6 +86,10 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     }
     let sigint_at = Duration::from_millis(SIGINT_MILLISECONDS.load(SeqCst));
     if IsQueryInterrupted() || (is_main_thread() && sigint_at + blocked_for >= read_clock()) {
+        if is_main_thread() {
+            // The error states the commit's outcome, so no `KeyboardInterrupt` may replace it.
+            HAS_DEFERRED_SIGINT.store(false, SeqCst);
+        }
         let message = format!("the query was cancelled after waiting for {blocked_for:.1?}");
         return Err(Error::new(ErrorKind::Interrupted, message));
     }
@@ -53,14 +100,18 @@ extern "C" fn record_sigint(signal: c_int) {
     if DOES_SIGINT_CANCEL.load(SeqCst) {
         SIGINT_COUNT.fetch_add(1, SeqCst);
         SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
+        if IS_DEFERRING.load(SeqCst) {
+            HAS_DEFERRED_SIGINT.store(true, SeqCst);
+            return;
+        }
     }
-    // SAFETY: `observe_sigints` stores a one-argument handler before it installs this one.
+    // SAFETY: `install_sigint_observer` stores a one-argument handler before it installs this one.
     unsafe { mem::transmute::<usize, extern "C" fn(c_int)>(PYTHON_HANDLER.load(SeqCst))(signal) }
 }
 
 /// Installs the observer again if `signal.signal` has removed it, as a notebook does for each cell.
 /// Returns the count above which a SIGINT cancels a query that this thread starts now.
-pub(crate) fn observe_sigints() -> u64 {
+pub(crate) fn install_sigint_observer() -> u64 {
     if !is_main_thread() {
         return u64::MAX;
     }
@@ -146,12 +197,4 @@ fn has_default_python_handler() -> Option<bool> {
         clear_error();
         Some(is_default)
     })
-}
-
-/// Withdraws the `KeyboardInterrupt` that Python would raise in the handler of the query's error.
-pub(crate) fn clear_pending_sigint() {
-    // SAFETY: The type is that of Python's stable ABI.
-    run_with_gil(|| unsafe {
-        find_function::<extern "C" fn() -> c_int>(c"PyOS_InterruptOccurred").map(|clear| clear())
-    });
 }

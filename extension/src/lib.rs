@@ -6,12 +6,37 @@ mod interrupts;
 mod reader;
 mod writer;
 
+use std::any::Any;
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use pailfs_client::{Error, ErrorKind, Result};
 
+thread_local! {
+    /// The kind of the first error that this thread has returned to C++ since its last replay began.
+    static FIRST_ERROR_KIND: Cell<Option<ErrorKind>> = const { Cell::new(None) };
+}
+
 /// Runs a call from C++. A panic that reached the bridge would abort the host process.
 fn contain_panic<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
-    let describe_panic = |_| Err(Error::new(ErrorKind::Storage, "the extension panicked"));
-    catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(describe_panic)
+    catch_unwind(AssertUnwindSafe(call))
+        .unwrap_or_else(|payload| Err(convert_panic(&*payload)))
+        .inspect_err(|error| FIRST_ERROR_KIND.set(FIRST_ERROR_KIND.get().or(Some(error.kind))))
+}
+
+fn convert_panic(payload: &(dyn Any + Send)) -> Error {
+    let formatted_message = payload.downcast_ref::<String>().map(String::as_str);
+    let message = formatted_message.or_else(|| payload.downcast_ref::<&str>().copied());
+    Error::new(
+        ErrorKind::Storage,
+        format!("the extension panicked: {}", message.unwrap_or("no message")),
+    )
+}
+
+/// Runs a replay in C++. DuckDB passes on only the text of a failed read, so its kind is restored.
+fn run_replay(replay: impl FnOnce() -> std::result::Result<u64, cxx::Exception>) -> Result<u64> {
+    FIRST_ERROR_KIND.set(None);
+    replay().map_err(|exception| {
+        Error::new(FIRST_ERROR_KIND.take().unwrap_or(ErrorKind::Storage), exception.what())
+    })
 }

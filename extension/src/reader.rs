@@ -4,14 +4,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cxx::SharedPtr;
-use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_client::Result;
 use pailfs_duckdb::reader::{self, Follower, ReplicaFiles, Requirements};
 use parking_lot::Mutex;
 
 use crate::bridge::{Options, ffi};
-use crate::contain_panic;
 use crate::files::Directory;
 use crate::interrupts::check_interrupt;
+use crate::{contain_panic, run_replay};
 
 /// Every reader of the process, for [`stop_readers`].
 static FOLLOWERS: Mutex<Vec<Weak<Follower>>> = Mutex::new(Vec::new());
@@ -102,10 +102,6 @@ impl WarmUp<'_> {
     }
 }
 
-pub(crate) fn convert_exception(exception: cxx::Exception) -> Error {
-    Error::new(ErrorKind::Storage, exception.what())
-}
-
 impl reader::ReplicaHost for Host {
     fn retain_instance(&self) -> bool {
         self.0.RetainInstance()
@@ -120,11 +116,11 @@ impl reader::ReplicaHost for Host {
     }
 
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64> {
-        self.0.OpenReplica(id, Box::new(Directory(files))).map_err(convert_exception)
+        run_replay(|| self.0.OpenReplica(id, Box::new(Directory(files))))
     }
 
     fn replay_wal(&self, id: u64) -> Result<u64> {
-        self.0.ReplayWal(id).map_err(convert_exception)
+        run_replay(|| self.0.ReplayWal(id))
     }
 
     fn warm_up_replica(&self, id: u64, reference_id: u64, should_stop: &dyn Fn() -> bool) {

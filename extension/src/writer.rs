@@ -7,10 +7,9 @@ use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_duckdb::writer::{self, CheckpointGate};
 
 use crate::bridge::{Options, ffi};
-use crate::contain_panic;
 use crate::files::Directory;
 use crate::interrupts::check_interrupt;
-use crate::reader::convert_exception;
+use crate::{contain_panic, run_replay};
 
 const TRIAL_REPLICA_ID: u64 = 1;
 
@@ -30,10 +29,11 @@ pub(crate) fn connect_writer(
         let (mut writer, trial_files) =
             writer::Writer::connect(options.0.clone(), check_interrupt)?;
         if let Some(files) = trial_files.map(Arc::new) {
-            let result =
-                trial_host.OpenReplica(TRIAL_REPLICA_ID, Box::new(Directory(files.clone())));
+            let result = run_replay(|| {
+                trial_host.OpenReplica(TRIAL_REPLICA_ID, Box::new(Directory(files.clone())))
+            });
             trial_host.CloseReplica(TRIAL_REPLICA_ID);
-            files.finish_replay(result.map_err(convert_exception)?)?;
+            files.finish_replay(result?)?;
         }
         writer.fence_writers()?;
         Ok(Box::new(Writer {

@@ -35,3 +35,19 @@ def test_update_and_struct_after_an_append(attach, case, storage_version):
     assert fetch_row(writer, QUERY) == expected
     assert fetch_row(reader, QUERY) == expected
     assert fetch_row(attach("successor", writer=True), QUERY) == expected
+
+
+@pytest.mark.parametrize("row_count", [122_880, 140_000, 400_000])
+def test_struct_after_an_alter_of_uncommitted_row_groups(attach, row_count):
+    """DuckDB writes a large insert's row groups before its commit."""
+    writer = attach("writer", writer=True)
+    writer.execute(f"""
+        CREATE TABLE memory.source AS SELECT range AS id FROM range({row_count});
+        CREATE TABLE items (id BIGINT, label VARCHAR, nested STRUCT(a INTEGER));
+        BEGIN; INSERT INTO items (id) FROM memory.source;
+        ALTER TABLE items ADD COLUMN added INTEGER; {INSERT}
+    """)
+    assert fetch_row(writer, QUERY) == (0, [{"a": 3}])
+    writer.execute("COMMIT")
+    assert fetch_row(writer, QUERY) == (0, [{"a": 3}])
+    assert fetch_row(attach("reader"), QUERY) == (0, [{"a": 3}])

@@ -106,8 +106,7 @@ impl WritableFile {
 
     fn send_change(&self, request: &Request, payload: &[u8]) -> Result<()> {
         self.session.exchange_payloads(request, payload, &mut []).map_err(|error| {
-            let message = "a write was interrupted, so the outcome of its commit is unknown, and \
-                           the writer must be opened again";
+            let message = "a write was interrupted, so the writer must be opened again";
             let is_interrupted = error.kind == ErrorKind::Interrupted;
             self.session.fail(if is_interrupted {
                 Error::new(ErrorKind::Storage, message)

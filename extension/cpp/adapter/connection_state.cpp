@@ -1,5 +1,6 @@
 #include "adapter/connection_state.hpp"
 
+#include "adapter/cancellation.hpp"
 #include "adapter/instance_state.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/main/client_data.hpp"
@@ -14,7 +15,6 @@
 namespace pailfs {
 namespace {
 
-thread_local weak_ptr<ClientContext> running_context;
 // The tasks that this thread is running, nested, and their number when it took `attach_token`.
 thread_local idx_t task_depth = 0;
 thread_local idx_t attach_depth = 0;
@@ -29,10 +29,16 @@ void SetSearchPath(ClientContext &context, const Identifier &main_database) {
 	ClientData::Get(context).catalog_search_path->Set(std::move(entries), CatalogSetPathType::SET_DIRECTLY);
 }
 
+void RegisterStates(ClientContext &context) {
+	ConnectionState::Get(context);
+	RegisterCancellationState(context);
+	RegisterInvalidationObserver(context);
+}
+
 class ConnectionCallback : public ExtensionCallback {
 public:
 	void OnConnectionOpened(ClientContext &context) override {
-		ConnectionState::Get(context);
+		RegisterStates(context);
 		auto &state = InstanceState::Get(*context.db);
 		unique_lock<mutex> guard(state.lock);
 		auto main_database = state.main_database;
@@ -49,10 +55,6 @@ public:
 
 } // namespace
 
-void SetRunningContext(ClientContext &context) {
-	running_context = context.shared_from_this();
-}
-
 ConnectionState &ConnectionState::Get(ClientContext &context) {
 	return *context.registered_state->GetOrCreate<ConnectionState>("pailfs");
 }
@@ -61,23 +63,9 @@ void ConnectionState::QueryBegin(ClientContext &context) {
 	auto &query = context.GetCurrentQuery();
 	is_conditional_attach =
 	    query.find("pailfs") != string::npos && StringUtil::Contains(StringUtil::Lower(query), "attach if not exists");
-	initial_sigint_count = observe_sigints();
-	SetRunningContext(context);
-}
-
-void ConnectionState::QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) {
-	auto has_sigint = count_sigints() > initial_sigint_count.exchange(UINT64_MAX);
-	if (error && error->HasError()) {
-		ReplayIsolation::RecordHostFailure(*context.db, *error);
-		// This error tells the user that the commit's outcome is unknown, so no second one may replace it.
-		if (has_sigint && StringUtil::Contains(error->RawMessage(), "a write was interrupted")) {
-			clear_pending_sigint();
-		}
-	}
 }
 
 void ConnectionState::OnTaskStart(ClientContext &context) {
-	SetRunningContext(context);
 	task_depth++;
 	// DuckDB evaluates IF NOT EXISTS before it calls the extension, so a pool's concurrent attaches must wait here.
 	if (is_conditional_attach) {
@@ -116,16 +104,10 @@ void ConnectionState::OnTaskStop(ClientContext &) {
 	task_depth -= task_depth > 0;
 }
 
-bool IsQueryInterrupted() {
-	auto context = running_context.lock();
-	return context &&
-	       (context->IsInterrupted() || count_sigints() > ConnectionState::Get(*context).initial_sigint_count);
-}
-
 void RegisterConnectionCallback(DatabaseInstance &instance) {
 	ExtensionCallback::Register(instance.config, make_shared_ptr<ConnectionCallback>());
 	for (auto &context : ConnectionManager::Get(instance).GetConnectionList()) {
-		ConnectionState::Get(*context);
+		RegisterStates(*context);
 	}
 }
 

@@ -1,5 +1,6 @@
 // The entry point, and `ATTACH 'pailfs:...'`.
 #include "adapter/connection_state.hpp"
+#include "adapter/planner_hook.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
@@ -12,7 +13,7 @@
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
 #include "tuning/read_ahead.hpp"
-#include "workarounds/writer_manager.hpp"
+#include "workarounds/guarded_writer.hpp"
 
 namespace pailfs {
 namespace {
@@ -143,7 +144,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
                                                         Catalog &catalog) {
 	if (catalog.IsDuckCatalog()) {
-		return make_uniq<WriterManager>(database, *catalog.Cast<WriterCatalog>().writer);
+		return make_uniq<GuardedWriterManager>(database, *catalog.Cast<WriterCatalog>().writer);
 	}
 	return catalog.Cast<ProxyCatalog>().CreateTransactionManager();
 }
@@ -164,6 +165,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	ReplicaPool::RegisterStorageExtension(instance);
 	RegisterFileSystem(instance, *state);
 	RegisterConnectionCallback(instance);
+	RegisterPlannerHook(instance);
 	RegisterScanOptimizer(instance);
 	RegisterSqlFunctions(loader);
 }

@@ -3,6 +3,7 @@
 #include "duckdb/common/file_system.hpp"
 #include "duckdb/common/random_engine.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "workarounds/guarded_writer.hpp"
 
 #include <charconv>
 
@@ -46,6 +47,16 @@ Location ResolvePath(DirectoryRegistry &registry, const string &path) {
 	return {entry->second, parsed.ptr};
 }
 
+template <class FUNCTION>
+auto CallFile(FUNCTION function, bool is_read = false) -> decltype(function()) {
+	try {
+		return CallRust(function);
+	} catch (IOException &exception) {
+		RecordFileError(ErrorData(exception).RawMessage(), is_read);
+		throw;
+	}
+}
+
 class PailfsFileSystem : public FileSystem {
 public:
 	explicit PailfsFileSystem(std::shared_ptr<DirectoryRegistry> registry) : registry(std::move(registry)) {
@@ -71,7 +82,7 @@ public:
 	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener>) override {
 		auto location = ResolvePath(*registry, path);
 		auto may_create = flags.CreateFileIfNotExists() || flags.OverwriteExistingFile();
-		auto file = CallRust([&] { return (*location.directory)->open_file(location.suffix, may_create); });
+		auto file = CallFile([&] { return (*location.directory)->open_file(location.suffix, may_create); });
 		if (!file) {
 			if (flags.ReturnNullIfNotExists()) {
 				return nullptr;
@@ -89,25 +100,25 @@ public:
 	}
 	bool TryRemoveFile(const string &path, optional_ptr<FileOpener>) override {
 		auto location = ResolvePath(*registry, path);
-		return CallRust([&] { return (*location.directory)->remove_file(location.suffix); });
+		return CallFile([&] { return (*location.directory)->remove_file(location.suffix); });
 	}
 	void RemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
 		TryRemoveFile(path, opener);
 	}
 	void MoveFile(const string &source, const string &target, optional_ptr<FileOpener>) override {
 		auto location = ResolvePath(*registry, source);
-		CallRust([&] { (*location.directory)->rename_file(location.suffix, ResolvePath(*registry, target).suffix); });
+		CallFile([&] { (*location.directory)->rename_file(location.suffix, ResolvePath(*registry, target).suffix); });
 	}
 
 	int64_t GetFileSize(FileHandle &handle) override {
-		return NumericCast<int64_t>(CallRust([&] { return GetFile(handle).get_size(); }));
+		return NumericCast<int64_t>(CallFile([&] { return GetFile(handle).get_size(); }));
 	}
 	void Read(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
-		CallRust([&] { GetFile(handle).read_at(offset, CreateSlice<uint8_t>(buffer, length)); });
+		CallFile([&] { GetFile(handle).read_at(offset, CreateSlice<uint8_t>(buffer, length)); }, true);
 	}
 	int64_t Read(FileHandle &handle, void *buffer, int64_t length) override {
 		return NumericCast<int64_t>(
-		    CallRust([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }));
+		    CallFile([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }, true));
 	}
 	void Seek(FileHandle &handle, idx_t offset) override {
 		GetFile(handle).set_offset(offset);
@@ -119,19 +130,20 @@ public:
 		Seek(handle, 0);
 	}
 	void Write(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
-		CallRust([&] { GetFile(handle).write_at(offset, CreateSlice<const uint8_t>(buffer, length)); });
+		CallFile([&] { GetFile(handle).write_at(offset, CreateSlice<const uint8_t>(buffer, length)); });
 	}
 	// DuckDB writes without an offset only to a WAL that it has opened for appending, or has emptied.
 	int64_t Write(FileHandle &handle, void *buffer, int64_t length) override {
-		CallRust([&] { GetFile(handle).append(CreateSlice<const uint8_t>(buffer, length)); });
+		CallFile([&] { GetFile(handle).append(CreateSlice<const uint8_t>(buffer, length)); });
 		return length;
 	}
 	void Truncate(FileHandle &handle, int64_t size) override {
-		CallRust([&] { GetFile(handle).set_size(NumericCast<uint64_t>(size)); });
+		CallFile([&] { GetFile(handle).set_size(NumericCast<uint64_t>(size)); });
 	}
 	// `fsync_mode` applies only to the local file system, so no setting skips this.
 	void FileSync(FileHandle &handle) override {
-		CallRust([&] { GetFile(handle).sync(); });
+		RecordFileSync();
+		CallFile([&] { GetFile(handle).sync(); });
 	}
 
 private:

@@ -27,9 +27,10 @@ struct InstanceState : StorageExtensionInfo {
 	Identifier main_database;
 	// Held by a connection from the check of its name to the end of its ATTACH.
 	std::weak_ptr<ClientContext *> attach_token;
-	// The number of running replays on replicas. See ReplayIsolation.
-	idx_t replay_count = 0;
-	// Whether a statement of the host has invalidated the instance during a replay.
+	// The number of existing InvalidationMasks, and of the invalidations that they have withdrawn.
+	idx_t mask_count = 0;
+	atomic<idx_t> withdrawal_count {0};
+	// Whether the instance is invalidated for a reason other than a masked commit.
 	bool is_invalidated_by_host = false;
 };
 

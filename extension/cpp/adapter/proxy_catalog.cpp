@@ -1,5 +1,6 @@
 #include "adapter/proxy_catalog.hpp"
 
+#include "adapter/cancellation.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/process_exit.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
@@ -66,8 +67,7 @@ private:
 	rust::Box<Pin> PinReplica(ClientContext &context) {
 		auto &state = ConnectionState::Get(context);
 		// A statement that is only being prepared has not begun a query.
-		SetRunningContext(context);
-		observe_sigints();
+		EnableCancellation(context);
 		unique_lock<mutex> guard(state.lock);
 		auto entry = state.holds.find(db.oid);
 		auto hold = entry == state.holds.end() ? nullptr : entry->second;

@@ -11,7 +11,6 @@
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "workarounds/finished_queries.hpp"
-#include "workarounds/replay_isolation.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_group_loading.hpp"
 
@@ -92,16 +91,13 @@ shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const At
 template <class FUNCTION>
 uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 	auto &manager = static_cast<ReplayManager &>(replica.database->GetTransactionManager());
-	ReplayIsolation isolation(instance);
 	try {
 		manager.BeginReplay();
 		replay();
 		manager.FinishReplay();
 	} catch (std::exception &exception) {
 		ReplayManager::ClearReplay();
-		ErrorData error(exception);
-		isolation.RecordFailure(error);
-		throw std::runtime_error(error.Message());
+		throw std::runtime_error(ErrorData(exception).Message());
 	}
 	if (manager.replayed_changes.risk == ReplayRisk::CERTAIN && !is_trial) {
 		throw std::runtime_error("a writer on a mount has left " + manager.replayed_changes.description +

@@ -1,5 +1,6 @@
 #include "adapter/sql_functions.hpp"
 
+#include "adapter/cancellation.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/writer_catalog.hpp"
@@ -92,8 +93,7 @@ Value HoldSnapshot(const Call &call) {
 // A client that only binds it saves the execution of a query in each request. See journal/python-on-the-extension.md.
 unique_ptr<FunctionData> BindSnapshot(ClientContext &context, TableFunctionBindInput &input, vector<LogicalType> &types,
                                       vector<Identifier> &names) {
-	SetRunningContext(context);
-	observe_sigints();
+	EnableCancellation(context);
 	auto hold = CallRust([&] { return HoldSnapshot(CreateCall(context, input.inputs)); });
 	auto &fields = StructValue::GetChildren(hold);
 	auto warning = fields[2].IsNull() ? "" : fields[2].ToString();

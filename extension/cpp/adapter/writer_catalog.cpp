@@ -1,6 +1,7 @@
 #include "adapter/writer_catalog.hpp"
 
 #include "duckdb/planner/binder.hpp"
+#include "private_members.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/writer_manager.hpp"
 
@@ -20,6 +21,8 @@ WriterCatalog::~WriterCatalog() {
 
 void WriterCatalog::Initialize(bool load_builtin) {
 	DuckCatalog::Initialize(load_builtin);
+	// This flag's only effect is that a failed checkpoint invalidates the instance, and not just the database.
+	GetInitialDatabaseFlag(GetAttached()) = false;
 	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).BeginReplay();
 }
 

@@ -10,11 +10,16 @@
 
 #include "common.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
 
 namespace pailfs {
 
 // Makes the next append to `table` start a row group, and also the first append after each later checkpoint. To be
 // called at the load, and at each commit that creates or alters `table`, before another transaction can append to it.
 void PreventAppendsToCheckpointedRowGroups(DuckTableEntry &table);
+
+// The same for the rows that `transaction` has inserted. DuckDB writes the row groups of a large insert before its
+// commit, and an ALTER resets their append mode too. To be called before each statement that changes the database.
+void PreventAppendsToWrittenRowGroups(DuckTransaction &transaction);
 
 } // namespace pailfs

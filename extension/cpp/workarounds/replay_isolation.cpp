@@ -1,25 +1,14 @@
 #include "workarounds/replay_isolation.hpp"
 
+#include "adapter/file_system.hpp"
+#include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/main/valid_checker.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
 
 namespace pailfs {
 namespace {
-
-// Whether the commit that failed with `error` has invalidated `instance`, whose message then quotes the cause.
-bool IsCauseOfInvalidation(DatabaseInstance &instance, const ErrorData &error) {
-	auto message = ValidChecker::InvalidatedMessage(instance);
-	for (string prefix : {" during commit: ", "Original commit error: "}) {
-		auto start = message.find(prefix);
-		if (start != string::npos && GetInvalidationFlag(ValidChecker::Get(instance))) {
-			auto cause = message.substr(start + prefix.size());
-			cause = cause.substr(0, MinValue(cause.find('\n'), cause.find(". RevertCommit error: ")));
-			return StringUtil::Contains(error.RawMessage(), cause);
-		}
-	}
-	return false;
-}
 
 // Returns an instance that is never opened, and only has `disable_database_invalidation` set.
 DatabaseInstance &GetMaskingInstance() {
@@ -37,43 +26,79 @@ void MaskInvalidation(DatabaseInstance &instance, bool is_masked) {
 	auto settings_source =
 	    reinterpret_cast<DatabaseInstance **>(&GetInvalidationMessage(ValidChecker::Get(instance)) + 1);
 	static_assert(sizeof(ValidChecker) == sizeof(mutex) + alignof(string) + sizeof(string) + sizeof(void *));
-	__atomic_store_n(settings_source, is_masked ? &GetMaskingInstance() : &instance, __ATOMIC_SEQ_CST);
+	auto expected = is_masked ? &instance : &GetMaskingInstance();
+	// With another layout this finds another value, and writes nothing.
+	__atomic_compare_exchange_n(settings_source, &expected, is_masked ? &GetMaskingInstance() : &instance, false,
+	                            __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
 }
+
+bool IsConflict(ExceptionType type) {
+	return type == ExceptionType::TRANSACTION || type == ExceptionType::CONSTRAINT ||
+	       type == ExceptionType::DEPENDENCY || type == ExceptionType::CATALOG || type == ExceptionType::INTERRUPT;
+}
+
+// Nothing tells who has invalidated the instance. So a statement that fails in a way that can invalidate it takes over
+// any invalidation that has occurred while it ran.
+struct InvalidationObserver : ClientContextState {
+	void QueryBegin(ClientContext &context) override {
+		initial_withdrawal_count = InstanceState::Get(*context.db).withdrawal_count;
+		rollback_cause = ExceptionType::TRANSACTION;
+	}
+	void TransactionRollback(MetaTransaction &transaction, ClientContext &, optional_ptr<ErrorData> error) override {
+		auto database = transaction.ModifiedDatabase();
+		if (error && error->HasError() && !(database && HasPailfsStorage(*database))) {
+			rollback_cause = error->Type();
+		}
+	}
+	void QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) override {
+		if (!error || !error->HasError()) {
+			return;
+		}
+		// A failed commit reports its cause to TransactionRollback, and has the type TRANSACTION here.
+		auto type = error->Type();
+		if (type != ExceptionType::FATAL && type != ExceptionType::INTERNAL &&
+		    (type != ExceptionType::TRANSACTION || IsConflict(rollback_cause))) {
+			return;
+		}
+		auto &state = InstanceState::Get(*context.db);
+		lock_guard<mutex> guard(state.lock);
+		auto &is_invalidated = GetInvalidationFlag(ValidChecker::Get(*context.db));
+		if (is_invalidated || state.withdrawal_count != initial_withdrawal_count) {
+			is_invalidated = state.is_invalidated_by_host = true;
+			MaskInvalidation(*context.db, false);
+		}
+	}
+
+	idx_t initial_withdrawal_count = 0;
+	ExceptionType rollback_cause = ExceptionType::TRANSACTION;
+};
 
 } // namespace
 
-ReplayIsolation::ReplayIsolation(DatabaseInstance &instance) : instance(instance), state(InstanceState::Get(instance)) {
+InvalidationMask::InvalidationMask(DatabaseInstance &instance)
+    : instance(instance), state(InstanceState::Get(instance)) {
 	lock_guard<mutex> guard(state.lock);
-	if (ValidChecker::IsInvalidated(instance)) {
-		throw IOException("the DuckDB instance has been invalidated: %s", ValidChecker::InvalidatedMessage(instance));
-	}
-	MaskInvalidation(instance, true);
-	state.replay_count++;
+	state.is_invalidated_by_host |= ValidChecker::IsInvalidated(instance);
+	MaskInvalidation(instance, !state.is_invalidated_by_host);
+	state.mask_count++;
 }
 
-ReplayIsolation::~ReplayIsolation() {
+InvalidationMask::~InvalidationMask() {
 	lock_guard<mutex> guard(state.lock);
-	if (--state.replay_count == 0) {
+	if (--state.mask_count == 0) {
 		MaskInvalidation(instance, false);
 	}
 }
 
-void ReplayIsolation::RecordFailure(const ErrorData &error) {
+void InvalidationMask::WithdrawInvalidation() {
 	lock_guard<mutex> guard(state.lock);
-	if (!state.is_invalidated_by_host && IsCauseOfInvalidation(instance, error)) {
-		GetInvalidationFlag(ValidChecker::Get(instance)) = false;
+	if (!state.is_invalidated_by_host && GetInvalidationFlag(ValidChecker::Get(instance)).exchange(false)) {
+		state.withdrawal_count++;
 	}
 }
 
-void ReplayIsolation::RecordHostFailure(DatabaseInstance &instance, const ErrorData &error) {
-	// A query that only lacks memory can have the same message as the replay.
-	auto is_failed_commit = error.Type() == ExceptionType::TRANSACTION;
-	if (error.Type() == ExceptionType::FATAL || (is_failed_commit && IsCauseOfInvalidation(instance, error))) {
-		auto &state = InstanceState::Get(instance);
-		lock_guard<mutex> guard(state.lock);
-		state.is_invalidated_by_host = true;
-		MaskInvalidation(instance, false);
-	}
+void RegisterInvalidationObserver(ClientContext &context) {
+	context.registered_state->GetOrCreate<InvalidationObserver>("pailfs_invalidation");
 }
 
 } // namespace pailfs

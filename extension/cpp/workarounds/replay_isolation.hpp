@@ -1,8 +1,9 @@
-// Keeps the failure of a replica's replay from invalidating the host's DuckDB instance.
+// Keeps the failure of a commit in one pailfs database from invalidating the host's DuckDB instance.
 //
-// DuckDB invalidates the whole instance if a replayed commit fails half-way, as after a read error or when memory
-// runs out. Only that replica is affected, and it is discarded. So invalidation takes no effect during a replay, and
-// is withdrawn if the replay caused it. One that a statement of the host caused takes effect when that statement ends.
+// DuckDB invalidates the whole instance if a commit fails half-way, as after a read error or when memory runs out. Only
+// that database is affected: a replica is discarded, and a writer fails. So an invalidation takes no effect during such
+// a commit, and is withdrawn if the commit fails. One that a statement of the host may have caused takes effect when
+// that statement ends. journal/commit-failures.md explains why DuckDB's API cannot do this.
 //
 // Reproduction: journal/duckdb-faults/failed_replay_invalidates_instance.py
 #pragma once
@@ -11,18 +12,20 @@
 
 namespace pailfs {
 
-class ReplayIsolation {
+class InvalidationMask {
 public:
-	// Throws if the instance is invalidated already.
-	explicit ReplayIsolation(DatabaseInstance &instance);
-	ReplayIsolation(const ReplayIsolation &) = delete;
-	~ReplayIsolation();
-	void RecordFailure(const ErrorData &error);
-	static void RecordHostFailure(DatabaseInstance &instance, const ErrorData &error);
+	explicit InvalidationMask(DatabaseInstance &instance);
+	InvalidationMask(const InvalidationMask &) = delete;
+	~InvalidationMask();
+	// To be called once the commit has failed.
+	void WithdrawInvalidation();
 
 private:
 	DatabaseInstance &instance;
 	InstanceState &state;
 };
+
+// Lets the failures of `context` invalidate the instance in spite of a mask.
+void RegisterInvalidationObserver(ClientContext &context);
 
 } // namespace pailfs

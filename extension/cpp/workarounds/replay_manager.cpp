@@ -10,11 +10,29 @@
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
 #include "workarounds/append_mode.hpp"
+#include "workarounds/replay_isolation.hpp"
 
 namespace pailfs {
 namespace {
 
 thread_local AttachedDatabase *replayed_database = nullptr;
+
+// Returns the error of `operation`, with a type for which DuckDB does not invalidate `instance`.
+template <class OPERATION>
+ErrorData RunIsolated(DatabaseInstance &instance, OPERATION operation) {
+	InvalidationMask mask(instance);
+	ErrorData error;
+	try {
+		error = operation();
+	} catch (std::exception &exception) {
+		error = ErrorData(exception);
+	}
+	if (!error.HasError()) {
+		return error;
+	}
+	mask.WithdrawInvalidation();
+	return ErrorData(ExceptionType::TRANSACTION, error.Message());
+}
 
 } // namespace
 
@@ -119,7 +137,20 @@ ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &
 			replayed_changes = std::move(changes);
 		}
 	}
-	return DuckTransactionManager::CommitTransaction(context, transaction);
+	auto commit = [&] { return DuckTransactionManager::CommitTransaction(context, transaction); };
+	return IsReplaying() ? RunIsolated(db.GetDatabase(), commit) : commit();
+}
+
+void ReplayManager::RollbackTransaction(Transaction &transaction) {
+	// A replica rolls changes back only after a failed replay, on any thread, and is then discarded.
+	if (db.IsReadOnly() && transaction.Cast<DuckTransaction>().ChangesMade()) {
+		RunIsolated(db.GetDatabase(), [&] {
+			DuckTransactionManager::RollbackTransaction(transaction);
+			return ErrorData();
+		});
+	} else {
+		DuckTransactionManager::RollbackTransaction(transaction);
+	}
 }
 
 } // namespace pailfs

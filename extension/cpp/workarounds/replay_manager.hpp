@@ -23,6 +23,7 @@ public:
 
 	Transaction &StartTransaction(ClientContext &context) override;
 	ErrorData CommitTransaction(ClientContext &context, Transaction &transaction) override;
+	void RollbackTransaction(Transaction &transaction) override;
 
 	// Starts to treat the transactions of this thread as those of a replay.
 	void BeginReplay();

@@ -1,0 +1,41 @@
+#include "adapter/planner_hook.hpp"
+
+#include "adapter/file_system.hpp"
+#include "duckdb/main/database_manager.hpp"
+#include "duckdb/planner/binder.hpp"
+#include "duckdb/planner/planner_extension.hpp"
+#include "workarounds/append_mode.hpp"
+#include "workarounds/commit_statement.hpp"
+#include "workarounds/sequence_values.hpp"
+
+namespace pailfs {
+namespace {
+
+void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
+	DeferCommitStatement(statement.plan);
+	auto &properties = input.binder.GetStatementProperties();
+	for (auto &[name, change] : properties.modified_databases) {
+		auto database = DatabaseManager::Get(input.context).GetDatabase(input.context, name);
+		if (!database || database->IsReadOnly() || !HasPailfsStorage(*database)) {
+			continue;
+		}
+		auto &transaction = DuckTransaction::Get(input.context, *database);
+		// A prepared statement is bound again after an ALTER.
+		PreventAppendsToWrittenRowGroups(transaction);
+		if (change.modifications.Sequence()) {
+			ReserveSequenceValues(input.context, transaction);
+			// A prepared statement must pass here in each transaction that executes it.
+			properties.always_require_rebind = true;
+		}
+	}
+}
+
+} // namespace
+
+void RegisterPlannerHook(DatabaseInstance &instance) {
+	PlannerExtension extension;
+	extension.post_bind_function = PrepareStatement;
+	PlannerExtension::Register(instance.config, std::move(extension));
+}
+
+} // namespace pailfs

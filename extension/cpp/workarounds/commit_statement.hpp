@@ -1,0 +1,17 @@
+// Runs a writer's COMMIT after its statement's execution, as DuckDB runs the commit of an autocommit statement.
+//
+// DuckDB runs COMMIT as a task, on any thread. Meanwhile the caller's thread reports an interrupt as the statement's
+// error, even if the task then saves the transaction.
+//
+// Reproduction: journal/duckdb-faults/interrupt_hides_saved_commit.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/planner/logical_operator.hpp"
+
+namespace pailfs {
+
+// Replaces `plan` if it is a COMMIT. The replacement behaves as DuckDB's in a transaction that has changed no writer.
+void DeferCommitStatement(unique_ptr<LogicalOperator> &plan);
+
+} // namespace pailfs

@@ -1,0 +1,143 @@
+#include "workarounds/guarded_writer.hpp"
+
+#include "adapter/cancellation.hpp"
+#include "workarounds/replay_isolation.hpp"
+#include "workarounds/sequence_values.hpp"
+
+#include <optional>
+
+namespace pailfs {
+namespace {
+
+struct WriteScope;
+thread_local WriteScope *current_scope = nullptr;
+
+// A commit, a rollback or a checkpoint of this thread. One that runs inside another is a part of the outer one.
+struct WriteScope {
+	WriteScope(DatabaseInstance &instance, const Writer &writer) : instance(instance), writer(writer) {
+		current_scope = current_scope ? current_scope : this;
+	}
+	WriteScope(const WriteScope &) = delete;
+	~WriteScope() {
+		if (mask) {
+			mask->WithdrawInvalidation();
+		}
+		current_scope = current_scope == this ? nullptr : current_scope;
+	}
+
+	// Returns the error of `operation`. A fatal one concerns only this database, so it fails the writer instead.
+	template <class OPERATION>
+	ErrorData RunOperation(OPERATION operation) {
+		ErrorData error;
+		try {
+			error = operation();
+		} catch (std::exception &exception) {
+			error = ErrorData(exception);
+		}
+		if (error.HasError() && !file_error.empty()) {
+			return ErrorData(ExceptionType::IO, file_error);
+		}
+		if (error.HasError() && error.Type() == ExceptionType::FATAL) {
+			writer.fail("the writer must be opened again after this error: " + error.RawMessage());
+			return ErrorData(ExceptionType::IO, error.RawMessage());
+		}
+		return error;
+	}
+
+	DatabaseInstance &instance;
+	const Writer &writer;
+	std::optional<InvalidationMask> mask;
+	// The first one.
+	string file_error;
+	bool has_started_sync = false;
+	bool has_read_failed_before_sync = false;
+};
+
+bool HasFailed(const Writer &writer) {
+	try {
+		writer.check_failure();
+		return false;
+	} catch (rust::Error &) {
+		return true;
+	}
+}
+
+} // namespace
+
+void RecordFileError(const string &message, bool is_read) {
+	auto scope = current_scope;
+	if (scope && !scope->mask) {
+		scope->writer.fail("an I/O error inside a commit, a rollback or a checkpoint has ended the writer, which must "
+		                   "be opened again: " +
+		                   message);
+		scope->mask.emplace(scope->instance);
+		scope->file_error = message;
+		scope->has_read_failed_before_sync = is_read && !scope->has_started_sync;
+	}
+}
+
+void RecordFileSync() {
+	if (current_scope) {
+		current_scope->has_started_sync = true;
+	}
+}
+
+ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transaction &transaction) {
+	auto &duck_transaction = transaction.Cast<DuckTransaction>();
+	if (IsReplaying() || current_scope) {
+		return WriterManager::CommitTransaction(context, transaction);
+	}
+	std::optional<rust::Box<SigintDeferral>> sigint_deferral;
+	try {
+		SaveSequenceValues(context, duck_transaction);
+		if (duck_transaction.ChangesMade()) {
+			EnableCancellation(context);
+			sigint_deferral = defer_sigints();
+			if (IsQueryInterrupted()) {
+				throw InterruptException();
+			}
+		}
+	} catch (std::exception &exception) {
+		RollbackTransaction(transaction);
+		return ErrorData(exception);
+	}
+	return CommitGuarded(context, transaction, sigint_deferral.has_value());
+}
+
+ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes) {
+	auto may_save = has_changes && !HasFailed(guarded_writer);
+	WriteScope scope(db.GetDatabase(), guarded_writer);
+	auto error = scope.RunOperation([&] { return WriterManager::CommitTransaction(context, transaction); });
+	if (!error.HasError() || !may_save || !HasFailed(guarded_writer)) {
+		return error;
+	}
+	auto outcome =
+	    scope.has_read_failed_before_sync ? "the transaction was not saved" : "the outcome of the commit is unknown";
+	return ErrorData(ExceptionType::TRANSACTION,
+	                 StringUtil::Format("%s; %s, and the writer has ended", error.RawMessage(), outcome));
+}
+
+void GuardedWriterManager::RollbackTransaction(Transaction &transaction) {
+	WriteScope scope(db.GetDatabase(), guarded_writer);
+	auto error = scope.RunOperation([&] {
+		WriterManager::RollbackTransaction(transaction);
+		return ErrorData();
+	});
+	// A failed writer saves nothing more, which is all that a rollback promises.
+	if (error.HasError() && !HasFailed(guarded_writer)) {
+		error.Throw();
+	}
+}
+
+void GuardedWriterManager::Checkpoint(ClientContext &context, bool force) {
+	WriteScope scope(db.GetDatabase(), guarded_writer);
+	auto error = scope.RunOperation([&] {
+		WriterManager::Checkpoint(context, force);
+		return ErrorData();
+	});
+	if (error.HasError()) {
+		error.Throw();
+	}
+}
+
+} // namespace pailfs

@@ -1,0 +1,39 @@
+# DuckDB 2.0.1: a COMMIT that another thread executes reports an interrupt, and is saved.
+#
+# The thread that runs a COMMIT varies, so the script repeats it.
+#
+# Expected: no commit raises and is saved
+# Actual:   one does
+#
+# Workaround: extension/cpp/workarounds/commit_statement.hpp
+# Workaround: extension/cpp/workarounds/guarded_writer.hpp
+
+import tempfile
+import threading
+
+import duckdb
+
+
+def is_saved_after_error(connection):
+    connection.execute("CREATE OR REPLACE TABLE items (id BIGINT)")
+    connection.execute("BEGIN; INSERT INTO items FROM range(100_000)")
+    timer = threading.Timer(0.002, connection.interrupt)
+    timer.start()
+    try:
+        connection.execute("COMMIT")
+    except duckdb.InterruptException:
+        timer.join()
+        return connection.cursor().execute("SELECT count(*) FROM items").fetchall() != [(0,)]
+    timer.join()
+    return False
+
+
+def run_attempt(path):
+    config = {"autoinstall_known_extensions": False, "threads": 8}
+    with duckdb.connect(path, config=config) as connection:
+        return is_saved_after_error(connection)
+
+
+with tempfile.TemporaryDirectory() as directory:
+    print("expected:", False)
+    print("actual:  ", any(run_attempt(f"{directory}/{index}.duckdb") for index in range(500)))

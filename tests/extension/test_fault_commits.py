@@ -1,0 +1,121 @@
+"""Interrupts and I/O errors inside a writer's commit."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+from e2e.support import wait_until
+from extension.attachments import (
+    add_rules_for_stored_blocks,
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    kill_process,
+)
+
+COMMITS = {"method": "PUT", "key_contains": "manifest"}
+INSERTS = {
+    "autocommit": "INSERT INTO items VALUES (1)",
+    "explicit": "BEGIN; INSERT INTO items VALUES (1); COMMIT",
+}
+KEY_COUNT = 600_000
+DELETED_KEYS = "position < 200"
+
+
+@pytest.mark.parametrize("case", INSERTS)
+@pytest.mark.parametrize("checkpoint_threshold", ["16MB", "0MB"], ids=["wal", "checkpoint"])
+def test_interrupted_commit_reports_its_outcome(store, attach, case, checkpoint_threshold):
+    """On a slow machine a sync can wait for 1 s, after which its outcome is unknown."""
+    writer = attach("writer", writer=True, config={"checkpoint_threshold": checkpoint_threshold})
+    writer.execute("CREATE TABLE items (id INTEGER)")
+    saved_count = 0
+    with ThreadPoolExecutor() as pool:
+        for _ in range(4):
+            with store.add_rule("pause", client="writer", **COMMITS) as rule:
+                future = pool.submit(lambda: writer.execute(INSERTS[case]).fetchall())
+                rule.wait_until_triggered()
+                writer.interrupt()
+                time.sleep(0.05)
+            if error := future.exception():
+                assert "the outcome of the commit is unknown" in str(error)
+                break
+            saved_count += 1
+    [row_count] = fetch_row(attach("reader"), "SELECT count(*) FROM items")
+    assert row_count in ({saved_count, saved_count + 1} if error else {4})
+
+
+@pytest.mark.parametrize("next_step", ["client.execute('FROM items')", "time.sleep(60)"])
+@pytest.mark.parametrize("case", INSERTS)
+def test_sigint_follows_a_saved_commit(store, writer, start_python, tmp_path, case, next_step):
+    writer.close()
+    process = start_python(f"""
+        import signal, time
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = attach_volume(url, {str(tmp_path / "client")!r}, writer=True)
+        print("attached")
+        input()
+        outcome = "failed"
+        try:
+            client.execute({INSERTS[case]!r})
+            outcome = "saved"
+            while True:
+                {next_step}
+        except BaseException as error:
+            print(outcome, "interrupt" in repr(error).lower())
+    """)
+    assert process.read_line() == "attached"
+    with store.add_rule("pause", **COMMITS) as rule:
+        process.send_line()
+        rule.wait_until_triggered()
+        process.send_signal(signal.SIGINT)
+    assert process.read_line() == "saved True"
+
+
+@pytest.mark.parametrize("fault", ["interrupt", "daemon_kill"])
+@pytest.mark.parametrize("case", INSERTS)
+def test_blocked_sync_has_an_unknown_outcome(store, attach, case, fault):
+    writer = attach("writer", writer=True)
+    writer.execute("CREATE TABLE items (id INTEGER); CREATE TABLE memory.notes AS SELECT 42")
+    daemon_pid = get_status(writer)["daemon"]["pid"]
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", client="writer", **COMMITS) as rule:
+        future = pool.submit(lambda: writer.execute(INSERTS[case]).fetchall())
+        rule.wait_until_triggered()
+        writer.interrupt() if fault == "interrupt" else kill_process(daemon_pid)
+        with pytest.raises(duckdb.TransactionException, match="outcome of the commit is unknown"):
+            future.result(timeout=30)
+    assert fetch_row(writer, "FROM memory.main.notes") == (42,)
+
+
+@pytest.mark.parametrize("fault", ["interrupt", "daemon_kill"])
+def test_failed_read_in_a_commit_ends_only_the_writer(store, attach, fault):
+    store.set_network(bandwidth=0)
+    with attach("loader", writer=True) as loader:
+        loader.execute(f"""
+            CREATE TABLE keys (id UBIGINT PRIMARY KEY, position BIGINT);
+            INSERT INTO keys SELECT hash(range), range FROM range({KEY_COUNT}); CHECKPOINT
+        """)
+    writer = attach("writer", writer=True)
+    daemon_pid = get_status(writer)["daemon"]["pid"]
+    writer.execute("CREATE TABLE memory.notes AS SELECT 42")
+    # The DELETE loads the table, and only its commit reads the index.
+    writer.execute(f"SELECT max(id) FROM keys; BEGIN; DELETE FROM keys WHERE {DELETED_KEYS}")
+    with (
+        ThreadPoolExecutor() as pool,
+        add_rules_for_stored_blocks(store, "pause", "writer") as count_reads,
+    ):
+        future = pool.submit(lambda: writer.execute("COMMIT").fetchall())
+        wait_until(count_reads)
+        writer.interrupt() if fault == "interrupt" else kill_process(daemon_pid)
+        with pytest.raises(duckdb.TransactionException, match="the transaction was not saved"):
+            future.result(timeout=30)
+    assert fetch_row(writer, "FROM memory.main.notes") == (42,)
+    with pytest.raises(duckdb.IOException):
+        writer.execute("CHECKPOINT db")
+    writer.close()
+    successor = attach("successor", writer=True)
+    successor.execute("INSERT OR IGNORE INTO keys SELECT hash(range), -1 FROM range(200)")
+    assert fetch_row(successor, "SELECT count(*), min(position) FROM keys") == (KEY_COUNT, 0)
