@@ -1,0 +1,51 @@
+# A second oracle for the differential test
+
+## Problem
+
+The [differential test](differential-test.md) checked 1.4 million answers with no difference, and missed every later fault of
+schema changes. There were four reasons:
+
+- It had no expression that binds differently in another schema, session or alias.
+- Its steps were independent, so `CHECKPOINT`, `ADD COLUMN`, `INSERT` and `UPDATE` rarely met on one table.
+- It accepted every refusal. A stale key in a unique index shows only as a refusal.
+- The writer was the only oracle, so a fault that the writer shares, such as that of `OFFSET`, was invisible.
+
+## Decisions
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Which refusals are correct? | Stock DuckDB runs each statement on a local file, and must refuse too | A list of error types accepts a wrong `Constraint Error`. It remains for concurrent threads, whose order is unknown |
+| What is that file's state? | Never checkpointed or reopened; a restore repeats its statements on a new file | An in-memory database accepts types that an old storage format refuses |
+| A commit that an idle transaction blocks | After 0.3 s the other transactions roll back, except in 1 of 500 cases | Waiting costs 10 s each time. Ending the others first would remove the overlap. The price is that a seed's steps depend on timing |
+| Faults that need several steps | Series of 4 to 7 kinds of step on one table, each still random | Fixed scripts find only the known inputs |
+| Filters, top-N and `OFFSET` | A `FILTER` with a volatile condition, and a slice of a sorted list | The same query on the local file shares DuckDB's pruning |
+
+## Differences that were DuckDB's own
+
+- `duckdb_constraints()` fails while a `CHECK` needs a temporary macro of another connection. That probe may now fail.
+- A file that is opened again forgets `ALTER SEQUENCE ... OWNED BY`: `DROP TABLE` then keeps the sequence. Ownership is now
+  tested only against readers and new writers.
+- After `ALTER TABLE t RENAME TO t` and a conflicting `ALTER`, the local file refused every change of `t` as "altered by a
+  different transaction", with none open. The cause was not traced. Such a seed now ends there.
+
+## Results on `2460cd4`
+
+The machine had a load average of 55 to 90 on 32 cores. A seed ends at its first difference, so later runs excluded the
+kinds of step that had already failed.
+
+| Fault | Seeds |
+|---|---|
+| `OFFSET` over `unnest`, with a percentage, or with `NULLS FIRST` | 10 of the first 12 |
+| A stale key after `DELETE` or `UPDATE` and a new unique index in one transaction | 8, of which 3 were read in full |
+| An index on a macro or type of a schema stops the readers | 7 with the same error, of which 3 were read |
+| A default with the writer's alias stops the readers after an `ALTER` | 3 |
+| A sequence repeats values after an `UPDATE` with 16 MB of memory | 2 of 3, with `--prefer low_memory` |
+| A reader misses an `UPDATE` of NULL strings after `DROP COLUMN` | 1 |
+| Concurrent `ALTER` and `CREATE INDEX` | 2: one failed replay, and one lookup that names a missing column (cause inferred) |
+| A commit by checkpoint is refused with an error that names no idle transaction | 1 |
+
+The first version of the low-memory step passed on `2460cd4`: DuckDB never evicts the first undo block, so another update has
+to precede that of the sequence.
+
+No seed found the NULL fields of a struct after `ADD COLUMN`, the comments that leave a volume unopenable, or the race of a
+rolled-back `RENAME` with a large commit. The generator has their statements, but they are too rare for runs of this length.
