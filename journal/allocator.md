@@ -129,3 +129,16 @@ kept the whole request of 1 MiB allocated. The earlier runs had missed it becaus
 and DuckDB writes its headers separately. `cp` of many files could have exceeded the cache's share 85 times.
 
 The header is now copied. The peak RSS after about 450 rewrites fell from 185 to 72 MiB, and was 73 MiB after 650.
+
+## mimalloc removed
+
+The first table already showed that the one arena bounds the memory, and that mimalloc adds nothing to that. The split was measured again
+with a writer mount, a limit of 32 MiB and six rewrites of 96 MiB, in two alternating runs at a load average of about 80:
+
+| | Peak RSS (MiB) | CPU time (s) |
+|---|---|---|
+| The arena above 8 KiB, mimalloc below | 73 / 75 | 1.9 / 2.2 |
+| glibc alone, one arena (chosen) | 66 / 64 | 2.0 / 2.6 |
+
+The bound of 160 MiB holds without mimalloc, so it and the forwarding allocator were deleted. The CPU time was higher in both runs, which
+the load does not let one distinguish from noise. Read latency was not timed again.

@@ -70,7 +70,7 @@ impl Writer {
     }
 
     pub fn fail(&self, cause: &str) {
-        self.writer.get_session().fail(Error::new(ErrorKind::Storage, cause));
+        self.writer.get_session().record_failure(Error::new(ErrorKind::Storage, cause));
     }
 
     pub fn enter_transaction(&self) -> Result<u64> {

@@ -32,7 +32,7 @@ pub type InterruptCheck = fn(Duration) -> Result<()>;
 
 pub(crate) struct Connection(UnixStream);
 
-fn describe_disconnection(error: io::Error) -> Error {
+fn create_disconnection_error(error: io::Error) -> Error {
     Error::new(ErrorKind::Disconnected, format!("the daemon process has exited ({error})"))
 }
 
@@ -45,12 +45,12 @@ fn transfer_bytes(
     let started_at = Instant::now();
     loop {
         match transfer() {
-            Ok(0) => return Err(describe_disconnection(UnexpectedEof.into())),
+            Ok(0) => return Err(create_disconnection_error(UnexpectedEof.into())),
             Ok(byte_count) => return Ok(byte_count),
             Err(error) if matches!(error.kind(), WouldBlock | Interrupted) => {
                 check_wait(started_at.elapsed())?;
             }
-            Err(error) => return Err(describe_disconnection(error)),
+            Err(error) => return Err(create_disconnection_error(error)),
         }
     }
 }
@@ -136,7 +136,7 @@ impl Connection {
     }
 
     /// Sends a request without a payload, and returns its reply.
-    pub fn call<T: DeserializeOwned>(
+    pub fn call_daemon<T: DeserializeOwned>(
         &self,
         request: &Request,
         check_wait: &dyn Fn(Duration) -> Result<()>,

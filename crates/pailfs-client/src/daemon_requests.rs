@@ -25,20 +25,21 @@ fn limit_wait(timeout: Duration) -> impl Fn(Duration) -> Result<()> {
 
 /// Returns the JSON status of the daemon on the abstract socket `name`.
 pub fn request_status(name: &str, timeout: Duration) -> Result<String> {
-    Connection::connect_to_daemon(name)?.call(&Request::GetStatus, &limit_wait(timeout))
+    Connection::connect_to_daemon(name)?.call_daemon(&Request::GetStatus, &limit_wait(timeout))
 }
 
 /// Succeeds if the daemon at `address` can serve a client that has read `volume_id` by itself.
 pub fn check_sharing(address: &DaemonAddress, volume_id: u64) -> Result<()> {
     let request = Request::CheckSharing { token: address.token.clone(), volume_id };
-    Connection::connect_to_daemon(&address.name)?.call(&request, &limit_wait(SHARING_TIMEOUT))
+    Connection::connect_to_daemon(&address.name)?
+        .call_daemon(&request, &limit_wait(SHARING_TIMEOUT))
 }
 
 /// Ends a session. If it was the daemon's last, returns once the daemon writes no more files.
 pub(crate) fn end_session(address: &DaemonAddress, session_id: u64) -> Result<()> {
     let connection = Connection::connect_to_daemon(&address.name)?;
     let request = Request::EndSession { token: address.token.clone(), session_id };
-    if connection.call(&request, &limit_wait(END_SESSION_TIMEOUT))? {
+    if connection.call_daemon(&request, &limit_wait(END_SESSION_TIMEOUT))? {
         // The daemon sends nothing more, so this waits for the end of the stream.
         drop(connection.receive_reply::<()>(&mut [], &limit_wait(EXIT_TIMEOUT)));
     }

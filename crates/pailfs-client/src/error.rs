@@ -55,14 +55,14 @@ impl Error {
     }
 
     /// Creates the error of a call in a forked child.
-    pub fn describe_fork() -> Self {
+    pub fn create_fork_error() -> Self {
         let message = "the database was attached before a fork, and belongs to the parent process: \
                        attach it to a new DuckDB instance in the child";
         Self::new(ErrorKind::InvalidArgument, message)
     }
 
     /// Creates the error of a call that outlives its attachment.
-    pub fn describe_detach() -> Self {
+    pub fn create_detach_error() -> Self {
         Self::new(ErrorKind::Storage, "the database has been detached")
     }
 }

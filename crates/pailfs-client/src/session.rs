@@ -36,7 +36,7 @@ impl Session {
     /// Starts a session with the daemon at `address`.
     pub fn connect(address: &DaemonAddress, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
         let control = Connection::connect_to_daemon(&address.name)?;
-        let id = control.call(&create_hello(address, None), &check_interrupt)?;
+        let id = control.call_daemon(&create_hello(address, None), &check_interrupt)?;
         control.send_request(&Request::WaitForFailure, &[], &check_interrupt)?;
         Ok(Arc::new(Self {
             address: address.clone(),
@@ -58,13 +58,13 @@ impl Session {
     /// Returns the session's permanent failure, if the daemon has reported one or has exited.
     pub fn check_failure(&self) -> Result<()> {
         if self.is_inherited() {
-            return Err(Error::describe_fork());
+            return Err(Error::create_fork_error());
         }
         if self.failure.get().is_none() && self.control.is_readable() {
             let _guard = self.failure_reception.lock();
             if self.failure.get().is_none() {
                 let reply = self.control.receive_reply::<()>(&mut [], &|_| Ok(()));
-                reply.flatten().map_err(|error| self.fail(error))?;
+                reply.flatten().map_err(|error| self.record_failure(error))?;
             }
         }
         self.failure.get().cloned().map_or(Ok(()), Err)
@@ -72,7 +72,7 @@ impl Session {
 
     /// Ends the session, unless it has ended. Returns its first failure, which all later calls
     /// return too.
-    pub fn fail(&self, error: Error) -> Error {
+    pub fn record_failure(&self, error: Error) -> Error {
         let failure = self.failure.get_or_init(|| error).clone();
         // A fenced daemon can publish nothing, and reports its state until the session is closed.
         if failure.kind != ErrorKind::Fenced {
@@ -83,7 +83,7 @@ impl Session {
 
     /// Ends the session and its blocked calls. The daemon's last session also ends the daemon.
     pub fn close(&self) {
-        let is_first_failure = self.failure.set(Error::describe_detach()).is_ok();
+        let is_first_failure = self.failure.set(Error::create_detach_error()).is_ok();
         let is_fenced = self.failure.get().is_some_and(|error| error.kind == ErrorKind::Fenced);
         if (is_first_failure || is_fenced) && !self.is_inherited() {
             // A daemon that has exited needs no request, and a paused one finds the disconnection.
@@ -142,7 +142,7 @@ impl Session {
         };
         exchange().map_err(|error| match error.kind {
             ErrorKind::Disconnected => {
-                self.check_failure().err().unwrap_or_else(|| self.fail(error))
+                self.check_failure().err().unwrap_or_else(|| self.record_failure(error))
             }
             _ => error,
         })
@@ -150,7 +150,7 @@ impl Session {
 
     fn join_session(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<Connection> {
         let connection = Connection::connect_to_daemon(&self.address.name)?;
-        connection.call::<u64>(&create_hello(&self.address, Some(self.id)), check_wait)?;
+        connection.call_daemon::<u64>(&create_hello(&self.address, Some(self.id)), check_wait)?;
         Ok(connection)
     }
 }

@@ -108,7 +108,7 @@ impl WritableFile {
         self.session.exchange_payloads(request, payload, &mut []).map_err(|error| {
             let message = "a write was interrupted, so the writer must be opened again";
             let is_interrupted = error.kind == ErrorKind::Interrupted;
-            self.session.fail(if is_interrupted {
+            self.session.record_failure(if is_interrupted {
                 Error::new(ErrorKind::Storage, message)
             } else {
                 error

@@ -33,7 +33,7 @@ pub struct AttachOptions {
     pub is_takeover: bool,
 }
 
-fn report_invalid<T>(message: String) -> Result<T> {
+fn reject_option<T>(message: String) -> Result<T> {
     Err(Error::new(ErrorKind::InvalidArgument, message))
 }
 
@@ -41,7 +41,7 @@ fn parse_boolean(name: &str, value: &str) -> Result<bool> {
     match value.trim().to_lowercase().as_str() {
         "true" | "yes" | "on" | "1" => Ok(true),
         "false" | "no" | "off" | "0" => Ok(false),
-        _ => report_invalid(format!("{name} must be true or false, not '{value}'")),
+        _ => reject_option(format!("{name} must be true or false, not '{value}'")),
     }
 }
 
@@ -54,7 +54,7 @@ fn parse_duration(name: &str, value: &str) -> Result<Duration> {
         _ => humantime::parse_duration(value.trim()).ok(),
     };
     let message = format!("{name} must be at least 0 seconds, such as 2.5 or 90s, not '{value}'");
-    duration.map_or_else(|| report_invalid(message), Ok)
+    duration.map_or_else(|| reject_option(message), Ok)
 }
 
 fn parse_query(query: &str) -> Result<Vec<(String, String)>> {
@@ -63,7 +63,7 @@ fn parse_query(query: &str) -> Result<Vec<(String, String)>> {
         let (name, value) = parameter.split_once('=').unwrap_or((parameter, "true"));
         match percent_decode_str(value).decode_utf8() {
             Ok(value) => Ok((name.trim().to_lowercase(), value.into_owned())),
-            Err(error) => report_invalid(format!("the value of {name} is not UTF-8: {error}")),
+            Err(error) => reject_option(format!("the value of {name} is not UTF-8: {error}")),
         }
     };
     query.split('&').filter(|parameter| !parameter.is_empty()).map(parse_parameter).collect()
@@ -131,7 +131,7 @@ impl AttachOptions {
         let parameters = parse_query(query)?;
         // It can select the program to run, and paths come from forms and configuration files.
         if parameters.iter().any(|(name, _)| name == "environment") {
-            report_invalid("environment must be an option of ATTACH, not part of the path".into())?;
+            reject_option("environment must be an option of ATTACH, not part of the path".into())?;
         }
         for (name, value) in parameters.into_iter().chain(options) {
             match name.as_str() {
@@ -150,19 +150,19 @@ impl AttachOptions {
             "takeover" => self.is_takeover = parse_boolean(name, &value)?,
             "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
             "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
-                report_invalid(format!("database must be a file name, not '{value}'"))?;
+                reject_option(format!("database must be a file name, not '{value}'"))?;
             }
             "database" => self.database = Some(value),
             "max_staleness" => self.max_staleness = parse_duration(name, &value)?,
             "idle_timeout" => self.idle_timeout = parse_duration(name, &value)?,
             "max_replicas" => match value.trim().parse() {
                 Ok(count @ MIN_REPLICAS..) => self.max_replicas = Some(count),
-                _ => report_invalid(format!(
-                    "{name} must be at least {MIN_REPLICAS}, not '{value}'"
-                ))?,
+                _ => {
+                    reject_option(format!("{name} must be at least {MIN_REPLICAS}, not '{value}'"))?
+                }
             },
             "mount_options" if value == "--writer" || value.starts_with("--snapshot") => {
-                report_invalid(format!(
+                reject_option(format!(
                     "{name} must not contain {value}: it is an option of its own"
                 ))?;
             }
@@ -175,7 +175,7 @@ impl AttachOptions {
                 self.command.environment.insert(variable.into(), content.into());
             }
             "main_database" => self.is_main_database = parse_boolean(name, &value)?,
-            _ => report_invalid(format!(
+            _ => reject_option(format!(
                 "unknown option '{name}'; the options are {}",
                 Self::NAMES.join(", ")
             ))?,
@@ -185,7 +185,7 @@ impl AttachOptions {
 
     fn set_role(&mut self, role: DaemonRole) -> Result<()> {
         if self.command.role != DaemonRole::Reader && self.command.role != role {
-            return report_invalid("give either writer=true or one snapshot, not both".into());
+            return reject_option("give either writer=true or one snapshot, not both".into());
         }
         self.command.role = role;
         Ok(())
@@ -215,7 +215,7 @@ impl AttachOptions {
             // The daemon expands a leading `~`.
             if !directory.starts_with("~") {
                 directory = std::path::absolute(&directory).or_else(|error| {
-                    report_invalid(format!("cache_directory {directory:?}: {error}"))
+                    reject_option(format!("cache_directory {directory:?}: {error}"))
                 })?;
             }
             let directory: PathBuf = directory.components().collect();

@@ -183,7 +183,7 @@ impl Follower {
 
     fn lock_state(&self) -> Result<MutexGuard<'_, State>> {
         if self.is_inherited() {
-            return Err(Error::describe_fork());
+            return Err(Error::create_fork_error());
         }
         Ok(self.state.lock())
     }
@@ -255,7 +255,7 @@ impl Follower {
     fn check_wait(&self, state: &State, arrived_at: Duration, failure_count: u64) -> Result<()> {
         match &state.last_error {
             _ if state.is_stopped => {
-                Err(state.last_error.clone().unwrap_or_else(Error::describe_detach))
+                Err(state.last_error.clone().unwrap_or_else(Error::create_detach_error))
             }
             Some(error) if state.status.failure_count >= failure_count + MAX_FAILURE_COUNT => {
                 Err(error.clone())
