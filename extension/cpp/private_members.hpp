@@ -85,11 +85,17 @@ PAILFS_EXPOSE_MEMBER(RequestedOptions, StorageManager, storage_options, StorageO
 PAILFS_EXPOSE_MEMBER(FileOptions, SingleFileBlockManager, options, StorageManagerOptions)
 PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_t)
 
-// workarounds/writer_manager.cpp, which writes it
+// workarounds/shared_checkpoints.cpp, which writes `recovery_mode` and `checkpoint_lock`, and running_transactions.cpp
+PAILFS_EXPOSE_MEMBER(CheckpointKey, DuckTransaction, checkpoint_lock, unique_ptr<StorageLockKey>)
+PAILFS_EXPOSE_MEMBER(FinishedTransactions, DuckTransactionManager, recently_committed_transactions,
+                     vector<unique_ptr<DuckTransaction>>)
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
 
 // tuning/column_usage.cpp
 PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)
+
+// tuning/wal_bytes.cpp
+PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 
 // tuning/index_usage.cpp
 PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)

@@ -7,12 +7,13 @@ use std::path::Path;
 use pailfs_client::Result;
 use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
+use crate::commits::{CheckpointWait, Permit, is_allowed_in_wal};
 use crate::files::{Directory, OpenFile};
 use crate::interrupts::{
     SigintDeferral, count_sigints, defer_sigints, deliver_deferred_sigint, install_sigint_observer,
 };
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
-use crate::writer::{Pause, Writer, connect_writer};
+use crate::writer::{Writer, connect_writer};
 
 #[cxx::bridge(namespace = "pailfs")]
 pub(crate) mod ffi {
@@ -86,6 +87,7 @@ pub(crate) mod ffi {
         fn get_size(self: &OpenFile) -> Result<u64>;
         fn read_at(self: &OpenFile, offset: u64, buffer: &mut [u8]) -> Result<()>;
         fn read_next(self: &mut OpenFile, buffer: &mut [u8]) -> Result<usize>;
+        fn should_prefetch(self: &OpenFile) -> bool;
         fn get_offset(self: &OpenFile) -> u64;
         fn set_offset(self: &mut OpenFile, offset: u64);
         fn write_at(self: &OpenFile, offset: u64, data: &[u8]) -> Result<()>;
@@ -127,20 +129,72 @@ pub(crate) mod ffi {
         /// Opens the database read-only in `trial_host`, and then fences.
         fn connect_writer(options: &Options, trial_host: &ReplicaHost) -> Result<Box<Writer>>;
         fn get_database(self: &Writer) -> &str;
-        fn get_directory(self: &Writer) -> Box<Directory>;
+        /// `verifier` opens each checkpoint before its header is written.
+        fn get_directory(self: &Writer, verifier: SharedPtr<ReplicaHost>) -> Box<Directory>;
         fn get_version(self: &Writer) -> Result<u64>;
         fn render_status(self: &Writer) -> Result<String>;
         fn check_failure(self: &Writer) -> Result<()>;
         fn confirm_epoch(self: &Writer) -> Result<()>;
         fn fail(self: &Writer, cause: &str);
-        fn enter_transaction(self: &Writer) -> Result<u64>;
-        fn leave_transaction(self: &Writer, ticket: u64);
-        fn start_pause(self: &Writer, is_required: bool) -> Box<Pause>;
-        fn record_checkpoint(self: &Writer);
+    }
 
-        type Pause;
-        fn wait_for_progress(self: &Pause) -> bool;
-        fn is_alone(self: &Pause) -> bool;
+    /// See [`pailfs_duckdb::writer::EntryKind`].
+    enum EntryKind {
+        Absent,
+        RenameMarker,
+        Schema,
+        SchemaMembership,
+        Table,
+        View,
+        Other,
+    }
+
+    /// See [`pailfs_duckdb::writer::EntryDescription`].
+    struct EntryDescription {
+        kind: EntryKind,
+        has_dependencies: bool,
+        has_expressions: bool,
+        has_other_constraints: bool,
+    }
+
+    /// See [`pailfs_duckdb::writer::CheckpointReason`].
+    enum CheckpointReason {
+        WalSize,
+        QueryEnd,
+        Statement,
+        ForcedStatement,
+        CatalogChange,
+    }
+
+    /// See [`pailfs_duckdb::writer::Blocker`].
+    struct Blocker {
+        connection_id: u64,
+        age_microseconds: u64,
+        idle_microseconds: u64,
+        idle_since: String,
+        is_read_only: bool,
+        is_ending: bool,
+    }
+
+    extern "Rust" {
+        fn is_allowed_in_wal(old_entry: &EntryDescription, new_entry: &EntryDescription) -> bool;
+
+        type Permit;
+        fn enter_transaction(self: &Writer) -> Result<Box<Permit>>;
+        fn block_starts(self: &Writer) -> Result<Box<Permit>>;
+        fn lock_commits(self: &Writer, is_exclusive: bool) -> Result<Box<Permit>>;
+        fn lock_commits_for_rollback(self: &Writer) -> Box<Permit>;
+        fn record_transaction_end(self: &Writer);
+
+        type CheckpointWait;
+        fn start_wait(
+            self: &Writer,
+            reason: CheckpointReason,
+            threshold_count: u32,
+        ) -> Box<CheckpointWait>;
+        fn should_attempt(self: &CheckpointWait) -> bool;
+        fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
+        fn end_pause(self: &mut CheckpointWait);
     }
 }
 

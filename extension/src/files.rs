@@ -49,6 +49,10 @@ impl OpenFile {
         contain_panic(|| self.cursor.read_bytes(self.file.get_size()?, read_at, buffer))
     }
 
+    pub fn should_prefetch(&self) -> bool {
+        self.file.should_prefetch()
+    }
+
     pub fn get_offset(&self) -> u64 {
         self.cursor.offset
     }

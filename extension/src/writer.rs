@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use cxx::SharedPtr;
 use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_duckdb::writer::{self, CheckpointGate};
+use pailfs_duckdb::DatabaseFiles;
+use pailfs_duckdb::writer::{self, CheckpointGate, VerifiedFiles};
 
 use crate::bridge::{Options, ffi};
 use crate::files::Directory;
@@ -14,12 +16,9 @@ use crate::{contain_panic, run_replay};
 const TRIAL_REPLICA_ID: u64 = 1;
 
 pub(crate) struct Writer {
-    writer: Arc<writer::Writer>,
-    gate: Arc<CheckpointGate>,
+    pub writer: Arc<writer::Writer>,
+    pub gate: Arc<CheckpointGate>,
 }
-
-/// `None` if no pause could start.
-pub(crate) struct Pause(Option<writer::Pause>);
 
 pub(crate) fn connect_writer(
     options: &Options,
@@ -29,11 +28,7 @@ pub(crate) fn connect_writer(
         let (mut writer, trial_files) =
             writer::Writer::connect(options.0.clone(), check_interrupt)?;
         if let Some(files) = trial_files.map(Arc::new) {
-            let result = run_replay(|| {
-                trial_host.OpenReplica(TRIAL_REPLICA_ID, Box::new(Directory(files.clone())))
-            });
-            trial_host.CloseReplica(TRIAL_REPLICA_ID);
-            files.finish_replay(result?)?;
+            files.finish_replay(open_trial_replica(trial_host, files.clone())?)?;
         }
         writer.fence_writers()?;
         Ok(Box::new(Writer {
@@ -43,13 +38,21 @@ pub(crate) fn connect_writer(
     })
 }
 
+/// Opens `files` read-only, closes them again, and returns the number of replayed WAL bytes.
+fn open_trial_replica(host: &ffi::ReplicaHost, files: Arc<dyn DatabaseFiles>) -> Result<u64> {
+    let result = run_replay(|| host.OpenReplica(TRIAL_REPLICA_ID, Box::new(Directory(files))));
+    host.CloseReplica(TRIAL_REPLICA_ID);
+    result
+}
+
 impl Writer {
     pub fn get_database(&self) -> &str {
         self.writer.get_database()
     }
 
-    pub fn get_directory(&self) -> Box<Directory> {
-        Box::new(Directory(self.writer.clone()))
+    pub fn get_directory(&self, verifier: SharedPtr<ffi::ReplicaHost>) -> Box<Directory> {
+        let open_replica = Box::new(move |files| open_trial_replica(&verifier, files).map(drop));
+        Box::new(Directory(Arc::new(VerifiedFiles { files: self.writer.clone(), open_replica })))
     }
 
     pub fn get_version(&self) -> Result<u64> {
@@ -71,34 +74,5 @@ impl Writer {
 
     pub fn fail(&self, cause: &str) {
         self.writer.get_session().record_failure(Error::new(ErrorKind::Storage, cause));
-    }
-
-    pub fn enter_transaction(&self) -> Result<u64> {
-        self.check_failure()?;
-        contain_panic(|| self.gate.enter_transaction())
-    }
-
-    pub fn leave_transaction(&self, ticket: u64) {
-        if !self.writer.get_session().is_inherited() {
-            self.gate.leave_transaction(ticket);
-        }
-    }
-
-    pub fn start_pause(&self, is_required: bool) -> Box<Pause> {
-        Box::new(Pause(self.gate.start_pause(is_required)))
-    }
-
-    pub fn record_checkpoint(&self) {
-        self.gate.record_checkpoint();
-    }
-}
-
-impl Pause {
-    pub fn is_alone(&self) -> bool {
-        self.0.as_ref().is_some_and(writer::Pause::is_alone)
-    }
-
-    pub fn wait_for_progress(&self) -> bool {
-        self.0.as_ref().is_some_and(writer::Pause::wait_for_progress)
     }
 }

@@ -6,6 +6,7 @@
 # Actual:   all three values differ.
 #
 # Workaround: extension/cpp/workarounds/catalog_changes.hpp
+# Workaround: extension/cpp/workarounds/unreplayable_alters.hpp
 
 import shutil
 import tempfile

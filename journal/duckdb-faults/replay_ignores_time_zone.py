@@ -6,6 +6,7 @@
 # Actual:   [(1704110400.0,)], which is 6 hours earlier
 #
 # Workaround: extension/cpp/workarounds/catalog_changes.hpp
+# Workaround: extension/cpp/workarounds/unreplayable_alters.hpp
 
 import shutil
 import tempfile

@@ -1,14 +1,9 @@
 """Compares readers and the next writer with the writer that ran the statements."""
 
-import re
-
 import pytest
 
 from extension.clients import dump_database
-from extension.writer_process import StatementError, WriterProcess
-
-# The refusal of a statement that cannot be replayed with the same values must say so.
-REFUSAL_PATTERN = re.compile(r"replay", re.IGNORECASE)
+from extension.writer_process import WriterProcess
 
 
 class Oracle:
@@ -23,18 +18,11 @@ class Oracle:
         self._reader = open_client("following")
         self.check_reader()
 
-    def run_steps(self, steps, may_refuse=False):
+    def run_steps(self, steps):
         """Runs each step: a statement, or a pair of a connection's name and a statement."""
         for step in steps:
             connection, statement = ("main", step) if isinstance(step, str) else step
-            try:
-                self.writer.run_statement(statement, connection)
-            except StatementError as error:
-                if not (may_refuse and REFUSAL_PATTERN.search(str(error))):
-                    raise
-                # The remaining steps depend on this one. The state so far must still be equal.
-                self.check_reader()
-                return
+            self.writer.run_statement(statement, connection)
             self.check_reader()
 
     def check_reader(self):

@@ -1,10 +1,11 @@
 """Schema changes reach readers and the next writer with the original writer's values.
 
-A statement that cannot be replayed with the same values may be refused, with an error that says
-so. The statements of `REQUIRED_CHANGES` must succeed if they are the only transaction.
+Every statement here must succeed. `test_commits_by_checkpoint.py` has the one refusal.
 """
 
 import pytest
+
+from extension.clients import dump_database
 
 SCHEMA = """
     CREATE SEQUENCE numbers;
@@ -31,7 +32,7 @@ def convert_label(expression):
 
 
 # The last statement is the schema change. Earlier ones prepare the session.
-REQUIRED_CHANGES = {
+COMMON_CHANGES = {
     "add_uuid": [add_column("UUID DEFAULT uuid()")],
     "add_current_timestamp": [add_column("TIMESTAMPTZ DEFAULT current_timestamp")],
     "convert_using_uuid": ["ALTER TABLE items ALTER label TYPE UUID USING uuid()"],
@@ -39,7 +40,7 @@ REQUIRED_CHANGES = {
     "convert_to_date": ["ALTER TABLE items ALTER instant TYPE DATE"],
     "drop_sequence_owner": ["DROP TABLE sequence_owner"],
 }
-# These must succeed too. They depend on how names are resolved, or on the type of a value.
+# These depend on how names are resolved, or on the type of a value.
 BINDING_CHANGES = {
     "convert_using_enum_cast": [MOOD, "ALTER TABLE items ALTER label TYPE mood USING label::mood"],
     "convert_using_qualified_cast": [
@@ -119,21 +120,87 @@ CONTEXTS = {
 }
 
 
-@pytest.mark.parametrize("change", REQUIRED_CHANGES | BINDING_CHANGES | OTHER_CHANGES)
+COMMENTS = "SELECT table_name, column_name, comment FROM duckdb_columns() WHERE comment NOT NULL"
+TEMPORARY_MACRO = "CREATE TEMPORARY MACRO keep(x) AS x"
+# Changes that compute no value, and whose replay binds the table's other expressions again.
+REBINDING_CHANGES = {
+    "comment_on_new_view_column": [
+        "CREATE VIEW all_events AS FROM events; ALTER TABLE events ADD COLUMN note VARCHAR",
+        "FROM all_events; COMMENT ON COLUMN all_events.note IS 'text'",
+    ],
+    "comment_beside_macro_of_other_schema": [
+        "CREATE SCHEMA rules; CREATE MACRO rules.is_small(x) AS x < 9",
+        "SET search_path = 'main,rules'; CREATE TABLE checked (id INTEGER CHECK (is_small(id)))",
+        "COMMENT ON COLUMN checked.id IS 'text'",
+    ],
+    "comment_beside_temporary_macro": [
+        f"{TEMPORARY_MACRO}; CREATE TABLE checked (id INTEGER CHECK (keep(id) > 0))",
+        "COMMENT ON COLUMN checked.id IS 'text'",
+    ],
+    "rename_field_beside_temporary_macro": [
+        f"{TEMPORARY_MACRO}; CREATE TABLE nested (id INT DEFAULT keep(1), value STRUCT(a INT))",
+        "INSERT INTO nested (value) VALUES ({'a': 2}); ALTER TABLE nested RENAME value.a TO b",
+    ],
+    "rename_table_beside_temporary_macro": [
+        f"{TEMPORARY_MACRO}; CREATE TABLE checked (id INTEGER CHECK (keep(id) > 0))",
+        "ALTER TABLE checked RENAME TO renamed",
+    ],
+}
+CHANGES = COMMON_CHANGES | BINDING_CHANGES | OTHER_CHANGES | REBINDING_CHANGES
+
+
+@pytest.fixture
+def interface():
+    """The Python package has no part in these cases."""
+    return "sql"
+
+
+@pytest.mark.parametrize("change", CHANGES)
 def test_schema_change(start_oracle, change):
-    oracle = start_oracle(SCHEMA)
-    steps = (REQUIRED_CHANGES | BINDING_CHANGES | OTHER_CHANGES)[change]
-    oracle.run_steps([*steps, INSERT], may_refuse=change in OTHER_CHANGES)
+    oracle = start_oracle(SCHEMA, [COMMENTS])
+    oracle.run_steps([*CHANGES[change], INSERT])
     oracle.check_takeover()
 
 
-@pytest.mark.parametrize("context", CONTEXTS)
-@pytest.mark.parametrize("change", REQUIRED_CHANGES)
+@pytest.mark.parametrize(
+    ("change", "context"),
+    [
+        (change, context)
+        for change in ["add_uuid", "convert_to_timestamptz", "drop_sequence_owner"]
+        for context in CONTEXTS
+        # A checkpoint would free the blocks of a table that the idle transaction can still read.
+        if not (change == "drop_sequence_owner" and context.startswith("open_"))
+    ],
+)
 def test_schema_change_with_other_statements(start_oracle, change, context):
     earlier_steps, later_steps = CONTEXTS[context]
     oracle = start_oracle(SCHEMA)
-    oracle.run_steps([*earlier_steps, *REQUIRED_CHANGES[change], *later_steps], may_refuse=True)
+    oracle.run_steps([*earlier_steps, *COMMON_CHANGES[change], *later_steps])
     oracle.check_takeover()
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["DELETE FROM items WHERE id = 3", "ALTER TABLE items ADD PRIMARY KEY (id)"],
+        ["CREATE UNIQUE INDEX items_id ON items (id)", "UPDATE items SET id = 30 WHERE id = 3"],
+    ],
+    ids=["delete_then_add_key", "create_index_then_update"],
+)
+def test_new_unique_index_has_no_deleted_key(start_oracle, steps):
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps(["BEGIN", *steps, "COMMIT"])
+    connection = oracle.check_takeover().connect()
+    connection.execute("INSERT INTO items (id, label) VALUES (3, 'new')")
+    assert connection.execute("SELECT label FROM items WHERE id = 3").fetchall() == [("new",)]
+
+
+def test_next_writer_knows_the_owner_of_a_sequence(start_oracle):
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps(["ALTER SEQUENCE numbers OWNED BY events"])
+    successor = oracle.check_takeover()
+    successor.connect().execute("DROP TABLE events")
+    assert dump_database(successor)["sequences"] == [["owned_ids"]]
 
 
 @pytest.mark.parametrize("context", ["open_read_transaction", "transaction_with_row_changes"])

@@ -5,54 +5,13 @@ import pytest
 
 import pailfs
 from extension.clients import BASE_CONFIG, dump_database
-from extension.writer_process import StatementError, WriterProcess
+from extension.writer_process import WriterProcess
 
 
 @pytest.fixture
 def interface():
     """The Python package has no part in these cases."""
     return "sql"
-
-
-@pytest.mark.parametrize("change", ["DROP SEQUENCE ids", "CREATE OR REPLACE SEQUENCE ids START 50"])
-def test_commit_fails_if_its_sequence_was_dropped(start_oracle, change):
-    query = "SELECT last_value FROM duckdb_sequences() WHERE database_name = current_database()"
-    oracle = start_oracle("CREATE SEQUENCE ids; CREATE TABLE items (id BIGINT)", [query])
-    oracle.writer.run_statement("BEGIN; INSERT INTO items VALUES (nextval('ids'))")
-    oracle.run_steps([("other", change)])
-    with pytest.raises(StatementError, match='advanced sequence "ids"'):
-        oracle.writer.run_statement("COMMIT")
-    oracle.run_steps(["INSERT INTO items VALUES (7)"])
-    oracle.check_takeover()
-
-
-def test_commit_succeeds_before_the_drop_of_its_sequence(start_oracle):
-    oracle = start_oracle("CREATE SEQUENCE ids; CREATE TABLE items (id BIGINT)")
-    insert = "BEGIN; INSERT INTO items VALUES (nextval('ids'))"
-    drop = ("other", "BEGIN; DROP SEQUENCE ids")
-    oracle.run_steps([insert, drop, "COMMIT", ("other", "COMMIT")])
-    oracle.check_takeover()
-
-
-@pytest.mark.parametrize("change", ["ALTER label DROP NOT NULL", "RENAME label TO name"])
-def test_alter_fails_if_its_table_was_indexed(start_oracle, change):
-    oracle = start_oracle("CREATE TABLE items (id INTEGER, label VARCHAR NOT NULL)")
-    oracle.writer.run_statement(f"BEGIN; ALTER TABLE items {change}")
-    oracle.run_steps([("other", "CREATE INDEX items_id ON items (id)")])
-    with pytest.raises(StatementError, match='altered table "items"'):
-        oracle.writer.run_statement("COMMIT")
-    oracle.run_steps(["INSERT INTO items VALUES (2, 'b')"])
-    oracle.check_takeover()
-
-
-@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
-def test_index_fails_if_its_table_is_being_renamed(start_oracle, end):
-    oracle = start_oracle("CREATE TABLE items AS SELECT 1 AS id")
-    oracle.writer.run_statement("BEGIN; ALTER TABLE items RENAME TO renamed")
-    with pytest.raises(StatementError, match='created index "items_id"'):
-        oracle.writer.run_statement("CREATE INDEX items_id ON items (id)", "other")
-    oracle.run_steps([end])
-    oracle.check_takeover()
 
 
 SESSION_DEPENDENT_CHANGES = {

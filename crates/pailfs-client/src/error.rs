@@ -36,6 +36,9 @@ pub enum ErrorKind {
     /// A read, a write or a WAL replay failed.
     #[error("storage error")]
     Storage,
+    /// An idle transaction prevents the checkpoint that a commit needs. The writer stays usable.
+    #[error("commit blocked")]
+    CommitBlocked,
 }
 
 /// A failure, with a message for the user.

@@ -40,6 +40,11 @@ pub trait File: Send + Sync {
     /// Fills `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
 
+    /// Whether DuckDB should load blocks before it needs them.
+    fn should_prefetch(&self) -> bool {
+        true
+    }
+
     /// Writes all of `_data`.
     fn write_at(&self, _offset: u64, _data: &[u8]) -> Result<()> {
         report_read_only()

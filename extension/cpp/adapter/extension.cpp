@@ -13,6 +13,7 @@
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
 #include "tuning/read_ahead.hpp"
+#include "workarounds/checkpoint_verifier.hpp"
 #include "workarounds/guarded_writer.hpp"
 
 namespace pailfs {
@@ -105,7 +106,10 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	if (parsed.is_main_database()) {
 		NameDatabase(context, database, string(writer->get_database()));
 	}
-	auto catalog = make_uniq<WriterCatalog>(database, info.path, string(parsed.get_url()), std::move(writer));
+	if (trial_pool.has_unreliable_wal) {
+		trial_pool.TryCheckpoint(writer->get_directory(CreateCheckpointVerifier(database, options)));
+	}
+	auto catalog = make_uniq<WriterCatalog>(database, info.path, string(parsed.get_url()), std::move(writer), options);
 	info.path = catalog->registration.GetPath();
 	return std::move(catalog);
 }

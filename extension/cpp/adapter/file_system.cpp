@@ -75,8 +75,8 @@ public:
 		return true;
 	}
 	// DuckDB prefetches blocks only from a file that is not on a disk.
-	bool OnDiskFile(FileHandle &) override {
-		return false;
+	bool OnDiskFile(FileHandle &handle) override {
+		return !GetFile(handle).should_prefetch();
 	}
 
 	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener>) override {

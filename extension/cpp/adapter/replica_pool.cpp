@@ -99,6 +99,7 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 		ReplayManager::ClearReplay();
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
+	has_unreliable_wal = manager.replayed_changes.risk != ReplayRisk::NONE;
 	if (manager.replayed_changes.risk == ReplayRisk::CERTAIN && !is_trial) {
 		throw std::runtime_error("a writer on a mount has left " + manager.replayed_changes.description +
 		                         " in the WAL, and a replay would not give that writer's values; run CHECKPOINT on "
@@ -117,7 +118,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 		lock_guard<mutex> guard(lock);
 		info.name = name;
 	}
-	AttachOptions attach_options(options, AccessMode::READ_ONLY);
+	AttachOptions attach_options(options, access_mode);
 	attach_options.db_type = REPLICA_TYPE;
 	auto connection = Connection::CreateInternal(instance);
 	auto &context = *connection.context;
@@ -137,6 +138,19 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 	lock_guard<mutex> guard(lock);
 	replicas[id] = std::move(replica);
 	return replayed_bytes;
+}
+
+void ReplicaPool::TryCheckpoint(rust::Box<Directory> files) {
+	access_mode = AccessMode::READ_WRITE;
+	// Only the writer's own database prepares an upgrade. See PrepareStorageUpgrade.
+	options.erase("storage_version");
+	try {
+		OpenReplica(0, std::move(files));
+		GetReplica(0).database->Close(DatabaseCloseAction::CHECKPOINT);
+	} catch (std::exception &exception) {
+		LogWarning(ErrorData(exception).RawMessage());
+	}
+	CloseReplica(0);
 }
 
 uint64_t ReplicaPool::ReplayWal(uint64_t id) const {

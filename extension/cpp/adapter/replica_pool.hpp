@@ -40,12 +40,18 @@ public:
 
 	// Returns the pinned replica `id`, with the name and oid of `proxy`.
 	shared_ptr<AttachedDatabase> GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const;
+	// Replays and checkpoints a writer's `files` in a database of this trial pool, and only logs a failure. A failed
+	// checkpoint invalidates its database, so the writer's own could not be opened to repair the cause.
+	void TryCheckpoint(rust::Box<Directory> files);
 	// To be called once the background thread has stopped.
 	void CloseAllReplicas() const;
 
 	static void RegisterStorageExtension(DatabaseInstance &instance);
 	// Returns the catalog of `database` if it is a replica.
 	static optional_ptr<ReplicaCatalog> FindReplicaCatalog(AttachedDatabase &database);
+
+	// Whether the last replay included a schema change whose values another replay might not repeat.
+	mutable bool has_unreliable_wal = false;
 
 private:
 	struct Replica {
@@ -64,6 +70,7 @@ private:
 	mutable bool is_close_deferred = false;
 	unordered_map<string, Value> options;
 	bool is_trial;
+	AccessMode access_mode = AccessMode::READ_ONLY;
 	std::shared_ptr<ColumnUsage> usage = std::make_shared<ColumnUsage>();
 	mutable IndexUsage index_usage;
 	// Guards the members below. Only the background thread adds or removes a replica.

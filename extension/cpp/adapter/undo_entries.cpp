@@ -5,19 +5,25 @@
 
 namespace pailfs {
 
-void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(CatalogEntry &, data_ptr_t)> &callback) {
+void ScanUndoEntries(DuckTransaction &transaction, const std::function<void(UndoFlags, data_ptr_t)> &callback) {
 	auto &allocator = GetUndoAllocator(GetUndoBuffer(transaction));
 	for (auto node = allocator.tail; node; node = node->prev) {
 		auto handle = allocator.buffer_manager.Pin(node->block);
 		auto cursor = handle.GetDataMutable();
 		for (auto end = cursor + node->position; cursor < end;) {
 			auto payload = cursor + sizeof(UndoFlags) + sizeof(uint32_t);
-			if (Load<UndoFlags>(cursor) == UndoFlags::CATALOG_ENTRY) {
-				callback(*Load<CatalogEntry *>(payload), payload + sizeof(CatalogEntry *));
-			}
+			callback(Load<UndoFlags>(cursor), payload);
 			cursor = payload + Load<uint32_t>(cursor + sizeof(UndoFlags));
 		}
 	}
+}
+
+void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(CatalogEntry &, data_ptr_t)> &callback) {
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::CATALOG_ENTRY) {
+			callback(*Load<CatalogEntry *>(payload), payload + sizeof(CatalogEntry *));
+		}
+	});
 }
 
 vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction) {

@@ -1,4 +1,4 @@
-// Lists what a transaction has changed in the catalog, from its undo buffer.
+// Lists what a transaction has changed, from its undo buffer.
 #pragma once
 
 #include "common.hpp"
@@ -6,6 +6,9 @@
 #include "duckdb/transaction/duck_transaction.hpp"
 
 namespace pailfs {
+
+// Calls `callback` with the type and the payload of each change, in order.
+void ScanUndoEntries(DuckTransaction &transaction, const std::function<void(UndoFlags, data_ptr_t)> &callback);
 
 // Calls `callback` with the replaced entry and the extra data of each catalog change, in order.
 void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(CatalogEntry &, data_ptr_t)> &callback);

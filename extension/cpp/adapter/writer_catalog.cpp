@@ -2,13 +2,16 @@
 
 #include "duckdb/planner/binder.hpp"
 #include "private_members.hpp"
+#include "workarounds/checkpoint_verifier.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
 
-WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p)
-    : DuckCatalog(database), writer(std::move(writer_p)), registration(database.GetDatabase(), writer->get_directory()),
+WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p,
+                             const AttachOptions &options)
+    : DuckCatalog(database), writer(std::move(writer_p)),
+      registration(database.GetDatabase(), writer->get_directory(CreateCheckpointVerifier(database, options))),
       path(std::move(path)), url(std::move(url)) {
 }
 

@@ -8,7 +8,8 @@ namespace pailfs {
 
 class WriterCatalog : public DuckCatalog {
 public:
-	WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer);
+	WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer,
+	              const AttachOptions &options);
 
 	// DuckDB's recovery runs between these two calls.
 	void Initialize(bool load_builtin) override;

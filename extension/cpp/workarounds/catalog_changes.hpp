@@ -1,6 +1,5 @@
-// Finds the schema changes that DuckDB's WAL cannot reproduce.
-//
-// The WAL holds an ALTER's expression, not its values, and a replay evaluates it in another session.
+// Describes a transaction's catalog changes, so that only those that DuckDB replays faithfully reach the WAL.
+// `pailfs_duckdb::writer::is_allowed_in_wal` has the list.
 //
 // Reproduction: journal/duckdb-faults/replay_evaluates_volatile_expression.py
 // Reproduction: journal/duckdb-faults/replay_fails_on_concurrent_index.py
@@ -16,23 +15,10 @@
 
 namespace pailfs {
 
-enum class ReplayRisk : uint8_t {
-	NONE,
-	// A replay can fail, or depend on a setting or a function of the session.
-	POSSIBLE,
-	// A replay computes other values, or uses another time zone.
-	CERTAIN
-};
+// Whether `transaction` has a catalog change that must not reach the WAL.
+bool RequiresCheckpoint(DuckTransaction &transaction);
 
-struct CatalogChanges {
-	ReplayRisk risk = ReplayRisk::NONE;
-	// The change that has that risk, for an error message.
-	string description;
-	// Whether an entry that an older transaction can still read was dropped.
-	bool has_drops = false;
-};
-
-CatalogChanges InspectCatalogChanges(DuckTransaction &transaction);
+vector<reference<CatalogEntry>> ListDroppedEntries(DuckTransaction &transaction, CatalogType type);
 
 // Throws if `transaction` conflicts with a schema change that has committed since its start, in a way that DuckDB
 // misses, and then cannot replay. No other schema change may commit between this call and the commit.

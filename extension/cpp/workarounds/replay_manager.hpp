@@ -12,6 +12,7 @@
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "workarounds/catalog_changes.hpp"
 #include "workarounds/index_session.hpp"
+#include "workarounds/unreplayable_alters.hpp"
 
 namespace pailfs {
 

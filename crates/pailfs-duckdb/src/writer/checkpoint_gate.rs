@@ -1,25 +1,21 @@
-//! Makes room for a checkpoint among overlapping transactions.
+//! Orders the starts and the commits of a writer's transactions around its checkpoints.
 //!
-//! DuckDB checkpoints only if no other transaction has updated rows or the catalog, or can still
-//! see the state before such a change. Commits that each take a round trip overlap without end, so
-//! a [`Pause`] delays new transactions until the running ones have ended.
+//! Invariants:
+//!
+//! - While a [`CheckpointGate::block_starts`] permit exists, no transaction takes its snapshot. So
+//!   none can read a commit that skipped the WAL before the checkpoint has saved it.
+//! - An exclusive commit permit excludes all other commit permits, and later ones wait behind it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pailfs_client::{InterruptCheck, Result};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// A pause gives up once no transaction has ended for this long. The timeout doubles after each
-/// failure, up to the maximum, so that a stream of slower transactions does not prevent checkpoints.
-const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PAUSE_TIMEOUT: Duration = Duration::from_secs(32);
-/// The timeout of a pause for a commit that fails without a checkpoint.
-const REQUIRED_PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// An interrupt does not notify the condition variable, so each wait looks for one this often.
+const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Counts the transactions of one writer.
+/// The locks of one writer.
 pub struct CheckpointGate {
     state: Mutex<State>,
     state_changed: Condvar,
@@ -28,21 +24,24 @@ pub struct CheckpointGate {
 
 #[derive(Default)]
 struct State {
-    next_ticket: u64,
-    running_tickets: BTreeSet<u64>,
-    last_progress_at: Option<Instant>,
-    has_optional_pause: bool,
-    has_required_pause: bool,
-    /// The transactions that outlasted the last pause. No optional one starts while any runs.
-    blocking_tickets: BTreeSet<u64>,
-    failed_pause_count: u32,
+    /// The number of permits of each [`Role`].
+    permit_counts: [u64; 5],
+    ended_transaction_count: u64,
 }
 
-/// Delays new transactions until it is dropped.
-pub struct Pause {
+#[derive(Clone, Copy)]
+enum Role {
+    Start,
+    Pause,
+    SharedCommit,
+    ExclusiveCommit,
+    ExclusiveCommitWaiter,
+}
+
+/// Holds its part of the gate until it is dropped.
+pub struct Permit {
     gate: Arc<CheckpointGate>,
-    is_required: bool,
-    started_at: Instant,
+    role: Role,
 }
 
 impl CheckpointGate {
@@ -51,86 +50,91 @@ impl CheckpointGate {
         Arc::new(Self { state: Mutex::default(), state_changed: Condvar::new(), check_interrupt })
     }
 
-    /// Waits for the end of any pause, and returns the ticket of a new transaction.
-    pub fn enter_transaction(&self) -> Result<u64> {
-        let (started_at, mut state) = (Instant::now(), self.state.lock());
-        while state.has_optional_pause || state.has_required_pause {
-            (self.check_interrupt)(started_at.elapsed())?;
-            self.state_changed.wait_for(&mut state, CHECK_INTERVAL);
-        }
-        state.next_ticket += 1;
-        let ticket = state.next_ticket;
-        state.running_tickets.insert(ticket);
-        Ok(ticket)
+    /// Waits for the end of every pause. The permit must last until the transaction has its snapshot.
+    pub fn enter_transaction(self: &Arc<Self>) -> Result<Permit> {
+        let state = self.wait_until_free(&[Role::Pause], self.check_interrupt)?;
+        Ok(self.create_permit(state, Role::Start))
     }
 
-    /// Records the end of the transaction `ticket`.
-    pub fn leave_transaction(&self, ticket: u64) {
-        let mut state = self.state.lock();
-        state.running_tickets.remove(&ticket);
-        state.blocking_tickets.remove(&ticket);
-        state.last_progress_at = Some(Instant::now());
+    /// Delays new transactions, so that the running ones can end before a checkpoint.
+    pub fn pause_starts(self: &Arc<Self>) -> Permit {
+        self.create_permit(self.state.lock(), Role::Pause)
+    }
+
+    /// Delays new transactions, and waits until those that have entered have their snapshots.
+    pub fn block_starts(self: &Arc<Self>) -> Result<Permit> {
+        let pause = self.pause_starts();
+        drop(self.wait_until_free(&[Role::Start], self.check_interrupt)?);
+        Ok(pause)
+    }
+
+    /// Returns the permit for a commit. An exclusive one waits for all commits in progress.
+    pub fn lock_commits(self: &Arc<Self>, is_exclusive: bool) -> Result<Permit> {
+        if is_exclusive {
+            return self.lock_commits_exclusively(self.check_interrupt);
+        }
+        let roles = [Role::ExclusiveCommit, Role::ExclusiveCommitWaiter];
+        let state = self.wait_until_free(&roles, self.check_interrupt)?;
+        Ok(self.create_permit(state, Role::SharedCommit))
+    }
+
+    /// Returns an exclusive commit permit, whatever the interrupts: they are what rolls back.
+    pub fn lock_commits_for_rollback(self: &Arc<Self>) -> Result<Permit> {
+        self.lock_commits_exclusively(|_| Ok(()))
+    }
+
+    /// Wakes the callers of [`Self::wait_for_transaction_end`].
+    pub fn record_transaction_end(&self) {
+        self.state.lock().ended_transaction_count += 1;
         self.state_changed.notify_all();
     }
 
-    /// Records a checkpoint, which resets the timeout of the next pause.
-    pub fn record_checkpoint(&self) {
+    /// Waits briefly unless a transaction has ended since the call that set `seen_count`.
+    /// `waited` is the duration of the caller's whole wait.
+    pub fn wait_for_transaction_end(&self, seen_count: &mut u64, waited: Duration) -> Result<()> {
         let mut state = self.state.lock();
-        state.failed_pause_count = 0;
-        state.blocking_tickets.clear();
+        let is_unchanged = |state: &mut State| state.ended_transaction_count == *seen_count;
+        self.state_changed.wait_while_for(&mut state, is_unchanged, INTERRUPT_CHECK_INTERVAL);
+        *seen_count = state.ended_transaction_count;
+        drop(state);
+        (self.check_interrupt)(waited)
     }
 
-    /// Starts a pause. Returns `None` if it could not succeed: two required pauses would wait for
-    /// each other, and a transaction that outlasted one pause would outlast an optional one.
-    pub fn start_pause(self: &Arc<Self>, is_required: bool) -> Option<Pause> {
-        let mut state = self.state.lock();
-        let is_futile = state.has_optional_pause || !state.blocking_tickets.is_empty();
-        if state.has_required_pause || (!is_required && is_futile) {
-            return None;
+    fn lock_commits_exclusively(self: &Arc<Self>, check: InterruptCheck) -> Result<Permit> {
+        let _waiter = self.create_permit(self.state.lock(), Role::ExclusiveCommitWaiter);
+        let state = self.wait_until_free(&[Role::ExclusiveCommit, Role::SharedCommit], check)?;
+        Ok(self.create_permit(state, Role::ExclusiveCommit))
+    }
+
+    /// Waits until no permit has one of `roles`.
+    fn wait_until_free(
+        &self,
+        roles: &[Role],
+        check_interrupt: InterruptCheck,
+    ) -> Result<MutexGuard<'_, State>> {
+        let (started_at, mut state) = (Instant::now(), self.state.lock());
+        while roles.iter().any(|&role| *state.select_count(role) > 0) {
+            self.state_changed.wait_for(&mut state, INTERRUPT_CHECK_INTERVAL);
+            MutexGuard::unlocked(&mut state, || check_interrupt(started_at.elapsed()))?;
         }
-        *state.select_pause_flag(is_required) = true;
-        Some(Pause { gate: self.clone(), is_required, started_at: Instant::now() })
+        Ok(state)
+    }
+
+    fn create_permit(self: &Arc<Self>, mut state: MutexGuard<'_, State>, role: Role) -> Permit {
+        *state.select_count(role) += 1;
+        Permit { gate: self.clone(), role }
     }
 }
 
 impl State {
-    fn select_pause_flag(&mut self, is_required: bool) -> &mut bool {
-        if is_required { &mut self.has_required_pause } else { &mut self.has_optional_pause }
+    fn select_count(&mut self, role: Role) -> &mut u64 {
+        &mut self.permit_counts[role as usize]
     }
 }
 
-impl Pause {
-    /// Whether the caller's transaction is the only one. No other can start during the pause.
-    pub fn is_alone(&self) -> bool {
-        self.gate.state.lock().running_tickets.len() <= 1
-    }
-
-    /// Waits briefly for a transaction to end. Returns false if the caller should give up.
-    pub fn wait_for_progress(&self) -> bool {
-        let mut state = self.gate.state.lock();
-        let timeout = if self.is_required {
-            REQUIRED_PAUSE_TIMEOUT
-        } else if state.has_required_pause {
-            return false;
-        } else {
-            let factor = 2_u32.saturating_pow(state.failed_pause_count);
-            MIN_PAUSE_TIMEOUT.saturating_mul(factor).min(MAX_PAUSE_TIMEOUT)
-        };
-        let progress_at =
-            state.last_progress_at.map_or(self.started_at, |time| time.max(self.started_at));
-        if progress_at.elapsed() > timeout {
-            state.failed_pause_count += u32::from(!self.is_required);
-            state.blocking_tickets = state.running_tickets.clone();
-            return false;
-        }
-        self.gate.state_changed.wait_for(&mut state, CHECK_INTERVAL);
-        (self.gate.check_interrupt)(self.started_at.elapsed()).is_ok()
-    }
-}
-
-impl Drop for Pause {
+impl Drop for Permit {
     fn drop(&mut self) {
-        *self.gate.state.lock().select_pause_flag(self.is_required) = false;
+        *self.gate.state.lock().select_count(self.role) -= 1;
         self.gate.state_changed.notify_all();
     }
 }
@@ -143,92 +147,59 @@ mod tests {
 
     use super::*;
 
-    fn create_gate() -> Arc<CheckpointGate> {
-        CheckpointGate::new(|_| Ok(()))
-    }
-
-    /// Returns a pause that started `age` ago, and has seen no transaction end.
-    fn start_old_pause(gate: &Arc<CheckpointGate>, is_required: bool, age: Duration) -> Pause {
-        let mut pause = gate.start_pause(is_required).unwrap();
-        pause.started_at -= age;
-        gate.state.lock().last_progress_at = None;
-        pause
+    /// Returns a gate on which every call that has to wait fails.
+    fn create_interrupted_gate() -> Arc<CheckpointGate> {
+        CheckpointGate::new(|_| Err(Error::new(ErrorKind::Interrupted, "interrupted")))
     }
 
     #[test]
     fn delays_a_transaction_until_every_pause_has_ended() {
-        let gate = create_gate();
-        let pauses = [false, true].map(|is_required| gate.start_pause(is_required).unwrap());
+        let gate = create_interrupted_gate();
+        for pause in [gate.pause_starts(), gate.block_starts().unwrap()] {
+            assert!(gate.enter_transaction().is_err());
+            drop(pause);
+        }
+        assert!(gate.enter_transaction().is_ok());
+    }
+
+    #[test]
+    fn blocks_starts_only_once_each_entered_transaction_has_its_snapshot() {
+        let gate = create_interrupted_gate();
+        let start = gate.enter_transaction().unwrap();
+        assert!(gate.block_starts().is_err());
+        drop((start, gate.enter_transaction().unwrap()));
+        assert!(gate.block_starts().is_ok());
+    }
+
+    #[test]
+    fn shares_only_shared_commit_permits() {
+        let gate = create_interrupted_gate();
+        for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
+            let _permit = gate.lock_commits(first).unwrap();
+            assert_eq!(gate.lock_commits(second).is_ok(), !first && !second);
+        }
+    }
+
+    #[test]
+    fn queues_commits_behind_a_rollback_that_ignores_interrupts() {
+        let gate = create_interrupted_gate();
+        let commit = gate.lock_commits(false).unwrap();
         thread::scope(|scope| {
-            let transaction = scope.spawn(|| gate.enter_transaction());
-            for pause in pauses {
-                thread::sleep(3 * CHECK_INTERVAL);
-                assert!(!transaction.is_finished());
-                drop(pause);
+            let rollback = scope.spawn(|| gate.lock_commits_for_rollback().map(drop));
+            while gate.lock_commits(false).is_ok() {
+                thread::yield_now();
             }
-            assert_eq!(transaction.join().unwrap().unwrap(), 1);
+            assert!(!rollback.is_finished());
+            drop(commit);
+            assert_eq!(rollback.join().unwrap(), Ok(()));
         });
     }
 
     #[test]
-    fn is_alone_once_the_other_transactions_have_ended() {
-        let gate = create_gate();
-        let [_own_ticket, other_ticket] = [(); 2].map(|()| gate.enter_transaction().unwrap());
-        let pause = gate.start_pause(true).unwrap();
-        assert!(!pause.is_alone());
-        gate.leave_transaction(other_ticket);
-        assert!(pause.is_alone());
-    }
-
-    #[test]
-    fn lets_only_a_required_pause_replace_an_optional_one() {
-        let gate = create_gate();
-        let optional_pause = gate.start_pause(false).unwrap();
-        assert!(gate.start_pause(false).is_none());
-        let _required_pause = gate.start_pause(true).unwrap();
-        assert!(!optional_pause.wait_for_progress());
-        drop(optional_pause);
-        assert!(gate.start_pause(false).is_none() && gate.start_pause(true).is_none());
-    }
-
-    #[test]
-    fn starts_no_optional_pause_while_a_transaction_outlasts_one() {
-        let gate = create_gate();
-        let ticket = gate.enter_transaction().unwrap();
-        assert!(!start_old_pause(&gate, false, 2 * MIN_PAUSE_TIMEOUT).wait_for_progress());
-        assert!(gate.start_pause(false).is_none());
-        assert!(gate.start_pause(true).is_some());
-        gate.leave_transaction(ticket);
-        assert!(gate.start_pause(false).is_some());
-    }
-
-    #[test]
-    fn extends_the_timeout_when_a_transaction_ends() {
-        let gate = create_gate();
-        let ticket = gate.enter_transaction().unwrap();
-        let pause = start_old_pause(&gate, true, 2 * REQUIRED_PAUSE_TIMEOUT);
-        assert!(!pause.wait_for_progress());
-        gate.leave_transaction(ticket);
-        assert!(pause.wait_for_progress());
-    }
-
-    #[test]
-    fn doubles_the_timeout_up_to_the_maximum_until_a_checkpoint() {
-        let gate = create_gate();
-        let keeps_waiting = |age| start_old_pause(&gate, false, age).wait_for_progress();
-        let age = MIN_PAUSE_TIMEOUT + CHECK_INTERVAL;
-        assert!(!keeps_waiting(age));
-        assert!(keeps_waiting(age));
-        assert!((0..40).all(|_| !keeps_waiting(MAX_PAUSE_TIMEOUT + CHECK_INTERVAL)));
-        gate.record_checkpoint();
-        assert!(!keeps_waiting(age));
-    }
-
-    #[test]
-    fn ends_both_waits_on_an_interrupt() {
-        let gate = CheckpointGate::new(|_| Err(Error::new(ErrorKind::Storage, "interrupted")));
-        let pause = gate.start_pause(true).unwrap();
-        assert!(!pause.wait_for_progress());
-        assert_eq!(gate.enter_transaction().unwrap_err().message, "interrupted");
+    fn reports_ended_transactions_and_interrupts() {
+        let (gate, mut seen_count) = (create_interrupted_gate(), 0);
+        gate.record_transaction_end();
+        assert!(gate.wait_for_transaction_end(&mut seen_count, Duration::ZERO).is_err());
+        assert_eq!(seen_count, 1);
     }
 }

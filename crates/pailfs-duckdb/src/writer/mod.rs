@@ -8,17 +8,23 @@
 //! - The first failure is permanent. A writer never starts a second daemon, which would fence.
 
 mod checkpoint_gate;
+mod checkpoint_wait;
 mod confirmation;
 mod registry;
+mod verified_files;
+mod wal_allowlist;
 
 use std::sync::Arc;
 
-pub use checkpoint_gate::{CheckpointGate, Pause};
 use pailfs_client::protocol::{FileInfo, Request};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
 
+pub use self::checkpoint_gate::{CheckpointGate, Permit};
+pub use self::checkpoint_wait::{Blocker, CheckpointReason, CheckpointWait};
 use self::confirmation::Confirmation;
 use self::registry::Registration;
+pub use self::verified_files::{OpenReplica, VerifiedFiles};
+pub use self::wal_allowlist::{EntryDescription, EntryKind, is_allowed_in_wal};
 use crate::AttachOptions;
 use crate::file_names::{
     CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,

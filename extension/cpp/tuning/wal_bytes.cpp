@@ -1,0 +1,71 @@
+#include "tuning/wal_bytes.hpp"
+
+#include "adapter/undo_entries.hpp"
+#include "duckdb/storage/table/column_data.hpp"
+#include "duckdb/storage/table/update_segment.hpp"
+#include "duckdb/transaction/delete_info.hpp"
+#include "duckdb/transaction/update_info.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+namespace {
+
+// The checksum, the length and the field headers of one WAL entry.
+constexpr idx_t ENTRY_HEADER_BYTES = 64;
+
+idx_t CountUpdateBytes(UpdateInfo &update) {
+	auto &type = update.segment->column_data.type;
+	auto bytes = ENTRY_HEADER_BYTES + update.N * sizeof(row_t);
+	if (type.InternalType() != PhysicalType::VARCHAR) {
+		return bytes + update.N * GetTypeIdSize(type.InternalType());
+	}
+	// The undo entry has the old values. Despite its name, this call returns the new ones.
+	Vector values(type);
+	update.segment->FetchCommitted(update.vector_index, values);
+	for (idx_t index = 0; index < update.N; index++) {
+		bytes += FlatVector::GetData<string_t>(values)[update.GetTuples()[index]].GetSize();
+	}
+	return bytes;
+}
+
+// Whole row groups reach the WAL only as block pointers.
+idx_t CountAppendedStringBytes(DuckTransaction &transaction, LocalTableStorage &table) {
+	vector<StorageIndex> columns;
+	auto &types = table.GetCollection().GetTypes();
+	for (idx_t index = 0; index < types.size(); index++) {
+		if (types[index].InternalType() == PhysicalType::VARCHAR) {
+			columns.emplace_back(index);
+		}
+	}
+	if (columns.empty() || table.is_dropped || table.IsBulkAppend()) {
+		return 0;
+	}
+	idx_t bytes = 0;
+	for (auto &chunk : table.GetCollection().Chunks(transaction, columns)) {
+		for (auto &column : chunk.data) {
+			for (auto entry : column.Values<string_t>()) {
+				bytes += entry.IsValid() ? entry.GetValue().GetSize() : 0;
+			}
+		}
+	}
+	return bytes;
+}
+
+} // namespace
+
+idx_t EstimateWalBytes(DuckTransaction &transaction) {
+	auto bytes = transaction.GetLocalStorage().EstimatedSize();
+	for (auto &table : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
+		bytes += CountAppendedStringBytes(transaction, *table);
+	}
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::UPDATE_TUPLE) {
+			bytes += CountUpdateBytes(*reinterpret_cast<UpdateInfo *>(payload));
+		} else if (type == UndoFlags::DELETE_TUPLE) {
+			bytes += ENTRY_HEADER_BYTES + reinterpret_cast<DeleteInfo *>(payload)->count * sizeof(row_t);
+		}
+	});
+	return bytes;
+}
+
+} // namespace pailfs

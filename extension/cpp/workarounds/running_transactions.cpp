@@ -1,0 +1,95 @@
+#include "workarounds/running_transactions.hpp"
+
+#include "duckdb/common/types/timestamp.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+
+using Clock = std::chrono::steady_clock;
+
+// When a connection was last seen inside a statement.
+class ActivityState : public ClientContextState {
+public:
+	void QueryEnd() override {
+		active_at = Clock::now();
+	}
+	atomic<Clock::time_point> active_at {Clock::now()};
+};
+
+namespace {
+
+uint64_t CountMicrosecondsSince(Clock::time_point time) {
+	return NumericCast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - time).count());
+}
+
+} // namespace
+
+void RunningTransactions::Add(ClientContext &context, DuckTransaction &transaction) {
+	auto activity = context.registered_state->GetOrCreate<ActivityState>("pailfs_activity");
+	auto now = Clock::now();
+	activity->active_at = now;
+	lock_guard<mutex> guard(lock);
+	records.emplace(transaction.GetTransactionId(), Record {context, std::move(activity), now, &transaction});
+}
+
+RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTransaction &transaction)
+    : transactions(transactions), id(transaction.GetTransactionId()) {
+	lock_guard<mutex> guard(transactions.lock);
+	auto entry = transactions.records.find(id);
+	if (entry != transactions.records.end()) {
+		entry->second.Refresh();
+		entry->second.transaction = nullptr;
+	}
+}
+
+RunningTransactions::Ending::~Ending() {
+	unique_lock<mutex> guard(transactions.lock);
+	if (transactions.records.erase(id) > 0) {
+		guard.unlock();
+		transactions.writer.record_transaction_end();
+	}
+}
+
+void RunningTransactions::Record::Refresh() {
+	if (transaction) {
+		bound = transaction->view.visibility_bound;
+		// The transaction can take a key at any time, so only DuckDB's lock finally decides.
+		has_checkpoint_key = GetCheckpointKey(*transaction) != nullptr;
+		is_read_only = transaction->IsReadOnly();
+	}
+}
+
+rust::Vec<Blocker> RunningTransactions::FindBlockers(const std::set<transaction_t> &ignored_ids,
+                                                     transaction_t destructive_commit) {
+	rust::Vec<Blocker> blockers;
+	lock_guard<mutex> guard(lock);
+	for (auto &[id, record] : records) {
+		record.Refresh();
+		if (ignored_ids.count(id) == 0 && (record.has_checkpoint_key || destructive_commit >= record.bound)) {
+			blockers.push_back(DescribeBlocker(record));
+		}
+	}
+	return blockers;
+}
+
+Blocker RunningTransactions::DescribeBlocker(const Record &record) {
+	Blocker blocker {};
+	blocker.is_read_only = record.is_read_only;
+	blocker.is_ending = !record.transaction;
+	if (blocker.is_ending) {
+		return blocker;
+	}
+	// A thread holds this lock while it executes a statement, or fetches a result.
+	if (!unique_lock<mutex>(GetContextLock(record.context), std::try_to_lock)) {
+		record.activity->active_at = Clock::now();
+	}
+	blocker.connection_id = record.context.GetConnectionId();
+	blocker.age_microseconds = CountMicrosecondsSince(record.started_at);
+	blocker.idle_microseconds = CountMicrosecondsSince(record.activity->active_at);
+	auto idle_since = Timestamp::GetCurrentTimestamp().value - NumericCast<int64_t>(blocker.idle_microseconds);
+	blocker.idle_since = Timestamp::ToString(timestamp_t(idle_since - idle_since % Interval::MICROS_PER_SEC));
+	return blocker;
+}
+
+} // namespace pailfs

@@ -1,0 +1,66 @@
+// The transactions of a writer's users, and which of them block a checkpoint.
+//
+// DuckDB has only a lock for this. A finished transaction keeps its key until every older one has ended, so a commit
+// that overlapped an UPDATE could never get the lock, although nothing else is running.
+//
+// Reproduction: journal/duckdb-faults/finished_transaction_blocks_checkpoint.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+#include <chrono>
+#include <map>
+#include <set>
+
+namespace pailfs {
+
+class ActivityState;
+
+class RunningTransactions {
+public:
+	// Keeps a transaction listed during its commit or rollback, in which DuckDB destroys it.
+	class Ending {
+	public:
+		Ending(RunningTransactions &transactions, DuckTransaction &transaction);
+		Ending(const Ending &) = delete;
+		~Ending();
+
+	private:
+		RunningTransactions &transactions;
+		transaction_t id;
+	};
+
+	explicit RunningTransactions(const Writer &writer) : writer(writer) {
+	}
+
+	void Add(ClientContext &context, DuckTransaction &transaction);
+
+	// Returns the transactions outside `ignored_ids` that have a key of the checkpoint lock, or cannot see the commit
+	// `destructive_commit`, whose old data the checkpoint would destroy.
+	rust::Vec<Blocker> FindBlockers(const std::set<transaction_t> &ignored_ids, transaction_t destructive_commit);
+
+private:
+	struct Record {
+		// Copies the fields below `transaction`, unless it is ending.
+		void Refresh();
+
+		// Valid while `transaction` is set, since a connection ends its transaction before it is destroyed.
+		ClientContext &context;
+		shared_ptr<ActivityState> activity;
+		std::chrono::steady_clock::time_point started_at;
+		// Null once the transaction is ending.
+		DuckTransaction *transaction;
+		VisibilityBound bound {};
+		bool has_checkpoint_key = false;
+		bool is_read_only = true;
+	};
+
+	static Blocker DescribeBlocker(const Record &record);
+
+	const Writer &writer;
+	mutex lock;
+	std::map<transaction_t, Record> records;
+};
+
+} // namespace pailfs

@@ -1,0 +1,30 @@
+// Finds the ALTERs whose replay cannot reproduce their values, in the WAL of a writer on a mount.
+//
+// The WAL holds an ALTER's expression, not its values, and a replay evaluates it in another session.
+//
+// Reproduction: journal/duckdb-faults/replay_evaluates_volatile_expression.py
+// Reproduction: journal/duckdb-faults/replay_ignores_time_zone.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+namespace pailfs {
+
+enum class ReplayRisk : uint8_t {
+	NONE,
+	// A replay can fail, or depend on a setting or a function of the session.
+	POSSIBLE,
+	// A replay computes other values, or uses another time zone.
+	CERTAIN
+};
+
+struct CatalogChanges {
+	ReplayRisk risk = ReplayRisk::NONE;
+	// The change that has that risk, for an error message.
+	string description;
+};
+
+CatalogChanges InspectCatalogChanges(DuckTransaction &transaction);
+
+} // namespace pailfs

@@ -1,0 +1,110 @@
+//! The calls that order a writer's commits and checkpoints.
+
+use std::time::Duration;
+
+use pailfs_client::Result;
+use pailfs_duckdb::writer::{self, Blocker, CheckpointReason, EntryDescription, EntryKind};
+
+use crate::bridge::ffi;
+use crate::contain_panic;
+use crate::writer::Writer;
+
+pub(crate) struct Permit {
+    /// `None` in a forked child, where a thread that does not exist there can hold the gate.
+    _permit: Option<writer::Permit>,
+}
+
+pub(crate) struct CheckpointWait(writer::CheckpointWait);
+
+pub(crate) fn is_allowed_in_wal(old: &ffi::EntryDescription, new: &ffi::EntryDescription) -> bool {
+    writer::is_allowed_in_wal(convert_entry(old), convert_entry(new))
+}
+
+fn convert_entry(entry: &ffi::EntryDescription) -> EntryDescription {
+    let kind = match entry.kind {
+        ffi::EntryKind::Absent => EntryKind::Absent,
+        ffi::EntryKind::RenameMarker => EntryKind::RenameMarker,
+        ffi::EntryKind::Schema => EntryKind::Schema,
+        ffi::EntryKind::SchemaMembership => EntryKind::SchemaMembership,
+        ffi::EntryKind::Table => EntryKind::Table,
+        ffi::EntryKind::View => EntryKind::View,
+        _ => EntryKind::Other,
+    };
+    let &ffi::EntryDescription { has_dependencies, has_expressions, has_other_constraints, .. } =
+        entry;
+    EntryDescription { kind, has_dependencies, has_expressions, has_other_constraints }
+}
+
+fn convert_blocker(blocker: ffi::Blocker) -> Blocker {
+    Blocker {
+        connection_id: blocker.connection_id,
+        age: Duration::from_micros(blocker.age_microseconds),
+        idle_duration: Duration::from_micros(blocker.idle_microseconds),
+        idle_since: blocker.idle_since,
+        is_read_only: blocker.is_read_only,
+        is_ending: blocker.is_ending,
+    }
+}
+
+impl Writer {
+    pub fn enter_transaction(&self) -> Result<Box<Permit>> {
+        self.acquire_permit(|| self.gate.enter_transaction())
+    }
+
+    pub fn block_starts(&self) -> Result<Box<Permit>> {
+        self.acquire_permit(|| self.gate.block_starts())
+    }
+
+    pub fn lock_commits(&self, is_exclusive: bool) -> Result<Box<Permit>> {
+        self.acquire_permit(|| self.gate.lock_commits(is_exclusive))
+    }
+
+    /// The second check covers a commit that failed during the wait, and is still in memory.
+    fn acquire_permit(&self, wait: impl FnOnce() -> Result<writer::Permit>) -> Result<Box<Permit>> {
+        self.check_failure()?;
+        let permit = contain_panic(wait)?;
+        self.check_failure().map(|()| Box::new(Permit { _permit: Some(permit) }))
+    }
+
+    pub fn lock_commits_for_rollback(&self) -> Box<Permit> {
+        let is_inherited = self.writer.get_session().is_inherited();
+        let permit = (!is_inherited).then(|| self.gate.lock_commits_for_rollback());
+        Box::new(Permit { _permit: permit.and_then(Result::ok) })
+    }
+
+    pub fn record_transaction_end(&self) {
+        if !self.writer.get_session().is_inherited() {
+            self.gate.record_transaction_end();
+        }
+    }
+
+    pub fn start_wait(
+        &self,
+        reason: ffi::CheckpointReason,
+        threshold_count: u32,
+    ) -> Box<CheckpointWait> {
+        let reason = match reason {
+            ffi::CheckpointReason::WalSize => CheckpointReason::WalSize(threshold_count),
+            ffi::CheckpointReason::QueryEnd => CheckpointReason::QueryEnd(threshold_count),
+            ffi::CheckpointReason::Statement => CheckpointReason::Statement,
+            ffi::CheckpointReason::ForcedStatement => CheckpointReason::ForcedStatement,
+            _ => CheckpointReason::CatalogChange,
+        };
+        Box::new(CheckpointWait(writer::CheckpointWait::new(self.gate.clone(), reason)))
+    }
+}
+
+impl CheckpointWait {
+    pub fn should_attempt(&self) -> bool {
+        self.0.should_attempt()
+    }
+
+    pub fn wait_for_retry(&mut self, blockers: Vec<ffi::Blocker>) -> Result<bool> {
+        let blockers: Vec<_> = blockers.into_iter().map(convert_blocker).collect();
+        contain_panic(|| self.0.wait_for_retry(&blockers))
+    }
+
+    pub fn end_pause(&mut self) {
+        self.0.end_pause();
+    }
+}
