@@ -235,7 +235,11 @@ def test_schema_change_commits_after_its_blocker(writer, attach, executor, first
     ("first", "second", "error"),
     [
         ("CREATE INDEX by_id ON items (id)", "ALTER TABLE items RENAME id TO key", "altered table"),
-        ("DROP SEQUENCE ids", "CREATE MACRO one() AS 1; SELECT nextval('ids')", "advanced sequence"),
+        (
+            "DROP SEQUENCE ids",
+            "CREATE MACRO one() AS 1; SELECT nextval('ids')",
+            "advanced sequence",
+        ),
     ],
     ids=["alter_of_indexed_table", "use_of_dropped_sequence"],
 )
