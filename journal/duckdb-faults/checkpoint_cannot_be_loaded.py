@@ -1,6 +1,6 @@
 # DuckDB 2.0.1: after a column comment, a checkpoint succeeds, and the database never opens again.
 #
-# The comment binds the table's CHECK again, under the session's search path. The table then stores a
+# The comment binds the table's CHECK again, with the session's search path. The table then stores a
 # dependency that the dependency manager lacks, so the checkpoint has the macro after the table.
 #
 # Expected: [(1,)]

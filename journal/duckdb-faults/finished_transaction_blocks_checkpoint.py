@@ -1,6 +1,6 @@
 # DuckDB 2.0.1: a transaction that has ended keeps another from committing by a checkpoint.
 #
-# A committed UPDATE keeps its key of the checkpoint lock until every older transaction has ended. So
+# A committed UPDATE keeps its key of the checkpoint lock until all older transactions end. So
 # the commit of an older one skips its automatic checkpoint, although no other transaction is open.
 #
 # Expected: 0 bytes

@@ -1,4 +1,4 @@
-# DuckDB 2.0.1: overlapping updates of a number and of a list in one row both commit, and one is lost.
+# DuckDB 2.0.1: overlapping updates of a number and a list in one row both commit; one is lost.
 #
 # DuckDB updates the number in place, and updates the list by deleting and inserting the row. It
 # detects no conflict between an update and a delete, so the new row has the old number.

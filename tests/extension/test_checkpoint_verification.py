@@ -76,6 +76,8 @@ def test_writer_opens_and_repairs_after_a_failed_takeover_checkpoint(url, attach
     import_wal(f"{COMMENT}; ALTER TABLE events ALTER id TYPE BIGINT USING id + 1")
     writer = attach("writer", writer=True)
     assert has_wal(url)
-    writer.execute("DROP TABLE items")
-    assert not has_wal(url)
+    # No commit may follow that ALTER in the WAL, so even this one needs the checkpoint.
+    with pytest.raises(duckdb.Error, match=FAILURE):
+        writer.execute("INSERT INTO events VALUES (4)").fetchall()
+    attach("next", writer=True).execute("DROP TABLE items")
     assert attach("reader").execute("FROM events").fetchall() == [(2,), (3,)]
