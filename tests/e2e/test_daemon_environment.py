@@ -27,7 +27,8 @@ def attach_with_defaults(url):
 
 
 @pytest.mark.parametrize("is_writer", [False, True], ids=["reader", "writer"])
-def test_last_detach_returns_after_the_daemon_has_stopped_writing(url, tmp_path, is_writer):
+def test_last_detach_returns_after_the_daemon_has_stopped_writing(url, writer, tmp_path, is_writer):
+    writer.close()
     directory = tmp_path / "cache"
     with attach_volume(url, directory, writer=is_writer) as connection:
         pid = get_status(connection)["daemon"]["pid"]

@@ -80,6 +80,8 @@ impl Drop for Registration {
     fn drop(&mut self) {
         // Every commit has been synced. After a failure, the next writer recovers from the WAL.
         let was_owner = self.session.call::<()>(&Request::CloseWriter).is_ok();
+        // The confirmation thread can hold the last reference, and DETACH must wait for the daemon.
+        self.session.close();
         // In a forked child, another thread of the parent can have left the lock held.
         if self.session.is_inherited() {
             return;
