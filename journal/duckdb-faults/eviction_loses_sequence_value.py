@@ -10,16 +10,18 @@
 import multiprocessing
 import os
 import tempfile
+from typing import Any
 
 import duckdb
 
-CONFIG = {"autoinstall_known_extensions": False, "threads": 1, "checkpoint_threshold": "1GB"}
+CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False}
 ROW_COUNT = 2_000_000
 
 
-def write_database(path):
+def write_database(path: str) -> None:
     connection = duckdb.connect(path, config=CONFIG)
     connection.execute(f"""
+        SET threads = 1; SET checkpoint_threshold = '1GB';
         CREATE SEQUENCE ids; CREATE TABLE items AS SELECT 0::BIGINT AS id, 0 AS flag
         FROM range({ROW_COUNT}); CHECKPOINT; SET memory_limit = '16MB';
         BEGIN; UPDATE items SET flag = 1; UPDATE items SET id = nextval('ids'); COMMIT

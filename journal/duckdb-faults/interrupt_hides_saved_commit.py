@@ -10,11 +10,12 @@
 
 import tempfile
 import threading
+from typing import Any
 
 import duckdb
 
 
-def is_saved_after_error(connection):
+def is_saved_after_error(connection: duckdb.DuckDBPyConnection) -> bool:
     connection.execute("CREATE OR REPLACE TABLE items (id BIGINT)")
     connection.execute("BEGIN; INSERT INTO items FROM range(100_000)")
     timer = threading.Timer(0.002, connection.interrupt)
@@ -28,8 +29,8 @@ def is_saved_after_error(connection):
     return False
 
 
-def run_attempt(path):
-    config = {"autoinstall_known_extensions": False, "threads": 8}
+def run_attempt(path: str) -> bool:
+    config: dict[str, Any] = {"autoinstall_known_extensions": False, "threads": 8}
     with duckdb.connect(path, config=config) as connection:
         return is_saved_after_error(connection)
 
