@@ -26,6 +26,7 @@ use serde::Serialize;
 use crate::catalog::Catalog;
 use crate::format::{ObjectId, ObjectRecord};
 use crate::keys::is_random_key;
+use crate::lease_expiry::LeaseExpiry;
 use crate::rollback::ManifestOrigin;
 use crate::{Error, Result, Version, Volume};
 
@@ -45,6 +46,8 @@ pub struct CollectionReport {
     pub deleted_bytes: u64,
     /// Leases that have expired.
     pub expired_leases: u64,
+    /// Leases that look expired on the store's clock, and protect until a later round confirms it.
+    pub overdue_leases: u64,
     /// The size of the retired objects that leases or named snapshots still protect.
     pub protected_bytes: u64,
 }
@@ -55,7 +58,7 @@ pub(crate) struct Protection {
     oldest_version: Version,
     /// The versions of the named snapshots, and of the leases on them.
     named_versions: BTreeSet<Version>,
-    pub expired_lease_keys: Vec<String>,
+    pub expiry: LeaseExpiry,
 }
 
 impl Protection {
@@ -71,6 +74,8 @@ impl Protection {
 /// The manifest that a round read after the store's time.
 pub(crate) struct RoundBasis {
     pub store_time: SystemTime,
+    /// A [`Volume::get_time`] before the round reads the leases.
+    pub started_at: Duration,
     pub origin: ManifestOrigin,
     /// The manifest's version, or an older one that the collecting process itself still uses.
     pub version: Version,
@@ -82,8 +87,15 @@ pub(crate) struct RoundBasis {
 
 impl RoundBasis {
     /// Returns the basis of a process that is not the writer.
-    fn new(store_time: SystemTime, origin: ManifestOrigin) -> Self {
-        Self { store_time, origin, version: origin.version, is_writer: false, own_lease_key: None }
+    fn new(store_time: SystemTime, started_at: Duration, origin: ManifestOrigin) -> Self {
+        Self {
+            store_time,
+            started_at,
+            origin,
+            version: origin.version,
+            is_writer: false,
+            own_lease_key: None,
+        }
     }
 }
 
@@ -106,11 +118,10 @@ impl Volume {
         let mut protection = Protection {
             oldest_version: basis.version,
             named_versions: snapshots.iter().map(|named| named.version).collect(),
-            expired_lease_keys: Vec::new(),
+            expiry: self.find_expired_leases(&leases, basis).await?,
         };
         for lease in leases {
-            if lease.is_expired(store_time, epoch) {
-                protection.expired_lease_keys.push(lease.key);
+            if protection.expiry.expired_keys.contains(&lease.key) {
                 continue;
             }
             let record = lease.record?;
@@ -130,12 +141,14 @@ impl Volume {
         object: &ObjectInfo,
         store_time: SystemTime,
         catalog: &Catalog,
+        expiry: &LeaseExpiry,
         is_abandoned: impl Fn(&ObjectId) -> bool,
     ) -> bool {
         match ObjectId::parse_key(&object.key, self.get_id()) {
             Some(object_id) => !catalog.contains(&object_id) && is_abandoned(&object_id),
             None => {
                 is_random_key(&object.key, PROBE_PREFIX)
+                    && !expiry.needed_marker_keys.contains(&object.key)
                     && store_time
                         .duration_since(object.modified_at)
                         .is_ok_and(|age| age > PROBE_LIFETIME)
@@ -156,32 +169,36 @@ impl Volume {
         let read_in_order = async {
             let store_time = self.store.read_store_time().await?;
             let (catalog, origin) = self.read_catalog().await?;
-            let basis = RoundBasis::new(store_time, origin);
+            let basis = RoundBasis::new(store_time, self.get_time(), origin);
             let protection = self.read_protection(&basis).await?;
             Ok((basis, catalog, protection))
         };
         let (result, objects): (Result<_>, _) = join(read_in_order, self.store.list("")).await;
         let (RoundBasis { store_time, origin, .. }, catalog, protection) = result?;
         let epoch = origin.epoch;
-        let mut keys = protection.expired_lease_keys.clone();
-        let mut report =
-            CollectionReport { expired_leases: keys.len() as u64, ..Default::default() };
+        let (expiry, mut keys) = (&protection.expiry, protection.expiry.list_obsolete_keys());
+        let mut report = CollectionReport {
+            expired_leases: expiry.expired_keys.len() as u64,
+            overdue_leases: expiry.needed_marker_keys.len() as u64,
+            ..Default::default()
+        };
         for object in objects? {
             let object_id = ObjectId::parse_key(&object.key, self.get_id());
             let record = object_id.and_then(|object_id| catalog.records.get(&object_id));
             if record.is_some_and(|record| protection.allows_deletion(record)) {
                 report.retired_objects += 1;
-            } else if self.is_orphan(&object, store_time, &catalog, |id| id.epoch < epoch) {
+            } else if self.is_orphan(&object, store_time, &catalog, expiry, |id| id.epoch < epoch) {
                 report.orphaned_objects += 1;
             } else {
                 report.protected_bytes += record.and_then(|r| r.retired).map_or(0, |_| object.size);
                 continue;
             }
             report.deleted_bytes += object.size;
-            keys.push(object.key);
+            keys.insert(object.key);
         }
         if !dry_run {
-            self.store.delete(&keys).await?;
+            self.store.delete(&Vec::from_iter(keys)).await?;
+            self.store_markers(expiry).await?;
         }
         Ok(report)
     }

@@ -8,6 +8,7 @@
 //! - A holder stops relying on a lease (35 minutes after *sending* the last renewal, on its
 //!   monotonic clock) before a collector ignores it (40 minutes after it *landed*, on the store's
 //!   clock). It then takes a new id, because a delete of the old one may be in flight.
+//! - A forward step of the store's clock does not shorten that: see [`crate::lease_expiry`].
 //! - The lease of a named snapshot protects only its own version, so it can be held for any time
 //!   without stopping collection.
 
@@ -237,15 +238,21 @@ pub struct LeaseInfo {
 }
 
 impl LeaseInfo {
-    /// Whether the lease protects nothing at `store_time`, given that `epoch` has been reached.
-    pub fn is_expired(&self, store_time: SystemTime, epoch: Epoch) -> bool {
-        let record = self.record.as_ref().ok();
-        let duration = record.map_or(Duration::MAX, |record| record.duration);
-        let lifetime = duration.min(Options::MAX_LEASE_DURATION) * 4 / 3 + TIMESTAMP_SLACK;
-        record
-            .and_then(|record| record.writer_epoch)
-            .is_some_and(|writer_epoch| writer_epoch < epoch)
-            || store_time.duration_since(self.renewed_at).is_ok_and(|age| age > lifetime)
+    /// Returns how long after a renewal has landed the lease protects its versions.
+    pub(crate) fn get_lifetime(&self) -> Duration {
+        let duration = self.record.as_ref().map_or(Duration::MAX, |record| record.duration);
+        duration.min(Options::MAX_LEASE_DURATION) * 4 / 3 + TIMESTAMP_SLACK
+    }
+
+    /// Whether the store's times `start` and `end` are more than the lifetime apart.
+    pub(crate) fn exceeds_lifetime(&self, start: SystemTime, end: SystemTime) -> bool {
+        end.duration_since(start).is_ok_and(|interval| interval > self.get_lifetime())
+    }
+
+    /// Whether the holder is a writer that was replaced at or before `epoch`.
+    pub(crate) fn has_older_epoch(&self, epoch: Epoch) -> bool {
+        let writer_epoch = self.record.as_ref().ok().and_then(|record| record.writer_epoch);
+        writer_epoch.is_some_and(|writer_epoch| writer_epoch < epoch)
     }
 }
 

@@ -18,7 +18,7 @@ pub struct LeaseSummary {
     pub is_writer: bool,
     /// The time since the last renewal.
     pub age_seconds: u64,
-    /// Whether the lease protects nothing any more.
+    /// Whether the holder was replaced, or the lease is older than its lifetime.
     pub expired: bool,
 }
 
@@ -40,7 +40,7 @@ impl LeaseInfo {
             version: record.map(|record| record.version),
             is_writer: record.is_some_and(|record| record.writer_epoch.is_some()),
             age_seconds: time.duration_since(self.renewed_at).unwrap_or_default().as_secs(),
-            expired: self.is_expired(time, epoch),
+            expired: self.has_older_epoch(epoch) || self.exceeds_lifetime(self.renewed_at, time),
         }
     }
 }

@@ -16,6 +16,7 @@ mod ids;
 mod index;
 mod keys;
 mod lease;
+mod lease_expiry;
 mod lease_summary;
 mod maintenance;
 mod named_snapshot;

@@ -13,6 +13,7 @@ use crate::cache::{ChunkCache, TableCache, create_memory_cache};
 use crate::fetch::Downloads;
 use crate::format::{ContentHash, Envelope, Manifest, ObjectId, VolumeId};
 use crate::keys::MANIFEST_KEY;
+use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
 use crate::tasks::TaskErrors;
 use crate::{CacheMetrics, DiskCache, Error, Options, Result};
@@ -31,6 +32,7 @@ pub struct Volume {
     pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,
     pub(crate) known_leases: Mutex<KnownLeases>,
+    pub(crate) lease_observations: Mutex<LeaseObservations>,
     /// Set by the first manifest that is accepted.
     id: OnceLock<VolumeId>,
 }
@@ -50,6 +52,7 @@ impl Volume {
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
             known_leases: Mutex::default(),
+            lease_observations: Mutex::default(),
             id: OnceLock::new(),
             store,
             options,

@@ -4,8 +4,9 @@
 //! |---|---|---|
 //! | [`commit`] | Manifests form one chain; an old writer cannot extend it | Atomic conditional PUT |
 //! | [`flush`] | A liveness record covers every version that references its object | `commit` |
-//! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush` |
-//! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | The first three |
+//! | [`expiry`] | A lease expires only after its lifetime | At most one step of the store's clock |
+//! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush`, `expiry` |
+//! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
@@ -13,6 +14,7 @@
 //! `cargo run --release -p pailfs-model --example large -- MODEL` checks larger bounds.
 
 pub mod commit;
+pub mod expiry;
 pub mod flush;
 pub mod lease;
 pub mod rollback;

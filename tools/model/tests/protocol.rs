@@ -116,6 +116,24 @@ mod rollback {
     }
 }
 
+mod expiry {
+    use pailfs_model::expiry::*;
+
+    use super::*;
+
+    const MODEL: ExpiryModel = ExpiryModel { max_time: 7, mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { ExpiryModel;
+        detects_trusted_store_clock: MODEL, StoreClockTrusted => EXPIRY_FOLLOWS_THE_LIFETIME;
+        detects_young_marker: MODEL, MarkerAgeIgnored => EXPIRY_FOLLOWS_THE_LIFETIME;
+        detects_earlier_marker: MODEL, EarlierMarkerAccepted => EXPIRY_FOLLOWS_THE_LIFETIME;
+        detects_kept_observation: MODEL, ObservationKeptAfterRenewal => EXPIRY_FOLLOWS_THE_LIFETIME;
+        detects_late_own_clock: MODEL, OwnClockReadLate => EXPIRY_FOLLOWS_THE_LIFETIME;
+    }
+}
+
 mod lease {
     use pailfs_model::lease::Read::{Leases, Manifest, NewLeases, Snapshots, Time};
     use pailfs_model::lease::*;

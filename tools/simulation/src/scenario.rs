@@ -105,7 +105,15 @@ impl Scenario {
             actions.extend(vec![action; random.generate_index(max_weight + 1)]);
         }
 
-        while world.get_time() < world.settings.options.lease_duration * LEASE_DURATIONS_PER_RUN {
+        let lease_duration = world.settings.options.lease_duration;
+        let run_duration = lease_duration * LEASE_DURATIONS_PER_RUN;
+        // The store's clock steps at most once, and in half of the runs.
+        let mut clock_step_at = Some(random.generate_duration(run_duration * 2));
+        while world.get_time() < run_duration {
+            if clock_step_at.take_if(|time| *time <= world.get_time()).is_some() {
+                world.bucket.lock().clock_offset += random.generate_duration(lease_duration * 6);
+                world.count_event("step of the store's clock");
+            }
             self.nodes.retain(|(_, node)| !node.connection.process.is_killed());
             if self.count_nodes(Role::Writer) == 0 {
                 self.start_process(Role::Writer);

@@ -36,6 +36,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "sync with an unknown outcome",
     "failed read of an expired snapshot",
     "stale snapshot during an outage",
+    "step of the store's clock",
+    "read refused after a takeover",
 ];
 
 #[test]

@@ -21,14 +21,25 @@ pub struct Arguments {
 
 pub async fn run_gc(arguments: Arguments) -> Result<()> {
     let volume = connect_for_command(&arguments.url).await?;
-    let report = volume.collect_garbage(arguments.dry_run).await;
-    let report = report.with_context(|| format!("cannot collect garbage in {}", arguments.url))?;
+    let collect = async {
+        volume.wait_for_overdue_leases().await?;
+        volume.collect_garbage(arguments.dry_run).await
+    };
+    let report =
+        collect.await.with_context(|| format!("cannot collect garbage in {}", arguments.url))?;
     if arguments.json {
         return print_text(format_json(&report));
     }
+    let overdue_notice = match report.overdue_leases {
+        0 => String::new(),
+        count => format!(
+            "{count} leases are overdue: they expire in a run at least one lease lifetime (40 \
+             minutes by default) after the first run that found them\n"
+        ),
+    };
     print_text(format_args!(
         "{} {} retired objects, {} orphaned objects and {} expired leases ({})\n\
-         leases and named snapshots protect {} of retired objects\n",
+         leases and named snapshots protect {} of retired objects\n{overdue_notice}",
         if arguments.dry_run { "would delete" } else { "deleted" },
         report.retired_objects,
         report.orphaned_objects,

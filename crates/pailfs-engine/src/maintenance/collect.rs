@@ -8,6 +8,7 @@ use futures::future::join;
 use super::{Maintenance, RoundState};
 use crate::collector::{Protection, RoundBasis};
 use crate::format::ObjectId;
+use crate::lease_expiry::LeaseExpiry;
 use crate::{Error, Result};
 
 /// A round lists this many pages without orphans, so its cost does not grow with the volume.
@@ -22,8 +23,9 @@ impl Maintenance {
     ) -> Result<()> {
         // The sweep waits for these reads too, because they show a rollback of the manifest.
         let (retired, protection) = self.find_deletable(store_time).await?;
-        let delete_retired = self.delete_retired(retired, protection.expired_lease_keys);
-        let (collected, swept) = join(delete_retired, self.sweep_orphans(round, store_time)).await;
+        let delete_retired = self.delete_retired(retired, &protection.expiry);
+        let (collected, swept) =
+            join(delete_retired, self.sweep_orphans(round, store_time, &protection.expiry)).await;
         collected.and(swept)
     }
 
@@ -39,8 +41,9 @@ impl Maintenance {
             let version = origin.version.min(state.version_pins.get_oldest_version());
             (liveness.catalog.list_retired(), origin, version)
         };
-        let own_lease_key = state.lease.get_valid_key();
-        let basis = RoundBasis { store_time, origin, version, is_writer: true, own_lease_key };
+        let (own_lease_key, started_at) = (state.lease.get_valid_key(), volume.get_time());
+        let basis =
+            RoundBasis { store_time, started_at, origin, version, is_writer: true, own_lease_key };
         let protection = volume.read_protection(&basis).await.map_err(|error| match error {
             Error::RolledBack { .. } => state.fail(error),
             _ => error,
@@ -49,20 +52,25 @@ impl Maintenance {
         Ok((deletable.map(|(object_id, _)| *object_id).collect(), protection))
     }
 
-    async fn delete_retired(&self, retired: Vec<ObjectId>, lease_keys: Vec<String>) -> Result<()> {
+    async fn delete_retired(&self, retired: Vec<ObjectId>, expiry: &LeaseExpiry) -> Result<()> {
         let volume = &self.state.volume;
-        let mut keys = lease_keys;
+        let mut keys = Vec::from_iter(expiry.list_obsolete_keys());
         keys.extend(retired.iter().map(|object_id| object_id.format_key(volume.get_id())));
         volume.store.delete(&keys).await?;
         if !retired.is_empty() {
             tracing::info!(object_count = retired.len(), "deleted retired objects");
         }
         self.liveness.lock().await.deleted_objects.extend(retired);
-        Ok(())
+        volume.store_markers(expiry).await
     }
 
     /// Continues the listing where the last round stopped, and deletes the orphans in it.
-    async fn sweep_orphans(&self, round: &mut RoundState, store_time: SystemTime) -> Result<()> {
+    async fn sweep_orphans(
+        &self,
+        round: &mut RoundState,
+        store_time: SystemTime,
+        expiry: &LeaseExpiry,
+    ) -> Result<()> {
         let (state, volume) = (&self.state, &self.state.volume);
         let mut clean_page_count = 0;
         while clean_page_count < MAX_CLEAN_PAGES {
@@ -73,7 +81,9 @@ impl Maintenance {
             // A failed writer drops the pins of a commit that may still land.
             state.check_failure()?;
             page.objects.retain(|object| {
-                volume.is_orphan(object, store_time, &liveness.catalog, |id| !pins.contains(id))
+                volume.is_orphan(object, store_time, &liveness.catalog, expiry, |id| {
+                    !pins.contains(id)
+                })
             });
             drop(liveness);
 

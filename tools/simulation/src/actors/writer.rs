@@ -5,7 +5,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use pailfs_engine::Error::{Corrupt, Fenced};
+use pailfs_engine::Epoch;
+use pailfs_engine::Error::{Corrupt, EpochNotConfirmed, Fenced};
 use pailfs_vfs::{Error, Result};
 use tokio::time::sleep;
 
@@ -18,6 +19,8 @@ const NAMES: &[&str] = &["x.duckdb", "x.duckdb", "x.duckdb.wal", "other"];
 const HEADER_BYTES: u64 = 12_288;
 const BLOCK_BYTES: u64 = 256 << 10;
 const MAX_WRITE_BYTES: usize = 1200;
+/// A writer answers no read that arrives this long after a takeover.
+const FENCING_BOUND: Duration = Duration::from_secs(15);
 const CHECKED_BYTES: usize = 2 * MAX_WRITE_BYTES;
 
 fn get_block_offset(index: u64) -> u64 {
@@ -110,6 +113,25 @@ pub(crate) fn check_writer_error(session: &Session, error: &Error) {
     }
 }
 
+/// Waits as a front end does before a read, and panics if a replaced writer may then answer.
+async fn check_confirmation(session: &Session) -> Result<()> {
+    let world = session.node.get_world();
+    let next_epoch = Epoch(session.epoch.0 + 1);
+    let replaced_at = world.checker.lock().epoch_start_times.get(&next_epoch).copied();
+    let is_overdue = replaced_at.is_some_and(|time| world.get_time() >= time + FENCING_BOUND);
+    let outcome = session.directory.get_writer().wait_for_confirmation().await;
+    if is_overdue {
+        assert!(outcome.is_err(), "fencing: a writer may answer a read long after a takeover");
+        world.count_event("read refused after a takeover");
+    }
+    match outcome {
+        Err(EpochNotConfirmed { .. }) if session.node.had_faults() => Ok(()),
+        // The sync that follows must fail too, which the checker verifies.
+        Err(Fenced(_)) if session.directory.get_writer().check_failure().is_err() => Ok(()),
+        outcome => Ok(outcome?),
+    }
+}
+
 /// Returns when the scenario stops, or to unmount.
 async fn run_workload(context: &Context, session: &mut Session) -> Result<()> {
     let (world, random) = (context.node.get_world(), context.node.get_world().get_random());
@@ -126,6 +148,7 @@ async fn run_workload(context: &Context, session: &mut Session) -> Result<()> {
         }
         // Maintenance and idle publishes run while these writes are unsynced.
         sleep(random.generate_duration(max_sync_interval)).await;
+        check_confirmation(session).await?;
         let handle = random.generate_index(64);
         match random.generate_number(0..200) {
             0 => return session.sync_all_files().await,

@@ -13,7 +13,7 @@ use history::WriterHistory;
 pub(crate) use history::{FlushedFile, FlushedState};
 use manifest::DecodedManifest;
 use pailfs_engine::format::{Envelope, Manifest, ObjectId};
-use pailfs_engine::{Options, Version};
+use pailfs_engine::{Epoch, Options, Version};
 use pailfs_store::ETag;
 use pailfs_vfs::Namespace;
 pub(crate) use protection::HeldSnapshot;
@@ -33,6 +33,8 @@ pub(crate) struct Checker {
     pub held_snapshots: Vec<Weak<HeldSnapshot>>,
     /// The version of each confirmed named snapshot, by object key.
     pub named_versions: BTreeMap<String, Version>,
+    /// When the first manifest of each epoch landed.
+    pub epoch_start_times: BTreeMap<Epoch, Duration>,
     options: Options,
     required_objects: BTreeMap<Version, BTreeSet<ObjectId>>,
     /// The ETag of every log object and table that was ever written.
@@ -65,6 +67,7 @@ impl Checker {
     pub fn check_put(&mut self, bucket: &Bucket, process_id: u64, key: &str, now: Duration) {
         if key == "manifest" {
             self.check_manifest(bucket, process_id);
+            self.epoch_start_times.entry(self.head.manifest.epoch).or_insert(now);
         } else if key.starts_with("leases/") {
             self.record_lease_write(process_id, key, now);
         } else if key.starts_with("snapshots/") {

@@ -1,0 +1,145 @@
+//! Deciding that a lease has expired, although the store's clock may have stepped forward.
+//!
+//! One step makes every lease look old, so a lease is only **overdue** when its age on the store's
+//! clock exceeds its lifetime. It has expired once a second interval confirms that:
+//!
+//! - This process has seen the same renewal for the lifetime, on its monotonic clock. A running
+//!   writer therefore expires a lease at most one round after it is overdue.
+//! - Or the lease's **marker** is older than the lifetime. That is a probe object that a collector
+//!   has stored on finding the lease overdue, for `pailfs gc` and for short-lived writers. The
+//!   intervals before and after the marker both exceed the lifetime, and one step lengthens only one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_store::PROBE_PREFIX;
+use tokio::time::sleep;
+
+use crate::collector::RoundBasis;
+use crate::keys::LEASE_PREFIX;
+use crate::{LeaseInfo, Result, Volume};
+
+const CONCURRENT_MARKER_REQUESTS: usize = 32;
+/// A standalone round waits for a lease with a lifetime up to this, instead of storing a marker.
+const MAX_AWAITED_LIFETIME: Duration = Duration::from_secs(60);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// For each lease key, its last renewal and the [`Volume::get_time`] at which that was first seen.
+pub(crate) type LeaseObservations = BTreeMap<String, (SystemTime, Duration)>;
+
+/// What a round has decided about the leases.
+#[derive(Default)]
+pub(crate) struct LeaseExpiry {
+    pub expired_keys: BTreeSet<String>,
+    /// The markers of the expired leases.
+    obsolete_marker_keys: Vec<String>,
+    /// The markers of the leases that are overdue and still protect, which no sweep may delete.
+    pub needed_marker_keys: BTreeSet<String>,
+    /// Those of them that are absent, or belong to an earlier renewal.
+    missing_marker_keys: Vec<String>,
+}
+
+impl LeaseExpiry {
+    /// Returns the keys of the expired leases and of their markers.
+    pub fn list_obsolete_keys(&self) -> BTreeSet<String> {
+        self.expired_keys.iter().chain(&self.obsolete_marker_keys).cloned().collect()
+    }
+}
+
+impl LeaseInfo {
+    fn format_marker_key(&self) -> String {
+        self.key.replacen(LEASE_PREFIX, PROBE_PREFIX, 1)
+    }
+}
+
+impl Volume {
+    /// Records `leases`, and returns the keys of those that have had one renewal for their lifetime
+    /// at `requested_at`, which is a time before they were read.
+    fn observe_leases(&self, leases: &[LeaseInfo], requested_at: Duration) -> BTreeSet<String> {
+        let (mut observations, now) = (self.lease_observations.lock(), self.get_time());
+        let previous = std::mem::take(&mut *observations);
+        let mut unchanged_keys = BTreeSet::new();
+        for lease in leases {
+            let known = previous.get(&lease.key).filter(|known| known.0 == lease.renewed_at);
+            let first_seen_at = known.map_or(now, |known| known.1);
+            observations.insert(lease.key.clone(), (lease.renewed_at, first_seen_at));
+            if requested_at > first_seen_at + lease.get_lifetime() {
+                unchanged_keys.insert(lease.key.clone());
+            }
+        }
+        unchanged_keys
+    }
+
+    /// Decides which of `leases` have expired. They were read after `basis`.
+    pub(crate) async fn find_expired_leases(
+        &self,
+        leases: &[LeaseInfo],
+        basis: &RoundBasis,
+    ) -> Result<LeaseExpiry> {
+        let unchanged_keys = self.observe_leases(leases, basis.started_at);
+        let mut expiry = LeaseExpiry::default();
+        let mut overdue_leases = Vec::new();
+        for lease in leases {
+            if lease.has_older_epoch(basis.origin.epoch) {
+                expiry.expired_keys.insert(lease.key.clone());
+            } else if lease.exceeds_lifetime(lease.renewed_at, basis.store_time) {
+                overdue_leases.push(lease);
+            }
+        }
+        let keys: Vec<String> = overdue_leases.iter().map(|l| l.format_marker_key()).collect();
+        let reads = stream::iter(keys).map(|key| async move { self.store.get(&key).await });
+        let markers: Vec<_> = reads.buffered(CONCURRENT_MARKER_REQUESTS).try_collect().await?;
+        for (lease, marker) in overdue_leases.into_iter().zip(markers) {
+            let (marker_key, marked_at) =
+                (lease.format_marker_key(), marker.map(|m| m.modified_at));
+            let overdue_at =
+                marked_at.filter(|&time| lease.exceeds_lifetime(lease.renewed_at, time));
+            if unchanged_keys.contains(&lease.key)
+                || overdue_at.is_some_and(|time| lease.exceeds_lifetime(time, basis.store_time))
+            {
+                expiry.expired_keys.insert(lease.key.clone());
+                expiry.obsolete_marker_keys.extend(marked_at.map(|_| marker_key));
+                continue;
+            }
+            expiry.missing_marker_keys.extend(overdue_at.is_none().then(|| marker_key.clone()));
+            expiry.needed_marker_keys.insert(marker_key);
+        }
+        Ok(expiry)
+    }
+
+    /// Stores the markers that `expiry` lacks.
+    pub(crate) async fn store_markers(&self, expiry: &LeaseExpiry) -> Result<()> {
+        let writes = stream::iter(expiry.missing_marker_keys.clone())
+            .map(|key| async move { self.store.put(&key, Bytes::from_static(b"overdue")).await });
+        Ok(writes.buffered(CONCURRENT_MARKER_REQUESTS).map_ok(drop).try_collect().await?)
+    }
+
+    /// Waits until each overdue lease with a short lifetime has been renewed or has expired, so that
+    /// the next [`Volume::collect_garbage`] can decide on it.
+    pub async fn wait_for_overdue_leases(&self) -> Result<()> {
+        let epoch = self.read_manifest().await?.0.epoch;
+        let is_awaited = |lease: &LeaseInfo| {
+            lease.get_lifetime() <= MAX_AWAITED_LIFETIME && !lease.has_older_epoch(epoch)
+        };
+        let mut store_time = None;
+        loop {
+            let requested_at = self.get_time();
+            let mut leases = self.read_leases().await?;
+            let unchanged_keys = self.observe_leases(&leases, requested_at);
+            leases.retain(|lease| is_awaited(lease) && !unchanged_keys.contains(&lease.key));
+            if leases.is_empty() {
+                return Ok(());
+            }
+            let time = match store_time {
+                Some(time) => time,
+                None => *store_time.insert(self.store.read_store_time().await?),
+            };
+            if !leases.iter().any(|lease| lease.exceeds_lifetime(lease.renewed_at, time)) {
+                return Ok(());
+            }
+            sleep(RECHECK_INTERVAL).await;
+        }
+    }
+}

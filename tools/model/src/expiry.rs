@@ -1,0 +1,195 @@
+//! When a collector may ignore a lease, if the store's clock steps forward once.
+//!
+//! One lease is renewed at any time or never. A collector may pause between any two steps, and may
+//! be replaced by a process that remembers nothing. A PUT of the marker that was sent may be
+//! applied at any later time, any number of times, and the marker may be swept at any time.
+
+use stateright::{Model, Property};
+
+use crate::require;
+
+/// What the lease model assumes: a lease expires only after its lifetime has really passed.
+pub const EXPIRY_FOLLOWS_THE_LIFETIME: &str = "a lease expires only after its lifetime";
+
+const LIFETIME_TICKS: u8 = 2;
+/// Long enough to cover the intervals before and after a marker.
+const MAX_STEP_TICKS: u8 = 2 * LIFETIME_TICKS + 1;
+
+/// A deliberately broken variant of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mutation {
+    /// A lease expires as soon as it is overdue on the store's clock.
+    StoreClockTrusted,
+    /// Any marker confirms the expiry, however young it is.
+    MarkerAgeIgnored,
+    /// A marker counts although it was stored before the lease became overdue.
+    EarlierMarkerAccepted,
+    /// The time at which a lease was first seen is kept across its renewals.
+    ObservationKeptAfterRenewal,
+    /// The collector reads its own clock after the lease.
+    OwnClockReadLate,
+}
+
+/// The bounds and the variant to check.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpiryModel {
+    /// The last tick of real time.
+    pub max_time: u8,
+    /// The broken variant, or `None` for the correct protocol.
+    pub mutation: Option<Mutation>,
+}
+
+/// A real time, which a process's monotonic clock shows too, and the store's time then.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Time {
+    real: u8,
+    store: u8,
+}
+
+/// How the lease has expired.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+enum Outcome {
+    Observed,
+    Marked,
+    Premature,
+}
+
+/// The store and the collector.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    now: Time,
+    renewed_at: Time,
+    marked_at: Option<u8>,
+    is_marker_sent: bool,
+    round_started_at: Option<Time>,
+    /// The renewal that this round has read.
+    read_renewal: Option<Time>,
+    /// The store's time of a renewal, and the real time at which it was first read.
+    observation: Option<(u8, u8)>,
+    outcome: Option<Outcome>,
+}
+
+/// One atomic step.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    /// Both clocks advance.
+    Tick,
+    /// The store's clock alone advances by this many ticks.
+    StepClock(u8),
+    /// The store applies a renewal.
+    Renew,
+    /// The store applies a PUT of the marker.
+    ApplyMarkerPut,
+    /// The marker is deleted.
+    SweepMarker,
+    /// Another process becomes the collector.
+    ReplaceCollector,
+    /// The collector reads both clocks.
+    StartRound,
+    /// The collector reads the lease.
+    ReadLease,
+    /// The collector reads the marker, decides, and ends its round.
+    Decide,
+}
+
+impl ExpiryModel {
+    fn has_mutation(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    fn decide_expiry(&self, state: &mut State) -> Option<()> {
+        let (started_at, renewal) = (state.round_started_at.take()?, state.read_renewal.take()?);
+        let exceeds_lifetime = |start: u8, end: u8| end >= start + LIFETIME_TICKS;
+        if !exceeds_lifetime(renewal.store, started_at.store) {
+            return Some(());
+        }
+        let is_late = self.has_mutation(Mutation::OwnClockReadLate);
+        let own_time = if is_late { state.now.real } else { started_at.real };
+        let is_observed = exceeds_lifetime(state.observation?.1, own_time)
+            || self.has_mutation(Mutation::StoreClockTrusted);
+        let overdue_at = state.marked_at.filter(|&time| {
+            exceeds_lifetime(renewal.store, time)
+                || self.has_mutation(Mutation::EarlierMarkerAccepted)
+        });
+        let is_marked = overdue_at.is_some_and(|time| {
+            exceeds_lifetime(time, started_at.store)
+                || self.has_mutation(Mutation::MarkerAgeIgnored)
+        });
+        state.is_marker_sent |= overdue_at.is_none();
+        state.outcome = match (is_observed, is_marked) {
+            (false, false) => None,
+            _ if !exceeds_lifetime(renewal.real, started_at.real) => Some(Outcome::Premature),
+            (true, _) => Some(Outcome::Observed),
+            (false, true) => Some(Outcome::Marked),
+        };
+        Some(())
+    }
+
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        require(state.outcome.is_none())?;
+        let now = state.now;
+        match action {
+            Action::Tick => {
+                require(now.real < self.max_time)?;
+                state.now = Time { real: now.real + 1, store: now.store + 1 };
+            }
+            Action::StepClock(tick_count) => {
+                require(now.store == now.real)?;
+                state.now.store += tick_count;
+            }
+            Action::Renew => state.renewed_at = now,
+            Action::ApplyMarkerPut => state.marked_at = state.is_marker_sent.then_some(now.store),
+            Action::SweepMarker => state.marked_at = None,
+            Action::ReplaceCollector => {
+                (state.round_started_at, state.read_renewal, state.observation) =
+                    (None, None, None);
+            }
+            Action::StartRound => state.round_started_at = state.round_started_at.or(Some(now)),
+            Action::ReadLease => {
+                require(state.round_started_at.is_some() && state.read_renewal.is_none())?;
+                let renewal = *state.read_renewal.insert(state.renewed_at);
+                let is_kept = self.has_mutation(Mutation::ObservationKeptAfterRenewal);
+                let known = state.observation.filter(|known| known.0 == renewal.store || is_kept);
+                state.observation = known.or(Some((renewal.store, now.real)));
+            }
+            Action::Decide => self.decide_expiry(state)?,
+        }
+        Some(())
+    }
+}
+
+impl Model for ExpiryModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend([Tick, Renew, ApplyMarkerPut, SweepMarker, ReplaceCollector]);
+        actions.extend([StartRound, ReadLease, Decide]);
+        actions.extend((1..=MAX_STEP_TICKS).map(StepClock));
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = *previous;
+        self.apply_action(&mut state, action)?;
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(EXPIRY_FOLLOWS_THE_LIFETIME, |_, state: &State| {
+                state.outcome != Some(Outcome::Premature)
+            }),
+            Property::sometimes("a running collector expires a lease", |_, state: &State| {
+                state.outcome == Some(Outcome::Observed)
+            }),
+            Property::sometimes("a new collector expires a lease", |_, state: &State| {
+                state.outcome == Some(Outcome::Marked)
+            }),
+        ]
+    }
+}
