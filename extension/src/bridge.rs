@@ -8,7 +8,7 @@ use pailfs_client::Result;
 use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
 use crate::commits::{CheckpointWait, Permit, is_allowed_in_wal};
-use crate::files::{Directory, OpenFile};
+use crate::files::{Directory, OpenFile, ScanWindow};
 use crate::interrupts::{
     SigintDeferral, count_sigints, defer_sigints, deliver_deferred_sigint, install_sigint_observer,
 };
@@ -79,9 +79,21 @@ pub(crate) mod ffi {
         type Directory;
         /// Returns null if the file does not exist and `may_create` is false.
         fn open_file(self: &Directory, suffix: &str, may_create: bool) -> Result<*mut OpenFile>;
-        fn is_cached(self: &Directory, offsets: &[u64]) -> Result<bool>;
         fn remove_file(self: &Directory, suffix: &str) -> Result<bool>;
         fn rename_file(self: &Directory, suffix: &str, new_suffix: &str) -> Result<()>;
+
+        /// See [`pailfs_duckdb::ScanWindow`].
+        type ScanWindow;
+        fn create_scan_window(
+            self: &Directory,
+            block_bytes: u64,
+            is_drained: bool,
+            is_ordered: bool,
+        ) -> Box<ScanWindow>;
+        fn record_position(self: &mut ScanWindow, batch_index: u64) -> bool;
+        fn has_capacity(self: &ScanWindow, batch_index: u64) -> bool;
+        fn add_row_group(self: &mut ScanWindow, batch_index: u64, offsets: &[u64]);
+        fn send_blocks(self: &mut ScanWindow);
 
         type OpenFile;
         fn get_size(self: &OpenFile) -> Result<u64>;

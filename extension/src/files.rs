@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pailfs_client::Result;
-use pailfs_duckdb::{DatabaseFiles, File, FileCursor};
+use pailfs_duckdb::{DatabaseFiles, File, FileCursor, ScanKind};
 
 use crate::contain_panic;
 
@@ -14,6 +14,8 @@ pub(crate) struct OpenFile {
     cursor: FileCursor,
 }
 
+pub(crate) struct ScanWindow(pailfs_duckdb::ScanWindow);
+
 impl Directory {
     pub fn open_file(&self, suffix: &str, may_create: bool) -> Result<*mut OpenFile> {
         let file = contain_panic(|| self.0.clone().open_file(suffix, may_create))?;
@@ -22,8 +24,18 @@ impl Directory {
         Ok(file.map_or(std::ptr::null_mut(), create))
     }
 
-    pub fn is_cached(&self, offsets: &[u64]) -> Result<bool> {
-        contain_panic(|| Ok(self.0.is_cached(offsets)))
+    pub fn create_scan_window(
+        &self,
+        block_bytes: u64,
+        is_drained: bool,
+        is_ordered: bool,
+    ) -> Box<ScanWindow> {
+        let kind = match (is_drained, is_ordered) {
+            (true, _) => ScanKind::Drained,
+            (false, true) => ScanKind::Ordered,
+            (false, false) => ScanKind::Streamed,
+        };
+        Box::new(ScanWindow(pailfs_duckdb::ScanWindow::new(self.0.clone(), block_bytes, kind)))
     }
 
     pub fn remove_file(&self, suffix: &str) -> Result<bool> {
@@ -32,6 +44,24 @@ impl Directory {
 
     pub fn rename_file(&self, suffix: &str, new_suffix: &str) -> Result<()> {
         contain_panic(|| self.0.rename_file(suffix, new_suffix))
+    }
+}
+
+impl ScanWindow {
+    pub fn record_position(&mut self, batch_index: u64) -> bool {
+        self.0.record_position(batch_index)
+    }
+
+    pub fn has_capacity(&self, batch_index: u64) -> bool {
+        self.0.has_capacity(batch_index)
+    }
+
+    pub fn add_row_group(&mut self, batch_index: u64, offsets: &[u64]) {
+        self.0.add_row_group(batch_index, offsets);
+    }
+
+    pub fn send_blocks(&mut self) {
+        self.0.send_blocks();
     }
 }
 

@@ -1,6 +1,7 @@
 """Attaches a volume to a new DuckDB instance, and applies the instance's settings in order."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeAlias
 
@@ -10,7 +11,6 @@ from .errors import raise_converted
 from .extension import connect_with_extension
 from .options import Options
 from .sql import (
-    SettingValue,
     fetch_value,
     format_literal,
     parse_boolean,
@@ -23,12 +23,20 @@ PrepareInstance: TypeAlias = Callable[[duckdb.DuckDBPyConnection], object]
 # These would forbid the LOAD, the ATTACH or `prepare_instance`. The values are DuckDB's defaults.
 _RESTRICTIONS = {"enable_external_access": True, "lock_configuration": False}
 _THREAD_SETTINGS = {"threads", "worker_threads"}
+# DuckDB's own ratio and limit. It applies them to the machine's cores, whatever `threads` is.
+_ASYNC_THREADS_PER_THREAD = 4
+_MAX_ASYNC_THREAD_COUNT = 256
 
 
 def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConnection:
     """Returns a connection to a new instance. An invalid setting fails here, and fences no one."""
-    config: dict[str, SettingValue] = {"temp_directory": str(spill_directory)}
-    config |= {name: value for name, value in options.config.items() if name not in _RESTRICTIONS}
+    config = {name: value for name, value in options.config.items() if name not in _RESTRICTIONS}
+    config.setdefault("temp_directory", str(spill_directory))
+    for name in _THREAD_SETTINGS & config.keys():
+        # DuckDB reports a value that is not a number.
+        with suppress(ValueError):
+            thread_count = _ASYNC_THREADS_PER_THREAD * int(str(config[name]))
+            config.setdefault("async_threads", max(0, min(thread_count, _MAX_ASYNC_THREAD_COUNT)))
     root = connect_with_extension(options.extension_path, config)
     _list_restrictions(root, options)
     return root

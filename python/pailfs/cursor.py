@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
+from typing import NoReturn
 
 import duckdb
 
@@ -45,11 +45,12 @@ class Cursor(Connection):
 def open_newest(instance: Instance, min_version: int, max_staleness: float) -> tuple[Cursor, str]:
     """Returns a cursor on the newest acceptable snapshot, and the extension's warning or ""."""
     cursor, started_at = Cursor(instance), read_clock()
-    limit = "NULL" if math.isinf(max_staleness) else float(max_staleness)
-    call = instance.format_call("pailfs_bind_snapshot", min_version, limit)
-    # Binding the relation holds the snapshot. Executing a query would take eight times as long.
-    with _close_on_error(cursor):
-        [description] = cursor._connection.sql(f"FROM {call}").columns
+    try:
+        statement = instance.parse_snapshot_query(cursor._connection, min_version, max_staleness)
+        # Binding the relation holds the snapshot. Executing a query would take eight times as long.
+        [description] = cursor._connection.sql(statement).columns
+    except BaseException as error:
+        _close_and_raise(cursor, error)
     version, staleness, warning = description.split(" ", 2)
     cursor._version, cursor._confirmed_at = int(version), started_at - float(staleness)
     return cursor, warning
@@ -58,19 +59,17 @@ def open_newest(instance: Instance, min_version: int, max_staleness: float) -> t
 def open_version(instance: Instance, version: int) -> Cursor:
     """Returns a cursor on `version`, which another connection of `instance` must hold."""
     cursor = Cursor(instance)
-    with _close_on_error(cursor):
+    try:
         instance.call_function("pailfs_hold_version", version, connection=cursor._connection)
+    except BaseException as error:
+        _close_and_raise(cursor, error)
     cursor._version = version
     return cursor
 
 
-@contextmanager
-def _close_on_error(cursor: Cursor) -> Iterator[None]:
+def _close_and_raise(cursor: Cursor, error: BaseException) -> NoReturn:
     """The error's traceback would otherwise keep `cursor` open."""
-    try:
-        yield
-    except BaseException as error:
-        cursor.close()
-        if isinstance(error, duckdb.Error):
-            cursor._instance.raise_error(error)
-        raise
+    cursor.close()
+    if isinstance(error, duckdb.Error):
+        cursor._instance.raise_error(error)
+    raise error

@@ -19,7 +19,7 @@ def _create_private_directory(path: Path) -> Path:
     path.mkdir(mode=0o700, exist_ok=True)
     status = path.lstat()
     if status.st_uid != os.geteuid() or status.st_mode & 0o077:
-        raise MountError(f"{path} must be a directory with mode 0700, owned by user {os.geteuid()}")
+        raise PermissionError(f"{path} must have mode 0700 and the owner {os.geteuid()}")
     return path
 
 
@@ -94,12 +94,22 @@ class DeferredDirectory:
         self.release = register_finalizer(self, partial(shutil.rmtree, self.path, True))
 
 
-def create_spill_directory(cache_directory: Path) -> TemporaryDirectory | DeferredDirectory:
-    """Returns a directory for the `temp_directory` of one DuckDB instance, also on a full disk."""
+def create_spill_directory(cache_directory: Path | None) -> TemporaryDirectory | DeferredDirectory:
+    """Returns a directory for the `temp_directory` of one DuckDB instance.
+
+    It is in `cache_directory`, or else in the system's temporary directory. If neither is usable,
+    as on a full disk, only a query that spills fails.
+    """
+    default = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "pailfs")
+    # Unlike `Path.expanduser`, this does not raise an error for a user without a home.
+    directory = cache_directory or Path(os.path.expanduser(default))  # noqa: PTH111
     try:
-        cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        return TemporaryDirectory(cache_directory / "duckdb-spill")
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        if cache_directory is not None and error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise MountError(f"cache_directory is not usable: {error}") from error
-        return DeferredDirectory(cache_directory)
+    fallback = Path(os.environ.get("TMPDIR") or "/tmp", f"pailfs-spill-{os.geteuid()}")
+    for parent in (directory / "duckdb-spill", fallback):
+        with suppress(OSError):
+            return TemporaryDirectory(parent.absolute())
+    return DeferredDirectory(directory.absolute())

@@ -3,6 +3,7 @@
 import itertools
 import json
 import logging
+import math
 import threading
 import time
 import weakref
@@ -53,6 +54,7 @@ class Instance:
             restrict_instance(self.root, options)
             self._cleanup = cleanup.pop_all()
         self._catalog_literal = quote_string(self.catalog)
+        self._snapshot_query: tuple[tuple[int, float], duckdb.Statement] | None = None
 
     def check_process(self) -> None:
         """Raises an error in a process that inherited the instance through a fork."""
@@ -75,10 +77,22 @@ class Instance:
             self._finalizers[connection_id] = release
         return connection, release
 
-    def format_call(self, name: str, *arguments: object) -> str:
+    def _format_call(self, name: str, *arguments: object) -> str:
         """Returns a call of the extension's function `name`. `arguments` are SQL text."""
         # An unqualified name would be looked up in the volume's catalog, which pins a snapshot.
         return f"system.main.{name}({', '.join([self._catalog_literal, *map(str, arguments)])})"
+
+    def parse_snapshot_query(
+        self, connection: duckdb.DuckDBPyConnection, min_version: int, max_staleness: float
+    ) -> duckdb.Statement:
+        """Returns the query that holds a snapshot. Parsing is half of its cost, so it is reused."""
+        query, arguments = self._snapshot_query, (min_version, max_staleness)
+        if query is None or query[0] != arguments:
+            limit = "NULL" if math.isinf(max_staleness) else float(max_staleness)
+            call = self._format_call("pailfs_bind_snapshot", min_version, limit)
+            [statement] = connection.extract_statements(f"FROM {call}")
+            query = self._snapshot_query = arguments, statement
+        return query[1]
 
     def call_function(
         self, name: str, *arguments: object, connection: duckdb.DuckDBPyConnection | None = None
@@ -87,7 +101,7 @@ class Instance:
         if connection is None:
             with self.connect()[0] as spare_connection:
                 return self.call_function(name, *arguments, connection=spare_connection)
-        return fetch_value(connection, self.format_call(name, *arguments))
+        return fetch_value(connection, self._format_call(name, *arguments))
 
     def raise_error(self, error: duckdb.Error) -> NoReturn:
         """Raises the package's error for `error` of a connection, and records an invalidation."""

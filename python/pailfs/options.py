@@ -38,22 +38,22 @@ class Options:
             )
         if isinstance(mount_options, str):
             raise TypeError("mount_options must be a sequence of arguments, not one string")
-        if cache_directory is None:
-            cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "pailfs")
         self.url = url
         self.extension_path = get_extension_path()
-        self.cache_directory = Path(cache_directory).expanduser().resolve()
         self.config = _lower_names(config)
         self.attach_options = _lower_names(attach_options)
         if reserved_names := sorted(_RESERVED_ATTACH_OPTIONS & self.attach_options.keys()):
             raise ValueError(f"attach_options must not contain {', '.join(reserved_names)}")
         self.attach_options |= {
             "url": url,
-            "cache_directory": str(self.cache_directory),
             "mount_options": list(map(str, mount_options)),
             "environment": _list_environment(),
             "main_database": True,
         }
+        self.cache_directory = None
+        if cache_directory is not None:
+            self.cache_directory = Path(cache_directory).expanduser().resolve()
+            self.attach_options["cache_directory"] = str(self.cache_directory)
         if database is not None:
             self.attach_options["database"] = os.fspath(database)
 

@@ -113,18 +113,29 @@ def test_first_opens_of_a_process_can_be_concurrent(writer, start_python):
 
 
 @pytest.mark.parametrize(
-    ("config", "expected_depth"),
-    [
-        ({"memory_limit": "4GB", "threads": 2}, 64),
-        ({"memory_limit": "4GB", "threads": 20}, 80),
-        ({"memory_limit": "4GB", "read_ahead_depth": 3}, 3),
-        ({"memory_limit": "100MB"}, -1),
-    ],
+    ("config", "expected_count"),
+    [({"threads": 4}, 16), ({"Worker_Threads": "1"}, 4), ({"threads": 4, "async_threads": 3}, 3)],
 )
-def test_read_ahead_depth(open_writer, open_reader, config, expected_depth):
+def test_async_threads_follow_threads(open_writer, open_reader, config, expected_count):
     for connection in (open_writer(config=config), open_reader(config=config)):
-        [(depth,)] = connection.execute("SELECT current_setting('read_ahead_depth')").fetchall()
-        assert depth == expected_depth
+        result = connection.execute("SELECT current_setting('async_threads')")
+        assert result.fetchall() == [(expected_count,)]
+
+
+def test_close_ends_all_threads_although_a_hook_keeps_its_connection(writer, start_python):
+    process = start_python("""
+        def count_threads():
+            return len(os.listdir("/proc/self/task"))
+
+        connections, initial_count = [], count_threads()
+        config = {"threads": 4, "lock_configuration": True}
+        reader = pailfs.open_reader(url, config=config, prepare_instance=connections.append)
+        added_count = count_threads() - initial_count
+        reader.close()
+        wait_until(lambda: count_threads() == initial_count, timeout=10)
+        print(added_count)
+    """)
+    assert 4 <= int(process.read_line()) <= 32
 
 
 def test_reader_can_be_restricted_to_its_database(writer, open_reader):

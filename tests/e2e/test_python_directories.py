@@ -98,6 +98,22 @@ def test_directories_of_another_user_block_no_one(
     assert [entry for path in paths for entry in path.iterdir()] == []
 
 
+def test_queries_spill_without_a_writable_home_or_working_directory(
+    set_temporary_directory, open_writer, open_reader, monkeypatch, tmp_path
+):
+    temporary_directory = set_temporary_directory(tmp_path / "temporary")
+    monkeypatch.delenv("XDG_CACHE_HOME")
+    # Not even root can create a file in these.
+    monkeypatch.setenv("HOME", os.devnull)
+    monkeypatch.chdir("/proc")
+    config = {"memory_limit": "16MB", "threads": 1}
+    for connection in (open_writer(config=config), open_reader(config=config).cursor()):
+        connection.execute("CREATE TEMP TABLE numbers AS SELECT hash(range) FROM range(4_000_000)")
+        paths = connection.execute("SELECT path FROM duckdb_temporary_files()").fetchall()
+        assert paths and all(path.startswith(f"{temporary_directory}/") for (path,) in paths)
+        assert count_rows(connection, "numbers") == 4_000_000
+
+
 @pytest.fixture
 def ext4_disk(cleanup, tmp_path):
     """An ext4 file system of 64 MiB. Unlike on tmpfs, a new directory there needs a block."""

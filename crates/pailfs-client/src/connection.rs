@@ -21,7 +21,7 @@ use crate::protocol::{
 use crate::{Error, ErrorKind, Result};
 
 /// How often a blocked call checks whether it should end.
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A connect blocks while the backlog is full, which any user can arrange for a free name.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The kernel's default holds less than one block. It caps this value at `net.core.wmem_max`.

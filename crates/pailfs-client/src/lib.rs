@@ -3,6 +3,7 @@
 //! The client starts no thread, installs no signal handler and changes no limit of its process.
 
 mod connection;
+mod connection_pool;
 mod daemon_requests;
 mod error;
 mod launcher;

@@ -156,15 +156,31 @@ pub enum Request {
     WaitForFailure,
     /// Publishes the writer's pending names, and releases its lease.
     CloseWriter,
-    /// Returns whether the daemon's cache has the bytes at all `offsets`, as a `bool`. Never waits
-    /// for the store.
-    IsCached {
+    /// Starts to download blocks that a table scan will read, and marks their reads as a scan's.
+    /// Never waits for the store. Returns how many bytes one scan may request ahead of its reads,
+    /// as a `u64`.
+    PrefetchScan {
+        /// The database file.
+        file: ScannedFile,
+        /// The first byte of each block, in the order of the scan.
+        offsets: Vec<u64>,
+    },
+}
+
+/// The file of a [`Request::PrefetchScan`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ScannedFile {
+    /// A reader's file.
+    Snapshot {
         /// The snapshot.
         handle: u64,
         /// The file.
         file_id: u64,
-        /// The position of each byte.
-        offsets: Vec<u64>,
+    },
+    /// A writer's file.
+    Writable {
+        /// The file name.
+        name: String,
     },
 }
 

@@ -7,12 +7,10 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::connection::Connection;
+use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
-
-/// Each thread that waits has a connection. This many stay open for later calls.
-const MAX_IDLE_CONNECTIONS: usize = 64;
 
 /// A client's connections to one daemon process. Safe to use from several threads.
 pub struct Session {
@@ -22,7 +20,7 @@ pub struct Session {
     /// Owns the session, and carries a pending [`Request::WaitForFailure`].
     control: Connection,
     failure_reception: Mutex<()>,
-    idle_connections: Mutex<Vec<Connection>>,
+    pool: ConnectionPool,
     /// Once set, every call fails with it.
     failure: OnceLock<Error>,
     check_interrupt: InterruptCheck,
@@ -44,7 +42,7 @@ impl Session {
             process_id: std::process::id(),
             control,
             failure_reception: Mutex::default(),
-            idle_connections: Mutex::default(),
+            pool: ConnectionPool::new(),
             failure: OnceLock::new(),
             check_interrupt,
         }))
@@ -130,14 +128,13 @@ impl Session {
             (self.check_interrupt)(blocked_for)
         };
         let mut exchange = || {
-            let idle_connection = self.idle_connections.lock().pop();
+            let is_read = matches!(request, Request::Read { .. });
+            let mut call = self.pool.start_call(is_read, &check_wait)?;
+            let idle_connection = call.connection.take();
             let connection = idle_connection.map_or_else(|| self.join_session(&check_wait), Ok)?;
             connection.send_request(request, payload, &check_wait)?;
             let reply = connection.receive_reply(output, &check_wait)?;
-            let mut idle_connections = self.idle_connections.lock();
-            if idle_connections.len() < MAX_IDLE_CONNECTIONS {
-                idle_connections.push(connection);
-            }
+            call.connection = Some(connection);
             reply
         };
         exchange().map_err(|error| match error.kind {

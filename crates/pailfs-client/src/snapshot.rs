@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::protocol::{FileInfo, Freshness, Request, SnapshotInfo};
+use crate::protocol::{FileInfo, Freshness, Request, ScannedFile, SnapshotInfo};
 use crate::{Result, Session};
 
 /// Returns the time on a monotonic clock that includes system suspension.
@@ -54,10 +54,10 @@ impl Snapshot {
         self.session.read_at(self.info.handle, file.id, offset, buffer)
     }
 
-    /// Returns whether the daemon's cache has the bytes of `file` at all `offsets`.
-    pub fn is_cached(&self, file: &FileInfo, offsets: &[u64]) -> Result<bool> {
-        let (handle, file_id) = (self.info.handle, file.id);
-        self.session.call(&Request::IsCached { handle, file_id, offsets: offsets.to_vec() })
+    /// Sends [`Request::PrefetchScan`] for `file`.
+    pub fn prefetch_scan(&self, file: &FileInfo, offsets: &[u64]) -> Result<u64> {
+        let file = ScannedFile::Snapshot { handle: self.info.handle, file_id: file.id };
+        self.session.call(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.

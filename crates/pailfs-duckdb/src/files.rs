@@ -16,9 +16,10 @@ pub trait DatabaseFiles: Send + Sync {
     /// Returns `None` if the file does not exist and `may_create` is false.
     fn open_file(self: Arc<Self>, suffix: &str, may_create: bool) -> Result<Option<Box<dyn File>>>;
 
-    /// Returns whether the database file's bytes at all `_offsets` are known to be in the cache.
-    fn is_cached(&self, _offsets: &[u64]) -> bool {
-        false
+    /// Starts to download the database file's blocks at `_offsets`, which a scan will read. Returns
+    /// how many bytes a scan may request ahead of its reads. The default prefetches nothing.
+    fn prefetch_scan(&self, _offsets: &[u64]) -> Result<u64> {
+        Ok(0)
     }
 
     /// Returns whether the file existed.

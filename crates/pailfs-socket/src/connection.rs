@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use pailfs_client::Result;
 use pailfs_client::protocol::{
-    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, decode_frame_prefix, decode_message,
-    encode_frame,
+    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, ScannedFile, decode_frame_prefix,
+    decode_message, encode_frame,
 };
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
@@ -184,8 +184,8 @@ async fn run_request(
         Request::DigestPrefix { handle, file_id, length } => {
             reader::digest_prefix(session, handle, file_id, length).await.into()
         }
-        Request::IsCached { handle, file_id, offsets } => {
-            reader::is_cached(session, handle, file_id, &offsets).into()
+        Request::PrefetchScan { file, offsets } => {
+            prefetch_scan(server, session, &file, &offsets).into()
         }
         Request::Read { handle, file_id, offset, length } => Reply::with_payload(
             read_file(server, session, handle, file_id, offset, length as usize).await,
@@ -214,6 +214,22 @@ async fn run_request(
         Request::GetVersion => writer::get_version(server).into(),
         Request::WaitForFailure => writer::wait_for_failure(server).await.into(),
         Request::CloseWriter => writer::close_writer(server).await.into(),
+    }
+}
+
+fn prefetch_scan(
+    server: &Server,
+    session: &Session,
+    file: &ScannedFile,
+    offsets: &[u64],
+) -> Result<u64> {
+    match file {
+        ScannedFile::Snapshot { handle, file_id } => {
+            let snapshot = session.get_snapshot(*handle)?;
+            let file = reader::find_file(&snapshot, *file_id)?;
+            snapshot.prefetch_scan(file, offsets).map_err(convert_error)
+        }
+        ScannedFile::Writable { name } => writer::prefetch_scan(server, name, offsets),
     }
 }
 

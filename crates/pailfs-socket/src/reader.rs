@@ -109,13 +109,3 @@ pub(crate) async fn digest_prefix(
     let snapshot = session.get_snapshot(handle)?;
     snapshot.digest_prefix(find_file(&snapshot, file_id)?, length).await.map_err(convert_error)
 }
-
-pub(crate) fn is_cached(
-    session: &Session,
-    handle: u64,
-    file_id: u64,
-    offsets: &[u64],
-) -> Result<bool> {
-    let snapshot = session.get_snapshot(handle)?;
-    snapshot.is_cached(find_file(&snapshot, file_id)?, offsets).map_err(convert_error)
-}

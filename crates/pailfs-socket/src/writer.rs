@@ -153,3 +153,9 @@ pub(crate) async fn close_writer(server: &Server) -> Result<()> {
     }
     result
 }
+
+pub(crate) fn prefetch_scan(server: &Server, name: &str, offsets: &[u64]) -> Result<u64> {
+    let directory = server.get_directory()?;
+    let file = directory.find_file(name).and_then(|record| directory.open_file(record.id));
+    Ok(file.map_err(convert_error)?.prefetch_scan(offsets))
+}

@@ -12,7 +12,6 @@
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
-#include "tuning/read_ahead.hpp"
 #include "workarounds/checkpoint_verifier.hpp"
 #include "workarounds/guarded_writer.hpp"
 
@@ -136,9 +135,11 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 		config.options.temporary_directory = ".tmp";
 		BufferManager::GetBufferManager(context).SetTemporaryDirectory(config.options.temporary_directory);
 	}
-	FitIntoContainer(*context.db);
+	// Any other instance has databases of the host, whose limits are not the extension's to change.
+	if (options.is_main_database || parsed->is_main_database()) {
+		FitIntoContainer(*context.db);
+	}
 	auto catalog = (parsed->is_writer() ? AttachWriter : AttachReader)(context, database, info, options, *parsed);
-	SetReadAheadDefaults(*context.db);
 	if (parsed->is_main_database()) {
 		SetMainDatabase(context, database.GetName());
 	}

@@ -182,10 +182,9 @@ bool HasPailfsStorage(AttachedDatabase &database) {
 	       StringUtil::StartsWith(database.GetStorageManager().GetDBPath(), PATH_PREFIX);
 }
 
-bool IsCached(AttachedDatabase &database, const vector<uint64_t> &offsets) {
+std::shared_ptr<rust::Box<Directory>> GetDirectory(AttachedDatabase &database) {
 	auto &registry = *InstanceState::Get(database.GetDatabase()).registry;
-	auto location = ResolvePath(registry, database.GetStorageManager().GetDBPath());
-	return CallRust([&] { return (*location.directory)->is_cached({offsets.data(), offsets.size()}); });
+	return ResolvePath(registry, database.GetStorageManager().GetDBPath()).directory;
 }
 
 } // namespace pailfs

@@ -24,7 +24,7 @@ void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state);
 // Whether `database` is a replica or a writer.
 bool HasPailfsStorage(AttachedDatabase &database);
 
-// Whether the daemon's cache has the bytes at all `offsets` of the file of a replica or a writer.
-bool IsCached(AttachedDatabase &database, const vector<uint64_t> &offsets);
+// Returns the files of a replica or a writer.
+std::shared_ptr<rust::Box<Directory>> GetDirectory(AttachedDatabase &database);
 
 } // namespace pailfs

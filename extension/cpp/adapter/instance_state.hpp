@@ -20,8 +20,6 @@ struct InstanceState : StorageExtensionInfo {
 	}
 
 	std::shared_ptr<DirectoryRegistry> registry = std::make_shared<DirectoryRegistry>();
-	// The `read_ahead_depth` that an ATTACH has set, or 0. Any other value is the user's.
-	atomic<idx_t> default_read_ahead_depth {0};
 	mutex lock;
 	// The attachment with `main_database=true`, which starts the search path of each new connection.
 	Identifier main_database;

@@ -3,7 +3,7 @@
 #include "adapter/replica_pool.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
-#include "tuning/read_ahead.hpp"
+#include "tuning/scan_prefetch.hpp"
 #include "workarounds/scan_pruning.hpp"
 
 namespace pailfs {
@@ -31,7 +31,7 @@ bool VisitScans(LogicalOperator &plan) {
 
 void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
 	VisitScans(*plan);
-	AdaptReadAheadDepth(input.context, *plan);
+	AddScanPrefetch(*plan);
 }
 
 } // namespace

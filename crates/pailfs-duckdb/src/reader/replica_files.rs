@@ -158,10 +158,9 @@ impl DatabaseFiles for ReplicaFiles {
         Ok(self.find_file(suffix)?.1.map(|_| Box::new(file) as _))
     }
 
-    fn is_cached(&self, offsets: &[u64]) -> bool {
-        // The read that follows reports an error, or recovers from it.
-        let Ok((snapshot, Some(file))) = self.find_file("") else { return false };
-        snapshot.is_cached(&file, offsets).unwrap_or(false)
+    fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
+        let (snapshot, file) = self.find_file("")?;
+        file.map_or(Ok(0), |file| snapshot.prefetch_scan(&file, offsets))
     }
 }
 

@@ -16,7 +16,7 @@ mod wal_allowlist;
 
 use std::sync::Arc;
 
-use pailfs_client::protocol::{FileInfo, Request};
+use pailfs_client::protocol::{FileInfo, Request, ScannedFile};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
 
 pub use self::checkpoint_gate::{CheckpointGate, Permit};
@@ -131,6 +131,11 @@ impl DatabaseFiles for Writer {
     fn open_file(self: Arc<Self>, suffix: &str, may_create: bool) -> Result<Option<Box<dyn File>>> {
         let file = self.session.open_file(&self.format_name(suffix)?, may_create)?;
         Ok(file.map(|file| Box::new(file) as _))
+    }
+
+    fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
+        let file = ScannedFile::Writable { name: self.format_name("")? };
+        self.session.call(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {

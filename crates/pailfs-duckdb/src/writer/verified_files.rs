@@ -45,6 +45,10 @@ impl DatabaseFiles for VerifiedFiles {
         })
     }
 
+    fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
+        self.files.prefetch_scan(offsets)
+    }
+
     fn remove_file(&self, suffix: &str) -> Result<bool> {
         self.files.remove_file(suffix)
     }

@@ -8,6 +8,7 @@ mod hints;
 mod read_ahead;
 mod read_around;
 mod recorder;
+mod scan;
 mod selection;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use read_ahead::{Read, ReadAhead};
 use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
+use scan::ScanChunks;
 use selection::{HintSelection, NewHints};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -47,6 +49,8 @@ pub(crate) struct Prefetcher {
 struct Shared {
     state: Mutex<State>,
     downloader: Downloader,
+    /// Has its own permits, so that the hints of a new snapshot never wait behind a scan.
+    scan_downloader: Downloader,
 }
 
 #[derive(Default)]
@@ -55,11 +59,16 @@ struct State {
     files: BTreeMap<FileId, HintSelection>,
     read_ahead: ReadAhead,
     read_around: ReadAround,
+    scan_chunks: ScanChunks,
 }
 
 impl Prefetcher {
     pub fn new(volume: &Arc<Volume>) -> Self {
-        let shared = Shared { state: Mutex::default(), downloader: Downloader::new(volume) };
+        let shared = Shared {
+            state: Mutex::default(),
+            downloader: Downloader::new(volume),
+            scan_downloader: Downloader::new(volume),
+        };
         Self {
             volume: volume.clone(),
             shared: Arc::new(shared),
@@ -148,9 +157,13 @@ impl Prefetcher {
                 indexes.extend(selection.record_read(&file, index, read.is_miss));
             }
         }
-        let ahead = state.read_ahead.record_read(read, self.shared.downloader.max_chunks_in_flight);
+        // A scan names its own blocks, and a guess would add those of other columns.
+        let is_scan = state.scan_chunks.record_read(read);
+        let max_window = self.shared.downloader.max_chunks_in_flight;
+        let ahead = if is_scan { 0..0 } else { state.read_ahead.record_read(read, max_window) };
         // Regions would evict a reader's working set. A writer's misses stall everyone.
-        let may_read_around = self.is_writer || file.size <= self.volume.get_cache_capacity();
+        let may_read_around =
+            !is_scan && (self.is_writer || file.size <= self.volume.get_cache_capacity());
         let around = if may_read_around { state.read_around.record_read(read) } else { 0..0 };
         drop(state);
         tracing::trace!(?read, confirmed_count = indexes.len(), ?ahead, ?around, "READ");

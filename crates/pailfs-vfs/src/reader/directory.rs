@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::RwLock;
@@ -62,18 +61,11 @@ impl SnapshotDirectory {
         Ok(slice_spans(&spans, &read.await?))
     }
 
-    /// Returns whether the bytes of `file` at all `offsets` can be read without a store request.
-    pub fn is_cached(&self, file: &FileRecord, offsets: &[u64]) -> Result<bool> {
-        let snapshot = self.get_snapshot()?;
-        let is_chunk_cached = |offset: u64| {
-            let keys = [file.get_chunk_key(file.grid.find_index(offset))];
-            // The lookup is pending only if it needs a table of the index from the store.
-            let lookup = snapshot.find_chunks(&keys, Priority::Background).now_or_never();
-            lookup
-                .and_then(|chunks| chunks.ok()?[0])
-                .is_some_and(|chunk| snapshot.get_volume().is_cached(chunk.hash))
-        };
-        Ok(offsets.iter().all(|&offset| offset < file.size && is_chunk_cached(offset)))
+    /// Starts to download the blocks of `file` at `offsets`, which a table scan will read. Returns
+    /// how many bytes a scan may request ahead of its reads.
+    pub fn prefetch_scan(&self, file: &FileRecord, offsets: &[u64]) -> Result<u64> {
+        let indexes = offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
+        Ok(self.prefetcher.prefetch_scan(&self.get_snapshot()?, *file, indexes))
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.

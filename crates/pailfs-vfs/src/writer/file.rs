@@ -77,6 +77,22 @@ impl WritableFile {
         Ok(slice_spans(&spans, &contents))
     }
 
+    /// Starts to download the blocks at `offsets`, which a table scan will read. Returns how many
+    /// bytes a scan may request ahead of its reads.
+    pub fn prefetch_scan(&self, offsets: &[u64]) -> u64 {
+        let (record, indexes) = self.with_state(|file| {
+            let indexes = offsets.iter().map(|&offset| file.record.grid.find_index(offset));
+            let is_published =
+                |&index: &u64| matches!(file.locate_chunk(index), ChunkSource::Published);
+            (file.record, indexes.filter(is_published).collect())
+        });
+        self.directory.prefetcher.prefetch_scan(
+            &self.directory.writer.get_snapshot(),
+            record,
+            indexes,
+        )
+    }
+
     async fn read_sources(
         &self,
         snapshot: &Snapshot,

@@ -1,0 +1,235 @@
+#include "tuning/scan_prefetch.hpp"
+
+#include "adapter/file_system.hpp"
+#include "duckdb/catalog/catalog.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/execution/partition_info.hpp"
+#include "duckdb/function/table/table_scan.hpp"
+#include "duckdb/planner/operator/logical_get.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/column_data.hpp"
+#include "duckdb/storage/table/row_group.hpp"
+#include "duckdb/storage/table/row_group_collection.hpp"
+#include "duckdb/storage/table/row_group_segment_tree.hpp"
+#include "duckdb/storage/table/scan_state.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+namespace pailfs {
+namespace {
+
+constexpr idx_t FIRST_BLOCK_OFFSET = 3 * Storage::FILE_HEADER_SIZE;
+
+const TableFunction &GetStockScan() {
+	static const auto function = TableScanFunction::GetFunction();
+	return function;
+}
+
+// Visits the row groups in the order of a scan, with its filters, and reads no data.
+class RowGroupCursor {
+public:
+	RowGroupCursor(ClientContext &context, const TableScanBindData &bind_data, const vector<ColumnIndex> &columns,
+	               optional_ptr<TableFilterSet> filters)
+	    : context(context), transaction(DuckTransaction::Get(context, bind_data.table.ParentCatalog())) {
+		auto &collection = *bind_data.table.GetStorage().GetRowGroupCollection();
+		if (bind_data.order_options) {
+			order.reorderer = make_uniq<RowGroupReorderer>(*bind_data.order_options, transaction);
+		}
+		order.partitions_to_scan = bind_data.partitions_to_scan.get();
+		collection.InitializeParallelScan(order);
+		vector<StorageIndex> storage_indexes;
+		storage_indexes.reserve(columns.size());
+		for (auto &column : columns) {
+			storage_indexes.push_back(bind_data.table.GetStorageIndex(column));
+		}
+		scan.Initialize(std::move(storage_indexes), context, filters);
+		scan.table_state.row_groups = order.row_groups;
+	}
+
+	// Returns the next row group that has rows, or null. It has the batch index that `order` then has.
+	optional_ptr<SegmentNode<RowGroup>> Advance() {
+		while (auto node = order.current_row_group) {
+			order.AssignRowGroup(order.GetNextRowGroup(*order.row_groups, *node));
+			if (node->GetNode().count > 0) {
+				order.batch_index++;
+				return node;
+			}
+		}
+		return nullptr;
+	}
+
+	idx_t GetBatchIndex() const {
+		return order.batch_index;
+	}
+
+	// Returns the file offsets of the blocks that the scan needs from `node`, and that are not in DuckDB's memory.
+	vector<uint64_t> ListMissingBlocks(SegmentNode<RowGroup> &node) {
+		auto &state = scan.table_state;
+		auto &row_group = node.GetNode();
+		auto end_row = MinValue<idx_t>(node.GetRowStart() + row_group.count, order.max_row);
+		PrefetchState prefetch;
+		if (RowGroupCollection::InitializeScanInRowGroup(context, state, *order.collection, node, 0, end_row) &&
+		    row_group.PrepareScan(ScanOptions(transaction), state)) {
+			auto row_count = row_group.PrefetchRowCount(state);
+			for (idx_t index = 0; index < state.GetColumnIds().size(); index++) {
+				row_group.GetRawColumnData(state.GetColumnIds()[index])
+				    .InitializePrefetch(prefetch, state.column_scans[index], row_count);
+			}
+		}
+		state.ReleasePins();
+		vector<uint64_t> offsets;
+		for (auto &block : prefetch.blocks) {
+			if (block->BlockId() < MAXIMUM_BLOCK && block->GetMemory().GetState() != BlockState::BLOCK_LOADED) {
+				offsets.push_back(FIRST_BLOCK_OFFSET +
+				                  NumericCast<idx_t>(block->BlockId()) * block->GetBlockAllocSize());
+			}
+		}
+		return offsets;
+	}
+
+private:
+	ClientContext &context;
+	TransactionData transaction;
+	ParallelCollectionScanState order;
+	TableScanState scan;
+};
+
+// Wraps the state of DuckDB's scan. A scan that never waits for a block does no further work.
+struct PrefetchingScan : GlobalTableFunctionState {
+	PrefetchingScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
+	    : stock_state(GetStockScan().init_global(context, input)), columns(input.column_indexes),
+	      filters(input.filters), is_drained(is_drained) {
+	}
+
+	idx_t MaxThreads() const override {
+		return stock_state->MaxThreads();
+	}
+
+	// `batch_index` is that of the row group which the calling thread scans.
+	void PrefetchFrom(ClientContext &context, const TableScanBindData &bind_data, idx_t batch_index) {
+		unique_lock<mutex> guard(lock, std::try_to_lock);
+		if (!guard) {
+			return;
+		}
+		if (!window) {
+			auto &table = bind_data.table;
+			auto block_bytes = table.GetStorage().GetRowGroupCollection()->GetBlockManager().GetBlockAllocSize();
+			auto directory = GetDirectory(table.ParentCatalog().GetAttached());
+			window = (*directory)->create_scan_window(block_bytes, is_drained, bind_data.order_options != nullptr);
+		}
+		auto &scan_window = **window;
+		if (!scan_window.record_position(batch_index)) {
+			return;
+		}
+		if (!cursor) {
+			cursor = make_uniq<RowGroupCursor>(context, bind_data, columns, filters);
+		}
+		while (scan_window.has_capacity(cursor->GetBatchIndex())) {
+			auto node = cursor->Advance();
+			if (!node) {
+				break;
+			}
+			if (cursor->GetBatchIndex() >= batch_index) {
+				auto offsets = cursor->ListMissingBlocks(*node);
+				scan_window.add_row_group(cursor->GetBatchIndex(), {offsets.data(), offsets.size()});
+			}
+		}
+		scan_window.send_blocks();
+	}
+
+	unique_ptr<GlobalTableFunctionState> stock_state;
+	const vector<ColumnIndex> columns;
+	const optional_ptr<TableFilterSet> filters;
+	const bool is_drained;
+	atomic<bool> has_blocked {false};
+	mutex lock;
+	std::optional<rust::Box<ScanWindow>> window;
+	unique_ptr<RowGroupCursor> cursor;
+};
+
+GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
+	return state->Cast<PrefetchingScan>().stock_state.get();
+}
+
+template <bool IS_DRAINED>
+unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, TableFunctionInitInput &input) {
+	return make_uniq<PrefetchingScan>(context, input, IS_DRAINED);
+}
+
+void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
+	auto &scan = input.global_state->Cast<PrefetchingScan>();
+	input.global_state = scan.stock_state.get();
+	GetStockScan().function(context, input, output);
+	input.global_state = &scan;
+	if (input.async_result.GetResultType() == AsyncResultType::BLOCKED) {
+		scan.has_blocked = true;
+	}
+	if (scan.has_blocked) {
+		auto partition_info = OperatorPartitionInfo::BatchIndex();
+		TableFunctionGetPartitionInput query(input.bind_data, input.local_state, scan.stock_state.get(),
+		                                     partition_info);
+		scan.PrefetchFrom(context, input.bind_data->Cast<TableScanBindData>(),
+		                  GetStockScan().get_partition_data(context, query).batch_index);
+	}
+}
+
+// Replaces every callback of the table scan that receives the global state.
+void WrapScan(BoundTableFunction &function, bool is_drained) {
+	function.init_global = is_drained ? CreateScanState<true> : CreateScanState<false>;
+	function.function = ScanTable;
+	function.init_local = [](ExecutionContext &context, TableFunctionInitInput &input,
+	                         GlobalTableFunctionState *state) {
+		return GetStockScan().init_local(context, input, GetStockState(state));
+	};
+	function.table_scan_progress = [](ClientContext &context, const FunctionData *bind_data,
+	                                  const GlobalTableFunctionState *state) {
+		return GetStockScan().table_scan_progress(context, bind_data, GetStockState(state));
+	};
+	function.get_partition_data = [](ClientContext &context, TableFunctionGetPartitionInput &input) {
+		auto stock_input = input;
+		stock_input.global_state = GetStockState(input.global_state.get());
+		return GetStockScan().get_partition_data(context, stock_input);
+	};
+	function.get_metrics = [](TableFunctionGetMetricsInput &input) {
+		auto stock_input = input;
+		stock_input.global_state = GetStockState(input.global_state.get());
+		GetStockScan().get_metrics(stock_input);
+	};
+}
+
+// `is_drained` says whether the parent reads all rows of `plan`.
+void WrapScans(LogicalOperator &plan, bool is_drained) {
+	switch (plan.type) {
+	case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+	case LogicalOperatorType::LOGICAL_ORDER_BY:
+	case LogicalOperatorType::LOGICAL_CREATE_TABLE:
+	case LogicalOperatorType::LOGICAL_INSERT:
+	case LogicalOperatorType::LOGICAL_UPDATE:
+	case LogicalOperatorType::LOGICAL_DELETE:
+	case LogicalOperatorType::LOGICAL_COPY_TO_FILE:
+		is_drained = true;
+		break;
+	case LogicalOperatorType::LOGICAL_LIMIT:
+	case LogicalOperatorType::LOGICAL_TOP_N:
+		is_drained = false;
+		break;
+	case LogicalOperatorType::LOGICAL_GET:
+		if (auto &scan = plan.Cast<LogicalGet>(); scan.function.function == GetStockScan().function &&
+		                                          HasPailfsStorage(scan.GetTable()->ParentCatalog().GetAttached())) {
+			WrapScan(scan.function, is_drained);
+		}
+		break;
+	default:
+		break;
+	}
+	for (auto &child : plan.children) {
+		WrapScans(*child, is_drained);
+	}
+}
+
+} // namespace
+
+void AddScanPrefetch(LogicalOperator &plan) {
+	WrapScans(plan, false);
+}
+
+} // namespace pailfs
