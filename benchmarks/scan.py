@@ -1,9 +1,10 @@
-"""TPC-H Q1, Q3 and Q6, each in a new process.
+"""TPC-H Q1, Q3 and Q6, and a `LIMIT`, each in a new process.
 
 The subject `pailfs` is plain `ATTACH` on the extension, with default settings. A cold time starts
 with an empty cache, and includes the daemon's start and the attach. A warm time is that of a new
 process on the same daemon, and includes the attach. The bytes needed are those that DuckDB reads
-from a local file without prefetch. Every subject's rows must equal the local file's.
+from a local file without prefetch. Every subject's rows must equal the local file's. The subject
+`pailfs writer` is the same cold query on the volume's writer.
 """
 
 import shutil
@@ -48,6 +49,8 @@ _QUERIES = {
         WHERE l_shipdate >= DATE '1994-01-01' AND l_shipdate < DATE '1995-01-01'
           AND l_discount BETWEEN 0.05 AND 0.07 AND l_quantity < 24""",
 }
+# Its scan ends early, so whatever is read ahead is wasted. It has no peers and no targets.
+_LIMIT_QUERY = "SELECT l_orderkey, l_quantity, l_comment FROM lineitem LIMIT 10"
 
 
 class _QueryRun:
@@ -58,7 +61,7 @@ class _QueryRun:
         self._report = report
         self._name = query_name
         self._client_prefix = f"{query_name}-{repeat}"
-        self._statements = [_QUERIES[query_name]]
+        self._statements = [_QUERIES.get(query_name, _LIMIT_QUERY)]
         self._expected_rows: object = None
 
     def measure_pailfs(self, url: str, path: Path) -> None:
@@ -77,6 +80,13 @@ class _QueryRun:
             for subject, warm_access in [*warm_accesses.items()] * _WARM_SAMPLE_COUNT:
                 self._add_time("warm", subject, run_sql(context, warm_access, self._statements))
             report.add_sample("daemon peak RSS", "pailfs", read_peak_rss(cold.mount_pid), "MiB")
+        shutil.rmtree(context.get_cache_directory(client_name))
+
+    def measure_writer(self, url: str) -> None:
+        context, client_name = self._context, f"{self._client_prefix}-writer"
+        access = sql_process.build_extension_access(context, client_name, "writer", url)
+        result = run_sql(context, access, self._statements)
+        self._add_cold_result("pailfs writer", client_name, result)
         shutil.rmtree(context.get_cache_directory(client_name))
 
     def measure_peers(self) -> None:
@@ -131,10 +141,11 @@ def measure_scan(context: Context, report: Report) -> None:
         run_sql(context, access, datasets.build_tpch_load_statements(directory))
 
     for repeat in range(options.repeat_count):
-        for name in _QUERIES:
+        for name in [*_QUERIES, "LIMIT"]:
             run = _QueryRun(context, report, name, repeat)
             run.measure_pailfs(store.get_url("tpch"), path)
-            if options.with_peers:
+            run.measure_writer(store.get_url("tpch"))
+            if options.with_peers and name in _QUERIES:
                 run.measure_peers()
 
     for name in _QUERIES:

@@ -1,4 +1,4 @@
-"""With default settings, a client and its daemon together stay within a container's memory limit.
+"""An instance whose main database is the volume, and its daemon, fit a container's memory limit.
 
 The client runs in private mount and PID namespaces, whose /sys/fs/cgroup is a tmpfs that states
 the limit. The test measures what the kernel could not reclaim: all anonymous and shared memory.
@@ -15,6 +15,7 @@ from pathlib import Path
 import duckdb
 import pytest
 
+import pailfs
 from extension import clients
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces require root")
@@ -45,7 +46,7 @@ def measure_namespace_memory():
     return total_bytes
 
 
-def run_workload(interface, url, cache_directory, role, repeat_count):
+def run_workload(url, cache_directory, role, repeat_count):
     """Runs in the container. Prints the peak memory, and then each distinct result."""
     samples, is_done = [], threading.Event()
 
@@ -55,7 +56,7 @@ def run_workload(interface, url, cache_directory, role, repeat_count):
 
     threading.Thread(target=sample_memory, daemon=True).start()
     results = set()
-    with clients.open_client(interface, url, cache_directory, is_writer=role == "writer") as client:
+    with clients.open_client("python", url, cache_directory, is_writer=role == "writer") as client:
         if role == "writer":
             client.connect().execute(
                 f"CREATE TABLE large AS SELECT {COLUMNS} FROM range({ROW_COUNT})"
@@ -67,20 +68,40 @@ def run_workload(interface, url, cache_directory, role, repeat_count):
     print(max(samples), sorted(results), sep="\n")
 
 
-def test_load_and_scans_stay_within_the_limit(interface, store, url, open_client, tmp_path):
+def print_changed_limits(url, options):
+    """Runs in the container. Prints the names of the settings that an ATTACH changes."""
+    query = "SELECT name, value FROM duckdb_settings() WHERE name IN ('memory_limit', 'threads')"
+    connection = duckdb.connect(config=clients.BASE_CONFIG | {"allow_unsigned_extensions": True})
+    connection.load_extension(pailfs.get_extension_path())
+    before = dict(connection.execute(query).fetchall())
+    after = connection.execute(f"ATTACH 'pailfs:{url}' AS db {options}").execute(query).fetchall()
+    print([name for name, value in after if value != before[name]])
+
+
+def start_container(limit_bytes, function, *arguments):
+    source = f"import sys, {__name__} as test; test.{function.__name__}(*sys.argv[1:])"
+    command = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    command += ["sh", "-ec", CONTAINER_SCRIPT, "sh", str(limit_bytes), sys.executable, "-c"]
+    command += [source, *map(str, arguments)]
+    return subprocess.Popen(
+        command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE, text=True
+    )
+
+
+@pytest.mark.parametrize("is_main_database", [False, True])
+def test_only_a_main_database_changes_the_limits(url, is_main_database):
+    options = f"(WRITER true, MAIN_DATABASE {is_main_database})"
+    with start_container(GIB // 2, print_changed_limits, url, options) as process:
+        changed_names = process.communicate(timeout=120)[0].strip()
+    assert "memory_limit" in changed_names if is_main_database else changed_names == "[]"
+
+
+def test_load_and_scans_stay_within_the_limit(store, url, open_writer, tmp_path):
     store.set_network(bandwidth=0)
 
-    def start_container(limit_bytes, role, repeat_count):
-        source = "import sys, extension.test_memory_limit as test; test.run_workload(*sys.argv[1:])"
-        command = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-        command += ["sh", "-ec", CONTAINER_SCRIPT, "sh", str(limit_bytes), sys.executable, "-c"]
-        command += [source, interface, url, tmp_path / role, role, str(repeat_count)]
-        return subprocess.Popen(
-            command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE, text=True
-        )
-
     def check_container(limit_bytes, role, repeat_count, run_concurrently=lambda: None):
-        with start_container(limit_bytes, role, repeat_count) as process:
+        arguments = (url, tmp_path / role, role, repeat_count)
+        with start_container(limit_bytes, run_workload, *arguments) as process:
             try:
                 while process.poll() is None:
                     run_concurrently()
@@ -96,5 +117,5 @@ def test_load_and_scans_stay_within_the_limit(interface, store, url, open_client
     expected = duckdb.sql(f"{CHECKSUM} (SELECT {COLUMNS} FROM range({ROW_COUNT}))").fetchall()
     check_container(GIB, "writer", 1)
     check_container(GIB, "reader", 1)
-    ingest = open_client("ingest", is_writer=True).connect().execute("CREATE TABLE items (id INT)")
+    ingest = open_writer().execute("CREATE TABLE items (id INT)")
     check_container(3 * GIB, "reader", 5, lambda: ingest.execute("INSERT INTO items VALUES (1)"))
