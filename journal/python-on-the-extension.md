@@ -66,3 +66,25 @@ equal. It changes only a `memory_limit` that has DuckDB's default.
 A reader can open an instance long after `open_reader`, so it passes the environment of that call to `ATTACH`.
 DuckDB quotes a failed statement in its error, so the options are session variables, and the statement has only
 `getvariable` calls.
+
+## The hook now precedes the ATTACH
+
+An instance for each version needed a second follower in Python, with its own thread, freshness bound and counters in the extension.
+It is deleted. The hook runs before the `ATTACH`, so it cannot create anything that becomes stale, and one that names a table fails.
+
+I assumed that a table macro could still name the database's tables. It cannot: DuckDB binds it at its creation.
+The new test also found that `close()` relied on garbage collection. It dropped the last strong reference to the instance before it
+listed the weak ones, so a hook that kept its connection kept the daemon and all threads.
+
+## The cost of `execute`, again
+
+Medians of 600 interleaved small queries, at a load average of about 80:
+
+| Request | ms | Ratio |
+|---|---|---|
+| Plain `ATTACH`, on one connection or a new one | 1.05, 1.00 | 1 |
+| A new connection, and binding `pailfs_bind_snapshot` from text, or through `table_function` | 1.50, 1.51 | 1.44 |
+| The same from a statement that is parsed once | 1.31 | 1.25 |
+| `reader.execute` with that statement | 1.51 | 1.44 |
+
+It was 1.62 with the text. The rest is Python: the finalizer of each connection, and the frame for replacement scans.

@@ -35,7 +35,7 @@ fixed that. It did not, and was dropped. The cause was not traced; the page faul
 | 16; no limit | 227 / 224 / 130 |
 | automatic; no limit | 210 / 212 / 116 |
 
-**Chosen: a depth for each statement** (`extension/cpp/tuning/read_ahead.cpp`). `ATTACH` sets 256 threads and a depth of 64,
+**Chosen: a depth for each statement** (since replaced: [scan-prefetch.md](scan-prefetch.md)). `ATTACH` sets 256 threads and a depth of 64,
 unless the user has set them. The optimizer replaces that depth until the statement ends:
 
 | Statement | Depth |

@@ -79,7 +79,9 @@ def print_changed_limits(url, options):
 
 
 def start_container(limit_bytes, function, *arguments):
-    source = f"import sys, {__name__} as test; test.{function.__name__}(*sys.argv[1:])"
+    source = (
+        f"import sys, extension.test_memory_limit as test; test.{function.__name__}(*sys.argv[1:])"
+    )
     command = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
     command += ["sh", "-ec", CONTAINER_SCRIPT, "sh", str(limit_bytes), sys.executable, "-c"]
     command += [source, *map(str, arguments)]

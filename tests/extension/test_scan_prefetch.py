@@ -100,7 +100,7 @@ def test_scan_works_with_few_descriptors_and_leaves_few_sockets(store, open_cold
 
 
 def test_attach_and_scan_keep_the_settings_of_the_instance(url, writer):
-    query = "SELECT name, value FROM duckdb_settings() WHERE name <> 'allowed_directories'"
+    query = "SELECT name, value FROM duckdb_settings() WHERE name NOT LIKE '%streaming_buffer_size'"
     config = clients.BASE_CONFIG | {"allow_unsigned_extensions": True, "memory_limit": "8GB"}
     with duckdb.connect(config=config) as connection:
         connection.load_extension(pailfs.get_extension_path())
