@@ -41,8 +41,16 @@ load average of about 80, so differences under 20% are within the noise. The que
 The `LIMIT` downloads 30-50 MB instead of 127. A second series of the plain `ATTACH` with 3 columns, at a load average of 86, had a median of
 1,050 before (4 runs, 991-1,822) and 970 after (16 runs, 857-1,349).
 
-The first series loses about one round trip on a cold scan. The cause was not found. The suspects are the background queue, which admits
-nothing while a foreground read waits, and the limit of 128 MiB on one downloader. Neither has been varied yet.
+**The load hid a loss.** At a load average of 30-37, five alternating runs of the plain `ATTACH` gave:
+
+| Query | Cold, before | Cold, after | Ratio | Warm daemon, before | Warm daemon, after |
+|---|---|---|---|---|---|
+| 3 columns | 520 / 537 / 552 | 768 / 807 / 820 | **1.50** | 88 / 111 / 184 | 92 / 111 / 129 |
+| A range of rows | 280 / 296 / 317 | 405 / 414 / 433 | **1.40** | 50 / 76 / 91 | 31 / 52 / 55 |
+
+The target of 1.15 is missed by one to three round trips, and the cause is not yet shown. The range is smaller than one downloader's 128 MiB,
+so that limit cannot be the only one. The main suspect is the background priority in `download.rs`: it has 192 requests, and its queue admits
+nothing while a foreground read waits. The next experiment is foreground priority for a scan's downloads.
 
 ## Sockets
 
