@@ -17,7 +17,19 @@ struct field, a `DELETE` beside a new unique index. In 9 of 18 such cases no one
 | **An allowlist; everything else commits by a checkpoint** | Chosen. `wal_allowlist.rs` says why each entry is safe |
 
 The prototype allowed every change of a dependency record, since none is written to the WAL. But `ALTER SEQUENCE ... OWNED BY` changes
-such records, so now only an entry's dependency on its schema is allowed.
+such records, so now only an entry's dependency on its schema is allowed. That was expected to preserve the ownership, and does not:
+[a checkpoint forgets it too](duckdb-faults/checkpoint_forgets_sequence_owner.py), as on a local file.
+
+One run of each build, on a loaded machine, with the emulator at 50-150 ms. Statements are means of 20.
+
+| | Before | After |
+|---|---|---|
+| `INSERT` of one row | 1 sync, 0.12 s | 1 sync, 0.12 s |
+| The same without latency, median of 300 | 9.5 ms | 9.0 ms |
+| `CREATE TABLE` | 1 sync, 0.11 s | 1 sync, 0.13 s |
+| `ADD COLUMN` | 1 sync, 0.12 s | 3 syncs, 0.37 s |
+| dbt, 15 models, 4 threads: first and second build | 7.0 s, 8.0 s | 7.3 s, 6.3 s |
+| With a changed column type | Fails after 17 s | 7.3 s |
 
 ## Getting the lock
 

@@ -5,8 +5,6 @@ Every statement here must succeed. `test_commits_by_checkpoint.py` has the one r
 
 import pytest
 
-from extension.clients import dump_database
-
 SCHEMA = """
     CREATE SEQUENCE numbers;
     CREATE TABLE items AS
@@ -193,14 +191,6 @@ def test_new_unique_index_has_no_deleted_key(start_oracle, steps):
     connection = oracle.check_takeover().connect()
     connection.execute("INSERT INTO items (id, label) VALUES (3, 'new')")
     assert connection.execute("SELECT label FROM items WHERE id = 3").fetchall() == [("new",)]
-
-
-def test_next_writer_knows_the_owner_of_a_sequence(start_oracle):
-    oracle = start_oracle(SCHEMA)
-    oracle.run_steps(["ALTER SEQUENCE numbers OWNED BY events"])
-    successor = oracle.check_takeover()
-    successor.connect().execute("DROP TABLE events")
-    assert dump_database(successor)["sequences"] == [["owned_ids"]]
 
 
 @pytest.mark.parametrize("context", ["open_read_transaction", "transaction_with_row_changes"])

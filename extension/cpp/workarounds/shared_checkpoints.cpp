@@ -233,19 +233,18 @@ ErrorData SharedCheckpoints::CommitMembers(ClientContext &context) {
 	auto group = std::exchange(members, {});
 	auto wal_bytes = database.GetStorageManager().GetWALSize();
 	GetRecoveryMode(database) = RecoveryMode::NO_WAL_WRITES;
-	bool has_committed = false;
+	vector<Member *> unsaved_members;
 	for (auto member : group) {
-		member->result = CommitMember(*member);
-		has_committed |= !member->result->HasError();
+		if (!member->result.emplace(CommitMember(*member)).HasError()) {
+			unsaved_members.push_back(member);
+		}
 	}
 	GetRecoveryMode(database) = RecoveryMode::DEFAULT;
 	// DuckDB has added each commit's estimated size, even if it failed, and would later truncate the WAL to the sum.
 	database.GetStorageManager().SetWALSize(wal_bytes);
-	auto error = has_committed ? RunCheckpoint(context, true) : ErrorData();
-	for (auto member : group) {
-		if (!member->result->HasError()) {
-			member->result = error;
-		}
+	auto error = unsaved_members.empty() ? ErrorData() : RunCheckpoint(context, true);
+	for (auto member : unsaved_members) {
+		member->result = error;
 	}
 	return error;
 }
