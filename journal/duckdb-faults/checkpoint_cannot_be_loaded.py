@@ -9,10 +9,11 @@
 # Workaround: extension/cpp/workarounds/checkpoint_verifier.hpp
 
 import tempfile
+from typing import Any
 
 import duckdb
 
-CONFIG = {"autoinstall_known_extensions": False}
+CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False}
 
 with tempfile.TemporaryDirectory() as directory:
     with duckdb.connect(f"{directory}/x.duckdb", config=CONFIG) as connection:

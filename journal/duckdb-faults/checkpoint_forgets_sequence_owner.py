@@ -6,10 +6,11 @@
 # Workaround: none
 
 import tempfile
+from typing import Any
 
 import duckdb
 
-CONFIG = {"autoinstall_known_extensions": False}
+CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False}
 
 with tempfile.TemporaryDirectory() as directory:
     with duckdb.connect(f"{directory}/x.duckdb", config=CONFIG) as connection:

@@ -10,12 +10,16 @@
 # Workaround: extension/cpp/workarounds/shared_checkpoints.hpp
 
 import tempfile
+from typing import Any
 
 import duckdb
 
 
-def measure_wal(other_statement):
-    config = {"autoinstall_known_extensions": False, "checkpoint_threshold": "16KiB"}
+def measure_wal(other_statement: str) -> Any:
+    config: dict[str, Any] = {
+        "autoinstall_known_extensions": False,
+        "checkpoint_threshold": "16KiB",
+    }
     with (
         tempfile.TemporaryDirectory() as directory,
         duckdb.connect(f"{directory}/x.duckdb", config=config) as connection,
@@ -24,7 +28,7 @@ def measure_wal(other_statement):
         connection.execute("BEGIN; INSERT INTO items FROM range(10000)").fetchall()
         connection.cursor().execute(other_statement).fetchall()
         connection.execute("COMMIT")
-        return connection.execute("SELECT wal_size FROM pragma_database_size()").fetchone()[0]
+        return connection.execute("SELECT wal_size FROM pragma_database_size()").fetchall()[0][0]
 
 
 print("expected:", measure_wal("INSERT INTO state VALUES (1)"))
