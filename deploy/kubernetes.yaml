@@ -14,6 +14,8 @@ spec:
     spec:
       # Bind this account to an IAM role with the reader policy of docs/stores.md.
       serviceAccountName: pailfs-reader
+      # A writer mount admits only a client that it can kill after a failed sync.
+      shareProcessNamespace: true
       initContainers:
         - name: pailfs
           image: pailfs

@@ -15,12 +15,8 @@ remove_mounts() {
 }
 trap remove_mounts EXIT
 
-# Every writer on a mount needs this setting: without it, a large commit can succeed and be lost.
-export WRITER_SETTINGS="SET auto_checkpoint_skip_wal_threshold = 1_000_000_000_000;"
-
 pailfs mount "$url" writer --writer
 duckdb writer/latest/shipments.duckdb "
-    $WRITER_SETTINGS
     CREATE TABLE IF NOT EXISTS shipments (destination TEXT, weight DOUBLE);
     INSERT INTO shipments VALUES ('Lyon', 1.5);"
 
@@ -30,7 +26,7 @@ SET storage_block_prefetch = 'ALWAYS_PREFETCH';
 ATTACH OR REPLACE 'reader/latest/shipments.duckdb' AS db (READ_ONLY);
 SELECT 'first snapshot', count(*) FROM db.shipments;
 
-.shell duckdb writer/latest/shipments.duckdb "$WRITER_SETTINGS INSERT INTO shipments VALUES ('Oslo', 4.0)"
+.shell duckdb writer/latest/shipments.duckdb "INSERT INTO shipments VALUES ('Oslo', 4.0)"
 SELECT 'same snapshot', count(*) FROM db.shipments;
 
 -- `latest` usually trails the writer by a second. `refresh` polls the bucket first.

@@ -54,7 +54,7 @@ def get_lease_remaining(mount):
 
 def is_latest_refused(mount):
     try:
-        mount.latest.readlink()
+        list(mount.latest.iterdir())
     except OSError as error:
         assert EIO_MESSAGE in str(error)
         return True

@@ -163,7 +163,7 @@ def test_paused_reader_catches_up_or_reports_staleness(
             with store.add_rule("reset", client=name):
                 mount.resume()
                 with pytest.raises(OSError, match="Input/output error"):
-                    mount.latest.readlink()
+                    (mount.latest / "x.duckdb").stat()
                 status = mount.get_status()
             assert "has expired" in status["last_read_error"]
             assert status["state"] == "stale"

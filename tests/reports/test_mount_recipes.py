@@ -32,7 +32,7 @@ def test_commit_fails_after_another_connection_was_fenced(start_mount, has_recip
     config = {"autoinstall_known_extensions": False, "checkpoint_threshold": "100KiB"}
     with duckdb.connect(config=config) as first, ThreadPoolExecutor(1) as pool:
         attach = f"ATTACH '{mount.latest / DATABASE_NAME}' AS db"
-        first.execute(read_recipe("Writing", mount) if has_recipe else attach)
+        first.execute(read_recipe("Accepting DuckDB's faults", mount) if has_recipe else attach)
         first.execute("CREATE TABLE db.small (id BIGINT); CREATE TABLE db.large (id UBIGINT)")
         first.create_function("wait_for_fence", wait_for_fence, side_effects=True)
         insert = "INSERT INTO db.large SELECT hash(unnest(range(wait_for_fence(50_000))))"

@@ -21,7 +21,6 @@ use pailfs_vfs::{MAX_FILE_COUNT, MAX_NAME_BYTES};
 use rustix::fs::OFlags;
 use tokio::task::AbortHandle;
 
-use crate::busy_poll::BusyPoller;
 use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::inodes::Node;
@@ -44,7 +43,6 @@ pub(crate) struct Adapter {
     pub mount: Arc<OnceLock<Arc<Mount>>>,
     pub runtime: tokio::runtime::Handle,
     pub waiting_reads: WaitingReads,
-    pub busy_poller: Arc<BusyPoller>,
 }
 
 /// Sends `$result` as an error, or binds its value and evaluates `$send`.
@@ -110,7 +108,7 @@ impl Adapter {
                 let (parent, name) = entry?;
                 mount.remove_child(parent, &name, thread_id).await
             };
-            send_reply!(reply, result.await, () => reply.ok());
+            send_reply!(reply, mount.guard_result(result.await), () => reply.ok());
         });
     }
 }
@@ -137,8 +135,14 @@ impl Filesystem for Adapter {
         self.waiting_reads.interrupt(request_id)
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        send_entry(reply, parent, self.resolve_child(parent, name, Mount::find_child));
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let find_child = |mount: &Mount, parent, name: &str| {
+            if let Node::Directory(directory) = parent {
+                mount.read_handles.check_lookup(directory, name, request.pid())?;
+            }
+            mount.find_child(parent, name)
+        };
+        send_entry(reply, parent, self.resolve_child(parent, name, find_child));
     }
 
     fn forget(&self, _: &Request, number: INodeNo, count: u64) {
@@ -170,7 +174,7 @@ impl Filesystem for Adapter {
                 }
                 mount.get_attributes(number, node?)
             };
-            send_reply!(reply, result.await, attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));
+            send_reply!(reply, mount.guard_result(result.await), attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));
         });
     }
 
@@ -239,7 +243,7 @@ impl Filesystem for Adapter {
                 let ((parent, name), (new_parent, new_name)) = (source?, target?);
                 mount.rename_child(parent, &name, new_parent, &new_name, thread_id).await
             };
-            send_reply!(reply, result.await, () => reply.ok());
+            send_reply!(reply, mount.guard_result(result.await), () => reply.ok());
         });
     }
 
@@ -265,7 +269,7 @@ impl Filesystem for Adapter {
                 let opened = mount.open_handle(attributes.ino, flags.acc_mode(), thread_id).await?;
                 Ok((attributes, opened))
             };
-            send_reply!(reply, result.await, (attributes, (handle, flags)) => {
+            send_reply!(reply, mount.guard_result(result.await), (attributes, (handle, flags)) => {
                 reply.created_with_ttls(&ATTRIBUTE_TTL, &Duration::ZERO, &attributes, Generation(0), handle, flags);
             });
         });
@@ -282,7 +286,7 @@ impl Filesystem for Adapter {
         let thread_id = request.pid();
         self.run_request(|mount| async move {
             let result = mount.open_handle(number, flags.acc_mode(), thread_id).await;
-            send_reply!(reply, result, (handle, flags) => reply.opened(handle, flags));
+            send_reply!(reply, mount.guard_result(result), (handle, flags) => reply.opened(handle, flags));
         });
     }
 
@@ -299,7 +303,10 @@ impl Filesystem for Adapter {
     ) {
         let task = self.run_request(|mount| async move {
             let result = async { mount.read_file(mount.get_handle(handle)?, offset, size as usize).await };
-            send_reply!(reply, result.await, segments => {
+            let result = result.await.inspect_err(|_| {
+                mount.guarded_handles.kill_clients(Some(handle), "a read of the database failed");
+            });
+            send_reply!(reply, result, segments => {
                 reply.data_vectored(&segments.iter().map(|segment| IoSlice::new(segment)).collect::<Vec<_>>());
             });
         });
@@ -308,7 +315,7 @@ impl Filesystem for Adapter {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -323,6 +330,7 @@ impl Filesystem for Adapter {
         let length = data.len() as u32;
         self.get_mount().read_write_handles.record_write(handle, offset);
         if !is_synchronous
+            && !self.get_mount().guarded_handles.is_inspected(handle, offset)
             && let Ok(Handle::Writable(file)) = self.get_mount().get_handle(handle)
             && let Some(slot) = file.try_reserve_write(offset, data.len())
         {
@@ -330,31 +338,39 @@ impl Filesystem for Adapter {
             reply.written(length);
             let _runtime = self.runtime.enter();
             slot.fill(Bytes::copy_from_slice(data));
-            return self.busy_poller.wait_for_next_write();
+            return;
         }
-        let data = Bytes::copy_from_slice(data);
+        let (data, thread_id) = (Bytes::copy_from_slice(data), request.pid());
         self.run_request(|mount| async move {
             let result = async {
-                let file = mount.get_handle(handle)?;
-                file.write_at(offset, data).await?;
+                mount.write_file(handle, offset, data, thread_id).await?;
                 if is_synchronous {
-                    file.sync().await?;
+                    mount.sync_file(handle).await?;
                 }
                 Ok(())
             };
-            send_reply!(reply, result.await, () => reply.written(length));
+            send_reply!(reply, mount.guard_result(result.await), () => reply.written(length));
         });
     }
 
-    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+    fn flush(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        self.get_mount().guarded_handles.record_close(handle, request.pid());
         self.run_request(|mount| async move {
-            send_reply!(reply, async { mount.get_handle(handle)?.flush().await }.await, () => reply.ok());
+            let result = async { mount.get_handle(handle)?.flush().await };
+            send_reply!(reply, mount.guard_result(result.await), () => reply.ok());
         });
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         self.run_request(|mount| async move {
-            send_reply!(reply, async { mount.get_handle(handle)?.sync().await }.await, () => reply.ok());
+            send_reply!(reply, mount.guard_result(mount.sync_file(handle).await), () => reply.ok());
         });
     }
 

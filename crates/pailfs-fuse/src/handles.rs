@@ -64,6 +64,7 @@ impl Mount {
         let is_writing = access_mode != OpenAccMode::O_RDONLY;
         let node = self.inodes.lock().get_node(inode)?;
         let (mut _guard, mut is_unrecovered, mut is_replay) = (None, false, false);
+        let mut writer_request = None;
         if let (Role::Writer(directory), Node::WriterFile(file_id)) = (self.get_role(), node)
             && let Some(file_name) = directory.find_name(file_id)
         {
@@ -73,12 +74,18 @@ impl Mount {
             // A read-only client replays a WAL that could not be recovered.
             is_replay =
                 !is_writing && is_wal_name(&request.file_name) && !self.is_file_open(file_id);
+            writer_request = Some(request);
         }
         let handle = self.open_file(inode, is_writing).await?;
         let number = self.insert_handle(handle.clone())?;
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
         }
+        let result = match writer_request {
+            Some(request) if is_writing => self.guard_handle(number, &request).await,
+            _ => self.guard_replay(number, &handle, thread_id).await,
+        };
+        result.inspect_err(|_| self.release_handle(number))?;
         let mut flags = handle.get_open_flags(is_replay);
         if !is_writing && matches!(handle, Handle::Writable(_)) {
             // A reader's close must not publish the first part of a copy that is still running.
@@ -101,6 +108,8 @@ impl Mount {
 
     pub(crate) fn release_handle(&self, number: FileHandle) {
         self.read_write_handles.record_release(number);
+        self.read_handles.record_release(number);
+        self.guarded_handles.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }
@@ -186,10 +195,5 @@ impl Handle {
     pub async fn flush(&self) -> FuseResult<()> {
         let Self::Writable(file) = self else { return Ok(()) };
         Ok(file.flush().await?)
-    }
-
-    pub async fn sync(&self) -> FuseResult<()> {
-        let Self::Writable(file) = self else { return Ok(()) };
-        Ok(file.sync().await?)
     }
 }

@@ -39,6 +39,8 @@ pub(crate) enum Node {
     /// `writers` or `snapshots-<mount id>`.
     Container,
     Directory(DataDirectory),
+    /// A directory in which every lookup fails.
+    Unavailable,
     WriterFile(FileId),
     SnapshotFile(Version, FileRecord),
     SpillDirectory(u64),
@@ -48,9 +50,11 @@ pub(crate) enum Node {
 impl Node {
     pub fn get_file_type(&self) -> FileType {
         match self {
-            Self::Root | Self::Container | Self::Directory(_) | Self::SpillDirectory(_) => {
-                FileType::Directory
-            }
+            Self::Root
+            | Self::Container
+            | Self::Unavailable
+            | Self::Directory(_)
+            | Self::SpillDirectory(_) => FileType::Directory,
             Self::LatestLink | Self::RefreshLink | Self::SnapshotsLink => FileType::Symlink,
             Self::Control(_)
             | Self::WriterFile(_)

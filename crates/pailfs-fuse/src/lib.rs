@@ -5,10 +5,11 @@
 //! status.json                                      both roles
 //! freshness.json  refresh -> snapshots/<version>   reader
 //! snapshots -> snapshots-<mount id>                reader
+//! unavailable                                      reader, unlisted: the links' target on an error
 //! ```
 
 mod adapter;
-mod busy_poll;
+mod client_process;
 mod error;
 mod handles;
 mod inodes;
@@ -18,14 +19,17 @@ mod mount;
 mod mountpoint;
 mod names;
 mod open_databases;
+mod replay_guard;
 mod session;
 mod spill;
 mod wal_recovery;
+mod write_guard;
 
 pub use error::MountError;
 pub use inodes::{SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
 pub use mount::Mount;
 pub use mountpoint::{MountpointState, detach_mount, inspect_mountpoint};
 use pailfs_vfs::Role;
+pub use replay_guard::REFUSAL_TASK_NAME;
 pub use session::{Attachment, MountConfig, PendingMount};
 pub use wal_recovery::{RECOVERY_TASK_NAME, RecoverDatabase, RecoveryRequest};

@@ -99,6 +99,7 @@ impl Mount {
     /// Ends the use of the volume. With `publish_files`, a writer first publishes all files as one
     /// version. Only the first call acts, and all calls return its result.
     pub async fn shut_down(&self, publish_files: bool) -> Result<(), String> {
+        self.guarded_handles.kill_clients(None, "the mount is ending");
         self.start_closing_if(|_| true);
         let shut_down = async || {
             let mut result = Ok(());

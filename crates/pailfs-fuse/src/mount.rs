@@ -15,8 +15,10 @@ use crate::handles::Handle;
 use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
+use crate::replay_guard::ReadHandles;
 use crate::spill::SpillTree;
 use crate::wal_recovery::RecoveryLocks;
+use crate::write_guard::GuardedHandles;
 
 /// A running mount.
 pub struct Mount {
@@ -29,6 +31,8 @@ pub struct Mount {
     pub(crate) recovery_locks: RecoveryLocks,
     pub(crate) notifier: Notifier,
     pub(crate) read_write_handles: ReadWriteHandles,
+    pub(crate) read_handles: ReadHandles,
+    pub(crate) guarded_handles: GuardedHandles,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -46,6 +50,8 @@ impl Mount {
             recovery_locks: RecoveryLocks::default(),
             notifier,
             read_write_handles: ReadWriteHandles::default(),
+            read_handles: ReadHandles::default(),
+            guarded_handles: GuardedHandles::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

@@ -16,6 +16,10 @@ use crate::{Mount, Role};
 
 /// Longer than any link target. Programs use a link's size only to size their buffer.
 const LINK_SIZE: u64 = 32;
+/// The target of a reader's links while it has no snapshot to show. A link must always resolve to a
+/// directory: DuckDB otherwise keeps the unresolved path, and can open the database and its WAL in
+/// different snapshots.
+const UNAVAILABLE_NAME: &str = "unavailable";
 
 /// The writer's files are under a path that no other mount ever has. DuckDB recreates its WAL by
 /// path, so a process that outlives its mount would otherwise commit into the next one.
@@ -78,6 +82,7 @@ impl Mount {
                     .collect()
             }
             (Node::SpillDirectory(_), _) => Vec::new(),
+            (Node::Unavailable, _) => return Err(Errno::EIO.into()),
             _ => return Err(Errno::ENOTDIR.into()),
         };
         entries.extend(self.spill.lock().list_children(parent));
@@ -89,6 +94,7 @@ impl Mount {
             (Node::Root, _) if name == SHUTDOWN_FILE_NAME => {
                 Ok(Node::Control(ControlFile::Shutdown))
             }
+            (Node::Root, Role::Reader(_)) if name == UNAVAILABLE_NAME => Ok(Node::Unavailable),
             (Node::Container, Role::Writer(directory)) => {
                 let is_own_name = name == format_writer_name(directory);
                 Ok(is_own_name
@@ -98,9 +104,12 @@ impl Mount {
             (Node::Container, Role::Reader(snapshots)) => {
                 let version =
                     name.parse().ok().map(Version).filter(|version| version.to_string() == name);
-                let snapshot =
-                    self.record_read_error(snapshots.get_snapshot(version.ok_or(Errno::ENOENT)?))?;
-                Ok(Node::Directory(DataDirectory::Snapshot(snapshot.version)))
+                let version = version.ok_or(Errno::ENOENT)?;
+                match snapshots.get_snapshot(version) {
+                    Err(pailfs_vfs::Error::NotFound) => Err(Errno::ENOENT.into()),
+                    // A released snapshot still resolves, and the lookups in it fail.
+                    _ => Ok(Node::Directory(DataDirectory::Snapshot(version))),
+                }
             }
             _ => {
                 let child = self
@@ -175,7 +184,10 @@ impl Mount {
             }
             _ => return Err(Errno::EINVAL.into()),
         };
-        Ok(format!("snapshots/{}", self.record_read_error(snapshot)?.version))
+        Ok(match self.record_read_error(snapshot) {
+            Ok(snapshot) => format!("snapshots/{}", snapshot.version),
+            Err(_) => UNAVAILABLE_NAME.to_owned(),
+        })
     }
 
     /// Returns the writer's directory if `parent` is it.

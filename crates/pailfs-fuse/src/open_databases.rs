@@ -11,8 +11,7 @@
 //! database: the kernel keeps the file locks, which would show the one that owns it.
 
 use std::collections::HashMap;
-use std::fs;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
 use pailfs_duckdb::database_file::is_database_header;
@@ -21,24 +20,10 @@ use pailfs_engine::FileId;
 use pailfs_vfs::{Grid, WritableDirectory};
 use parking_lot::Mutex;
 
+use crate::client_process::find_process_id;
 use crate::error::FuseResult;
 use crate::inodes::Node;
 use crate::{Mount, Role};
-
-/// Whether `/proc` belongs to this process's PID namespace, in which requests name their threads.
-static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
-    fs::read_link("/proc/self")
-        .is_ok_and(|link| link.as_os_str() == &*std::process::id().to_string())
-});
-
-/// Returns the process of `thread_id`. All threads outside the PID namespace have the id 0.
-fn find_process_id(thread_id: u32) -> Option<u32> {
-    if thread_id == 0 || !*IS_PROC_USABLE {
-        return (thread_id == 0).then_some(0);
-    }
-    let status = fs::read_to_string(format!("/proc/{thread_id}/status")).ok()?;
-    status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
-}
 
 struct ReadWriteHandle {
     file_id: FileId,

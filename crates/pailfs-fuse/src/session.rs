@@ -14,7 +14,6 @@ use pailfs_engine::Volume;
 use tokio::sync::oneshot;
 
 use crate::adapter::Adapter;
-use crate::busy_poll::BusyPoller;
 use crate::mountpoint::find_mounted_device;
 use crate::{
     Mount, MountError, MountpointState, RecoverDatabase, Role, detach_mount, inspect_mountpoint,
@@ -35,6 +34,8 @@ pub struct MountConfig {
     pub spill_directory: PathBuf,
     /// Runs before a client opens a database that has a WAL.
     pub recover_database: RecoverDatabase,
+    /// Whether stock DuckDB runs without the guards against its faults.
+    pub accepts_duckdb_faults: bool,
     /// Returns the content of `status.json`.
     pub render_status: RenderStatus,
     /// The timestamp of the directories.
@@ -108,16 +109,13 @@ impl PendingMount {
             std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREAD_COUNT),
         );
         let mount = Arc::new(OnceLock::new());
-        let busy_poller = Arc::new(BusyPoller::default());
         let adapter = Adapter {
             mount: mount.clone(),
             runtime: tokio::runtime::Handle::current(),
             waiting_reads: Default::default(),
-            busy_poller: busy_poller.clone(),
         };
         let path = fs::canonicalize(path).map_err(fail("resolve"))?;
         let session = Session::new(adapter, &path, &config).map_err(fail("attach FUSE to"))?;
-        busy_poller.set_device(&session).map_err(MountError::Device)?;
         let device = find_mounted_device(&path).map_err(fail("inspect"))?;
         Ok(Self { attachment: Attachment { path, device }, session, mount })
     }
@@ -132,7 +130,19 @@ impl PendingMount {
             .get_or_init(|| Arc::new(Mount::new(config, self.session.notifier())))
             .clone();
         let (sender, receiver) = oneshot::channel();
-        std::thread::spawn(move || sender.send(self.session.run()));
+        let served_mount = mount.clone();
+        std::thread::spawn(move || {
+            let result = self.session.run();
+            served_mount.guarded_handles.kill_clients(None, "the mount was detached");
+            sender.send(result)
+        });
+        if let Role::Writer(directory) = mount.get_role().clone() {
+            let mount = mount.clone();
+            tokio::spawn(async move {
+                let failure = directory.get_writer().wait_for_failure().await;
+                mount.guarded_handles.kill_clients(None, &failure.to_string());
+            });
+        }
         (mount, self.attachment, receiver)
     }
 }

@@ -46,6 +46,9 @@ class Mount:
     arguments. With `is_pid_isolated`, which requires root, the mount has its own PID namespace,
     and cannot be paused. `pid` is the mount's process id in its own namespace, as its status
     reports it. The log is `<mountpoint>.log`, and the default cache is `<mountpoint>.cache`.
+
+    Unlike the command, this accepts DuckDB's faults by default: most callers run DuckDB in their
+    own process, which a failed mount would kill, or read every version with stock DuckDB.
     """
 
     def __init__(
@@ -58,6 +61,7 @@ class Mount:
         cache_directory: Path | None = None,
         options: Sequence[str] = (),
         is_pid_isolated: bool = False,
+        accepts_duckdb_faults: bool = True,
     ) -> None:
         self.mountpoint = mountpoint
         self.latest = mountpoint / "latest"
@@ -69,12 +73,15 @@ class Mount:
             command.append("--writer")
         if is_pid_isolated:
             command = ["unshare", "--pid", "--kill-child", *command]
+        environment = dict(environment or {})
+        if accepts_duckdb_faults:
+            environment["PAILFS_ACCEPT_DUCKDB_FAULTS"] = "true"
         mountpoint.parent.mkdir(parents=True, exist_ok=True)
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
                 command,
                 # The binary of a checkout has no interpreter beside it.
-                env={"PAILFS_PYTHON": sys.executable, **os.environ, **(environment or {})},
+                env={"PAILFS_PYTHON": sys.executable, **os.environ, **environment},
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
+use clap::builder::BoolishValueParser;
 use pailfs_fuse::{Mount, MountConfig, PendingMount};
 
 use super::daemon_arguments::DaemonArguments;
@@ -23,14 +24,34 @@ pub struct Arguments {
     /// An empty directory; it is created if it does not exist
     #[arg(value_parser = create_path_parser())]
     mountpoint: PathBuf,
+    /// Allow the uses of stock DuckDB that can give wrong results or lose commits, and do not kill
+    /// a writing client when the mount fails. The pailfs extension needs no mount, and has neither fault
+    #[arg(long, env = "PAILFS_ACCEPT_DUCKDB_FAULTS", value_parser = BoolishValueParser::new())]
+    accept_duckdb_faults: bool,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
 
-pub async fn run_mount(Arguments { url, mountpoint, daemon: arguments }: Arguments) -> Result<()> {
+/// Says what a mount without `--accept-duckdb-faults` does, since an errno cannot.
+fn describe_guards(is_writer: bool) -> &'static str {
+    if is_writer {
+        "stock DuckDB gets \"Operation not permitted\" for a use that this mount cannot make safe, \
+         and is killed if the mount fails; `pailfs status` has the cause. The pailfs extension has \
+         neither limit"
+    } else {
+        "stock DuckDB gets \"Operation not permitted\" for a WAL that it could replay wrongly; \
+         `pailfs status` has the cause. The pailfs extension reads every version"
+    }
+}
+
+pub async fn run_mount(arguments: Arguments) -> Result<()> {
+    let Arguments { url, mountpoint, accept_duckdb_faults, daemon: arguments } = arguments;
+    let notice = (!accept_duckdb_faults).then(|| describe_guards(arguments.writer));
     let (url, options) = (parse_url(&url)?, arguments.build_options()?);
     if !arguments.foreground && !daemon::is_daemon() {
-        return daemon::start_daemon();
+        daemon::start_daemon()?;
+        notice.inspect(|notice| eprintln!("note: {notice}"));
+        return Ok(());
     }
     let mut startup = Startup::prepare(&url, options, &arguments, "pailfs.log").await?;
     let pending_mount = PendingMount::attach(&mountpoint, arguments.allow_other)?;
@@ -54,6 +75,7 @@ pub async fn run_mount(Arguments { url, mountpoint, daemon: arguments }: Argumen
         role,
         spill_directory: startup.cache_directory.clone(),
         recover_database: recovery.into_callback(),
+        accepts_duckdb_faults: accept_duckdb_faults,
         render_status: Box::new(move |mount| format_json(&collect_status(mount)).into()),
         started_at: SystemTime::now(),
     });
@@ -61,7 +83,7 @@ pub async fn run_mount(Arguments { url, mountpoint, daemon: arguments }: Argumen
         let mount = mount.clone();
         metrics::start_server(listener, move || Some(collect_metrics(&mount)));
     }
-    tracing::info!(%url, mountpoint, writer = arguments.writer, "mounted");
+    tracing::info!(%url, mountpoint, writer = arguments.writer, notice, "mounted");
     startup.report_ready()?;
 
     // A file that is still open, or whose process was killed, can be in the middle of a commit.

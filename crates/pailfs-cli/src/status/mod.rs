@@ -159,8 +159,8 @@ fn describe_imminent_release(snapshot: OpenSnapshot, lease_duration: Duration) -
     })
 }
 
-fn find_recovery_failure(volume: &Volume) -> Option<String> {
-    let error = volume.get_task_errors().remove(pailfs_fuse::RECOVERY_TASK_NAME)?;
+fn find_task_failure(volume: &Volume, task_name: &str) -> Option<String> {
+    let error = volume.get_task_errors().remove(task_name)?;
     (!error.recovered).then_some(error.message)
 }
 
@@ -184,7 +184,8 @@ impl MountStatus {
         let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader()?.get_lease_error());
         let lease_duration = volume.get_options().lease_duration;
         let degradation = (lease_error.as_ref().map(ToString::to_string))
-            .or_else(|| find_recovery_failure(volume))
+            .or_else(|| find_task_failure(volume, pailfs_fuse::RECOVERY_TASK_NAME))
+            .or_else(|| find_task_failure(volume, pailfs_fuse::REFUSAL_TASK_NAME))
             .or_else(|| volume.find_maintenance_failure())
             .or_else(|| describe_imminent_release(oldest_open?, lease_duration));
         let outage = store.find_outage(MAX_OUTAGE_DURATION).filter(|_| snapshots.is_none());

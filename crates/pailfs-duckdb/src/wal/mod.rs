@@ -10,6 +10,9 @@
 //! DuckDB detects neither a gap nor a repeat in what it replays. So a [`Position`] is continued
 //! only if the digests of its bytes are unchanged, and only under the same [`CheckpointId`].
 
+mod alter;
+mod fields;
+mod inspector;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -17,6 +20,7 @@ mod tests;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use inspector::{Findings, Hazard, Replayer, WalInspector};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 use scan::{WalHeader, read_wal_header, scan_commits};

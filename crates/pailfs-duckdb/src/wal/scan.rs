@@ -1,8 +1,7 @@
 //! Parses one WAL file of version 2.
 //!
 //! The header is a bare object. Each later entry is a `u64` size, a `u64` checksum, and an object.
-//! An object is a list of fields, each a `u16` id and a value; integers are LEB128. DuckDB verifies
-//! the checksums when it replays the entries.
+//! DuckDB verifies the checksums when it replays the entries.
 
 use std::ops::Range;
 
@@ -11,21 +10,21 @@ use pailfs_client::Result;
 use pailfs_client::protocol::FileInfo;
 
 use super::FileSource;
+use super::fields::{parse_field, parse_integer, skip_end_marker, skip_field_id};
 use crate::files::FileCursor;
 
 const PLAIN_WAL_VERSION: u64 = 2;
-const END_OF_OBJECT: u16 = u16::MAX;
-const MAX_HEADER_BYTES: u64 = 128;
-const ENTRY_PREFIX_BYTES: u64 = 16;
+pub(super) const MAX_HEADER_BYTES: u64 = 128;
+pub(super) const ENTRY_PREFIX_BYTES: u64 = 16;
 /// Covers an entry's type, and a checkpoint marker's root block.
 const PARSED_ENTRY_BYTES: usize = 40;
 
-const DROP_SEQUENCE: u64 = 9;
+pub(super) const DROP_SEQUENCE: u64 = 9;
 /// Drops of tables, views, macros, types, table macros, indexes and triggers.
-const OTHER_DROPS: [u64; 7] = [2, 6, 12, 14, 22, 24, 31];
+pub(super) const OTHER_DROPS: [u64; 7] = [2, 6, 12, 14, 22, 24, 31];
 const WAL_VERSION: u64 = 98;
-const CHECKPOINT: u64 = 99;
-const COMMIT: u64 = 100;
+pub(super) const CHECKPOINT: u64 = 99;
+pub(super) const COMMIT: u64 = 100;
 
 pub(super) struct WalHeader {
     pub bytes: Vec<u8>,
@@ -42,24 +41,7 @@ pub(super) struct Commits {
     pub marker_root_block: Option<u64>,
 }
 
-fn parse_integer(bytes: &mut &[u8]) -> Option<u64> {
-    let length = 1 + bytes.iter().take(10).position(|byte| byte & 0x80 == 0)?;
-    let digits = bytes.split_off(..length)?.iter().rev();
-    Some(digits.fold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)))
-}
-
-/// Consumes the id of the next field, if it is `field_id`.
-fn skip_field_id(bytes: &mut &[u8], field_id: u16) -> Option<()> {
-    *bytes = bytes.strip_prefix(&field_id.to_le_bytes())?;
-    Some(())
-}
-
-fn parse_field(bytes: &mut &[u8], field_id: u16) -> Option<u64> {
-    skip_field_id(bytes, field_id)?;
-    parse_integer(bytes)
-}
-
-fn parse_header(content: &[u8]) -> Option<WalHeader> {
+pub(super) fn parse_header(content: &[u8]) -> Option<WalHeader> {
     let rest = &mut &*content;
     if (parse_field(rest, 100)?, parse_field(rest, 101)?) != (WAL_VERSION, PLAIN_WAL_VERSION) {
         return None;
@@ -68,7 +50,7 @@ fn parse_header(content: &[u8]) -> Option<WalHeader> {
         parse_integer(rest)?; // A byte of the database's identifier.
     }
     let iteration = parse_field(rest, 103);
-    skip_field_id(rest, END_OF_OBJECT)?;
+    skip_end_marker(rest)?;
     Some(WalHeader { bytes: content[..content.len() - rest.len()].to_vec(), iteration })
 }
 

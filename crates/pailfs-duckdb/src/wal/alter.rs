@@ -1,0 +1,106 @@
+//! The allowlist of `ALTER` and `COMMENT` statements. The WAL has the statement and not the values
+//! that it has computed, so a statement is listed only if no session can compute other ones.
+
+use super::fields::{
+    TypeClass, parse_field, parse_type, skip_end_marker, skip_field_id, skip_string,
+    skip_string_field,
+};
+
+const ALTER_TABLE: u64 = 1;
+/// The rename of a view, the owner of a sequence, and a comment that is not on a column.
+const OTHER_ALTERS: [u64; 3] = [2, 4, 7];
+
+const ADD_COLUMN: u64 = 3;
+const CHANGE_TYPE: u64 = 5;
+const ADD_CONSTRAINT: u64 = 11;
+/// The renames, `DROP COLUMN`, `SET DEFAULT`, a foreign key's target, and `SET` or `DROP NOT NULL`.
+const VALUELESS_ALTERS: [u64; 7] = [1, 2, 4, 6, 7, 8, 9];
+
+/// The classes of `ParsedExpression`.
+const CAST: u64 = 3;
+const COLUMN_REFERENCE: u64 = 4;
+const CONSTANT: u64 = 7;
+const NULL_LITERAL: u64 = 1;
+
+/// A statement of the allowlist.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Alter {
+    /// It can create an index.
+    Constraint,
+    Other,
+}
+
+/// Parses the `AlterInfo` in `bytes`. Returns `None` unless it is in the allowlist.
+pub(super) fn parse_alter(bytes: &mut &[u8]) -> Option<Alter> {
+    parse_field(bytes, 101)?; // The pointer.
+    parse_field(bytes, 100)?;
+    let alter_type = parse_field(bytes, 200)?;
+    if alter_type != ALTER_TABLE {
+        return OTHER_ALTERS.contains(&alter_type).then_some(Alter::Other);
+    }
+    // The table's name in three parts, two flags, and the name as a path.
+    (201..=203).try_for_each(|field_id| skip_string_field(bytes, field_id))?;
+    parse_field(bytes, 204)?;
+    parse_field(bytes, 205);
+    if skip_field_id(bytes, 206).is_some() {
+        (0..parse_field(bytes, 100)?).try_for_each(|_| skip_string(bytes))?;
+        skip_end_marker(bytes)?;
+    }
+    let is_listed = match parse_field(bytes, 300)? {
+        ADD_CONSTRAINT => return Some(Alter::Constraint),
+        ADD_COLUMN => has_constant_default(bytes)?,
+        CHANGE_TYPE => is_cast_to_number(bytes)?,
+        other => VALUELESS_ALTERS.contains(&other),
+    };
+    is_listed.then_some(Alter::Other)
+}
+
+/// Parses the common fields of a `ParsedExpression`, and returns its class.
+fn parse_expression_class(bytes: &mut &[u8]) -> Option<u64> {
+    let class = parse_field(bytes, 100)?;
+    parse_field(bytes, 101)?;
+    skip_string_field(bytes, 102)?;
+    // The location in the statement.
+    parse_field(bytes, 103);
+    parse_field(bytes, 104);
+    Some(class)
+}
+
+fn has_constant_default(bytes: &mut &[u8]) -> Option<bool> {
+    skip_field_id(bytes, 400)?;
+    skip_string_field(bytes, 100)?;
+    skip_field_id(bytes, 101)?;
+    let class = parse_type(bytes)?;
+    if parse_field(bytes, 102).is_none() {
+        return skip_field_id(bytes, 103).map(|()| true);
+    }
+    if parse_expression_class(bytes)? != CONSTANT {
+        return Some(false);
+    }
+    // A literal, or before storage format 2.0 a value.
+    let is_null = if skip_field_id(bytes, 201).is_some() {
+        parse_field(bytes, 100)? == NULL_LITERAL
+    } else {
+        skip_field_id(bytes, 200)?;
+        skip_field_id(bytes, 100)?;
+        parse_type(bytes)?;
+        parse_field(bytes, 101)? == 1
+    };
+    Some(
+        is_null
+            || matches!(class, TypeClass::Number | TypeClass::OtherFixedWidth | TypeClass::String),
+    )
+}
+
+/// The entry lacks the column's old type, which can have a time zone. No such type casts to a number.
+fn is_cast_to_number(bytes: &mut &[u8]) -> Option<bool> {
+    skip_string_field(bytes, 400)?;
+    skip_field_id(bytes, 401)?;
+    let class = parse_type(bytes)?;
+    parse_field(bytes, 402)?;
+    if class != TypeClass::Number || parse_expression_class(bytes)? != CAST {
+        return Some(false);
+    }
+    parse_field(bytes, 200)?;
+    Some(parse_expression_class(bytes)? == COLUMN_REFERENCE)
+}

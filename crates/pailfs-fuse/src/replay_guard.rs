@@ -1,0 +1,157 @@
+//! Checks the WAL that a read-only stock DuckDB is about to replay. See journal/mount-safety.md.
+//!
+//! DuckDB opens a database and then its WAL on one thread, and keeps the first open. A copy closes
+//! one file before it opens the next, so it is never refused.
+//!
+//! Invariants:
+//!
+//! - A thread that has just opened a database does not find the WAL of another snapshot, or its
+//!   absence, as it would through a link that it has not resolved.
+//! - Unless the user accepts DuckDB's faults, a thread that has a database open cannot open a WAL
+//!   of it whose replay can give other values than the writer has.
+
+use std::collections::BTreeMap;
+
+use fuser::{Errno, FileHandle};
+use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, is_wal_name, strip_wal_suffix};
+use pailfs_duckdb::wal::{Hazard, Replayer, WalInspector};
+use parking_lot::Mutex;
+
+use crate::Mount;
+use crate::error::{FuseError, FuseResult};
+use crate::handles::Handle;
+use crate::inodes::DataDirectory;
+
+/// The key of the last refusal among the task errors of the status.
+pub const REFUSAL_TASK_NAME: &str = "stock_duckdb";
+const INSPECTION_READ_BYTES: u64 = 4 << 20;
+
+/// A read-only handle of a file that is not a WAL. All threads outside the PID namespace have the id 0.
+struct ReadHandle {
+    directory: DataDirectory,
+    name: String,
+    thread_id: u32,
+    has_looked_up_wal: bool,
+}
+
+/// Ordered by the time of the open.
+#[derive(Default)]
+pub(crate) struct ReadHandles(Mutex<BTreeMap<u64, ReadHandle>>);
+
+impl ReadHandles {
+    pub fn record_release(&self, number: FileHandle) {
+        self.0.lock().remove(&number.0);
+    }
+
+    /// Fails if `name` is a WAL, and `thread_id` has just opened its database in another directory.
+    pub fn check_lookup(
+        &self,
+        directory: DataDirectory,
+        name: &str,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let Some(database) = strip_wal_suffix(name).filter(|_| thread_id != 0) else {
+            return Ok(());
+        };
+        let mut handles = self.0.lock();
+        let is_own = |own: &&mut ReadHandle| own.thread_id == thread_id && own.name == database;
+        if let Some(handle) = handles.values_mut().rfind(is_own)
+            && !std::mem::replace(&mut handle.has_looked_up_wal, true)
+            && handle.directory != directory
+        {
+            tracing::warn!(name, "refused a WAL of another snapshot than its open database has");
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
+    }
+
+    fn has_handle(&self, directory: DataDirectory, name: &str, thread_id: u32) -> bool {
+        let handles = self.0.lock();
+        handles
+            .values()
+            .any(|own| (own.directory, &*own.name, own.thread_id) == (directory, name, thread_id))
+    }
+}
+
+impl Mount {
+    /// Records the new handle `number`, which is not open for writing, or refuses it.
+    pub(crate) async fn guard_replay(
+        &self,
+        number: FileHandle,
+        handle: &Handle,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let (directory, files, record) = match handle {
+            Handle::Writable(file) => {
+                (DataDirectory::Writer, self.get_role().list_files(), file.get_record())
+            }
+            Handle::Snapshot(record, snapshot) => {
+                let files = snapshot.namespace.files.clone().into_iter().collect();
+                (DataDirectory::Snapshot(snapshot.version), files, *record)
+            }
+            _ => return Ok(()),
+        };
+        let Some((name, _)) = files.iter().find(|(_, other)| other.id == record.id) else {
+            return Ok(());
+        };
+        let Some(database) = strip_wal_suffix(name) else {
+            let name = name.clone();
+            if !files.iter().any(|(other, _)| is_wal_name(other)) {
+                self.record_accepted_use();
+            }
+            let handle = ReadHandle { directory, name, thread_id, has_looked_up_wal: false };
+            self.read_handles.0.lock().insert(number.0, handle);
+            return Ok(());
+        };
+        let is_replay = || self.read_handles.has_handle(directory, database, thread_id);
+        if self.config.accepts_duckdb_faults || !is_replay() {
+            return Ok(());
+        }
+        let replayer = Replayer::Stock { is_checkpoint_wal: name.ends_with(CHECKPOINT_WAL_SUFFIX) };
+        match self.inspect_wal(handle, record.size, replayer).await?.1 {
+            Some(hazard) if !self.wait_for_release(|_| !is_replay()).await => {
+                Err(self.refuse_use(&format!(
+                    "to replay {name:?} until the writer's next checkpoint, because it has {hazard}"
+                )))
+            }
+            Some(_) => Ok(()),
+            None => {
+                self.record_accepted_use();
+                Ok(())
+            }
+        }
+    }
+
+    /// Inspects the first `length` bytes of the WAL `file`. Also returns their first hazard.
+    pub(crate) async fn inspect_wal(
+        &self,
+        file: &Handle,
+        length: u64,
+        replayer: Replayer,
+    ) -> FuseResult<(WalInspector, Option<Hazard>)> {
+        let (mut inspector, mut hazard) = (WalInspector::new(replayer), None);
+        for offset in (0..length).step_by(INSPECTION_READ_BYTES as usize) {
+            let read_length = INSPECTION_READ_BYTES.min(length - offset) as usize;
+            for segment in self.read_file(file.clone(), offset, read_length).await? {
+                hazard = hazard.or(inspector.inspect_bytes(&segment).hazard);
+            }
+        }
+        Ok((inspector, hazard))
+    }
+
+    /// Reports in the log and the status that stock DuckDB is refused `action`.
+    pub(crate) fn refuse_use(&self, action: &str) -> FuseError {
+        let message = format!(
+            "refused stock DuckDB {action}; attach the volume with the pailfs extension, or mount \
+             with --accept-duckdb-faults to accept wrong results and lost commits"
+        );
+        // The volume logs only the first error that follows a success.
+        self.record_accepted_use();
+        self.get_volume().record_outcome(REFUSAL_TASK_NAME, &Err::<(), _>(message));
+        Errno::EPERM.into()
+    }
+
+    pub(crate) fn record_accepted_use(&self) {
+        self.get_volume().record_outcome(REFUSAL_TASK_NAME, &Ok::<_, String>(()));
+    }
+}

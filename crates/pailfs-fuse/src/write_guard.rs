@@ -1,0 +1,277 @@
+//! Makes stock DuckDB a safe writer, unless the user accepts its faults. See journal/mount-safety.md.
+//!
+//! Invariants:
+//!
+//! - A process that has a database open for writing is killed before it sees an I/O error, and when
+//!   the mount fails or ends. After such an error, DuckDB can report a commit that it has not
+//!   written. A process that the mount cannot kill cannot open a database for writing.
+//! - The write that completes a commit or a checkpoint returns once that is published, so
+//!   `fsync_mode` has no effect. The sync that follows it makes no request.
+//! - A commit whose replay can give other values fails, and is not published.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileHandle, OpenAccMode};
+use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, is_encrypted};
+use pailfs_duckdb::file_names::strip_wal_suffix;
+use pailfs_duckdb::wal::{Findings, Replayer, WalInspector};
+use pailfs_engine::FileId;
+use pailfs_vfs::{WritableDirectory, WritableFile};
+use parking_lot::Mutex;
+
+use crate::client_process::{ClientProcess, find_process_id};
+use crate::error::{FuseError, FuseResult};
+use crate::handles::Handle;
+use crate::open_databases::read_header;
+use crate::wal_recovery::OpenRequest;
+use crate::{Mount, Role};
+
+/// DuckDB writes each of its three headers separately. A copy uses larger writes.
+const HEADER_WRITE_BYTES: usize = HEADER_BYTES as usize / 3;
+
+/// The handles through which DuckDB may write.
+#[derive(Default)]
+pub(crate) struct GuardedHandles(Mutex<HashMap<FileHandle, GuardedHandle>>);
+
+struct GuardedHandle {
+    content: Content,
+    /// The file's revision, if the last write has been published and no sync has followed.
+    published_revision: Option<u64>,
+}
+
+enum Content {
+    /// A read-write handle of an empty file, which can become a database.
+    Empty,
+    /// The process is `None` once it has closed the handle, or has been killed.
+    Database(FileId, Option<ClientProcess>),
+    /// Has the database, and the inspector with the offset that it has reached.
+    Wal(FileId, Option<(u64, WalInspector)>),
+}
+
+impl GuardedHandles {
+    fn insert(&self, number: FileHandle, content: Content) {
+        self.0.lock().insert(number, GuardedHandle { content, published_revision: None });
+    }
+
+    fn with_content<T>(
+        &self,
+        number: FileHandle,
+        access: impl FnOnce(&mut Content) -> Option<T>,
+    ) -> Option<T> {
+        access(&mut self.0.lock().get_mut(&number)?.content)
+    }
+
+    fn has_database(&self, file_id: FileId) -> bool {
+        let handles = self.0.lock();
+        handles
+            .values()
+            .any(|handle| matches!(handle.content, Content::Database(id, _) if id == file_id))
+    }
+
+    /// Whether a write at `offset` of `number` must go through [`Mount::write_file`].
+    pub fn is_inspected(&self, number: FileHandle, offset: u64) -> bool {
+        let is_wal = |content: &mut Content| Some(matches!(content, Content::Wal(..)));
+        self.with_content(number, is_wal)
+            .is_some_and(|is_wal| is_wal || offset < HEADER_BYTES.into())
+    }
+
+    /// The kernel reports a `close` at once, and the release later, or never if a child has
+    /// inherited the descriptor.
+    pub fn record_close(&self, number: FileHandle, thread_id: u32) {
+        self.with_content(number, |content| match content {
+            Content::Database(_, process) => {
+                process.take_if(|process| find_process_id(thread_id) == Some(process.id))
+            }
+            _ => None,
+        });
+    }
+
+    pub fn record_release(&self, number: FileHandle) {
+        self.0.lock().remove(&number);
+    }
+
+    /// Kills the process that has a database open through `number`, or with `None` all of them.
+    pub fn kill_clients(&self, number: Option<FileHandle>, cause: &str) {
+        for (_, handle) in
+            self.0.lock().iter_mut().filter(|(id, _)| number.is_none_or(|n| n == **id))
+        {
+            if let Content::Database(_, process) = &mut handle.content
+                && let Some(process) = process.take()
+            {
+                let result = process.kill();
+                tracing::error!(
+                    process_id = process.id,
+                    cause,
+                    ?result,
+                    "killed a process that has a database open for writing, because stock DuckDB \
+                     could now report a commit that is not saved; a writer with the pailfs \
+                     extension gets an error instead"
+                );
+            }
+        }
+    }
+}
+
+impl Mount {
+    /// Starts to guard the new handle `number`, if DuckDB can write through it.
+    pub(crate) async fn guard_handle(
+        &self,
+        number: FileHandle,
+        request: &OpenRequest<'_>,
+    ) -> FuseResult<()> {
+        let OpenRequest { directory, file_name, access_mode, thread_id, .. } = request;
+        if self.config.accepts_duckdb_faults || *access_mode == OpenAccMode::O_RDONLY {
+            return Ok(());
+        }
+        let handles = &self.guarded_handles;
+        if let Some(Ok(database)) =
+            strip_wal_suffix(file_name).map(|name| directory.find_file(name))
+            && handles.has_database(database.id)
+        {
+            handles.insert(number, Content::Wal(database.id, None));
+        } else if *access_mode == OpenAccMode::O_RDWR {
+            let file_id = directory.find_file(file_name)?.id;
+            let header = read_header(directory, file_id).await?;
+            if header.is_empty() {
+                handles.insert(number, Content::Empty);
+            } else if is_database_header(&header) {
+                self.admit_client(directory, number, file_id, &header, *thread_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn admit_client(
+        &self,
+        directory: &WritableDirectory,
+        number: FileHandle,
+        file_id: FileId,
+        header: &[u8],
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let name = directory.find_name(file_id).unwrap_or_default();
+        let refuse = |cause: &str| {
+            self.refuse_use(&format!("to open {name:?} for writing, because {cause}"))
+        };
+        if is_encrypted(header) {
+            return Err(refuse("the mount cannot check the WAL of an encrypted database"));
+        }
+        let process = ClientProcess::open(thread_id).map_err(|cause| {
+            refuse(&format!(
+                "the mount must be able to kill the client after a failed sync, and {cause}"
+            ))
+        })?;
+        self.guarded_handles.insert(number, Content::Database(file_id, Some(process)));
+        self.record_accepted_use();
+        // After the insert, so that a concurrent failure is seen either here or by `kill_clients`.
+        directory.get_writer().check_failure().map_err(|_| {
+            self.guarded_handles.record_release(number);
+            Errno::EIO.into()
+        })
+    }
+
+    /// Kills the clients before they see `result`, if it is the error of a failed writer.
+    pub(crate) fn guard_result<T>(&self, result: FuseResult<T>) -> FuseResult<T> {
+        if let (Err(FuseError(Errno::EIO)), Role::Writer(directory)) = (&result, self.get_role())
+            && let Err(failure) = directory.get_writer().check_failure()
+        {
+            self.guarded_handles.kill_clients(None, &failure.to_string());
+        }
+        result
+    }
+
+    /// Writes `data` at `offset` of the handle `number`.
+    pub(crate) async fn write_file(
+        &self,
+        number: FileHandle,
+        offset: u64,
+        data: Bytes,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let handle = self.get_handle(number)?;
+        let (Handle::Writable(file), Role::Writer(directory)) = (&handle, self.get_role()) else {
+            return handle.write_at(offset, data).await;
+        };
+        let handles = &self.guarded_handles;
+        let is_empty = |content: &mut Content| Some(matches!(content, Content::Empty));
+        let is_header = offset < HEADER_BYTES.into() && data.len() == HEADER_WRITE_BYTES;
+        if is_header
+            && is_database_header(&data)
+            && handles.with_content(number, is_empty) == Some(true)
+        {
+            let file_id = file.get_record().id;
+            self.admit_client(directory, number, file_id, &data, thread_id).inspect_err(|_| {
+                // DuckDB cannot open the empty file that it would leave.
+                directory.find_name(file_id).map(|name| directory.unlink_file(&name));
+            })?;
+        }
+        let has_commit = self.inspect_wal_write(directory, number, file, offset, &data).await?;
+        file.write_at(offset, data).await?;
+        let is_database = |content: &mut Content| Some(matches!(content, Content::Database(..)));
+        let record = file.get_record();
+        let has_checkpoint = is_header
+            && record.size >= HEADER_BYTES.into()
+            && handles.with_content(number, is_database) == Some(true);
+        if has_commit || has_checkpoint {
+            file.sync().await?;
+            let mut handles = handles.0.lock();
+            handles.entry(number).and_modify(|own| own.published_revision = Some(record.revision));
+            self.record_accepted_use();
+        }
+        Ok(())
+    }
+
+    /// Returns whether `data` completes a commit in a guarded WAL. Fails if it has a hazard.
+    async fn inspect_wal_write(
+        &self,
+        directory: &Arc<WritableDirectory>,
+        number: FileHandle,
+        file: &WritableFile,
+        offset: u64,
+        data: &[u8],
+    ) -> FuseResult<bool> {
+        let take_state = |content: &mut Content| match content {
+            Content::Wal(database_id, state) => Some((*database_id, state.take())),
+            _ => None,
+        };
+        let Some((database_id, state)) = self.guarded_handles.with_content(number, take_state)
+        else {
+            return Ok(false);
+        };
+        let mut inspector = match state {
+            Some((inspected_offset, inspector)) if inspected_offset == offset => inspector,
+            // DuckDB has reopened the file, or has truncated it to revert a commit.
+            _ => {
+                let handle = Handle::Writable(file.clone());
+                self.inspect_wal(&handle, offset, Replayer::Extension).await?.0
+            }
+        };
+        let Findings { hazard, has_commit, has_blocks } = inspector.inspect_bytes(data);
+        if let Some(hazard) = hazard {
+            let name = directory.find_name(database_id).unwrap_or_default();
+            return Err(self.refuse_use(&format!("a commit to {name:?}, because it has {hazard}")));
+        }
+        if has_blocks {
+            // The next sync of any file then publishes the blocks.
+            directory.open_file(database_id)?.flush().await?;
+        }
+        self.guarded_handles.with_content(number, |content| {
+            *content = Content::Wal(database_id, Some((offset + data.len() as u64, inspector)));
+            Some(())
+        });
+        Ok(has_commit)
+    }
+
+    /// Publishes the writes of the handle `number`, unless its last write has done that.
+    pub(crate) async fn sync_file(&self, number: FileHandle) -> FuseResult<()> {
+        let Handle::Writable(file) = self.get_handle(number)? else { return Ok(()) };
+        let take_revision = |own: &mut GuardedHandle| own.published_revision.take();
+        let revision = self.guarded_handles.0.lock().get_mut(&number).and_then(take_revision);
+        if revision != Some(file.get_record().revision) {
+            file.sync().await?;
+        }
+        Ok(())
+    }
+}
