@@ -17,6 +17,7 @@ import pailfs
 from e2e.support import wait_until, write_file
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
 
+RECOMPUTE_VARIABLE = "PAILFS_RECOMPUTE_ALTERED_COLUMNS"
 WAL_NAME = f"{DATABASE_NAME}.wal"
 CREATE_TABLES = """
     CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER);
@@ -101,8 +102,17 @@ def python_wrapper(tmp_path, monkeypatch):
 @pytest.mark.parametrize("is_takeover", [True, False], ids=["takeover", "same_mount"])
 @pytest.mark.parametrize(("setup_query", "query"), REPLAY_FAULTS.values(), ids=REPLAY_FAULTS)
 def test_next_client_gets_the_answer_of_the_previous_one(
-    start_writer, start_mount, start_client, inspect_bucket, setup_query, query, is_takeover
+    start_writer,
+    start_mount,
+    start_client,
+    inspect_bucket,
+    monkeypatch,
+    setup_query,
+    query,
+    is_takeover,
 ):
+    if "TYPE DATE" in setup_query:
+        monkeypatch.setenv(RECOMPUTE_VARIABLE, "true")
     mount, writer = start_writer("old")
     writer.run_query(setup_query)
     expected = writer.run_query(query)
@@ -367,6 +377,7 @@ def test_recovery_sql_supplies_the_time_zone_of_the_writer(start_writer, monkeyp
     query = "SELECT epoch(created_at) FROM items"
     expected = writer.run_query(query)
     monkeypatch.setenv("PAILFS_RECOVERY_SQL", set_time_zone)
+    monkeypatch.setenv(RECOMPUTE_VARIABLE, "true")
     assert start_writer("new")[1].run_query(query) == expected
 
 
@@ -382,18 +393,48 @@ def test_wal_of_a_file_that_is_not_a_duckdb_database_is_left_alone(start_mount):
 
 
 @pytest.mark.parametrize(
-    "definition", ["UUID DEFAULT create_key()", "TIMESTAMPTZ DEFAULT '2024-01-01 12:00:00'"]
+    "change",
+    [
+        "ADD COLUMN IF NOT EXISTS added UUID DEFAULT create_key()",
+        "ADD COLUMN IF NOT EXISTS added TIMESTAMPTZ DEFAULT '2024-01-01 12:00:00'",
+        "ADD COLUMN IF NOT EXISTS added BIGINT DEFAULT year(to_timestamp(0))",
+    ],
+    ids=["volatile", "time_zone", "calendar"],
 )
 def test_extension_refuses_values_that_the_wal_of_a_mount_lacks(
-    start_writer, url, tmp_path, definition
+    start_writer, open_writer, url, tmp_path, change
 ):
     _, writer = start_writer("mount")
     writer.run_query(
         f"""CREATE MACRO create_key() AS uuid(); CREATE TABLE items AS FROM range(3); CHECKPOINT;
-        ALTER TABLE items ADD COLUMN IF NOT EXISTS added {definition}"""
+        ALTER TABLE items {change}"""
     )
     with pytest.raises(Exception, match="run CHECKPOINT on that writer"):
         pailfs.open_reader(url, cache_directory=tmp_path / "refused")
+    with pytest.raises(Exception, match="run CHECKPOINT on that writer"):
+        open_writer()
     writer.run_query("CHECKPOINT")
     with pailfs.open_reader(url, cache_directory=tmp_path / "accepted") as reader:
         assert reader.execute("SELECT count(added) FROM items").fetchall() == [(3,)]
+
+
+def test_writer_recomputes_lost_values_only_on_request(
+    store, start_writer, open_writer, monkeypatch
+):
+    _, writer = start_writer("old")
+    writer.run_query("CREATE TABLE items AS SELECT 'a' AS key; CHECKPOINT")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("new"))
+    # The ALTER commits between the new writer's trial and its fence.
+    with ThreadPoolExecutor(1) as pool:
+        with store.add_rule("pause", client="new", method="PUT", key_contains="manifest") as rule:
+            takeover = pool.submit(open_writer)
+            rule.wait_until_triggered()
+            writer.run_query("ALTER TABLE items ALTER key TYPE UUID USING uuid()")
+        assert RECOMPUTE_VARIABLE in str(takeover.exception(60))
+
+    with pytest.raises(QueryError, match="Input/output error"):
+        start_writer("next")
+    with pytest.raises(Exception, match=RECOMPUTE_VARIABLE):
+        open_writer()
+    monkeypatch.setenv(RECOMPUTE_VARIABLE, "true")
+    assert open_writer().execute("SELECT typeof(key) FROM items").fetchall() == [("UUID",)]

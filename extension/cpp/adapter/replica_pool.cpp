@@ -100,10 +100,8 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
 	has_unreliable_wal = manager.replayed_changes.risk != ReplayRisk::NONE;
-	if (manager.replayed_changes.risk == ReplayRisk::CERTAIN && !is_trial) {
-		throw std::runtime_error("a writer on a mount has left " + manager.replayed_changes.description +
-		                         " in the WAL, and a replay would not give that writer's values; run CHECKPOINT on "
-		                         "that writer, or open a new writer through the extension");
+	if (auto error = FindValueError(manager.replayed_changes, is_trial); error.HasError()) {
+		throw std::runtime_error(error.RawMessage());
 	}
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().state_id = ++last_state_id;
 	return replica.database->GetStorageManager().GetWALSize();

@@ -24,7 +24,7 @@ public:
 class ReplicaPool : public ReplicaHost {
 public:
 	// `options` are those of the ATTACH that DuckDB itself interprets, such as the encryption key. A writer's trial
-	// pool accepts a WAL whose replay gives other values, since the writer is about to settle them.
+	// pool accepts a WAL whose replay can give other values, if the user has asked for that.
 	ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options, bool is_trial);
 
 	bool RetainInstance() const override;

@@ -133,6 +133,11 @@ ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &
 	if (IsReplaying() && has_catalog_changes) {
 		RecordChangedTables(duck_transaction);
 		auto changes = InspectCatalogChanges(duck_transaction);
+		// The fenced writer can have committed since the trial. DuckDB checkpoints no database whose load has failed.
+		if (auto error = FindValueError(changes, true); error.HasError() && !db.IsReadOnly()) {
+			RollbackTransaction(transaction);
+			return error;
+		}
 		if (changes.risk > replayed_changes.risk) {
 			replayed_changes = std::move(changes);
 		}

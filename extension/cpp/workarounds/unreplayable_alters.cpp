@@ -1,10 +1,8 @@
 #include "workarounds/unreplayable_alters.hpp"
 
 #include "adapter/undo_entries.hpp"
-#include "duckdb/catalog/catalog.hpp"
-#include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
-#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
+#include "duckdb/common/file_system.hpp"
 #include "duckdb/common/serializer/binary_deserializer.hpp"
 #include "duckdb/common/serializer/memory_stream.hpp"
 #include "duckdb/common/type_visitor.hpp"
@@ -33,66 +31,52 @@ bool HasTimeZone(const LogicalType &type) {
 	});
 }
 
-ReplayRisk AssessFunction(DatabaseInstance &instance, const Identifier &name) {
-	if (name == "getvariable" || name == "current_setting") {
-		return ReplayRisk::CERTAIN;
-	}
-	auto transaction = CatalogTransaction::GetSystemTransaction(instance);
-	auto &schema = Catalog::GetSystemCatalog(instance).GetSchema(transaction, Identifier(DEFAULT_SCHEMA));
-	auto entry = schema.GetEntry(transaction, CatalogType::SCALAR_FUNCTION_ENTRY, name);
-	// A macro or a function of the user's can compute anything.
-	if (!entry || !entry->internal) {
-		return ReplayRisk::CERTAIN;
-	}
-	if (entry->type == CatalogType::SCALAR_FUNCTION_ENTRY) {
-		auto &functions = entry->Cast<ScalarFunctionCatalogEntry>().functions;
-		if (functions.GetFunctionByOffset(0)->GetStability() != FunctionStability::CONSISTENT) {
-			return ReplayRisk::CERTAIN;
-		}
-	}
-	return ReplayRisk::POSSIBLE;
+// A user's type is unbound here, and can be an alias of one with a time zone.
+bool IsPlainType(const TypeExpression &expression) {
+	auto type = UnboundType::TryDefaultBind(expression);
+	return !HasTimeZone(type) && !TypeVisitor::Contains(type, LogicalTypeId::UNBOUND);
 }
 
-// Only a constant is known to be independent of the session: even the type of a cast depends on the search path.
-ReplayRisk AssessExpression(TableCatalogEntry &table, const ParsedExpression &expression) {
-	auto risk = ReplayRisk::POSSIBLE;
+// Whether the root of `expression` is in the allowlist. Any function can depend on a setting, as `/` does, or be a
+// macro, and a name that is no column can be a function such as `current_timestamp`.
+bool IsIndependentOfSession(TableCatalogEntry &table, const ParsedExpression &expression) {
 	switch (expression.GetExpressionClass()) {
 	case ExpressionClass::CONSTANT:
-		risk = ReplayRisk::NONE;
-		break;
-	case ExpressionClass::CAST: {
-		auto type_name = StringUtil::Upper(expression.Cast<CastExpression>().TargetType().ToString());
-		if (StringUtil::Contains(type_name, "TZ") || StringUtil::Contains(type_name, "WITH TIME ZONE")) {
-			risk = ReplayRisk::CERTAIN;
-		}
-		break;
+		return true;
+	case ExpressionClass::CAST:
+		return IsPlainType(expression.Cast<CastExpression>().TargetType());
+	case ExpressionClass::COLUMN_REF: {
+		auto &name = expression.Cast<ColumnRefExpression>().ColumnNames()[0];
+		return table.ColumnExists(name) && !HasTimeZone(table.GetColumn(name).Type());
 	}
-	case ExpressionClass::COLUMN_REF:
-		// A name can be a table, a column, a field, a lambda's parameter, or a function such as `current_timestamp`.
-		for (auto &name : expression.Cast<ColumnRefExpression>().ColumnNames()) {
-			auto &text = name.GetIdentifierName();
-			if (table.ColumnExists(name)
-			        ? HasTimeZone(table.GetColumn(name).Type())
-					: StringUtil::CIStartsWith(text, "current_") || StringUtil::CIStartsWith(text, "localtime")) {
-				risk = ReplayRisk::CERTAIN;
-			}
-		}
-		break;
-	case ExpressionClass::FUNCTION:
-		risk =
-		    AssessFunction(table.ParentCatalog().GetDatabase(), expression.Cast<FunctionExpression>().FunctionName());
-		break;
+	case ExpressionClass::FUNCTION: {
+		auto &name = expression.Cast<FunctionExpression>().FunctionName();
+		return name == "+" || name == "-" || name == "*" || name == "||";
+	}
 	default:
-		break;
+		return false;
 	}
+}
+
+ReplayRisk AssessExpression(TableCatalogEntry &table, const ParsedExpression &expression) {
+	if (!IsIndependentOfSession(table, expression)) {
+		return ReplayRisk::CERTAIN;
+	}
+	auto risk = expression.GetExpressionClass() == ExpressionClass::CONSTANT ? ReplayRisk::NONE : ReplayRisk::POSSIBLE;
 	ParsedExpressionIterator::EnumerateChildren(
 	    expression, [&](const ParsedExpression &child) { risk = std::max(risk, AssessExpression(table, child)); });
 	return risk;
 }
 
+// A WAL of DuckDB 1.5 has a typed NULL, which is read as a cast.
+const ParsedExpression &SkipCast(const ParsedExpression &expression) {
+	auto is_cast = expression.GetExpressionClass() == ExpressionClass::CAST;
+	return is_cast ? expression.Cast<CastExpression>().Child() : expression;
+}
+
 // `type` is the bound type of the column or of the struct that contains the field.
 ReplayRisk AssessDefault(TableCatalogEntry &table, const ColumnDefinition &column, const LogicalType &type) {
-	if (!column.HasDefaultValue() || column.DefaultValue().ToString() == "NULL") {
+	if (!column.HasDefaultValue() || SkipCast(column.DefaultValue()).ToString() == "NULL") {
 		return ReplayRisk::NONE;
 	}
 	return std::max(AssessExpression(table, column.DefaultValue()),
@@ -119,8 +103,18 @@ ReplayRisk AssessAlter(TableCatalogEntry &old_table, TableCatalogEntry &new_tabl
 	}
 	case AlterTableType::ALTER_COLUMN_TYPE: {
 		auto &change_info = info.Cast<ChangeColumnTypeInfo>();
-		auto is_zoned = HasTimeZone(new_table.GetColumn(change_info.column_path[0]).Type());
-		return is_zoned ? ReplayRisk::CERTAIN : AssessExpression(old_table, *change_info.expression);
+		auto &type = new_table.GetColumn(change_info.column_path[0]).Type();
+		auto &expression = *change_info.expression;
+		// No type with a time zone casts to a number. A mount's allowlist, in wal/alter.rs, relies on this case.
+		if ((type.IsNumeric() || type.id() == LogicalTypeId::BOOLEAN) &&
+		    SkipCast(expression).GetExpressionClass() == ExpressionClass::COLUMN_REF) {
+			return ReplayRisk::POSSIBLE;
+		}
+		// The name of an enum is unbound, but here it is that of the column's type.
+		if (type.id() == LogicalTypeId::ENUM) {
+			return std::max(ReplayRisk::POSSIBLE, AssessExpression(old_table, SkipCast(expression)));
+		}
+		return HasTimeZone(type) ? ReplayRisk::CERTAIN : AssessExpression(old_table, expression);
 	}
 	default:
 		return ReplayRisk::NONE;
@@ -160,6 +154,19 @@ CatalogChanges InspectCatalogChanges(DuckTransaction &transaction) {
 		}
 	});
 	return changes;
+}
+
+ErrorData FindValueError(const CatalogChanges &changes, bool is_writer) {
+	if (changes.risk != ReplayRisk::CERTAIN ||
+	    (is_writer && StringUtil::CIEquals(FileSystem::GetEnvVariable("PAILFS_RECOMPUTE_ALTERED_COLUMNS"), "true"))) {
+		return {};
+	}
+	return ErrorData(ExceptionType::INVALID_INPUT,
+	                 "a writer on a mount has left " + changes.description +
+	                     " in the WAL without its values, and a replay can compute other ones; run CHECKPOINT on "
+	                     "that writer. If it has ended, those values are lost: open a writer with the environment "
+	                     "variable PAILFS_RECOMPUTE_ALTERED_COLUMNS=true, and the same TimeZone and Calendar, to "
+	                     "compute and store them again");
 }
 
 } // namespace pailfs

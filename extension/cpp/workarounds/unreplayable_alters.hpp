@@ -13,9 +13,9 @@ namespace pailfs {
 
 enum class ReplayRisk : uint8_t {
 	NONE,
-	// A replay can fail, or depend on a setting or a function of the session.
+	// A replay gives the same values, or fails.
 	POSSIBLE,
-	// A replay computes other values, or uses another time zone.
+	// A replay can compute other values.
 	CERTAIN
 };
 
@@ -26,5 +26,9 @@ struct CatalogChanges {
 };
 
 CatalogChanges InspectCatalogChanges(DuckTransaction &transaction);
+
+// Returns an error if the replay of `changes` may have computed other values than their writer, unless this is a new
+// writer whose user has asked for that.
+ErrorData FindValueError(const CatalogChanges &changes, bool is_writer);
 
 } // namespace pailfs
