@@ -7,6 +7,7 @@
 # Expected: the UPDATE raises an error, or 3000000 rows are updated after a reopen.
 # Actual:   the UPDATE returns [(3000000,)], and 0 rows are updated after a reopen.
 #
+# Workaround: crates/pailfs-fuse/src/write_guard.rs
 # Workaround: extension/cpp/workarounds/writer_manager.hpp
 
 import ctypes

@@ -10,6 +10,7 @@ import pytest
 
 from e2e.support import wait_until
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, QueryError
+from testkit.child_process import ChildError
 from testkit.mount import run_pailfs
 
 ITEMS = """
@@ -97,9 +98,9 @@ def test_failed_mount_kills_only_its_writing_client(start_safe_mount, start_clie
         mount.process.wait(60)
     successor = start_safe_mount("successor", writer=True)
     if event == "fenced":
-        writer.send_query("INSERT INTO items VALUES (3)")
+        with pytest.raises(ChildError, match="exited with code -9"):
+            writer.run_query("INSERT INTO items VALUES (3)")
     assert writer.wait(60) == -signal.SIGKILL
-    assert writer.stdout.read() == b""
     assert event == "killed" or "killed a process that has a database open" in mount.read_log()
     assert reader.run_query("SELECT 1") == former_writer.run_query("SELECT 1") == [(1,)]
     rows = former_writer.open_database(successor.latest).run_query("FROM items ORDER BY id")

@@ -8,6 +8,8 @@
 //! - The write that completes a commit or a checkpoint returns once that is published, so
 //!   `fsync_mode` has no effect. The sync that follows it makes no request.
 //! - A commit whose replay can give other values fails, and is not published.
+//!
+//! Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
 
 use std::collections::HashMap;
 use std::sync::Arc;
