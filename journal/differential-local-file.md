@@ -49,3 +49,11 @@ to precede that of the sequence.
 
 No seed found the NULL fields of a struct after `ADD COLUMN`, the comments that leave a volume unopenable, or the race of a
 rolled-back `RENAME` with a large commit. The generator has their statements, but they are too rare for runs of this length.
+
+## Results with the allowlist of catalog changes
+
+Without the low-memory step, 18 seeds passed with 404,069 answers. Six jobs checked about 1,000 answers a second at that load.
+
+One further seed failed, and is not explained. A transaction deleted rows and inserted one. Its `COMMIT` failed, because another
+thread had run `ADD COLUMN`. The writer then had the old rows, and a reader had the inserted row too. About 900 attempts of
+that race alone did not repeat it.

@@ -7,12 +7,15 @@ import sys
 import pytest
 
 MIN_ANSWER_COUNT = 10_000
-EXCLUDED_STEPS = ["series", "concurrent", "alias", "low_memory", "index", "unique_index", "comment"]
+# These two still find differences, which journal/differential-local-file.md describes.
+EXCLUDED_STEPS = ["concurrent", "low_memory"]
+# Stock DuckDB fails on these so early that the control would compare few answers.
+EXCLUDED_STOCK_STEPS = ["series", "alias", "index", "unique_index", "comment", "offset_probes"]
 
 
 def run_differential(route, *seeds):
     command = [sys.executable, "-m", "differential", f"--route={route}", "--jobs=2", "--steps=60"]
-    command += ["--exclude", *EXCLUDED_STEPS, "offset_probes"]
+    command += ["--exclude", *EXCLUDED_STEPS, *(EXCLUDED_STOCK_STEPS if route == "stock" else [])]
     return subprocess.run([*command, "--seeds", *map(str, seeds)], capture_output=True, text=True)
 
 
@@ -25,8 +28,16 @@ def test_readers_and_new_writers_return_the_writers_answers(route, seeds):
     assert int(totals[2]) >= MIN_ANSWER_COUNT
 
 
-def test_stock_replay_returns_another_answer():
-    result = run_differential("stock", 6)
+@pytest.mark.parametrize(
+    ("seed", "pattern"),
+    [
+        (6, r"differs from .*\n  expected .*\n  returned "),
+        (10, r"Failure while replaying WAL file .*\n.* depends on sequence"),
+    ],
+    ids=["wrong_answer", "failed_replay"],
+)
+def test_stock_duckdb_fails(seed, pattern):
+    result = run_differential("stock", seed)
     assert result.returncode == 1, result.stdout + result.stderr
-    assert "-- history of seed 6\n-- StorageOptions" in result.stdout
-    assert re.search(r"differs from the writer: .*\n  expected .*\n  returned ", result.stdout)
+    assert f"-- history of seed {seed}\n-- StorageOptions" in result.stdout
+    assert re.search(pattern, result.stdout)
