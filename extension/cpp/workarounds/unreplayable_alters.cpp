@@ -71,6 +71,7 @@ ReplayRisk AssessExpression(TableCatalogEntry &table, const ParsedExpression &ex
 // A WAL of DuckDB 1.5 has a typed NULL, which is read as a cast.
 const ParsedExpression &SkipCast(const ParsedExpression &expression) {
 	auto is_cast = expression.GetExpressionClass() == ExpressionClass::CAST;
+	// NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): no caller passes a temporary.
 	return is_cast ? expression.Cast<CastExpression>().Child() : expression;
 }
 
