@@ -16,7 +16,8 @@ public:
 	virtual ~ReplicaHost() = default;
 	virtual bool RetainInstance() const = 0;
 	virtual void ReleaseInstance() const = 0;
-	virtual void ReleaseFinishedQueries() const = 0;
+	virtual void ReleaseCompleteResults() const = 0;
+	virtual void FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str cause) const = 0;
 	virtual uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const = 0;
 	virtual uint64_t ReplayWal(uint64_t id) const = 0;
 	virtual void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const = 0;

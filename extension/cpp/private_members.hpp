@@ -7,6 +7,7 @@
 #include "duckdb/execution/executor.hpp"
 #include "duckdb/execution/index/fixed_size_allocator.hpp"
 #include "duckdb/main/active_query_context.hpp"
+#include "duckdb/main/buffered_data/simple_buffered_data.hpp"
 #include "duckdb/main/valid_checker.hpp"
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
@@ -17,6 +18,7 @@
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/local_storage.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
 
 // Defines `Get<NAME>(object)`, which returns a private member. An explicit instantiation is exempt from access checks.
 // The extension loads only into the release whose headers it was compiled with, so the layout is fixed.
@@ -63,16 +65,18 @@ struct DependencyCheckAccess {
 template struct DependencyCheckAccess<&DependencyManager::VerifyCommitDrop>;
 } // namespace
 
-// workarounds/finished_queries.cpp
+// workarounds/idle_results.cpp, which writes `task`
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
 PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
 PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
+PAILFS_EXPOSE_MEMBER(MetaTransactionLock, MetaTransaction, lock, mutex)
+PAILFS_EXPOSE_MEMBER(BufferedBytes, SimpleBufferedData, buffered_count, atomic<idx_t>)
 
 // workarounds/replay_isolation.cpp, which writes `is_invalidated`
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
 PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
 
-// workarounds/replay_manager.cpp
+// workarounds/index_session.cpp
 PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
 
 // workarounds/row_group_loading.cpp, which writes `reader`

@@ -29,6 +29,14 @@ pub(crate) mod ffi {
         thread_count: u64,
     }
 
+    /// When a result that is not being fetched is cancelled for a writer's checkpoint.
+    struct IdleResultLimits {
+        /// The time without a fetch.
+        timeout_seconds: u64,
+        /// The WAL's size in multiples of `checkpoint_threshold`, for a checkpoint that can wait.
+        wal_factor: u64,
+    }
+
     unsafe extern "C++" {
         include!("host.hpp");
 
@@ -36,7 +44,8 @@ pub(crate) mod ffi {
         type ReplicaHost;
         fn RetainInstance(&self) -> bool;
         fn ReleaseInstance(&self);
-        fn ReleaseFinishedQueries(&self);
+        fn ReleaseCompleteResults(&self) -> Result<()>;
+        fn FailStalledResults(&self, id: u64, pin_count: u64, cause: &str) -> Result<()>;
         fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
         fn ReplayWal(&self, id: u64) -> Result<u64>;
         fn WarmUpReplica(&self, id: u64, reference_id: u64, warm_up: &WarmUp) -> Result<()>;
@@ -56,6 +65,8 @@ pub(crate) mod ffi {
         fn defer_sigints() -> Box<SigintDeferral>;
         fn deliver_deferred_sigint();
         fn find_resource_limits() -> ResourceLimits;
+
+        fn get_idle_result_limits() -> IdleResultLimits;
 
         type Options;
         fn is_option_name(name: &str) -> bool;
@@ -218,6 +229,10 @@ fn find_resource_limits() -> ffi::ResourceLimits {
         memory_bytes: budget.map_or(u64::MAX, |budget| budget.duckdb_bytes),
         thread_count: budget.map_or(u64::MAX, |budget| budget.max_thread_count),
     }
+}
+
+fn get_idle_result_limits() -> ffi::IdleResultLimits {
+    ffi::IdleResultLimits { timeout_seconds: 5, wal_factor: 4 }
 }
 
 fn is_option_name(name: &str) -> bool {

@@ -111,8 +111,13 @@ impl reader::ReplicaHost for Host {
         self.0.ReleaseInstance();
     }
 
-    fn release_finished_queries(&self) {
-        self.0.ReleaseFinishedQueries();
+    fn release_complete_results(&self) {
+        // After a failure the pins remain, and the next round tries again.
+        self.0.ReleaseCompleteResults().unwrap_or(());
+    }
+
+    fn fail_stalled_results(&self, id: u64, pin_count: usize, cause: &str) {
+        self.0.FailStalledResults(id, pin_count as u64, cause).unwrap_or(());
     }
 
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64> {

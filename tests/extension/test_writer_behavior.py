@@ -27,7 +27,7 @@ def test_wal_stays_bounded(store, url, open_client, connection_count, has_unfini
     connection = writer.connect().execute("""
         CREATE TABLE items (id BIGINT, payload VARCHAR);
         CREATE TABLE counters AS SELECT range AS id, 0 AS value FROM range(6);
-        CREATE TABLE large AS FROM range(3_000_000);
+        CREATE TABLE large AS FROM range(300_000);
         CHECKPOINT""")
     if has_unfinished_result:
         assert connection.execute("FROM large").fetchone() == (0,)
@@ -57,7 +57,7 @@ def test_wal_stays_bounded(store, url, open_client, connection_count, has_unfini
         future.result()
     assert max(wal_sizes) <= 8 * THRESHOLD_BYTES
     if has_unfinished_result:
-        assert connection.fetchnumpy()["range"][-1] == 2_999_999
+        assert connection.fetchnumpy()["range"][-1] == 299_999
     cursor = open_client("reader").connect(writer.get_version())
     assert count_rows(cursor) == COMMIT_COUNT * ROWS_PER_COMMIT
     assert cursor.execute("SELECT sum(value) FROM counters").fetchall() == [(COMMIT_COUNT,)]

@@ -7,7 +7,6 @@
 #include "duckdb/storage/database_size.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
-#include "workarounds/finished_queries.hpp"
 #include "workarounds/replay_manager.hpp"
 
 #include <optional>
@@ -40,7 +39,6 @@ public:
 		if (replayed_database && replayed_database->GetName() == db.GetName()) {
 			replica = replayed_database->shared_from_this();
 		} else {
-			EnlargeStreamingBuffer(context);
 			transaction->pin = PinReplica(context);
 			replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);
 		}
@@ -101,18 +99,14 @@ void ProxyCatalog::Initialize(bool) {
 	StopReadersAtExit();
 }
 
-void ProxyCatalog::ReleasePin(ClientContext &context) {
-	auto &transaction = GetProxyTransaction(context, *this);
-	if (auto replica_transaction = transaction.pin ? Transaction::TryGet(context, *transaction.replica) : nullptr) {
-		static_cast<ReplayManager &>(transaction.replica->GetTransactionManager())
-		    .ReleaseSnapshot(*replica_transaction);
-	}
-	transaction.pin.reset();
-}
-
 uint64_t ProxyCatalog::GetVersion(ClientContext &context) {
-	auto &pin = GetProxyTransaction(context, *this).pin;
-	return pin ? (*pin)->get_version() : 0;
+	auto &transaction = GetProxyTransaction(context, *this);
+	if (!transaction.pin) {
+		return 0;
+	}
+	// IdleResults finds the users of a replica by their transactions on it.
+	Transaction::Get(context, *transaction.replica);
+	return (*transaction.pin)->get_version();
 }
 
 Catalog &ProxyCatalog::GetReplicaCatalog(ClientContext &context) {

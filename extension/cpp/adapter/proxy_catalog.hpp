@@ -20,8 +20,6 @@ public:
 	uint64_t GetVersion(ClientContext &context);
 
 	void Initialize(bool load_builtin) override;
-	// Unpins the replica of the transaction of `context`, which will read nothing more.
-	void ReleasePin(ClientContext &context);
 
 	string GetCatalogType() override;
 	string GetDBPath() override;

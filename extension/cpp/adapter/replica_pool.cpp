@@ -10,7 +10,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-#include "workarounds/finished_queries.hpp"
+#include "workarounds/idle_results.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_group_loading.hpp"
 
@@ -61,15 +61,18 @@ void ReplicaPool::ReleaseInstance() const {
 	}
 }
 
-void ReplicaPool::ReleaseFinishedQueries() const {
-	ScanFinishedQueries(instance, nullptr, [&](ClientContext &context) {
-		for (auto &database : MetaTransaction::Get(context).OpenedTransactions()) {
-			auto proxy = dynamic_cast<ProxyCatalog *>(&database.get().GetCatalog());
-			if (proxy && proxy->pool.get() == this) {
-				proxy->ReleasePin(context);
-			}
-		}
-	});
+void ReplicaPool::ReleaseCompleteResults() const {
+	IdleResults(instance, nullptr, [&](AttachedDatabase &database) {
+		auto proxy = dynamic_cast<ProxyCatalog *>(&database.GetCatalog());
+		return proxy && proxy->pool.get() == this;
+	}).ReleaseCompleteResults();
+}
+
+void ReplicaPool::FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str cause) const {
+	IdleResults results(*GetReplica(id).database, nullptr);
+	if (results.CountStalledResults({}) >= pin_count) {
+		results.FailStalledResults({}, string(cause));
+	}
 }
 
 ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {

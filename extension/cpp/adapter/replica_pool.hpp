@@ -29,7 +29,8 @@ public:
 
 	bool RetainInstance() const override;
 	void ReleaseInstance() const override;
-	void ReleaseFinishedQueries() const override;
+	void ReleaseCompleteResults() const override;
+	void FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str cause) const override;
 	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
 	uint64_t ReplayWal(uint64_t id) const override;
 	void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const override;

@@ -91,11 +91,6 @@ void ReplayManager::RebindNewIndex(ClientContext &context, LogicalCreateIndex &i
 	}
 }
 
-void ReplayManager::ReleaseSnapshot(Transaction &transaction) {
-	lock_guard<mutex> guard(GetTransactionLock(*this));
-	transaction.Cast<DuckTransaction>().view.visibility_bound = VisibilityBound::AllCommitted();
-}
-
 Transaction &ReplayManager::StartTransaction(ClientContext &context) {
 	if (IsReplaying() && !index_session.HasContext(context)) {
 		// A replay binds the names of types and macros again, and would search only the host's default database.

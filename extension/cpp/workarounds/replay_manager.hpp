@@ -38,9 +38,6 @@ public:
 	// See IndexSession::RebindNewIndex. Throws its error.
 	void RebindNewIndex(ClientContext &context, LogicalCreateIndex &index);
 
-	// Stops `transaction`, which will read nothing more, from holding back the cleanup of later commits.
-	void ReleaseSnapshot(Transaction &transaction);
-
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
 

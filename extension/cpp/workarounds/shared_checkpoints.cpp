@@ -2,12 +2,11 @@
 
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
-#include "duckdb/main/connection.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
-#include "workarounds/finished_queries.hpp"
+#include "workarounds/idle_results.hpp"
 
 namespace pailfs {
 namespace {
@@ -154,7 +153,7 @@ std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &con
 SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &context, CheckpointWait &wait) {
 	CallRust([&] { writer.check_failure(); });
 	CheckpointScope scope;
-	ReleaseFinishedQueries(context);
+	EndIdleResults(database, context, !members.empty());
 	Attempt attempt {std::nullopt, FindBlockers()};
 	if (!attempt.blockers.empty()) {
 		return attempt;
@@ -172,24 +171,6 @@ SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &conte
 		attempt.result = members.empty() ? RunCheckpoint(context, false) : CommitMembers(context);
 	}
 	return attempt;
-}
-
-void SharedCheckpoints::ReleaseFinishedQueries(ClientContext &own_context) {
-	bool has_released = false;
-	ScanFinishedQueries(database.GetDatabase(), own_context, [&](ClientContext &context) {
-		auto transaction = Transaction::TryGet(context, database);
-		if (transaction && transaction->IsReadOnly()) {
-			manager.ReleaseSnapshot(*transaction);
-			has_released = true;
-		}
-	});
-	if (has_released) {
-		// The end of any transaction cleans up those that no one can see any more.
-		auto connection = Connection::CreateInternal(database.GetDatabase());
-		connection.context->transaction.BeginTransaction();
-		connection.context->transaction.SetReadOnly();
-		MetaTransaction::Get(*connection.context).GetTransaction(database);
-	}
 }
 
 rust::Vec<Blocker> SharedCheckpoints::FindBlockers() {

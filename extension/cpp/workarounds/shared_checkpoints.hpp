@@ -62,7 +62,6 @@ private:
 	                                           optional_ptr<Member> member);
 	// The functions below require `leader_lock`.
 	Attempt TryCheckpoint(ClientContext &context, CheckpointWait &wait);
-	void ReleaseFinishedQueries(ClientContext &own_context);
 	rust::Vec<Blocker> FindBlockers();
 	unique_ptr<StorageLockKey> TryLockExclusively(StorageLockKey &shared_key);
 	ErrorData CommitMembers(ClientContext &context);

@@ -3,7 +3,6 @@
 #include "duckdb/main/connection.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/wal_bytes.hpp"
-#include "workarounds/finished_queries.hpp"
 #include "workarounds/storage_upgrade.hpp"
 
 namespace pailfs {
@@ -38,7 +37,6 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	if (IsInternal()) {
 		return ReplayManager::StartTransaction(context);
 	}
-	EnlargeStreamingBuffer(context);
 	auto permit = CallRust([&] { return writer.enter_transaction(); });
 	auto &transaction = ReplayManager::StartTransaction(context).Cast<DuckTransaction>();
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.

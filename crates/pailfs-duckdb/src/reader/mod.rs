@@ -37,7 +37,11 @@ pub trait ReplicaHost: Send + Sync {
     fn release_instance(&self);
 
     /// Drops the pins of results that are computed completely, and not fetched to their end.
-    fn release_finished_queries(&self);
+    fn release_complete_results(&self);
+
+    /// Fails the unfinished results on the replica `id` with `cause`, which drops their pins. Does
+    /// nothing unless results that wait for a fetch have all of its `pin_count` pins.
+    fn fail_stalled_results(&self, id: u64, pin_count: usize, cause: &str);
 
     /// Attaches `files` as the replica `id`, and replays their WAL. Returns the replayed bytes.
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64>;

@@ -76,11 +76,14 @@ impl ReplicaSet {
         replica.pin_count == 0 && !self.is_held(replica)
     }
 
-    /// Whether `replica` is unpinned, and its version can be opened again when a hold needs it.
-    fn is_reclaimable(&self, replica: &Replica) -> bool {
+    /// Whether a hold has the version of `replica`, and can open it again when it needs it.
+    fn can_reopen(&self, replica: &Replica) -> bool {
         let held = self.held_versions.get(&replica.version);
-        replica.pin_count == 0
-            && held.is_some_and(|held| held.snapshot.is_some() && held.waiter_count == 0)
+        held.is_some_and(|held| held.snapshot.is_some() && held.waiter_count == 0)
+    }
+
+    fn is_reusable(&self, replica: &Replica) -> bool {
+        !self.is_held(replica) || self.can_reopen(replica)
     }
 
     fn list_standbys(&self, checkpoint: &CheckpointId) -> impl Iterator<Item = &Replica> {
@@ -108,11 +111,28 @@ impl ReplicaSet {
 
     /// Removes the least recently used of the standbys that only holds need, if there are too many.
     pub fn reclaim_held_standby(&mut self, max_replicas: usize) -> Option<Replica> {
-        let is_crowded = self.count_replicas() >= max_replicas.min(MAX_REPLICAS_FOR_HOLDS);
-        let reclaimable = self.standbys.iter().filter(|replica| self.is_reclaimable(replica));
+        let is_at_limit = self.count_replicas() >= max_replicas.min(MAX_REPLICAS_FOR_HOLDS);
+        let reclaimable = self
+            .standbys
+            .iter()
+            .filter(|replica| replica.pin_count == 0 && self.can_reopen(replica));
         let oldest =
-            reclaimable.min_by_key(|replica| replica.last_used_at).filter(|_| is_crowded)?;
+            reclaimable.min_by_key(|replica| replica.last_used_at).filter(|_| is_at_limit)?;
         self.take_standby(oldest.id)
+    }
+
+    /// Returns the id and pin count of each standby that only its pins keep, oldest version first.
+    pub fn list_reusable_standbys(&self) -> Vec<(u64, usize)> {
+        let mut standbys: Vec<_> =
+            self.standbys.iter().filter(|replica| self.is_reusable(replica)).collect();
+        standbys.sort_by_key(|replica| replica.version);
+        standbys.iter().map(|replica| (replica.id, replica.pin_count)).collect()
+    }
+
+    /// Removes the standby `id`, if it has no pin and no hold depends on it.
+    pub fn take_unpinned_standby(&mut self, id: u64) -> Option<Replica> {
+        let replica = self.standbys.iter().find(|replica| replica.id == id)?;
+        (replica.pin_count == 0 && self.is_reusable(replica)).then(|| self.take_standby(id))?
     }
 
     /// Removes the free standbys that are of no use under `checkpoint`. With `may_keep_spares`,

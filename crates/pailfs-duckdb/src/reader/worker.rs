@@ -68,7 +68,7 @@ impl Worker {
         if follower.state.lock().is_stopped || !self.host.retain_instance() {
             return false;
         }
-        self.host.release_finished_queries();
+        self.host.release_complete_results();
         let result =
             wait_result.and_then(|()| if is_idle { Ok(()) } else { self.update_replicas() });
         self.release_unneeded(is_idle);
@@ -204,7 +204,8 @@ impl Worker {
     ) -> Result<Replica> {
         let max_replicas = self.get_max_replicas();
         let standby = standby
-            .or_else(|| self.follower.state.lock().replicas.reclaim_held_standby(max_replicas));
+            .or_else(|| self.follower.state.lock().replicas.reclaim_held_standby(max_replicas))
+            .or_else(|| self.reclaim_from_idle_results(max_replicas));
         if let Some(mut replica) = standby {
             let result = self.replay_commits(&mut replica, snapshot);
             if result == Ok(true) {
@@ -222,6 +223,24 @@ impl Worker {
             return Err(Error::new(ErrorKind::StaleSnapshot, message));
         }
         self.open_replica(snapshot)
+    }
+
+    /// At the replica limit, takes the oldest standby that only unfinished results pin.
+    fn reclaim_from_idle_results(&self, max_replicas: usize) -> Option<Replica> {
+        let state = self.follower.state.lock();
+        if state.replicas.count_replicas() < max_replicas {
+            return None;
+        }
+        let candidates = state.replicas.list_reusable_standbys();
+        drop(state);
+        let cause = format!(
+            "open results and transactions used all {max_replicas} replicas (max_replicas), and \
+             this one had the oldest snapshot"
+        );
+        candidates.into_iter().find_map(|(id, pin_count)| {
+            self.host.fail_stalled_results(id, pin_count, &cause);
+            self.follower.state.lock().replicas.take_unpinned_standby(id)
+        })
     }
 
     /// Returns false if `snapshot` does not continue `replica`.

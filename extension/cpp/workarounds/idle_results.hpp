@@ -1,0 +1,59 @@
+// A result that is not fetched to its end keeps its autocommit transaction open, which prevents a writer's checkpoints
+// and pins a reader's replica. These functions end such a transaction, and give its connection a new, empty one.
+// So nothing refers to the old snapshot, and a later bind on that connection gets a snapshot of its own.
+//
+// They skip explicit transactions, transactions with changes, and connections that are inside a call of DuckDB. A
+// transaction ends on the calling thread, which must hold no lock that the end of a read-only transaction takes.
+//
+// Reproduction: journal/duckdb-faults/unfetched_result_blocks_checkpoint.py
+#pragma once
+
+#include "common.hpp"
+
+#include <chrono>
+#include <functional>
+
+namespace pailfs {
+
+// The open results of one instance whose transactions use a certain database. Their connections stay locked for the
+// lifetime of this object.
+class IdleResults {
+public:
+	using Selector = std::function<bool(AttachedDatabase &)>;
+
+	// `own_context` is the connection that the calling thread has locked, if any.
+	IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context, const Selector &is_selected);
+	// Selects the transactions that have accessed `database`.
+	IdleResults(AttachedDatabase &database, optional_ptr<ClientContext> own_context);
+
+	// Ends the transactions of the results whose rows are all in DuckDB's streaming buffer. Those rows can still be
+	// fetched. The other queries continue until their buffers are full, so that a later call can find them complete.
+	void ReleaseCompleteResults();
+
+	// Returns the number of results that wait for a fetch, and have seen none for `timeout`. That time starts when an
+	// IdleResults first selects the result.
+	idx_t CountStalledResults(std::chrono::milliseconds timeout) const;
+
+	// Ends the transactions of those results. The next fetch of each fails with an error that has `cause`.
+	void FailStalledResults(std::chrono::milliseconds timeout, const string &cause);
+
+private:
+	struct Result {
+		shared_ptr<ClientContext> context;
+		unique_lock<mutex> context_guard;
+		std::chrono::steady_clock::duration idle_duration;
+
+		bool IsStalled(std::chrono::milliseconds timeout) const;
+	};
+
+	// Ends the transactions of the results for which `prepare` returns true, and removes them from `results`.
+	void EndTransactions(const std::function<bool(const Result &)> &prepare);
+
+	vector<Result> results;
+};
+
+// To be called while a checkpoint of `writer` is blocked. Releases the complete results. Fails the stalled ones only if
+// a commit requires the checkpoint, or if the WAL is far above `checkpoint_threshold`.
+void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, bool is_checkpoint_required);
+
+} // namespace pailfs

@@ -1,0 +1,120 @@
+"""A result that is not fetched to its end blocks nothing for ever, and never gives other rows."""
+
+import duckdb
+import pytest
+
+from e2e.support import wait_until
+from extension.attachments import (
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    wait_for_writer,
+)
+
+# The rows of `large` exceed this buffer, and those of `small` fit into it.
+LIMIT_BUFFER = "USE db; SET max_streaming_buffer_size = '1MB'"
+LARGE_COUNT = 1_000_000
+SMALL_COUNT = 10_000
+CHANGE_TYPE = "ALTER TABLE counters ALTER value TYPE VARCHAR USING uuid()::VARCHAR"
+
+
+@pytest.fixture
+def sql_writer(attach):
+    return attach("writer", writer=True).execute(f"""
+        CREATE TABLE large AS SELECT range AS id FROM range({LARGE_COUNT});
+        CREATE TABLE small AS SELECT range AS id FROM range({SMALL_COUNT});
+        CREATE TABLE counters AS SELECT 0 AS value;
+        CHECKPOINT
+    """)
+
+
+def start_result(connection, table):
+    result = connection.cursor().execute(LIMIT_BUFFER).execute(f"FROM {table}")
+    assert result.fetchone() == (0,)
+    return result
+
+
+def fetch_ids(result):
+    return [row[0] for row in result.fetchall()]
+
+
+def check_cancellation(result, cause):
+    """The rows before the error have no gap, and the connection stays usable."""
+    assert result.sql("FROM small").columns == ["id"]
+    ids = []
+    with pytest.raises(duckdb.Error, match=f"this result was cancelled .* because {cause}"):
+        ids.extend(row[0] for row in iter(result.fetchone, None))
+    assert ids == list(range(1, len(ids) + 1))
+    assert fetch_row(result, "SELECT count(*) FROM small") == (SMALL_COUNT,)
+
+
+def advance_reader(reader, writer):
+    writer.execute("UPDATE counters SET value = value + 1")
+    wait_for_writer(reader, writer)
+
+
+def test_bind_after_a_released_result_reads_a_snapshot_of_its_own(attach, sql_writer):
+    reader = attach("reader", max_replicas=2)
+    result = start_result(reader, "small")
+    for index in range(3):
+        sql_writer.execute(f"CREATE OR REPLACE TABLE small AS SELECT 1 AS c{index}; CHECKPOINT")
+        wait_for_writer(reader, sql_writer)
+        wait_until(lambda: result.sql("FROM small").columns == [f"c{index}"])  # noqa: B023
+    assert fetch_ids(result) == list(range(1, SMALL_COUNT))
+
+
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_replica_limit_cancels_the_oldest_result(attach, sql_writer, thread_count):
+    reader = attach("reader", max_replicas=3, config={"threads": thread_count})
+    transaction = reader.cursor().execute("USE db; BEGIN; FROM counters")
+    results = []
+    for _ in range(2):
+        advance_reader(reader, sql_writer)
+        results.append(start_result(reader, "large"))
+    sql_writer.execute("UPDATE large SET id = -1 WHERE id % 100_000 = 99_999")
+    wait_for_writer(reader, sql_writer)
+    assert get_status(reader)["reader"]["replica_count"] == 3
+    check_cancellation(results[0], "open results and transactions used all 3 replicas")
+    assert fetch_ids(results[1]) == list(range(1, LARGE_COUNT))
+    assert fetch_row(transaction, "FROM counters") == (0,)
+
+
+def test_results_that_were_never_fetched_do_not_stop_a_reader(attach, sql_writer):
+    reader = attach("reader", max_replicas=2)
+    results = []
+    for query in ["FROM db.counters", "SELECT pailfs_version('db')", "FROM db.large"] * 2:
+        results.append(reader.cursor().execute(query))
+        advance_reader(reader, sql_writer)
+    assert fetch_row(reader, "FROM counters") == (6,)
+
+
+def test_migration_keeps_a_complete_result_and_cancels_a_stalled_one(sql_writer):
+    complete, stalled = start_result(sql_writer, "small"), start_result(sql_writer, "large")
+    sql_writer.execute("UPDATE small SET id = -1 WHERE id = 9999")
+    sql_writer.execute(CHANGE_TYPE)
+    assert fetch_ids(complete) == list(range(1, SMALL_COUNT))
+    check_cancellation(stalled, "it was idle for 5 s and prevented a checkpoint")
+
+
+def test_large_wal_cancels_a_stalled_result_only_after_its_fetches_stop(sql_writer):
+    def commit_rows():
+        sql_writer.execute("UPDATE small SET id = id + 1 WHERE rowid < 1000")
+        query = "SELECT wal_size FROM pragma_database_size() WHERE database_name = 'db'"
+        return fetch_row(sql_writer, query) == ("0 bytes",)
+
+    result = start_result(sql_writer, "large")
+    sql_writer.execute("SET checkpoint_threshold = '64KiB'")
+    for first_id in range(1, 200_000, 5000):
+        commit_rows()
+        assert result.fetchmany(5000) == [(id_,) for id_ in range(first_id, first_id + 5000)]
+    wait_until(commit_rows)
+    with pytest.raises(duckdb.Error, match="prevented a checkpoint"):
+        result.fetchall()
+
+
+def test_attachment_leaves_the_streaming_buffer_unchanged(attach, sql_writer):
+    query = "SELECT current_setting('max_streaming_buffer_size')"
+    with duckdb.connect() as stock:
+        expected = fetch_row(stock, query)
+    for connection in (sql_writer, attach("reader")):
+        assert fetch_row(connection.execute("FROM counters"), query) == expected
