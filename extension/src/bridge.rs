@@ -78,6 +78,7 @@ pub(crate) mod ffi {
         fn is_writer(self: &Options) -> bool;
         fn is_main_database(self: &Options) -> bool;
         fn get_url(self: &Options) -> &str;
+        fn get_spill_path(self: &Options) -> String;
         fn apply_secret(
             self: &mut Options,
             name: &str,
@@ -127,6 +128,7 @@ pub(crate) mod ffi {
         fn stop_readers();
         fn start(self: &Reader, host: SharedPtr<ReplicaHost>) -> Result<()>;
         fn stop(self: &Reader);
+        fn wake(self: &Reader);
         fn get_database(self: &Reader) -> &str;
         /// A negative `max_staleness` stands for that of the attachment.
         fn pin_newest(self: &Reader, min_version: u64, max_staleness: f64) -> Result<Box<Pin>>;
@@ -268,6 +270,10 @@ impl Options {
         let parameters = values.into_iter().map(|option| (option.name, option.value)).collect();
         Secret { name: name.into(), provider: provider.into(), parameters }
             .apply_to(&mut self.0.command)
+    }
+
+    fn get_spill_path(&self) -> String {
+        self.0.get_spill_path().to_string_lossy().into_owned()
     }
 
     fn get_url(&self) -> &str {

@@ -48,6 +48,10 @@ impl Reader {
         self.0.stop();
     }
 
+    pub fn wake(&self) {
+        self.0.wake();
+    }
+
     pub fn get_database(&self) -> &str {
         self.0.get_database()
     }

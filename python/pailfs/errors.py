@@ -24,6 +24,7 @@ class FencedError(duckdb.TransactionException, duckdb.FatalException, duckdb.IOE
 
 # The extension reports an error as `pailfs: <kind>: <message>`. See `ErrorKind` in pailfs-client.
 _CLASSES_BY_KIND: dict[str, type[duckdb.Error]] = {
+    "invalid argument": MountError,
     "daemon failed": MountError,
     "daemon disconnected": MountError,
     "writer fenced": FencedError,

@@ -85,7 +85,7 @@ def attach_concurrently(instance, statement):
     return [str(future.exception()) for future in futures if future.exception()]
 
 
-@pytest.mark.parametrize(("clause", "error_count"), [("IF NOT EXISTS", 0), ("", 3)])
+@pytest.mark.parametrize(("clause", "error_count"), [("/* pool */ IF\nNOT EXISTS", 0), ("", 3)])
 def test_concurrent_attaches_open_one_writer(instance, url, tmp_path, clause, error_count):
     path = f"pailfs:{url}?cache_directory={tmp_path}"
     for name, suffix in [("writer", "&writer"), ("reader", "")]:

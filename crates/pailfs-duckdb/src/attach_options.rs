@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct AttachOptions {
     pub command: DaemonCommand,
     /// The file name. The default is the volume's only database.
     pub database: Option<String>,
+    /// The directory of the daemon's cache, which can start with `~`.
+    pub cache_directory: PathBuf,
     /// A transaction fails instead of reading older data.
     pub max_staleness: Duration,
     /// A reader stops advancing after this long without a transaction.
@@ -77,7 +80,7 @@ fn normalize_url(url: &str) -> Result<String> {
     {
         let message =
             "the volume URL must have the form s3://bucket/prefix, with no credentials or port";
-        return Err(Error::new(ErrorKind::DaemonFailed, message));
+        return reject_option(message.into());
     }
     Ok(format!("{}://{}", scheme.to_lowercase(), location.trim_end_matches('/')))
 }
@@ -121,6 +124,7 @@ impl AttachOptions {
                 socket: None,
             },
             database: None,
+            cache_directory: PathBuf::new(),
             max_staleness: Duration::MAX,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             max_replicas: None,
@@ -219,9 +223,18 @@ impl AttachOptions {
                 })?;
             }
             let directory: PathBuf = directory.components().collect();
-            command.arguments.splice(..0, ["--cache-dir".into(), directory.into()]);
+            command.arguments.splice(..0, ["--cache-dir".into(), directory.clone().into()]);
+            self.cache_directory = directory;
         }
         Ok(())
+    }
+
+    /// Returns the path that DuckDB makes its spill directory, by adding `.tmp`. Processes can
+    /// share that: DuckDB names each file after its process, and removes those of dead ones. It
+    /// cannot see the processes of another PID namespace, so each namespace has its own path.
+    pub fn get_spill_path(&self) -> PathBuf {
+        let namespace_id = std::fs::metadata("/proc/self/ns/pid").map_or(0, |status| status.ino());
+        self.cache_directory.join(format!("duckdb-spill-{namespace_id}"))
     }
 
     /// Whether the attachment is the volume's writer.
@@ -263,6 +276,8 @@ mod tests {
             let message = parse(&format!("s3://b/v?{query}")).unwrap_err().message;
             assert!(message.contains(expected), "{message}");
         }
-        assert!(!parse("s3://key:secret@b/v").unwrap_err().message.contains("secret"));
+        let error = parse("s3://key:secret@b/v").unwrap_err();
+        assert_eq!(error.kind, ErrorKind::InvalidArgument);
+        assert!(!error.message.contains("secret"));
     }
 }

@@ -12,19 +12,9 @@ class ConnectionState : public ClientContextState {
 public:
 	static ConnectionState &Get(ClientContext &context);
 
-	void QueryBegin(ClientContext &context) override;
-	void OnTaskStart(ClientContext &context) override;
-
-	// Waits until no other connection is attaching a volume, and excludes them until this thread's task ends.
-	// Returns early if the query is cancelled.
-	static void SerializeAttach(ClientContext &context);
-	void OnTaskStop(ClientContext &context) override;
-
 	// The version that this connection keeps across transactions, by the oid of the attachment. Guarded by `lock`.
 	std::map<idx_t, std::shared_ptr<rust::Box<Hold>>> holds;
 	mutex lock;
-	// Whether the query is an ATTACH IF NOT EXISTS of a volume.
-	atomic<bool> is_conditional_attach {false};
 };
 
 // Gives each new connection a ConnectionState, and the search path of the main database.

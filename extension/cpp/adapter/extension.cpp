@@ -1,16 +1,18 @@
 // The entry point, and `ATTACH 'pailfs:...'`.
+#include "adapter/attach_lock.hpp"
 #include "adapter/connection_state.hpp"
+#include "adapter/main_database.hpp"
 #include "adapter/planner_hook.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
 #include "adapter/sql_functions.hpp"
+#include "adapter/statement_hooks.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/extension_manager.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
-#include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_options.hpp"
 #include "workarounds/checkpoint_verifier.hpp"
 #include "workarounds/guarded_writer.hpp"
@@ -45,13 +47,6 @@ rust::Box<Options> TakeOptions(DatabaseInstance &instance, const string &path, A
 	return CallRust([&] { return parse_options(path, std::move(values), FindExtensionPath(instance)); });
 }
 
-// Gives the attachment the name that DuckDB would derive from `path`, and returns it.
-Identifier NameDatabase(ClientContext &context, AttachedDatabase &database, const string &path) {
-	auto name = AttachedDatabase::ExtractDatabaseName(path, FileSystem::GetFileSystem(context));
-	database.SetName(name == "memory" ? Identifier("memory_db") : name);
-	return database.GetName();
-}
-
 // DuckDB's default `memory_limit` leaves no room for the daemon in a container. Any other value is the user's.
 void FitIntoContainer(DatabaseInstance &instance) {
 	auto &config = instance.config;
@@ -76,12 +71,21 @@ void CheckNameIsFree(ClientContext &context, const Identifier &name, const Attac
 
 unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &database, AttachInfo &info,
                                  AttachOptions &options, const Options &parsed) {
+	auto is_access_mode = [](auto &entry) { return AttachOptions::OptionSetting(entry.first) == "access_mode"; };
+	if (options.access_mode == AccessMode::READ_WRITE &&
+	    std::any_of(info.options.begin(), info.options.end(), is_access_mode)) {
+		throw InvalidInputException("pailfs: a reader cannot be READ_WRITE; to open the volume's writer, which fences "
+		                            "any other, add ?writer=true to the path");
+	}
+	if (options.is_main_database) {
+		ExcludeFromCacheAfterFork(*context.db);
+	}
 	database.SetReadOnlyDatabase();
 	auto reader = CallRust([&] { return connect_reader(parsed); });
 	if (parsed.is_main_database()) {
-		NameDatabase(context, database, string(reader->get_database()));
+		database.SetName(DeriveDatabaseName(context, string(reader->get_database())));
 	}
-	// The rest can have an encryption key, which `duckdb_databases()` must not show.
+	// The pool takes DuckDB's own options, so that `duckdb_databases()` does not show an encryption key.
 	auto pool =
 	    std::make_shared<ReplicaPool>(*context.db, database.GetName(), std::exchange(options.options, {}), false);
 	return make_uniq<ProxyCatalog>(database, info.path, string(parsed.get_url()), std::move(reader), std::move(pool));
@@ -103,7 +107,7 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
 	auto writer = CallRust([&] { return connect_writer(parsed, trial_pool); });
 	if (parsed.is_main_database()) {
-		NameDatabase(context, database, string(writer->get_database()));
+		database.SetName(DeriveDatabaseName(context, string(writer->get_database())));
 	}
 	if (trial_pool.has_unreliable_wal) {
 		trial_pool.TryCheckpoint(writer->get_directory(CreateCheckpointVerifier(database, options)));
@@ -121,20 +125,18 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	}
 	auto parsed = TakeOptions(*context.db, info.path, options);
 	ApplyMatchingSecret(context, *parsed);
-	// Without an alias, DuckDB takes the name from the last slash, which can be in a query parameter.
+	if (options.is_main_database) {
+		SetDefaultSpillPath(*context.db, string(parsed->get_spill_path()));
+	}
+	// The statement hooks have not named the main database, nor one whose ATTACH has loaded the extension.
 	if (database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, FileSystem::GetFileSystem(context))) {
-		NameDatabase(context, database, string(parsed->get_url()));
+		database.SetName(DeriveDatabaseName(context, string(parsed->get_url())));
 	}
 	if (parsed->is_writer()) {
-		ConnectionState::SerializeAttach(context);
+		AcquireAttachLock(context);
 		context.InterruptCheck();
 	}
 	CheckNameIsFree(context, database.GetName(), info);
-	// The main database's default spill directory is its path with a suffix, which here is not a local path.
-	if (options.is_main_database && StringUtil::Contains(config.options.temporary_directory, "pailfs:")) {
-		config.options.temporary_directory = ".tmp";
-		BufferManager::GetBufferManager(context).SetTemporaryDirectory(config.options.temporary_directory);
-	}
 	// Any other instance has databases of the host, whose limits are not the extension's to change.
 	if (options.is_main_database || parsed->is_main_database()) {
 		FitIntoContainer(*context.db);
@@ -171,6 +173,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RegisterFileSystem(instance, *state);
 	RegisterConnectionCallback(instance);
 	RegisterPlannerHook(instance);
+	RegisterStatementHooks(instance);
 	RegisterScanOptimizer(instance);
 	RegisterSqlFunctions(loader);
 }

@@ -173,6 +173,10 @@ string DirectoryRegistration::GetPath() const {
 
 void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state) {
 	instance.GetFileSystem().RegisterSubSystem(make_uniq<PailfsFileSystem>(state.registry));
+	AllowVolumeFiles(instance);
+}
+
+void AllowVolumeFiles(DatabaseInstance &instance) {
 	// Replicas and WALs are opened long after the ATTACH, when `enable_external_access` can be false.
 	instance.config.AddAllowedDirectory(PATH_PREFIX);
 }

@@ -21,6 +21,9 @@ private:
 
 void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state);
 
+// Adds the paths of replicas and writers to `allowed_directories`.
+void AllowVolumeFiles(DatabaseInstance &instance);
+
 // Whether `database` is a replica or a writer.
 bool HasPailfsStorage(AttachedDatabase &database);
 

@@ -23,7 +23,11 @@ void StopReadersAtExit() {
 		}
 	};
 	thread_local MainThreadGuard guard;
-	on_exit([](int, void *) { stop_readers(); }, nullptr);
+	// A handler cannot be removed, and later calls seldom follow a new static. So only calls 1, 2, 4, 8... add one.
+	static atomic<uint64_t> call_count {0};
+	if (auto count = ++call_count; (count & (count - 1)) == 0) {
+		on_exit([](int, void *) { stop_readers(); }, nullptr);
+	}
 }
 
 } // namespace pailfs

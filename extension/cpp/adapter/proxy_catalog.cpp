@@ -4,6 +4,7 @@
 #include "adapter/connection_state.hpp"
 #include "adapter/process_exit.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/main/database_manager.hpp"
 #include "duckdb/storage/database_size.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
@@ -25,6 +26,21 @@ ProxyTransaction &GetProxyTransaction(ClientContext &context, Catalog &catalog) 
 	return static_cast<ProxyTransaction &>(Transaction::Get(context, catalog));
 }
 
+// A query such as `duckdb_tables()` accesses each database in turn, and would wait for one idle reader's poll after
+// another. So a transaction's third reader makes all others poll at once.
+void WakeReadersIfMany(ClientContext &context) {
+	auto find_proxy = [](AttachedDatabase &database) { return dynamic_cast<ProxyCatalog *>(&database.GetCatalog()); };
+	auto &opened = MetaTransaction::Get(context).OpenedTransactions();
+	if (std::count_if(opened.begin(), opened.end(), find_proxy) != 2) {
+		return;
+	}
+	for (auto &database : DatabaseManager::Get(context).GetDatabases()) {
+		if (auto proxy = find_proxy(*database)) {
+			proxy->reader->wake();
+		}
+	}
+}
+
 // A MetaTransaction ends its transactions in reverse order, so the replica's ends before the pin is released.
 class ProxyTransactionManager : public TransactionManager {
 public:
@@ -39,6 +55,7 @@ public:
 		if (replayed_database && replayed_database->GetName() == db.GetName()) {
 			replica = replayed_database->shared_from_this();
 		} else {
+			WakeReadersIfMany(context);
 			transaction->pin = PinReplica(context);
 			replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);
 		}
@@ -176,7 +193,9 @@ vector<MetadataBlockInfo> ProxyCatalog::GetMetadataInfo(ClientContext &context) 
 
 void ProxyCatalog::ThrowReadOnly() {
 	throw InvalidInputException(
-	    "Cannot change database %s, which is attached in read-only mode; attach it with ?writer=true", GetName());
+	    "Cannot change database %s, which is attached in read-only mode; attach it with ?writer=true, or use "
+	    "pailfs.open_writer in Python",
+	    GetName());
 }
 
 optional_ptr<CatalogEntry> ProxyCatalog::CreateSchema(CatalogTransaction, CreateSchemaInfo &) {

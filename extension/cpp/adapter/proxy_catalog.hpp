@@ -35,7 +35,8 @@ public:
 	DatabaseSize GetDatabaseSize(ClientContext &context) override;
 	vector<MetadataBlockInfo> GetMetadataInfo(ClientContext &context) override;
 
-	// DuckDB refuses a change to a read-only database before it calls any of these.
+	[[noreturn]] void ThrowReadOnly();
+	// The statement hooks refuse a change before DuckDB calls any of these.
 	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction, CreateSchemaInfo &) override;
 	void DropSchema(ClientContext &, DropInfo &) override;
 	PhysicalOperator &PlanCreateTableAs(ClientContext &, PhysicalPlanGenerator &, LogicalCreateTable &,
@@ -52,7 +53,6 @@ public:
 
 private:
 	Catalog &GetReplicaCatalog(ClientContext &context);
-	[[noreturn]] void ThrowReadOnly();
 
 	// As the ATTACH gave it. Its parameters can be secret, so only the URL is shown.
 	string path;

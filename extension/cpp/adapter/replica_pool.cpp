@@ -106,6 +106,7 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 	if (auto error = FindValueError(manager.replayed_changes, is_trial); error.HasError()) {
 		throw std::runtime_error(error.RawMessage());
 	}
+	catalog_oids.AssignOids(*replica.database);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().state_id = ++last_state_id;
 	return replica.database->GetStorageManager().GetWALSize();
 }

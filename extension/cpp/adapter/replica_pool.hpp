@@ -1,6 +1,7 @@
 // The replicas of one attachment: read-only AttachedDatabases that the DatabaseManager does not list.
 #pragma once
 
+#include "adapter/catalog_oids.hpp"
 #include "adapter/file_system.hpp"
 #include "duckdb/catalog/duck_catalog.hpp"
 #include "tuning/column_usage.hpp"
@@ -74,6 +75,7 @@ private:
 	AccessMode access_mode = AccessMode::READ_ONLY;
 	std::shared_ptr<ColumnUsage> usage = std::make_shared<ColumnUsage>();
 	mutable IndexUsage index_usage;
+	mutable CatalogOids catalog_oids;
 	// Guards the members below. Only the background thread adds or removes a replica.
 	mutable mutex lock;
 	mutable Identifier name;

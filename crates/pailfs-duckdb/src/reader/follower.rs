@@ -45,6 +45,8 @@ pub(super) struct State {
     pub status: ReaderStatus,
     pub last_request_at: Duration,
     pub waiter_count: usize,
+    /// Whether the background thread must poll before its next advance.
+    pub is_poll_requested: bool,
     /// The error of the last round of the background thread.
     pub last_error: Option<Error>,
     pub is_stopped: bool,
@@ -128,6 +130,17 @@ impl Follower {
             self.state_changed.notify_all();
             self.source.close();
             drop(self.host_lock.lock());
+        }
+    }
+
+    /// Makes an idle reader poll and advance in the background, for a request that is expected.
+    pub fn wake(&self) {
+        if let Ok(mut state) = self.lock_state()
+            && state.replicas.current.is_none()
+        {
+            state.is_poll_requested = true;
+            state.last_request_at = read_clock();
+            self.state_changed.notify_all();
         }
     }
 

@@ -101,15 +101,20 @@ impl Worker {
     }
 
     fn wait_for_change(&self) -> Result<()> {
-        let state = self.follower.state.lock();
+        let mut state = self.follower.state.lock();
         let version = match &state.replicas.current {
             // During an outage the reader does not advance, so a newer version is no change.
             Some(_) if state.freshness.is_outage(read_clock()) => state.freshness.latest_version,
             Some(current) => current.version,
             None => 0,
         };
+        let request = if std::mem::take(&mut state.is_poll_requested) {
+            Request::Poll { min_version: 0, max_staleness: Duration::ZERO }
+        } else {
+            Request::WaitForChange { version }
+        };
         drop(state);
-        let report = self.follower.source.request_freshness(&Request::WaitForChange { version })?;
+        let report = self.follower.source.request_freshness(&request)?;
         self.follower.state.lock().freshness.record_report(&report);
         self.follower.state_changed.notify_all();
         Ok(())

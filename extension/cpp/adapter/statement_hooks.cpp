@@ -1,0 +1,82 @@
+#include "adapter/statement_hooks.hpp"
+
+#include "adapter/attach_lock.hpp"
+#include "adapter/proxy_catalog.hpp"
+#include "duckdb/main/database_manager.hpp"
+#include "duckdb/main/database_path_and_type.hpp"
+#include "duckdb/parser/statement/set_statement.hpp"
+#include "duckdb/planner/binder.hpp"
+#include "duckdb/planner/operator/logical_attach.hpp"
+#include "duckdb/planner/planner_extension.hpp"
+
+namespace pailfs {
+namespace {
+
+void InspectSetting(PlannerExtensionInput &input, SQLStatement &statement) {
+	if (statement.type != StatementType::SET_STATEMENT) {
+		return;
+	}
+	// An earlier `SET allowed_directories` has replaced the list, and this statement can make it final.
+	AllowVolumeFiles(*input.context.db);
+	// SQLAlchemy turns the query parameters of its URL into SET statements, after it has opened the path without them.
+	auto &set = statement.Cast<SetStatement>();
+	auto name = StringUtil::Lower(set.name.GetIdentifierName());
+	if (set.scope == SetScope::AUTOMATIC && is_option_name(name) &&
+	    DBConfig::GetConfig(input.context).options.database_type == ProxyCatalog::TYPE) {
+		throw InvalidInputException("pailfs: %s is a parameter of the path, not a setting; in a SQLAlchemy URL, write "
+		                            "the ? as %s, as in duckdb:///pailfs:s3://bucket/prefix%swriter=true",
+		                            name, "%3F", "%3F");
+	}
+}
+
+void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
+	auto path = info.path;
+	auto type = AttachOptions(info.options, AccessMode::AUTOMATIC).db_type;
+	if (type.empty()) {
+		DBPathAndType::ExtractExtensionPrefix(path, type);
+	}
+	if (type != ProxyCatalog::TYPE) {
+		return;
+	}
+	// IF NOT EXISTS and OR REPLACE look this name up before DuckDB calls the extension.
+	if (info.name.empty()) {
+		info.name = DeriveDatabaseName(input.context, path);
+	}
+	if (info.on_conflict == OnCreateConflict::IGNORE_ON_CONFLICT) {
+		RequestAttachLock(input.context);
+		// Each execution of a prepared statement must request the lock.
+		input.binder.GetStatementProperties().always_require_rebind = true;
+	}
+}
+
+void InspectPlan(PlannerExtensionInput &input, BoundStatement &statement) {
+	if (statement.plan && statement.plan->type == LogicalOperatorType::LOGICAL_ATTACH) {
+		PrepareAttach(input, *statement.plan->Cast<LogicalAttach>().info);
+	}
+	// DuckDB's own error for a read-only database names no remedy.
+	for (auto &entry : input.binder.GetStatementProperties().modified_databases) {
+		auto database = DatabaseManager::Get(input.context).GetDatabase(entry.first);
+		if (auto proxy = database ? dynamic_cast<ProxyCatalog *>(&database->GetCatalog()) : nullptr) {
+			proxy->ThrowReadOnly();
+		}
+	}
+}
+
+} // namespace
+
+void RegisterStatementHooks(DatabaseInstance &instance) {
+	PlannerExtension extension;
+	extension.pre_bind_function = InspectSetting;
+	extension.post_bind_function = InspectPlan;
+	PlannerExtension::Register(instance.config, extension);
+}
+
+Identifier DeriveDatabaseName(ClientContext &context, const string &path) {
+	// DuckDB takes the name from the last slash, which can be in a query parameter.
+	auto url = path.substr(0, path.find('?'));
+	StringUtil::Trim(url);
+	auto name = AttachedDatabase::ExtractDatabaseName(url, FileSystem::GetFileSystem(context));
+	return name == "memory" ? Identifier("memory_db") : name;
+}
+
+} // namespace pailfs
