@@ -1,7 +1,7 @@
-# DuckDB 2.0.1: ORDER BY ... OFFSET skips whole row groups of NULLs, and ignores the second sort key.
+# DuckDB 2.0.1: ORDER BY ... OFFSET skips row groups of NULLs, and ignores the second sort key.
 #
-# An OFFSET over `unnest`, or with a percentage as its LIMIT, is wrong for the same reason: the skipped
-# row groups' counts are deducted from the offset. The result is right with
+# An OFFSET over `unnest`, or with a percentage as its LIMIT, is wrong for the same reason: the
+# skipped row groups' counts are deducted from the offset. The result is right with
 # `SET disabled_optimizers = 'row_group_pruner'`.
 #
 # Expected: [(169999,)]

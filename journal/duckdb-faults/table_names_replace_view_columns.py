@@ -1,7 +1,7 @@
 # DuckDB 2.0.1: `get_table_names` replaces the columns that the catalog lists for a view.
 #
-# It binds the view over placeholder tables, and stores that binding in the shared catalog entry. The
-# next query of the view restores the list. That bind calls no hook of an extension.
+# It binds the view over placeholder tables, and stores that binding in the shared catalog entry.
+# The next query of the view restores the list. That bind calls no hook of an extension.
 #
 # Expected: [('id', 'INTEGER'), ('name', 'VARCHAR')]
 # Actual:   [('__dummy_col0', '"NULL"')]
