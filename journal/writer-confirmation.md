@@ -35,9 +35,14 @@ is cut off, fails with a timeout, and never learns of the takeover. Remembering 
 notebook that shares a volume with a nightly job. So the process remembers its last writer's id until that writer closes
 as the owner, and an attach without `takeover=true` replaces only that id.
 
-A working writer is recognized by its URL, endpoint and access key id. The first version ignored the key, and so refused a
-process that acts as two clients of a store. The record lives in the extension's library, so two copies of that file in one
-process, one installed and one loaded by path, do not share it.
+A second attachment of a working writer is refused only within one DuckDB instance. The first version refused it anywhere in
+the process, and the second made an exception for another access key. Both broke programs that open their next writer in a
+new instance, which the released manual says fences.
+
+The record of the last writer lives in the extension's library, so two copies of that file in one process, one installed and
+one loaded by path, do not share it. DuckDB loads each copy with `RTLD_LOCAL`, so sharing would need an exported
+`STB_GNU_UNIQUE` symbol and an ABI that stays stable between releases. A pool reconnects with the same arguments, and so
+reaches the same copy. An attach through the other copy fences, as one from another process does.
 
 The order of the WAL and the database's name were taken from the snapshot of the trial open. They now come from the files
 after the fence, at the cost of a second scan of the cached WAL.

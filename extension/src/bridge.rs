@@ -152,7 +152,11 @@ pub(crate) mod ffi {
     extern "Rust" {
         type Writer;
         /// Opens the database read-only in `trial_host`, and then fences.
-        fn connect_writer(options: &Options, trial_host: &ReplicaHost) -> Result<Box<Writer>>;
+        fn connect_writer(
+            options: &Options,
+            instance_id: usize,
+            trial_host: &ReplicaHost,
+        ) -> Result<Box<Writer>>;
         fn get_database(self: &Writer) -> &str;
         /// `verifier` opens each checkpoint before its header is written.
         fn get_directory(self: &Writer, verifier: SharedPtr<ReplicaHost>) -> Box<Directory>;

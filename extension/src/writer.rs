@@ -22,11 +22,12 @@ pub(crate) struct Writer {
 
 pub(crate) fn connect_writer(
     options: &Options,
+    instance_id: usize,
     trial_host: &ffi::ReplicaHost,
 ) -> Result<Box<Writer>> {
     contain_panic(|| {
         let (mut writer, trial_files) =
-            writer::Writer::connect(options.0.clone(), check_interrupt)?;
+            writer::Writer::connect(options.0.clone(), instance_id, check_interrupt)?;
         if let Some(files) = trial_files.map(Arc::new) {
             files.finish_replay(open_trial_replica(trial_host, files.clone())?)?;
         }

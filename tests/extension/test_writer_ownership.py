@@ -137,16 +137,23 @@ def test_process_that_was_not_fenced_attaches_again(attach):
     assert list_labels(attach("service", writer=True)) == ["first"]
 
 
-def test_second_attach_does_not_fence_a_writer_of_its_process(store, url, attach, monkeypatch):
+def test_second_attach_does_not_fence_a_writer_of_its_instance(store, url, attach, monkeypatch):
     writer = attach("writer", writer=True).execute(CREATE_ITEMS.format("first"))
     monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("writer"))
     expected_error = f"already attached .* as the writer.*{TAKEOVER_HINT}"
     with pytest.raises(duckdb.Error, match=expected_error):
         writer.execute(f"ATTACH 'pailfs:{url}/?writer' AS second")
-    with pytest.raises(duckdb.Error, match=expected_error):
-        attach("writer", writer=True)
     commit_label(writer, "second")
     assert get_status(writer)["daemon"]["epoch"] == 1
+
+
+def test_attach_in_another_instance_fences_a_writer_of_its_process(attach):
+    old_writer = attach("writer", writer=True).execute(CREATE_ITEMS.format("old"))
+    new_writer = attach("writer", writer=True)
+    commit_label(new_writer, "new")
+    with pytest.raises(duckdb.Error, match="fenced by epoch 2"):
+        commit_label(old_writer, "lost")
+    assert list_labels(new_writer) == ["new", "old"]
 
 
 def test_attach_recovers_a_wal_that_was_committed_just_before_its_fence(store, attach, start_mount):

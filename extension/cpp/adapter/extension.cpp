@@ -105,7 +105,8 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 		context.db->GetEncryptionUtil(false);
 	}
 	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
-	auto writer = CallRust([&] { return connect_writer(parsed, trial_pool); });
+	auto instance_id = CastPointerToValue(context.db.get());
+	auto writer = CallRust([&] { return connect_writer(parsed, instance_id, trial_pool); });
 	if (parsed.is_main_database()) {
 		database.SetName(DeriveDatabaseName(context, string(writer->get_database())));
 	}

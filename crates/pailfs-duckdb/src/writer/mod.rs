@@ -49,10 +49,11 @@ impl Writer {
     /// files, if it exists: the caller must open them read-only before [`Writer::fence_writers`].
     pub fn connect(
         options: AttachOptions,
+        instance_id: usize,
         check_interrupt: InterruptCheck,
     ) -> Result<(Self, Option<ReplicaFiles>)> {
         let session = options.command.open_session(check_interrupt)?;
-        let registration = Registration::register_writer(&options, session.clone())?;
+        let registration = Registration::register_writer(&options, instance_id, session.clone())?;
         let snapshot = session.open_snapshot()?;
         let no_files = WriterFiles { session: session.clone(), files: Vec::new() };
         let files = snapshot.as_deref().map_or(&no_files as &dyn FileSource, |snapshot| snapshot);

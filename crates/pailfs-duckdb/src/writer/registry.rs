@@ -1,15 +1,14 @@
 //! The writers of this process, in all of its DuckDB instances. A connection pool attaches again
-//! by itself, so an attach without `takeover=true` is no decision to fence anyone.
+//! by itself, so an attach without `takeover=true` is no decision to take a volume back.
 //!
 //! Invariants, for such an attach:
 //!
-//! - It never fences a working writer of this process, unless it has another access key and so is
-//!   another client of the store.
+//! - It never fences a working writer of its own DuckDB instance.
 //! - Unless this process's last writer still owned the volume when it closed, the attach replaces
 //!   only that writer. This also covers a takeover that the process has not noticed.
 
 use std::collections::BTreeMap;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::sync::{Arc, OnceLock};
 
 use pailfs_client::protocol::{Request, WriterIdentity};
@@ -25,8 +24,8 @@ static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::
 
 #[derive(Default)]
 struct VolumeRecord {
-    /// The writers that are opening or open, each with its access key id.
-    sessions: Vec<(Arc<Session>, Option<OsString>)>,
+    /// The writers that are opening or open, each with the id of its DuckDB instance.
+    sessions: Vec<(Arc<Session>, usize)>,
     /// The last writer that opened, until it closes as the volume's owner.
     last_writer: Option<WriterIdentity>,
 }
@@ -35,41 +34,45 @@ struct VolumeRecord {
 pub(super) struct Registration {
     key: VolumeKey,
     session: Arc<Session>,
-    /// The only writer that this one may replace. `None` allows any.
-    predecessor: Option<WriterIdentity>,
+    is_takeover: bool,
     identity: OnceLock<WriterIdentity>,
 }
 
 impl Registration {
-    /// Fails if this process has a working writer of the volume, and `options` ask for no takeover.
-    pub fn register_writer(options: &AttachOptions, session: Arc<Session>) -> Result<Self> {
+    /// Fails if the DuckDB instance `instance_id` has a working writer of the volume, and `options`
+    /// ask for no takeover.
+    pub fn register_writer(
+        options: &AttachOptions,
+        instance_id: usize,
+        session: Arc<Session>,
+    ) -> Result<Self> {
         let variables = options.command.environment.iter();
         let endpoints =
             variables.filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_ENDPOINT_URL"));
         let url = &options.command.url;
         let key = (url.clone(), endpoints.map(|(_, value)| value.clone()).collect());
-        let access_key = options.command.environment.get(OsStr::new("AWS_ACCESS_KEY_ID")).cloned();
         let mut volumes = VOLUMES.lock();
         let record = volumes.entry(key.clone()).or_default();
         let is_attached = record
             .sessions
             .iter()
-            .any(|(session, own_key)| *own_key == access_key && session.check_failure().is_ok());
+            .any(|(session, id)| *id == instance_id && session.check_failure().is_ok());
         if is_attached && !options.is_takeover {
             let message = format!(
-                "this process has already attached {url} as the writer: use that attachment, \
-                 detach it first, or add takeover=true to fence it"
+                "this DuckDB instance has already attached {url} as the writer: use that \
+                 attachment, detach it first, or add takeover=true to fence it"
             );
             return Err(Error::new(ErrorKind::InvalidArgument, message));
         }
-        record.sessions.push((session.clone(), access_key));
-        let predecessor = record.last_writer.filter(|_| !options.is_takeover);
-        Ok(Self { key, session, predecessor, identity: OnceLock::new() })
+        record.sessions.push((session.clone(), instance_id));
+        Ok(Self { key, session, is_takeover: options.is_takeover, identity: OnceLock::new() })
     }
 
     /// Fences all older writers.
     pub fn fence_writers(&self) -> Result<()> {
-        let identity = self.session.call(&Request::Fence { predecessor: self.predecessor })?;
+        let last_writer = VOLUMES.lock().get(&self.key).and_then(|record| record.last_writer);
+        let predecessor = last_writer.filter(|_| !self.is_takeover);
+        let identity = self.session.call(&Request::Fence { predecessor })?;
         let identity = *self.identity.get_or_init(|| identity);
         VOLUMES.lock().entry(self.key.clone()).or_default().last_writer = Some(identity);
         Ok(())
