@@ -5,6 +5,7 @@
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/planner_extension.hpp"
 #include "workarounds/append_mode.hpp"
+#include "workarounds/commit_exclusion.hpp"
 #include "workarounds/commit_statement.hpp"
 #include "workarounds/sequence_values.hpp"
 
@@ -19,6 +20,7 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 		if (!database || database->IsReadOnly() || !HasPailfsStorage(*database)) {
 			continue;
 		}
+		ExcludeCommits(input.context, statement.plan);
 		auto &transaction = DuckTransaction::Get(input.context, *database);
 		// A prepared statement is bound again after an ALTER.
 		PreventAppendsToWrittenRowGroups(transaction);
