@@ -26,6 +26,7 @@ from e2e.commands import (
 from e2e.support import count_rows, read_bucket, wait_until, write_file
 from testkit.mount import get_pailfs_binary, run_pailfs
 
+DAY_SECONDS = 86_400
 CHECKPOINTED_AND_PENDING_ROWS = """
     CREATE TABLE items AS SELECT range AS id, md5(range::VARCHAR) AS label FROM range(100000);
     CHECKPOINT;
@@ -157,6 +158,26 @@ def test_import_fences_a_running_writer_only_with_the_flag(url, source, start_mo
     assert get_status(url)["epoch"] == 1
     run_successfully("import", source, url, "--fence-writer")
     wait_until(lambda: mount.get_status()["state"] == "fenced")
+
+
+@pytest.mark.parametrize("options", [[], ["--lease-duration=3s"]], ids=["default", "short"])
+def test_import_fences_no_writer_after_a_clock_step(store, url, source, start_mount, options):
+    start_mount("writer", writer=True, options=options)
+    wait_until(lambda: get_status(url)["leases"])
+    store.set_clock_offset(DAY_SECONDS)
+    for _ in range(2):
+        assert "--fence-writer" in run_expecting_error("import", source, url)
+    assert get_status(url)["epoch"] == 1
+
+
+def test_import_accepts_a_lease_that_has_stayed_overdue(store, url, source, start_mount):
+    mount = start_mount("writer", writer=True)
+    wait_until(lambda: get_status(url)["leases"])
+    mount.kill()
+    store.set_clock_offset(DAY_SECONDS)
+    assert "is overdue" in run_expecting_error("import", source, url)
+    store.set_clock_offset(2 * DAY_SECONDS)
+    run_successfully("import", source, url)
 
 
 def test_import_accepts_a_volume_whose_writer_lease_has_expired(url, source, start_mount):

@@ -87,7 +87,7 @@ pub(crate) struct RoundBasis {
 
 impl RoundBasis {
     /// Returns the basis of a process that is not the writer.
-    fn new(store_time: SystemTime, started_at: Duration, origin: ManifestOrigin) -> Self {
+    pub fn new(store_time: SystemTime, started_at: Duration, origin: ManifestOrigin) -> Self {
         Self {
             store_time,
             started_at,

@@ -120,9 +120,16 @@ impl Volume {
     /// the next [`Volume::collect_garbage`] can decide on it.
     pub async fn wait_for_overdue_leases(&self) -> Result<()> {
         let epoch = self.read_manifest().await?.0.epoch;
-        let is_awaited = |lease: &LeaseInfo| {
-            lease.get_lifetime() <= MAX_AWAITED_LIFETIME && !lease.has_older_epoch(epoch)
-        };
+        self.wait_for_selected_leases(|lease| !lease.has_older_epoch(epoch)).await
+    }
+
+    /// Like [`Volume::wait_for_overdue_leases`], for the leases that `is_selected` accepts.
+    pub(crate) async fn wait_for_selected_leases(
+        &self,
+        is_selected: impl Fn(&LeaseInfo) -> bool,
+    ) -> Result<()> {
+        let is_awaited =
+            |lease: &LeaseInfo| lease.get_lifetime() <= MAX_AWAITED_LIFETIME && is_selected(lease);
         let mut store_time = None;
         loop {
             let requested_at = self.get_time();

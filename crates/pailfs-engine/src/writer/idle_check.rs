@@ -8,9 +8,10 @@ use pailfs_store::Priority;
 
 use super::Writer;
 use super::takeover::read_predecessor;
+use crate::collector::RoundBasis;
 use crate::format::Manifest;
 use crate::keys::MANIFEST_KEY;
-use crate::{Epoch, Error, Result, Volume};
+use crate::{Epoch, Error, LeaseInfo, Result, Volume};
 
 /// A writer stores its first lease one round trip after its first manifest. Until the manifest has
 /// this age, a missing lease therefore proves nothing.
@@ -18,7 +19,7 @@ const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Writer {
     /// Like [`Writer::open_if`], but fails with [`Error::WriterRunning`] if the current writer has
-    /// a live lease, or if another writer opens meanwhile.
+    /// a lease that the collector would keep, or if another writer opens meanwhile.
     pub async fn open_if_idle(
         volume: &Arc<Volume>,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
@@ -54,12 +55,27 @@ async fn find_idle_epoch(
     let store_time = volume.store.read_store_time().await?;
     let manifest_age = store_time.duration_since(published_at).unwrap_or_default();
     tokio::time::sleep(FIRST_LEASE_TIMEOUT.saturating_sub(manifest_age)).await;
-    for lease in volume.read_leases().await? {
+    // A damaged lease may belong to the writer.
+    let is_writer_lease = |lease: &LeaseInfo| {
+        !lease.has_older_epoch(manifest.epoch)
+            && lease.record.as_ref().map_or(true, |record| record.writer_epoch.is_some())
+    };
+    volume.wait_for_selected_leases(is_writer_lease).await?;
+    let basis = RoundBasis::new(store_time, volume.get_time(), manifest.get_origin());
+    let mut leases = volume.read_leases().await?;
+    leases.retain(is_writer_lease);
+    let expiry = volume.find_expired_leases(&leases, &basis).await?;
+    volume.store_markers(&expiry).await?;
+    for lease in leases {
         let summary = lease.summarize(store_time, manifest.epoch);
         let age_seconds = summary.age_seconds;
         let evidence = match summary.host {
-            _ if summary.expired => continue,
-            Some(_) if !summary.is_writer => continue,
+            _ if expiry.expired_keys.contains(&lease.key) => continue,
+            Some(host) if summary.expired => format!(
+                "the lease of {host:?} is overdue at {age_seconds} s, but the store's clock may \
+                 have stepped, so it expires only {} s after it was first found overdue",
+                lease.get_lifetime().as_secs()
+            ),
             Some(host) => format!("{host:?} renewed its lease {age_seconds} s ago"),
             None => format!("the damaged lease {} may belong to one", lease.key),
         };
