@@ -25,8 +25,10 @@ off and paused, and the resumed process gave none.
 | A thread renews the deadline | The statement that finds it expired asks the daemon | Every statement after 14 idle seconds would wait for the socket |
 | The extension's block reads are not checked | One check in `read_at` for both front ends | A running query has a valid snapshot, and a checkpoint gains nothing from a second wait |
 
-Table functions that take a table's name as text, such as `pragma_table_info`, call neither hook. They start to fail only
-when the daemon reports the fence. On a mount, only reads that miss DuckDB's buffer pool can be refused.
+Table functions that take a table's name as text, such as `pragma_table_info`, call neither hook. So every lookup that finds
+an entry confirms too, as do the size and metadata functions, and a prepared statement that has found an entry without
+registering its database is bound again at each execution. A hook on the schema's lookup would also block `pailfs_status`.
+On a mount, only reads that miss DuckDB's buffer pool can be refused.
 
 ## Takeovers
 

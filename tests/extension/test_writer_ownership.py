@@ -42,9 +42,17 @@ def test_writer_without_a_confirmation_answers_nothing_until_it_has_one(
     cut_off, paused, unfenced = (attach_writer(name, name) for name in ("cut", "paused", "kept"))
     in_transaction = cut_off.cursor().execute("BEGIN; PREPARE labels AS FROM db.items")
     assert fetch_row(in_transaction, "EXECUTE labels") == ("cut",)
+    prepared = cut_off.cursor().execute("PREPARE columns AS FROM pragma_table_info('db.items')")
+    inspections = [
+        (cut_off.cursor(), "FROM pragma_table_info('db.items')"),
+        (cut_off.cursor(), "FROM pragma_storage_info('db.items')"),
+        (cut_off.cursor(), "FROM pragma_metadata_info('db')"),
+        (cut_off.cursor(), "PRAGMA database_size"),
+        (prepared, "EXECUTE columns"),
+    ]
     mount = start_mount("mount", writer=True)
     write_file(mount.latest / "file", b"old")
-    with ThreadPoolExecutor(8) as executor, (mount.latest / "file").open("rb", 0) as stream:
+    with ThreadPoolExecutor(16) as executor, (mount.latest / "file").open("rb", 0) as stream:
         with (
             store.add_rule("reset", client="cut"),
             store.add_rule("reset", client="kept"),
@@ -60,6 +68,7 @@ def test_writer_without_a_confirmation_answers_nothing_until_it_has_one(
                 executor.submit(fetch_row, cut_off.cursor(), "SHOW ALL TABLES"),
                 executor.submit(fetch_row, in_transaction, "EXECUTE labels"),
                 executor.submit(fetch_row, paused, "SELECT count(*) FROM db.items"),
+                *(executor.submit(fetch_row, *inspection) for inspection in inspections),
             ]
             mount_read = executor.submit(stream.read, 3)
             read = executor.submit(fetch_row, unfenced.cursor(), "SELECT min(label) FROM db.items")

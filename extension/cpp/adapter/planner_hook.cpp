@@ -1,6 +1,7 @@
 #include "adapter/planner_hook.hpp"
 
 #include "adapter/file_system.hpp"
+#include "adapter/writer_catalog.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/planner_extension.hpp"
@@ -15,6 +16,7 @@ namespace {
 void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 	DeferCommitStatement(statement.plan);
 	auto &properties = input.binder.GetStatementProperties();
+	WriterCatalog::RequireRebindIfUnregistered(properties);
 	for (auto &[name, change] : properties.modified_databases) {
 		auto database = DatabaseManager::Get(input.context).GetDatabase(input.context, name);
 		if (!database || database->IsReadOnly() || !HasPailfsStorage(*database)) {

@@ -1,5 +1,6 @@
 #include "adapter/writer_catalog.hpp"
 
+#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "private_members.hpp"
 #include "workarounds/checkpoint_verifier.hpp"
@@ -7,6 +8,12 @@
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
+namespace {
+
+// The writers in whose catalogs this thread has found an entry since it last bound a statement.
+thread_local identifier_set_t used_catalogs;
+
+} // namespace
 
 WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p,
                              const AttachOptions &options)
@@ -42,13 +49,53 @@ unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, Creat
 	return plan;
 }
 
-optional_idx WriterCatalog::GetCatalogVersion(ClientContext &context) {
+void WriterCatalog::ConfirmEpoch() {
 	CallRust([&] { writer->confirm_epoch(); });
+}
+
+void WriterCatalog::RequireRebindIfUnregistered(StatementProperties &properties) {
+	for (auto &name : std::exchange(used_catalogs, {})) {
+		if (properties.read_databases.count(name) + properties.modified_databases.count(name) == 0) {
+			properties.always_require_rebind = true;
+		}
+	}
+}
+
+// DuckDB's implementation is private. A lookup that finds nothing does not wait, because that of every built-in
+// function, such as `pailfs_status`, passes through the default database.
+CatalogEntryLookup WriterCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
+                                                         const EntryLookupInfo &lookup) {
+	auto &path = lookup.GetQualifiedName().Path();
+	if (lookup.GetAtClause()) {
+		return {nullptr, nullptr, ErrorData(BinderException("Catalog type does not support time travel"))};
+	}
+	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(path.begin(), path.end() - 1));
+	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
+	auto entry = schema ? schema->LookupEntry(transaction, lookup) : nullptr;
+	if (entry && !entry->internal && !ReplayManager::GetReplayedDatabase()) {
+		ConfirmEpoch();
+		used_catalogs.insert(GetName());
+	}
+	return {schema, entry, ErrorData()};
+}
+
+DatabaseSize WriterCatalog::GetDatabaseSize(ClientContext &context) {
+	ConfirmEpoch();
+	return DuckCatalog::GetDatabaseSize(context);
+}
+
+vector<MetadataBlockInfo> WriterCatalog::GetMetadataInfo(ClientContext &context) {
+	ConfirmEpoch();
+	return DuckCatalog::GetMetadataInfo(context);
+}
+
+optional_idx WriterCatalog::GetCatalogVersion(ClientContext &context) {
+	ConfirmEpoch();
 	return DuckCatalog::GetCatalogVersion(context);
 }
 
 void WriterCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {
-	CallRust([&] { writer->confirm_epoch(); });
+	ConfirmEpoch();
 	DuckCatalog::ScanSchemas(context, std::move(callback));
 }
 

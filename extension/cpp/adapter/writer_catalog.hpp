@@ -16,18 +16,27 @@ public:
 	void FinalizeLoad(optional_ptr<ClientContext> context) override;
 	unique_ptr<LogicalOperator> BindCreateIndex(Binder &binder, CreateStatement &statement, TableCatalogEntry &table,
 	                                            unique_ptr<LogicalOperator> scan) override;
-	// A statement that uses or lists this catalog's entries calls one of these, also if it was prepared earlier or is
-	// inside a transaction. Both wait until the writer's epoch is confirmed.
+	// Every statement that finds or lists this catalog's entries, or reads its storage, calls one of these, also if it
+	// was prepared earlier or is inside a transaction. Each waits until the writer's epoch is confirmed.
+	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;
+	DatabaseSize GetDatabaseSize(ClientContext &context) override;
+	vector<MetadataBlockInfo> GetMetadataInfo(ClientContext &context) override;
 	optional_idx GetCatalogVersion(ClientContext &context) override;
 	void ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) override;
 	string GetDBPath() override;
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 	~WriterCatalog() override;
 
+	// To be called when this thread has bound a statement. If that has reached a writer's catalog without registering
+	// it, as `pragma_table_info` does, each execution binds it again.
+	static void RequireRebindIfUnregistered(StatementProperties &properties);
+
 	rust::Box<Writer> writer;
 	DirectoryRegistration registration;
 
 private:
+	void ConfirmEpoch();
+
 	string path;
 	string url;
 };
