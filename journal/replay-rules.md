@@ -50,3 +50,11 @@ Binding scanned all tables after each replayed catalog change. It now takes the 
 leave the writes to freed memory. Pinning needs a hook in the allocator, and wrapping `nextval` changes the host's other
 databases. So a statement that can advance a sequence first points the transaction's map at values of our own, and the
 commit creates the undo entries. A prepared statement with `nextval` is bound again for each execution, to pass that hook.
+
+## Names that an index uses
+
+Each process resolves an index's names again, so a later `CREATE MACRO lower` gave the next writer other keys, and a unique
+index accepted a duplicate. Hiding every macro that is not among the index's dependencies was rejected: storage formats before
+0.10.3 store no dependencies, so an old index that does use a macro would get other keys. Comparing names was rejected too: it
+misses a name inside a macro, and refuses macros in unrelated schemas. A commit that creates a macro, a type or an index now binds
+the affected indexes as the next process would, and is refused if one resolves to a new entry that it does not depend on.

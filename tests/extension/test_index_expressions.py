@@ -69,3 +69,46 @@ def test_index_that_depends_on_its_session_is_refused(attach, statements, expres
         writer.execute(f"CREATE INDEX users_key ON app.users (({expression}))")
     writer.execute("CREATE INDEX users_key ON app.users (name)")
     assert fetch_row(writer, "SELECT count(*) FROM duckdb_indexes()") == (1,)
+
+
+CREATE_INDEX = "CREATE UNIQUE INDEX users_key ON app.users (({}))"
+SHADOW_LOWER = "CREATE MACRO main.lower(name) AS upper(name)"
+SHADOWED = "would change the keys of index .*users_key"
+
+
+@pytest.mark.parametrize("storage_version", ["v0.10.2", "v2.0.0"])
+@pytest.mark.parametrize(
+    ("expression", "statement"),
+    [
+        ("lower(name)", SHADOW_LOWER),
+        ("lower(name)", "CREATE MACRO app.lower(name, extra) AS name"),
+        ("fold_case(name)", SHADOW_LOWER),
+    ],
+    ids=["direct", "other_arity", "inside_macro"],
+)
+def test_macro_cannot_shadow_a_name_of_an_index(attach, storage_version, expression, statement):
+    with attach("writer", writer=True, clause=f"(STORAGE_VERSION '{storage_version}')") as writer:
+        writer.execute(f"""
+            {CREATE_OBJECTS} CREATE MACRO fold_case(name) AS lower(name);
+            {CREATE_INDEX.format(expression)}; INSERT INTO app.users VALUES ('ab')
+        """)
+    writer = attach("writer", writer=True, alias="other")
+    with pytest.raises(duckdb.TransactionException, match=SHADOWED):
+        writer.execute(statement)
+    writer.execute("CREATE MACRO util.lower(name) AS name; CREATE MACRO unused(name) AS name")
+    successor = attach("successor", writer=True)
+    check_unique_key(successor, "AB")
+    successor.execute(f"BEGIN; DROP INDEX app.users_key; {statement}; COMMIT")
+
+
+def test_new_index_cannot_commit_once_a_macro_shadows_its_name(attach):
+    writer = attach("writer", writer=True).execute(CREATE_OBJECTS)
+    create_index = CREATE_INDEX.format("lower(name)")
+    with pytest.raises(duckdb.TransactionException, match=SHADOWED):
+        writer.execute(f"BEGIN; {create_index}; {SHADOW_LOWER}; COMMIT")
+
+    writer.execute("BEGIN; FROM app.users").fetchall()
+    writer.cursor().execute(f"USE db; {SHADOW_LOWER}")
+    with pytest.raises(duckdb.TransactionException, match=SHADOWED):
+        writer.execute(f"{create_index}; COMMIT")
+    assert fetch_row(writer, "SELECT count(*) FROM duckdb_indexes()") == (0,)

@@ -81,14 +81,27 @@ void ReplayManager::PrepareTables() {
 	}
 }
 
-void ReplayManager::RebindNewIndex(ClientContext &context, LogicalCreateIndex &index) {
-	// As in a replay, the session's transaction must not wait for a checkpoint, which may be waiting for `context`.
+void ReplayManager::RunInIndexSession(const std::function<ErrorData()> &operation) {
+	// As in a replay, the session's transaction must not wait for a checkpoint, which may be waiting for the caller.
 	BeginReplay();
-	auto error = index_session.RebindNewIndex(DuckTransaction::Get(context, db), index);
+	ErrorData error;
+	try {
+		error = operation();
+	} catch (std::exception &exception) {
+		error = ErrorData(exception);
+	}
 	ClearReplay();
 	if (error.HasError()) {
 		error.Throw();
 	}
+}
+
+void ReplayManager::RebindNewIndex(ClientContext &context, LogicalCreateIndex &index) {
+	RunInIndexSession([&] { return index_session.RebindNewIndex(DuckTransaction::Get(context, db), index); });
+}
+
+void ReplayManager::CheckIndexNames(DuckTransaction &committer) {
+	RunInIndexSession([&] { return index_session.FindShadowedIndex(committer); });
 }
 
 Transaction &ReplayManager::StartTransaction(ClientContext &context) {

@@ -37,6 +37,8 @@ public:
 
 	// See IndexSession::RebindNewIndex. Throws its error.
 	void RebindNewIndex(ClientContext &context, LogicalCreateIndex &index);
+	// See IndexSession::FindShadowedIndex. Throws its error.
+	void CheckIndexNames(DuckTransaction &committer);
 
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
@@ -47,6 +49,8 @@ protected:
 private:
 	// Prepares the checkpoint's tables at the first call, and then those that the last replayed commit has changed.
 	void PrepareTables();
+	// Throws the error of `operation`, which uses `index_session`.
+	void RunInIndexSession(const std::function<ErrorData()> &operation);
 	void RecordChangedTables(DuckTransaction &transaction);
 
 	bool has_loaded_tables = false;

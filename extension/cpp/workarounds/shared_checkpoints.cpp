@@ -236,6 +236,7 @@ ErrorData SharedCheckpoints::CommitMember(Member &member) {
 	try {
 		CallRust([&] { writer.check_failure(); });
 		CheckCatalogConflicts(member.transaction, true);
+		manager.CheckIndexNames(member.transaction);
 	} catch (std::exception &exception) {
 		refusal = ErrorData(exception);
 	}
