@@ -36,7 +36,7 @@ class SqlClient:
     """A stock DuckDB instance that has attached the volume as `db`."""
 
     def __init__(self, url, cache_directory, is_writer, config):
-        options = f"cache_directory={cache_directory}&writer={is_writer}"
+        options = f"cache_directory={cache_directory}&writer={is_writer}&takeover={is_writer}"
         self._root = connect_with_extension(BASE_CONFIG | config)
         self._root.execute(f"ATTACH 'pailfs:{url}?{options}' AS db")
 
