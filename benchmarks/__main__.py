@@ -16,6 +16,7 @@ from typing import Any
 import duckdb
 
 from benchmarks import (
+    cache_miss,
     cold_start,
     commands,
     commit,
@@ -38,6 +39,7 @@ from testkit.mount import REPOSITORY_ROOT
 
 BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "dashboard": dashboard.measure_dashboard,
+    "cache-miss": cache_miss.measure_cache_miss,
     "small-sync": sync.measure_small_sync,
     "commit": commit.measure_commit,
     "large-sync": sync.measure_large_sync,
@@ -96,6 +98,7 @@ def _parse_arguments() -> argparse.Namespace:
     add("--latency-ms", type=int, nargs=2, default=(50, 150), help="MIN MAX (default: 50 150)")
     add("--link-mbit", type=int, nargs="+", default=link_rate.RATES, help="link-rate: the rates")
     add("--cold-cache", action="store_true", help="dashboard: do not preload the readers' cache")
+    add("--subjects", default="", metavar="REGEX", help="cache-miss: run only these subjects")
     add("--work-dir", type=Path, default=work_directory, help="keeps generated inputs and peers")
     add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")
     add("--store-dir", type=Path, help="the store's objects (default: the scratch directory)")
@@ -111,6 +114,7 @@ def _build_options(arguments: argparse.Namespace) -> Options:
         repeat_count=max(arguments.repeats, 1),
         with_peers=not arguments.no_peers,
         cold_cache=arguments.cold_cache,
+        subject_pattern=arguments.subjects,
         latency_ms=tuple(arguments.latency_ms),
         link_rates=tuple(arguments.link_mbit),
         work_directory=arguments.work_dir.resolve(),

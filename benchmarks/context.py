@@ -36,6 +36,7 @@ class Options:
     repeat_count: int
     with_peers: bool
     cold_cache: bool
+    subject_pattern: str
     latency_ms: tuple[int, int]
     link_rates: tuple[int, ...]
     work_directory: Path

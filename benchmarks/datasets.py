@@ -47,15 +47,19 @@ def prepare_virtual_environment(options: Options, *requirements: str) -> Path:
     return prepare_directory(options, name, install_requirements)
 
 
-def prepare_zinfandel_database(options: Options, row_count: int, key_type: KeyType) -> Path:
+def prepare_zinfandel_database(
+    options: Options, row_count: int, key_type: KeyType, *writer_arguments: str
+) -> Path:
     """Return a checkpointed Zinfandel database with `row_count` shipments."""
 
     def load_database(directory: Path) -> None:
         command = [sys.executable, "-m", "zinfandel", "write", str(directory / DATABASE_FILE_NAME)]
         command += [f"--initial-rows={row_count}", f"--key-type={key_type}", "--commits=0"]
-        subprocess.run([*command, "--name=loader"], check=True, stdout=subprocess.DEVNULL)
+        command += [*writer_arguments, "--name=loader"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     generator = inspect.getsource(ingest) + inspect.getsource(workload) + duckdb.__version__
+    generator += " ".join(writer_arguments)
     name = f"zinfandel-{key_type}-{row_count}-{hashlib.sha256(generator.encode()).hexdigest()[:8]}"
     return prepare_directory(options, name, load_database) / DATABASE_FILE_NAME
 

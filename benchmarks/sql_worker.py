@@ -10,7 +10,8 @@ from typing import Any
 import duckdb
 
 
-def _count_read_bytes() -> int:
+def count_read_bytes() -> int:
+    """Return how many bytes this process has read from files."""
     return int(Path("/proc/self/io").read_text().split()[1])
 
 
@@ -37,7 +38,7 @@ class SqlWorker:
     def run_request(self, request: dict[str, Any]) -> dict[str, Any]:
         """`request` has the fields of `sql_process.Access`, and the result those of `SqlResult`."""
         open_database = _import_opener(request)
-        read_bytes_before = _count_read_bytes()
+        read_bytes_before = count_read_bytes()
         started_at = time.perf_counter()
         database = self._database = open_database()
         result: dict[str, Any] = {"open_seconds": time.perf_counter() - started_at}
@@ -47,7 +48,7 @@ class SqlWorker:
             rows = database.execute(statement).fetchall()
             result["statement_seconds"].append(time.perf_counter() - started_at)
             result["rows"].append(json.loads(json.dumps(rows, default=str)))
-        result["read_bytes"] = _count_read_bytes() - read_bytes_before
+        result["read_bytes"] = count_read_bytes() - read_bytes_before
         if request["api_function"] or "'pailfs:" in request["attach_statement"]:
             [(status,)] = database.execute("SELECT pailfs_status(current_database())").fetchall()
             result["mount_pid"] = json.loads(status)["daemon"]["pid"]

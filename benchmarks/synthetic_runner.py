@@ -8,6 +8,7 @@ from benchmarks import synthetic_worker
 from benchmarks.context import Context
 from benchmarks.report import Report
 from benchmarks.synthetic_schema import Schema
+from benchmarks.wide_schema import WideSchema
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
 from zinfandel import summary
 from zinfandel.history import Record, select_successes
@@ -19,12 +20,17 @@ def run_worker(
     context: Context, schema: Schema, name: str, role: str, target: str, *arguments: str
 ) -> Iterator[WorkloadProcess]:
     """Run a worker as the store client `name` during the block, and then check its history."""
-    arguments = (role, target, f"--schema={json.dumps(vars(schema))}", *arguments)
+    arguments = (role, target, *list_schema_arguments(schema), *arguments)
     with WorkloadRunner(context) as runner:
         process = runner.start_client(name, name, *arguments, module=synthetic_worker.__name__)
         yield process
         stop_worker(process)
-    _check_answers(schema, process.read_records())
+    check_answers(schema, process.read_records())
+
+
+def list_schema_arguments(schema: Schema | WideSchema) -> list[str]:
+    """Return the arguments that select `schema` in a worker."""
+    return [f"--schema-type={type(schema).__name__}", f"--schema={json.dumps(vars(schema))}"]
 
 
 def stop_worker(process: WorkloadProcess) -> None:
@@ -71,7 +77,8 @@ def report_commits(report: Report, subject: str, prefix: str, writer: WorkloadPr
     report.add_percentiles(f"{prefix}commit", subject, seconds)
 
 
-def _check_answers(schema: Schema, records: list[Record]) -> None:
+def check_answers(schema: Schema | WideSchema, records: list[Record]) -> None:
+    """Raise if any operation in `records` failed or returned a wrong answer."""
     for record in records:
         if record["error"]:
             raise RuntimeError(f"an operation failed: {record}")

@@ -13,12 +13,13 @@ from pathlib import Path
 from duckdb import DuckDBPyConnection
 
 from benchmarks.synthetic_schema import Schema
+from benchmarks.wide_schema import WideSchema
 from zinfandel import connections
 from zinfandel.connections import SnapshotSource, Target, describe_mount
 from zinfandel.history import HistoryWriter, read_clock
 from zinfandel.workload import DATABASE_FILE_NAME
 
-_WORKER_COUNT = 4
+_SCHEMA_TYPES: dict[str, type[Schema | WideSchema]] = {"Schema": Schema, "WideSchema": WideSchema}
 _POLL_SECONDS = 0.1
 _THRESHOLD_QUERY = "SELECT parse_formatted_bytes(current_setting('checkpoint_threshold'))"
 
@@ -27,7 +28,7 @@ class _Worker:
     def __init__(self, arguments: argparse.Namespace, history: HistoryWriter) -> None:
         self._arguments = arguments
         self._history = history
-        self._schema = Schema(**json.loads(arguments.schema))
+        self._schema = _SCHEMA_TYPES[arguments.schema_type](**json.loads(arguments.schema))
         config = dict(setting.split("=", 1) for setting in arguments.set)
         self._target = Target(arguments.target, arguments.cache_dir, config)
         self._is_stopping = False
@@ -58,8 +59,8 @@ class _Worker:
             source = connections.open_snapshot_source(self._target)
             with source.cursor() as cursor:
                 record.update(describe_mount(cursor))
-        generator = random.Random(0)
-        with contextlib.closing(source), ThreadPoolExecutor(_WORKER_COUNT) as pool:
+        generator = random.Random(self._arguments.request_seed)
+        with contextlib.closing(source), ThreadPoolExecutor(self._arguments.workers) as pool:
             self._run_request(source, 0, read_clock())
             arrived_at = read_clock() + self._arguments.interval
             while self._wait_until(arrived_at):
@@ -101,7 +102,10 @@ def main() -> None:
     add = parser.add_argument
     add("role", choices=["write", "read"])
     add("target", help="volume URL, pailfs:URL, or the path of a database file")
-    add("--schema", required=True, help="the fields of a Schema, as JSON")
+    add("--schema-type", choices=_SCHEMA_TYPES, required=True)
+    add("--schema", required=True, help="the fields of the schema, as JSON")
+    add("--workers", type=int, default=4, help="requests that may run at once")
+    add("--request-seed", type=int, default=0, help="seed of arrivals and keys")
     add("--interval", type=float, required=True, help="seconds between commits or requests")
     add("--checkpoint-every", type=int, default=0, help="commits between CHECKPOINTs")
     add("--name", required=True)

@@ -38,6 +38,7 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
 @pytest.mark.parametrize(
     ("name", "metric", "subjects"),
     [
+        ("cache-miss", "request p99", {"zinfandel", "zinfandel+scan", "wide", "wide+scan"}),
         ("commands", "writer.close", {"tiny", "large"}),
         ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
         ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
