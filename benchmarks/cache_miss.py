@@ -71,7 +71,7 @@ def measure_cache_miss(context: Context, report: Report) -> None:
                 subjects.append(_Subject(name, cases[name], setup))
     report.parameters["binary"] = str(get_pailfs_binary())
     for name, case in cases.items():
-        _import_database(context, name, case)
+        import_database(context, name, case)
         report.add_sample("database", name, case.path.stat().st_size / MEGABYTE, "MB")
     _measure_cold_lookups(context, report, cases)
     _measure_requests(context, report, cases, subjects)
@@ -85,21 +85,33 @@ def measure_cache_miss(context: Context, report: Report) -> None:
         report.add_limit_target("cold lookup, downloaded over blocks", 1.3, name)
 
 
-def _import_database(context: Context, name: str, case: Case) -> None:
+def import_database(context: Context, name: str, case: Case) -> None:
+    """Copy the database of `case` into the volume `name`."""
     environment = context.store.get_environment("loader")
     result = run_pailfs("import", case.path, context.store.get_url(name), environment=environment)
     if result.returncode != 0:
         raise RuntimeError(result.stderr)
 
 
-def _build_reader_location(context: Context, name: str, case: Case) -> str:
-    """The memory cache is an eighth of `--memory-limit`, if that is below `--cache-size`."""
+def list_cache_options(case: Case) -> list[str]:
+    """Return the options of a daemon whose caches have 7% of the database.
+
+    The memory cache is an eighth of `--memory-limit`, if that is below `--cache-size`.
+    """
     cache_bytes = case.path.stat().st_size * _CACHE_FRACTION
     memory_bytes = max(int(cache_bytes * 0.8), _MIN_DAEMON_MEMORY_BYTES)
     disk_bytes = max(int(cache_bytes - memory_bytes / 8), MEBIBYTE)
-    options = [f"--cache-size={disk_bytes}", f"--memory-limit={memory_bytes}"]
+    return [f"--cache-size={disk_bytes}", f"--memory-limit={memory_bytes}"]
+
+
+def build_location(url: str, options: list[str]) -> str:
+    """Return the path for ATTACH that starts a daemon with `options`."""
     query = "&".join(f"mount_options={option}" for option in options)
-    return f"{EXTENSION_PREFIX}{context.store.get_url(name)}?{query}"
+    return f"{EXTENSION_PREFIX}{url}?{query}"
+
+
+def _build_reader_location(context: Context, name: str, case: Case) -> str:
+    return build_location(context.store.get_url(name), list_cache_options(case))
 
 
 @contextlib.contextmanager
@@ -156,9 +168,11 @@ def _measure_requests(
     duration_seconds = _DURATION_SECONDS * context.options.time_scale
     report.parameters |= {"warm_up_seconds": warm_up_seconds, "duration_seconds": duration_seconds}
     with WorkloadRunner(context) as runner, ThreadPoolExecutor() as pool:
-        writers = {name: _start_writer(context, runner, name, case) for name, case in cases.items()}
+        writers = {name: start_writer(context, runner, name, case) for name, case in cases.items()}
         for subject in subjects:
-            _start_readers(context, runner, subject)
+            case, client_name = subject.case, _get_client_name(subject)
+            location = _build_reader_location(context, subject.case_name, case)
+            subject.readers = start_readers(runner, case, location, client_name)
         for process in runner.processes:
             record_type = "commit" if process in writers.values() else "query"
             process.wait_for_record(record_type, timeout_seconds=PROCESS_TIMEOUT_SECONDS)
@@ -185,21 +199,29 @@ def _measure_requests(
         _report_requests(report, subject, writers[subject.case_name], window)
 
 
-def _start_writer(
+def start_writer(
     context: Context, runner: WorkloadRunner, name: str, case: Case
 ) -> WorkloadProcess:
+    """Start the ingest of `case` on the volume `name`."""
     arguments = ["write", EXTENSION_PREFIX + context.store.get_url(name), *case.writer_arguments]
     return runner.start_client(f"{name}-writer", f"{name}-writer", *arguments, module=case.module)
 
 
-def _start_readers(context: Context, runner: WorkloadRunner, subject: _Subject) -> None:
-    case = subject.case
-    location = _build_reader_location(context, subject.case_name, case)
-    for index in range(_READER_COUNT):
-        arguments = [*case.reader_arguments, "--workers=8", f"--request-seed={index}"]
-        identity = (f"{subject.name}-reader-{index}", _get_client_name(subject))
-        reader = runner.start_client(*identity, "read", location, *arguments, module=case.module)
-        subject.readers.append(reader)
+def start_readers(
+    runner: WorkloadRunner, case: Case, location: str, client_name: str, *arguments: str
+) -> list[WorkloadProcess]:
+    """Start the readers of one daemon. `arguments` override those of `case`."""
+    command = ["read", location, *case.reader_arguments, *arguments, "--workers=8"]
+    return [
+        runner.start_client(
+            f"{client_name}-reader-{index}",
+            client_name,
+            *command,
+            f"--request-seed={index}",
+            module=case.module,
+        )
+        for index in range(_READER_COUNT)
+    ]
 
 
 def _get_client_name(subject: _Subject) -> str:
