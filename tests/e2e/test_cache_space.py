@@ -193,3 +193,13 @@ def test_cache_recovers_from_a_recursive_delete(start_mount, disk):
     check_content(reader.latest / "data", content)
     wait_until(lambda: count_misses(reader, reader.latest / "data", content) == 0)
     assert get_cache_usage(cache_directory) >= len(content)
+
+
+def test_short_lived_writers_leave_only_the_last_version_in_the_cache(open_writer, tmp_path):
+    for seed in range(8):
+        with open_writer(cache_directory=tmp_path / "cache") as writer:
+            writer.execute(
+                f"CREATE OR REPLACE TABLE items AS SELECT hash(range, {seed}) FROM range(500000)"
+            )
+    # A version has 4 MiB, and the database file also keeps the freed blocks of the one before.
+    assert get_cache_usage(tmp_path / "cache") < 20 * MIB

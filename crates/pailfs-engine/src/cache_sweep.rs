@@ -29,6 +29,10 @@ const INTERVAL_PER_ENTRY: Duration = Duration::from_micros(100);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// A sweep holds snapshots, and must not keep their objects from being collected during an outage.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A closing writer waits this long for its last sweep...
+const FINAL_SWEEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// ...which it starts only if it has made one insert for this many entries of the chunk index.
+const ENTRIES_PER_FINAL_INSERT: u64 = 1024;
 
 /// Weak references to everything that keeps a cached chunk live.
 #[derive(Default)]
@@ -108,6 +112,17 @@ impl Volume {
                 );
                 swept_inputs.sync_versions.clear();
             }
+        }
+    }
+
+    /// Sweeps for a writer that is closing, which may have lived for less than [`CHECK_INTERVAL`].
+    pub(crate) async fn run_final_sweep(&self) {
+        let Some(disk) = self.cache.get_disk() else { return };
+        let Some((inputs, index_entry_count)) = self.get_sweep_inputs() else { return };
+        if inputs.insert_count > index_entry_count / ENTRIES_PER_FINAL_INSERT {
+            // The next sweep of the directory removes what this one leaves.
+            drop(timeout(FINAL_SWEEP_TIMEOUT, self.remove_dead_chunks(disk)).await);
+            disk.run_maintenance().await;
         }
     }
 

@@ -289,6 +289,7 @@ impl Writer {
         if !is_first_load && self.check_failure().is_ok() {
             // The maintenance records its own errors, and the next writer repeats what is left.
             drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
+            self.state.volume.run_final_sweep().await;
         }
         self.state.fail(Error::Closed);
         drop(
