@@ -27,11 +27,6 @@ struct ReservedValues : ClientContextState {
 	std::map<DuckTransaction *, idx_t> catalog_versions;
 };
 
-bool IsDroppedBy(DuckTransaction &transaction, CatalogEntry &entry) {
-	lock_guard<mutex> guard(entry.set->GetCatalogLock());
-	return entry.HasParent() && entry.Parent().deleted && entry.Parent().timestamp == transaction.GetTransactionId();
-}
-
 } // namespace
 
 void ReserveSequenceValues(ClientContext &context, DuckTransaction &transaction) {
@@ -59,8 +54,7 @@ void SaveSequenceValues(ClientContext &context, DuckTransaction &transaction) {
 	}
 	for (auto &value : std::exchange(state->values[&transaction], {})) {
 		GetSequenceUsage(transaction).erase(*value.entry);
-		// A replay would apply a later entry to the sequence that has replaced this one, or would find none.
-		if (value.usage_count != UNUSED && !IsDroppedBy(transaction, *value.entry)) {
+		if (value.usage_count != UNUSED) {
 			auto data = value.entry->GetData();
 			data.usage_count = value.usage_count;
 			data.counter = value.counter;
