@@ -1,4 +1,4 @@
-"""Interrupts and I/O errors inside a writer's commit."""
+"""Interrupts and I/O errors inside a writer's commit, rollback or checkpoint."""
 
 import signal
 import time
@@ -119,3 +119,36 @@ def test_failed_read_in_a_commit_ends_only_the_writer(store, attach, fault):
     successor = attach("successor", writer=True)
     successor.execute("INSERT OR IGNORE INTO keys SELECT hash(range), -1 FROM range(200)")
     assert fetch_row(successor, "SELECT count(*), min(position) FROM keys") == (KEY_COUNT, 0)
+
+
+def test_failed_checkpoint_ends_only_the_writer(store, attach):
+    writer = attach("writer", writer=True)
+    daemon_pid = get_status(writer)["daemon"]["pid"]
+    writer.execute("CREATE TABLE memory.notes AS SELECT 42; CREATE TABLE items AS SELECT 1")
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", client="writer", **COMMITS) as rule:
+        future = pool.submit(lambda: writer.execute("CHECKPOINT").fetchall())
+        rule.wait_until_triggered()
+        kill_process(daemon_pid)
+        with pytest.raises(duckdb.IOException):
+            future.result(timeout=30)
+    assert fetch_row(writer, "FROM memory.main.notes") == (42,)
+    with pytest.raises(duckdb.IOException):
+        writer.execute("INSERT INTO db.main.items VALUES (2)")
+    writer.close()
+    assert fetch_row(attach("successor", writer=True), "FROM items") == (1,)
+
+
+def test_rollback_succeeds_when_the_files_have_failed(attach):
+    writer = attach("writer", writer=True)
+    daemon_pid = get_status(writer)["daemon"]["pid"]
+    # The large INSERT writes blocks before its commit, which the rollback frees.
+    writer.execute(f"""
+        CREATE TABLE memory.notes AS SELECT 42; CREATE TABLE keys (id UBIGINT PRIMARY KEY);
+        INSERT INTO keys VALUES (1); CHECKPOINT;
+        BEGIN; DELETE FROM keys; INSERT INTO keys SELECT hash(range) FROM range({KEY_COUNT})
+    """)
+    kill_process(daemon_pid)
+    writer.execute("ROLLBACK")
+    assert fetch_row(writer, "FROM memory.main.notes") == (42,)
+    writer.close()
+    assert fetch_row(attach("successor", writer=True), "FROM keys") == (1,)
