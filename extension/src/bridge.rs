@@ -164,7 +164,7 @@ pub(crate) mod ffi {
         fn render_status(self: &Writer) -> Result<String>;
         fn check_failure(self: &Writer) -> Result<()>;
         fn confirm_epoch(self: &Writer) -> Result<()>;
-        fn fail(self: &Writer, cause: &str);
+        fn record_failure(self: &Writer, cause: &str);
     }
 
     /// See [`pailfs_duckdb::writer::EntryKind`].

@@ -57,11 +57,12 @@ impl Writer {
     }
 
     pub fn get_version(&self) -> Result<u64> {
-        contain_panic(|| self.writer.get_session().call(&Request::GetVersion))
+        contain_panic(|| self.writer.get_session().call_daemon(&Request::GetVersion))
     }
 
     pub fn render_status(&self) -> Result<String> {
-        let daemon: String = contain_panic(|| self.writer.get_session().call(&Request::GetStatus))?;
+        let daemon: String =
+            contain_panic(|| self.writer.get_session().call_daemon(&Request::GetStatus))?;
         Ok(format!(r#"{{"reader": null, "daemon": {daemon}}}"#))
     }
 
@@ -73,7 +74,7 @@ impl Writer {
         contain_panic(|| self.writer.confirm_epoch())
     }
 
-    pub fn fail(&self, cause: &str) {
+    pub fn record_failure(&self, cause: &str) {
         self.writer.get_session().record_failure(Error::new(ErrorKind::Storage, cause));
     }
 }

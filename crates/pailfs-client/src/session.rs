@@ -97,7 +97,7 @@ impl Session {
     }
 
     /// Sends a request that has no payload in either direction, and returns its reply.
-    pub fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+    pub fn call_daemon<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
         self.exchange_payloads(request, &[], &mut [])
     }
 

@@ -32,13 +32,13 @@ impl Session {
     /// Sends [`Request::Poll`] or [`Request::WaitForChange`].
     pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
         let sent_at = read_clock();
-        let freshness: Freshness = self.call(request)?;
+        let freshness: Freshness = self.call_daemon(request)?;
         Ok(FreshnessReport { measured_at: sent_at + freshness.elapsed, freshness })
     }
 
     /// Retains the daemon's latest snapshot, if it has one.
     pub fn open_snapshot(self: &Arc<Self>) -> Result<Option<Arc<Snapshot>>> {
-        let info: Option<SnapshotInfo> = self.call(&Request::OpenSnapshot)?;
+        let info: Option<SnapshotInfo> = self.call_daemon(&Request::OpenSnapshot)?;
         Ok(info.map(|info| Arc::new(Snapshot { session: self.clone(), info })))
     }
 }
@@ -57,19 +57,19 @@ impl Snapshot {
     /// Sends [`Request::PrefetchScan`] for `file`.
     pub fn prefetch_scan(&self, file: &FileInfo, offsets: &[u64]) -> Result<u64> {
         let file = ScannedFile::Snapshot { handle: self.info.handle, file_id: file.id };
-        self.session.call(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
+        self.session.call_daemon(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
     pub fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
         let (handle, file_id) = (self.info.handle, file.id);
-        self.session.call(&Request::DigestPrefix { handle, file_id, length })
+        self.session.call_daemon(&Request::DigestPrefix { handle, file_id, length })
     }
 }
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
         // After an error, the daemon releases the snapshot with the session.
-        self.session.call(&Request::Close { handle: self.info.handle }).unwrap_or(());
+        self.session.call_daemon(&Request::Close { handle: self.info.handle }).unwrap_or(());
     }
 }

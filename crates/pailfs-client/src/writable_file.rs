@@ -34,7 +34,7 @@ impl Session {
         may_create: bool,
     ) -> Result<Option<WritableFile>> {
         let reply: Option<(u64, u64)> =
-            self.call(&Request::OpenFile { name: name.to_owned(), may_create })?;
+            self.call_daemon(&Request::OpenFile { name: name.to_owned(), may_create })?;
         Ok(reply.map(|(handle, sent_size)| WritableFile {
             session: self.clone(),
             handle,

@@ -38,7 +38,7 @@ struct WriteScope {
 			return ErrorData(ExceptionType::IO, file_error);
 		}
 		if (error.HasError() && error.Type() == ExceptionType::FATAL) {
-			writer.fail("the writer must be opened again after this error: " + error.RawMessage());
+			writer.record_failure("the writer must be opened again after this error: " + error.RawMessage());
 			return ErrorData(ExceptionType::IO, error.RawMessage());
 		}
 		return error;
@@ -67,9 +67,10 @@ bool HasFailed(const Writer &writer) {
 void RecordFileError(const string &message, bool is_read) {
 	auto scope = current_scope;
 	if (scope && !scope->mask) {
-		scope->writer.fail("an I/O error inside a commit, a rollback or a checkpoint has ended the writer, which must "
-		                   "be opened again: " +
-		                   message);
+		scope->writer.record_failure(
+		    "an I/O error inside a commit, a rollback or a checkpoint has ended the writer, which must "
+		    "be opened again: " +
+		    message);
 		scope->mask.emplace(scope->instance);
 		scope->file_error = message;
 		scope->has_read_failed_before_sync = is_read && !scope->has_started_sync;

@@ -248,7 +248,7 @@ ErrorData SharedCheckpoints::CommitMember(Member &member) {
 		return refusal;
 	} catch (std::exception &exception) {
 		ErrorData error(exception);
-		writer.fail(error.RawMessage());
+		writer.record_failure(error.RawMessage());
 		return error;
 	}
 }
@@ -276,7 +276,7 @@ ErrorData SharedCheckpoints::RunCheckpoint(ClientContext &context, bool is_requi
 		// DuckDB invalidates nothing if it fails before the checkpoint has started.
 		if (is_required || ValidChecker::IsInvalidated(database) ||
 		    ValidChecker::IsInvalidated(database.GetDatabase())) {
-			writer.fail("a checkpoint failed, so the writer must be opened again: " + error.RawMessage());
+			writer.record_failure("a checkpoint failed, so the writer must be opened again: " + error.RawMessage());
 		}
 		return error;
 	}

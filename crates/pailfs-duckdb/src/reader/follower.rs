@@ -169,7 +169,7 @@ impl Follower {
         // Starts a daemon if the last one has exited.
         self.source
             .request_freshness(&Request::Poll { min_version: 0, max_staleness: Duration::MAX })?;
-        Ok((status, self.source.call_daemon(|session| session.call(&Request::GetStatus))?))
+        Ok((status, self.source.call_daemon(|session| session.call_daemon(&Request::GetStatus))?))
     }
 
     /// `version` includes every commit that completed more than this long ago.

@@ -48,7 +48,7 @@ impl Confirmation {
     fn renew_deadline(&self, may_wait: bool) -> Result<()> {
         // Counted from the request, so that a reply that is handled late extends nothing.
         let sent_at = read_clock();
-        let validity: Duration = self.session.call(&Request::ConfirmEpoch { may_wait })?;
+        let validity: Duration = self.session.call_daemon(&Request::ConfirmEpoch { may_wait })?;
         self.deadline_milliseconds.fetch_max((sent_at + validity).as_millis() as u64, SeqCst);
         Ok(())
     }

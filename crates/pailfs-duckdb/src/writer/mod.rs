@@ -71,7 +71,7 @@ impl Writer {
     pub fn fence_writers(&mut self) -> Result<()> {
         self.registration.fence_writers()?;
         self.confirmation.start_renewals()?;
-        let files = self.session.call(&Request::ListFiles)?;
+        let files = self.session.call_daemon(&Request::ListFiles)?;
         let files = Arc::new(WriterFiles { session: self.session.clone(), files });
         let (url, requested) = (&self.options.command.url, self.options.database.as_deref());
         self.database = choose_writable_database(url, &*files, requested)?;
@@ -136,16 +136,16 @@ impl DatabaseFiles for Writer {
 
     fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
         let file = ScannedFile::Writable { name: self.format_name("")? };
-        self.session.call(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
+        self.session.call_daemon(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {
-        self.session.call(&Request::RemoveFile { name: self.format_name(suffix)? })
+        self.session.call_daemon(&Request::RemoveFile { name: self.format_name(suffix)? })
     }
 
     fn rename_file(&self, suffix: &str, new_suffix: &str) -> Result<()> {
         let (name, new_name) = (self.format_name(suffix)?, self.format_name(new_suffix)?);
-        self.session.call(&Request::RenameFile { name, new_name })
+        self.session.call_daemon(&Request::RenameFile { name, new_name })
     }
 }
 

@@ -72,7 +72,7 @@ impl Registration {
     pub fn fence_writers(&self) -> Result<()> {
         let last_writer = VOLUMES.lock().get(&self.key).and_then(|record| record.last_writer);
         let predecessor = last_writer.filter(|_| !self.is_takeover);
-        let identity = self.session.call(&Request::Fence { predecessor })?;
+        let identity = self.session.call_daemon(&Request::Fence { predecessor })?;
         let identity = *self.identity.get_or_init(|| identity);
         VOLUMES.lock().entry(self.key.clone()).or_default().last_writer = Some(identity);
         Ok(())
@@ -82,7 +82,7 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         // Every commit has been synced. After a failure, the next writer recovers from the WAL.
-        let was_owner = self.session.call::<()>(&Request::CloseWriter).is_ok();
+        let was_owner = self.session.call_daemon::<()>(&Request::CloseWriter).is_ok();
         // The confirmation thread can hold the last reference, and DETACH must wait for the daemon.
         self.session.close();
         // In a forked child, another thread of the parent can have left the lock held.
