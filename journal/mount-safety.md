@@ -40,7 +40,9 @@ write, after which DuckDB rolls back and stays usable. A reader mount fails the 
 | Allow on a writer only what the extension's writer logs | Refuses `CREATE INDEX` and `ADD COLUMN`, since a mount cannot commit by a checkpoint instead |
 | **Allow each entry whose replay computes no value that depends on a session** | Chosen |
 
-A replay that only fails, as after a `CHECK` with a temporary macro, is not detected: the entry does not show the table's constraints.
+The entry does not show the table's constraints, so the mount cannot refuse an `ALTER` of a table whose `CHECK` or generated column
+calls a temporary macro. On stock DuckDB, the replay of every such `ALTER` but `RENAME TO` fails. It only binds those expressions,
+so the extension's replay, which also recovers a mount's WAL, resolves an absent function to a placeholder.
 A copy is told from a replay by its thread, which does not have the database open.
 
 The first parser took a constant for NULL if its type was `SQLNULL`. DuckDB 1.5.6 writes a NULL of type `VARCHAR`, so its

@@ -181,6 +181,29 @@ def test_safe_changes_replay_with_the_same_values(
     assert dump_tables(start_safe_writer("successor")[1]) == expected
 
 
+@pytest.mark.parametrize(
+    "column", ["CHECK (is_valid(id) AND is_valid(id + 1))", "valid AS (is_valid(id))"]
+)
+def test_alter_replays_although_its_table_uses_a_temporary_macro(start_safe_writer, column):
+    _, writer = start_safe_writer()
+    writer.run_query(f"""
+        CREATE TEMP MACRO is_valid(id) AS id > 0;
+        CREATE TABLE items (id INTEGER, amount INTEGER, unused INTEGER, {column});
+        INSERT INTO items (id, amount) VALUES (1, 2); CHECKPOINT;
+        ALTER TABLE items ADD COLUMN label VARCHAR DEFAULT 'x'; ALTER TABLE items DROP unused;
+        ALTER TABLE items ALTER amount TYPE BIGINT; ALTER TABLE items RENAME amount TO total;
+        ALTER TABLE items ADD PRIMARY KEY (total); INSERT INTO items (id, total) VALUES (3, 4)
+    """)
+    definition = writer.run_query("SELECT sql FROM duckdb_tables()")
+    writer.terminate_abruptly()
+    expected = [(1, 2, "x"), (3, 4, "x")]
+    query = "SELECT id, total, label FROM items ORDER BY id"
+    _, successor = start_safe_writer("successor")
+    successor.run_query("CREATE TEMP MACRO is_valid(id) AS id > 0")
+    assert successor.run_query("SELECT sql FROM duckdb_tables()") == definition
+    assert successor.run_query(query) == expected
+
+
 def test_unsafe_changes_fail_and_leave_the_writer_usable(start_safe_writer):
     mount, writer = start_safe_writer()
     writer.run_query(ITEMS)

@@ -3,15 +3,15 @@
 
 #include "adapter/catalog_oids.hpp"
 #include "adapter/file_system.hpp"
-#include "duckdb/catalog/duck_catalog.hpp"
 #include "tuning/column_usage.hpp"
 #include "tuning/index_usage.hpp"
+#include "workarounds/replay_catalog.hpp"
 
 namespace pailfs {
 
-class ReplicaCatalog : public DuckCatalog {
+class ReplicaCatalog : public ReplayCatalog {
 public:
-	using DuckCatalog::DuckCatalog;
+	using ReplayCatalog::ReplayCatalog;
 	// A prepared statement is bound again unless this is unchanged, so no plan outlives its replica or its version.
 	optional_idx GetCatalogVersion(ClientContext &) override {
 		return state_id.load();

@@ -1,6 +1,5 @@
 #include "adapter/writer_catalog.hpp"
 
-#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "private_members.hpp"
 #include "workarounds/checkpoint_verifier.hpp"
@@ -17,7 +16,7 @@ thread_local identifier_set_t used_catalogs;
 
 WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p,
                              const AttachOptions &options)
-    : DuckCatalog(database), writer(std::move(writer_p)),
+    : ReplayCatalog(database), writer(std::move(writer_p)),
       registration(database.GetDatabase(), writer->get_directory(CreateCheckpointVerifier(database, options))),
       path(std::move(path)), url(std::move(url)) {
 }
@@ -61,22 +60,16 @@ void WriterCatalog::RequireRebindIfUnregistered(StatementProperties &properties)
 	}
 }
 
-// DuckDB's implementation is private. A lookup that finds nothing does not wait, because that of every built-in
+// A lookup that finds nothing does not wait, because that of every built-in
 // function, such as `pailfs_status`, passes through the default database.
 CatalogEntryLookup WriterCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
                                                          const EntryLookupInfo &lookup) {
-	auto &path = lookup.GetQualifiedName().Path();
-	if (lookup.GetAtClause()) {
-		return {nullptr, nullptr, ErrorData(BinderException("Catalog type does not support time travel"))};
-	}
-	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(path.begin(), path.end() - 1));
-	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
-	auto entry = schema ? schema->LookupEntry(transaction, lookup) : nullptr;
-	if (entry && !entry->internal && !ReplayManager::GetReplayedDatabase()) {
+	auto result = ReplayCatalog::TryLookupEntryInternal(transaction, lookup);
+	if (result.entry && !result.entry->internal && !ReplayManager::GetReplayedDatabase()) {
 		ConfirmEpoch();
 		used_catalogs.insert(GetName());
 	}
-	return {schema, entry, ErrorData()};
+	return result;
 }
 
 DatabaseSize WriterCatalog::GetDatabaseSize(ClientContext &context) {

@@ -2,11 +2,11 @@
 #pragma once
 
 #include "adapter/file_system.hpp"
-#include "duckdb/catalog/duck_catalog.hpp"
+#include "workarounds/replay_catalog.hpp"
 
 namespace pailfs {
 
-class WriterCatalog : public DuckCatalog {
+class WriterCatalog : public ReplayCatalog {
 public:
 	WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer,
 	              const AttachOptions &options);

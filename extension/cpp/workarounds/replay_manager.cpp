@@ -60,6 +60,10 @@ bool ReplayManager::IsReplaying() const {
 	return replayed_database == &db;
 }
 
+bool ReplayManager::IsReplayContext(const ClientContext &context) const {
+	return IsReplaying() && !index_session.HasContext(context);
+}
+
 void ReplayManager::BeginReplay() {
 	replayed_database = &db;
 }
@@ -105,7 +109,7 @@ void ReplayManager::CheckIndexNames(DuckTransaction &committer) {
 }
 
 Transaction &ReplayManager::StartTransaction(ClientContext &context) {
-	if (IsReplaying() && !index_session.HasContext(context)) {
+	if (IsReplayContext(context)) {
 		// A replay binds the names of types and macros again, and would search only the host's default database.
 		CatalogSearchEntry entry(db.GetName(), Identifier(DEFAULT_SCHEMA));
 		ClientData::Get(context).catalog_search_path->Set({entry}, CatalogSetPathType::SET_DIRECTLY);

@@ -32,6 +32,8 @@ public:
 	void FinishReplay();
 	// Returns the database that this thread is replaying, if any.
 	static optional_ptr<AttachedDatabase> GetReplayedDatabase();
+	// Whether this thread is replaying the WAL's entries in `context`.
+	bool IsReplayContext(const ClientContext &context) const;
 	// Ends the replay of this thread, however it went.
 	static void ClearReplay();
 

@@ -157,9 +157,12 @@ CatalogChanges InspectCatalogChanges(DuckTransaction &transaction) {
 	return changes;
 }
 
+bool IsRecomputeRequested() {
+	return StringUtil::CIEquals(FileSystem::GetEnvVariable("PAILFS_RECOMPUTE_ALTERED_COLUMNS"), "true");
+}
+
 ErrorData FindValueError(const CatalogChanges &changes, bool is_writer) {
-	if (changes.risk != ReplayRisk::CERTAIN ||
-	    (is_writer && StringUtil::CIEquals(FileSystem::GetEnvVariable("PAILFS_RECOMPUTE_ALTERED_COLUMNS"), "true"))) {
+	if (changes.risk != ReplayRisk::CERTAIN || (is_writer && IsRecomputeRequested())) {
 		return {};
 	}
 	return ErrorData(ExceptionType::INVALID_INPUT,

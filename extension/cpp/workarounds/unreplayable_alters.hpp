@@ -27,6 +27,9 @@ struct CatalogChanges {
 
 CatalogChanges InspectCatalogChanges(DuckTransaction &transaction);
 
+// Whether the user has asked that a new writer compute the values of a replayed ALTER again.
+bool IsRecomputeRequested();
+
 // Returns an error if the replay of `changes` may have computed other values than their writer, unless this is a new
 // writer whose user has asked for that.
 ErrorData FindValueError(const CatalogChanges &changes, bool is_writer);

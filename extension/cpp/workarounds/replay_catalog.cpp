@@ -1,0 +1,72 @@
+#include "workarounds/replay_catalog.hpp"
+
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/parser/parsed_data/create_scalar_function_info.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "workarounds/replay_manager.hpp"
+
+namespace pailfs {
+namespace {
+
+SchemaCatalogEntry &GetSystemSchema(DatabaseInstance &instance) {
+	return Catalog::GetSystemCatalog(instance).GetSchema(CatalogTransaction::GetSystemTransaction(instance),
+	                                                     Identifier(DEFAULT_SCHEMA));
+}
+
+bool HasUnboundIndex(AttachedDatabase &database) {
+	auto tables = ListCommittedTables(database);
+	return std::any_of(tables.begin(), tables.end(), [](DuckTableEntry &table) {
+		return table.GetStorage().GetDataTableInfo()->GetIndexes().HasUnbound();
+	});
+}
+
+} // namespace
+
+// DuckDB's implementation, which this one extends by the placeholder, is private.
+CatalogEntryLookup ReplayCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
+                                                         const EntryLookupInfo &lookup) {
+	if (lookup.GetAtClause()) {
+		return {nullptr, nullptr, ErrorData(BinderException("Catalog type does not support time travel"))};
+	}
+	auto &path = lookup.GetQualifiedName().Path();
+	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(path.begin(), path.end() - 1));
+	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
+	auto entry = schema ? schema->LookupEntry(transaction, lookup) : nullptr;
+	if (schema && !entry && NeedsPlaceholder(transaction, lookup)) {
+		entry = GetPlaceholder(lookup.GetEntryIdentifier());
+	}
+	return {schema, entry, ErrorData()};
+}
+
+bool ReplayCatalog::NeedsPlaceholder(CatalogTransaction transaction, const EntryLookupInfo &lookup) {
+	auto &manager = static_cast<ReplayManager &>(GetAttached().GetTransactionManager());
+	if (lookup.GetCatalogType() != CatalogType::SCALAR_FUNCTION_ENTRY || !transaction.context ||
+	    !manager.IsReplayContext(*transaction.context) || IsRecomputeRequested()) {
+		return false;
+	}
+	auto system_transaction = CatalogTransaction::GetSystemTransaction(GetDatabase());
+	return !GetSystemSchema(GetDatabase()).LookupEntry(system_transaction, lookup) && !HasUnboundIndex(GetAttached());
+}
+
+CatalogEntry &ReplayCatalog::GetPlaceholder(const Identifier &name) {
+	auto &placeholder = placeholders[name];
+	if (!placeholder) {
+		// NULL casts to every type that the surrounding expression can expect.
+		ScalarFunction function(name, vector<LogicalType>(), LogicalType::SQLNULL,
+		                        [](DataChunk &, ExpressionState &, Vector &result) {
+			                        result.SetVectorType(VectorType::CONSTANT_VECTOR);
+			                        ConstantVector::SetNull(result, true);
+		                        });
+		function.GetSignature().AddArgs("arguments", LogicalType::ANY);
+		CreateScalarFunctionInfo info(std::move(function));
+		// An entry of the system catalog becomes no dependency of the table.
+		auto &schema = GetSystemSchema(GetDatabase());
+		placeholder = make_uniq<ScalarFunctionCatalogEntry>(schema.ParentCatalog(), schema, info);
+	}
+	return *placeholder;
+}
+
+} // namespace pailfs
