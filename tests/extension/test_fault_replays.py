@@ -145,6 +145,7 @@ def start_reader_process(store, start_python, monkeypatch, tmp_path):
     def start_process(source):
         monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("reader"))
         process = start_python(f"""
+            import duckdb
             from extension.attachments import *
             cache_directory = {str(tmp_path / "reader")!r}
             reader = attach_volume(url, cache_directory, config={{"threads": 1}})
