@@ -33,3 +33,7 @@ lifetime apart. `pailfs gc` waits for a lifetime of up to a minute instead. Two 
 - The daemon retains a superseded snapshot for 7/6 of the lease duration, but a transaction could get one that was 14 s old.
   With an 18 s lease it expired early. The staleness bound is now at most that sixth. Retaining snapshots 15 s longer would
   also work, but changes the documented time at which they are released.
+
+`restore` and `import` decided from a lease's age alone whether a writer was running, so after a step they fenced a live one.
+They now apply the collector's rule to the writer's lease, and store its marker. The cost is that the first run after a writer's
+death is refused however old the lease is, unless it has `--fence-writer`.
