@@ -12,7 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 
-config = {"autoinstall_known_extensions": False, "threads": 2}
+config: dict[str, str | bool | int | float | list[str]] = {
+    "autoinstall_known_extensions": False,
+    "threads": 2,
+}
 with duckdb.connect(config=config) as connection, ThreadPoolExecutor(1) as executor:
     connection.execute("CREATE TABLE items AS SELECT hash(range) AS id FROM range(2_000_000)")
     creation = executor.submit(connection.cursor().execute, "CREATE INDEX by_id ON items (id)")
