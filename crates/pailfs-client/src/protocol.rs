@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files.
@@ -165,6 +165,31 @@ pub enum Request {
         /// The first byte of each block, in the order of the scan.
         offsets: Vec<u64>,
     },
+    /// Lists blocks that the daemon should preload and keep, if their whole group fits its cache.
+    /// Never waits for the store. Returns whether to send the group's next blocks, as a `bool`.
+    RetainBlocks {
+        /// The snapshot.
+        handle: u64,
+        /// The database file.
+        file_id: u64,
+        /// What the blocks belong to.
+        group: BlockGroup,
+        /// How many blocks of the group precede these.
+        position: u32,
+        /// How many blocks the group has.
+        total_count: u32,
+        /// The first byte of each block.
+        offsets: Vec<u64>,
+    },
+}
+
+/// All blocks of one index or one column, which lookups read.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BlockGroup {
+    /// Identifies the index or column across checkpoints.
+    pub name: String,
+    /// Whether it is an index.
+    pub is_index: bool,
 }
 
 /// The file of a [`Request::PrefetchScan`].

@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::protocol::{FileInfo, Freshness, Request, ScannedFile, SnapshotInfo};
+use crate::protocol::{BlockGroup, FileInfo, Freshness, Request, ScannedFile, SnapshotInfo};
 use crate::{Result, Session};
+
+/// Keeps a [`Request::RetainBlocks`] below the limit on a message.
+const MAX_RETAINED_OFFSET_COUNT: usize = 64 << 10;
 
 /// Returns the time on a monotonic clock that includes system suspension.
 pub fn read_clock() -> Duration {
@@ -58,6 +61,29 @@ impl Snapshot {
     pub fn prefetch_scan(&self, file: &FileInfo, offsets: &[u64]) -> Result<u64> {
         let file = ScannedFile::Snapshot { handle: self.info.handle, file_id: file.id };
         self.session.call_daemon(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
+    }
+
+    /// Sends as many [`Request::RetainBlocks`] for `offsets` as the daemon needs.
+    pub fn retain_blocks(
+        &self,
+        file: &FileInfo,
+        group: &BlockGroup,
+        offsets: &[u64],
+    ) -> Result<()> {
+        for (part_index, part) in offsets.chunks(MAX_RETAINED_OFFSET_COUNT).enumerate() {
+            let is_next_needed: bool = self.session.call_daemon(&Request::RetainBlocks {
+                handle: self.info.handle,
+                file_id: file.id,
+                group: group.clone(),
+                position: (part_index * MAX_RETAINED_OFFSET_COUNT) as u32,
+                total_count: offsets.len() as u32,
+                offsets: part.to_vec(),
+            })?;
+            if !is_next_needed {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.

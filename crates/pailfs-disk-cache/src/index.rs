@@ -6,12 +6,16 @@
 //!   pinned. Only a released slot occupies no disk space.
 //! - A pinned slot is never allocated, so no read overlaps a write of the same slot.
 //!
-//! Eviction is CLOCK with a saturating frequency counter. The newest quarter of the entries is
-//! exempt, so a burst of inserts can be read back even if all older entries are read frequently.
+//! Transient entries are evicted first, oldest first, but one of them displaces another class only
+//! while they have less than an eighth of the entries. Retained entries are evicted last. The others
+//! use CLOCK with a saturating frequency counter. Their newest quarter is exempt, so a burst of
+//! inserts can be read back even if all older entries are read frequently.
 
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
+
+use crate::{Admission, TRANSIENT_SHARE_DIVISOR};
 
 const MAX_FREQUENCY: u8 = 3;
 
@@ -35,6 +39,8 @@ enum SlotState {
     Unindexed,
     Recent,
     Evictable,
+    Transient,
+    Retained,
 }
 
 /// The fields of `Entry` are inlined because its padding would add 8 bytes to these 16.
@@ -57,6 +63,10 @@ pub(crate) struct Index {
     released_slots: Vec<u32>,
     /// The most recently written slots, oldest first.
     recent_slots: VecDeque<u32>,
+    /// Oldest first. Can include slots that are no longer transient.
+    transient_slots: VecDeque<u32>,
+    transient_count: usize,
+    retained_count: usize,
     clock_hand: usize,
 }
 
@@ -121,9 +131,22 @@ impl Index {
         Some((number, slot.length))
     }
 
+    /// Counts a read of slot `number`, which makes a transient entry an ordinary one.
     pub(crate) fn record_access(&mut self, number: u32) {
         let slot = &mut self.slots[number as usize];
         slot.frequency = MAX_FREQUENCY.min(slot.frequency + 1);
+        if slot.state == SlotState::Transient {
+            self.set_state(number, SlotState::Evictable);
+        }
+    }
+
+    /// Exempts the indexed slot `number` from eviction, or ends that exemption.
+    pub(crate) fn set_retained(&mut self, number: u32, is_retained: bool) {
+        if is_retained {
+            self.set_state(number, SlotState::Retained);
+        } else if self.slots[number as usize].state == SlotState::Retained {
+            self.set_state(number, SlotState::Evictable);
+        }
     }
 
     /// Returns a pinned, unindexed slot that already occupies disk space.
@@ -153,21 +176,44 @@ impl Index {
         self.released_slots.push(number);
     }
 
-    /// Evicts an entry and returns its slot, pinned. Returns `None` if no entry is evictable.
-    pub(crate) fn evict_entry(&mut self) -> Option<u32> {
+    /// Evicts an entry for a new one with `admission`, and returns its slot, pinned. Returns `None`
+    /// if no entry is evictable.
+    pub(crate) fn evict_entry(&mut self, admission: Admission) -> Option<u32> {
+        let may_grow = admission == Admission::Transient
+            && self.transient_count < self.table.len() / TRANSIENT_SHARE_DIVISOR as usize;
+        let transient_slot = if may_grow { None } else { self.take_oldest_transient_slot() };
+        let number = transient_slot.or_else(|| self.advance_clock())?;
+        self.remove_entry(number);
+        self.pin_free_slot()
+    }
+
+    fn take_oldest_transient_slot(&mut self) -> Option<u32> {
+        let is_transient = |number: u32| self.slots[number as usize].state == SlotState::Transient;
+        while self.transient_slots.pop_front_if(|number| !is_transient(*number)).is_some() {}
+        let is_unpinned = |number: u32| self.slots[number as usize].pin_count == 0;
+        let mut numbers = self.transient_slots.iter().copied();
+        let position = numbers.position(|number| is_transient(number) && is_unpinned(number))?;
+        self.transient_slots.remove(position)
+    }
+
+    /// Returns the next slot to evict. Retained entries are candidates only if they fill the slab,
+    /// as they can after it has shrunk.
+    fn advance_clock(&mut self) -> Option<u32> {
         if self.table.is_empty() {
             return None;
         }
         self.expire_recent_slots();
+        let is_mostly_retained = self.retained_count * 8 > self.table.len() * 7;
         for _ in 0..self.slots.len() * usize::from(MAX_FREQUENCY + 1) {
             self.clock_hand = (self.clock_hand + 1) % self.slots.len();
             let slot = &mut self.slots[self.clock_hand];
-            if slot.state != SlotState::Evictable || slot.pin_count > 0 {
+            let is_candidate = slot.state == SlotState::Evictable
+                || (slot.state == SlotState::Retained && is_mostly_retained);
+            if !is_candidate || slot.pin_count > 0 {
                 continue;
             }
             if slot.frequency == 0 {
-                self.remove_entry(self.clock_hand as u32);
-                return self.pin_free_slot();
+                return Some(self.clock_hand as u32);
             }
             slot.frequency -= 1;
         }
@@ -175,18 +221,40 @@ impl Index {
     }
 
     /// Indexes the allocated slot `number`. The key of `entry` must not be in the index.
-    pub(crate) fn add_entry(&mut self, number: u32, entry: Entry) {
+    pub(crate) fn add_entry(&mut self, number: u32, entry: Entry, admission: Admission) {
         let slot = &mut self.slots[number as usize];
         (slot.key_hash, slot.length) = (entry.key_hash, entry.length);
-        (slot.frequency, slot.state) = (0, SlotState::Recent);
+        slot.frequency = 0;
         self.link_slot(number);
-        self.recent_slots.push_back(number);
-        self.expire_recent_slots();
+        if admission == Admission::Normal {
+            self.set_state(number, SlotState::Recent);
+            self.recent_slots.push_back(number);
+            return self.expire_recent_slots();
+        }
+        // Without evictions, nothing else discards the slots of removed entries.
+        if self.transient_slots.len() > 2 * self.slots.len() {
+            let is_transient = |&n: &u32| self.slots[n as usize].state == SlotState::Transient;
+            self.transient_slots = (0..self.slots.len() as u32).filter(is_transient).collect();
+        }
+        self.set_state(number, SlotState::Transient);
+        self.transient_slots.push_back(number);
     }
 
-    /// Makes all but the newest quarter of the entries evictable.
+    fn set_state(&mut self, number: u32, state: SlotState) {
+        let previous_state = std::mem::replace(&mut self.slots[number as usize].state, state);
+        for (count, counted_state) in [
+            (&mut self.transient_count, SlotState::Transient),
+            (&mut self.retained_count, SlotState::Retained),
+        ] {
+            *count += usize::from(state == counted_state);
+            *count -= usize::from(previous_state == counted_state);
+        }
+    }
+
+    /// Makes all but the newest quarter of the ordinary entries evictable.
     fn expire_recent_slots(&mut self) {
-        let excess_count = self.recent_slots.len().saturating_sub(self.table.len() / 4);
+        let ordinary_count = self.table.len() - self.transient_count - self.retained_count;
+        let excess_count = self.recent_slots.len().saturating_sub(ordinary_count / 4);
         for number in self.recent_slots.drain(..excess_count) {
             let slot = &mut self.slots[number as usize];
             if slot.state == SlotState::Recent {
@@ -197,10 +265,10 @@ impl Index {
 
     /// Removes the entry in slot `number`, if there is one.
     pub(crate) fn remove_entry(&mut self, number: u32) {
-        let slot = &mut self.slots[number as usize];
-        if let Ok(entry) = self.table.find_entry(slot.key_hash, |other| *other == number) {
+        let key_hash = self.slots[number as usize].key_hash;
+        if let Ok(entry) = self.table.find_entry(key_hash, |other| *other == number) {
             entry.remove();
-            slot.state = SlotState::Unindexed;
+            self.set_state(number, SlotState::Unindexed);
             self.free_slot_if_unused(number);
         }
     }
@@ -233,7 +301,8 @@ mod tests {
     }
 
     fn pin_only_slot(index: &mut Index) -> Option<u32> {
-        index.pin_free_slot().or_else(|| index.allocate_slot(1)).or_else(|| index.evict_entry())
+        let unused_slot = index.pin_free_slot().or_else(|| index.allocate_slot(1));
+        unused_slot.or_else(|| index.evict_entry(Admission::Normal))
     }
 
     #[test]

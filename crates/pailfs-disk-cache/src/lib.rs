@@ -30,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use directory::CacheOwner;
 use files::{ReadMode, STRIPE_COUNT};
 use pool::ThreadPool;
-use slab::Slab;
+use slab::{RetainedKeys, Slab};
 use storage::Storage;
 
 const MIN_CAPACITY_BYTES: u64 = 1 << 20;
@@ -43,6 +43,17 @@ const FIXED_OVERHEAD_BYTES: u64 = 64 << 10;
 /// At most 32 MiB of values wait to be written.
 const MAX_QUEUED_WRITE_COUNT: u32 = 128;
 const MAX_READ_THREAD_COUNT: usize = 16;
+/// Transient entries can displace others from this fraction of the cache.
+pub const TRANSIENT_SHARE_DIVISOR: u64 = 8;
+
+/// Whether a value is likely to be read again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    /// It competes with other such values by the frequency of their reads.
+    Normal,
+    /// It is part of a long scan, and is evicted first.
+    Transient,
+}
 
 /// A bounded cache of values of up to 256 KiB in a local directory.
 pub struct DiskCache {
@@ -57,6 +68,7 @@ pub struct DiskCache {
     write_pool: ThreadPool,
     write_permits: Arc<Semaphore>,
     last_error: Arc<Mutex<Option<io::Error>>>,
+    retained_keys: Arc<RetainedKeys>,
 }
 
 /// The keys that a cache held at one time.
@@ -90,6 +102,7 @@ impl DiskCache {
             write_pool: ThreadPool::new("cache-write", STRIPE_COUNT as usize)?,
             write_permits: Arc::new(Semaphore::new(MAX_QUEUED_WRITE_COUNT as usize)),
             last_error: Arc::default(),
+            retained_keys: Arc::default(),
         };
         if !cache.is_enabled() {
             return Ok(cache);
@@ -116,6 +129,26 @@ impl DiskCache {
 
     /// Returns the value of `key`, or `None` on a miss or a read error.
     pub async fn get(&self, key: u128) -> Option<Bytes> {
+        self.record_access(key);
+        self.peek(key).await
+    }
+
+    /// Counts a read of `key` toward keeping its entry, which is then no longer transient.
+    pub fn record_access(&self, key: u128) {
+        self.list_slabs().for_each(|slab| slab.record_access(hash_key(key)));
+    }
+
+    /// Replaces the keys that are evicted last, whether they are present or inserted later.
+    pub fn set_retained_keys(&self, keys: impl IntoIterator<Item = u128>) {
+        let key_hashes: Arc<HashSet<u64>> = Arc::new(keys.into_iter().map(hash_key).collect());
+        let previous = std::mem::replace(&mut *self.retained_keys.write(), key_hashes.clone());
+        for &key_hash in key_hashes.symmetric_difference(&previous) {
+            self.list_slabs().for_each(|slab| slab.refresh_retention(key_hash));
+        }
+    }
+
+    /// Like `get`, without an effect on eviction.
+    pub async fn peek(&self, key: u128) -> Option<Bytes> {
         tokio::task::coop::consume_budget().await;
         let key_hash = hash_key(key);
         let slab = self.find_slab(key_hash)?;
@@ -158,6 +191,11 @@ impl DiskCache {
     /// Queues `value` for writing, and waits while the queue is full. The value is readable when
     /// this returns. Has no effect if `key` is present or `value` is longer than 256 KiB.
     pub async fn insert(&self, key: u128, value: Bytes) {
+        self.insert_with_admission(key, value, Admission::Normal).await;
+    }
+
+    /// Like `insert`, for a value that can be transient.
+    pub async fn insert_with_admission(&self, key: u128, value: Bytes, admission: Admission) {
         let key_hash = hash_key(key);
         if self.find_slab(key_hash).is_some() {
             return;
@@ -167,7 +205,7 @@ impl DiskCache {
         let Some(value) = slab.queue_value(key_hash, value) else { return };
         let last_error = self.last_error.clone();
         self.write_pool.spawn_job(move || {
-            let result = slab.write_queued_value(key_hash, &value);
+            let result = slab.write_queued_value(key_hash, &value, admission);
             *last_error.lock() = result.err();
             // In this order, so that no write job holds the directory lock after `close`.
             drop(slab);
@@ -201,8 +239,10 @@ impl DiskCache {
 
     async fn open_storage(&self) -> io::Result<()> {
         let (parent, owner) = (self.directory.clone(), self.owner.clone());
-        let capacity_bytes = self.capacity_bytes;
-        let job = self.read_pool.spawn_job(move || Storage::open(&parent, &owner, capacity_bytes));
+        let (capacity_bytes, retained_keys) = (self.capacity_bytes, self.retained_keys.clone());
+        let job = self
+            .read_pool
+            .spawn_job(move || Storage::open(&parent, &owner, capacity_bytes, &retained_keys));
         let storage = job.await??;
         *self.storage.write() = Some(storage);
         *self.last_error.lock() = None;

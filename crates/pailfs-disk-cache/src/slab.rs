@@ -2,26 +2,30 @@
 //!
 //! The state mutex is never held during I/O. A key is queued or indexed, never both.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::files::{ReadMode, SlabFiles};
 use crate::index::{Entry, Index};
 use crate::quota::Quota;
-use crate::{FIXED_OVERHEAD_BYTES, SMALL_SLOT_BYTES};
+use crate::{Admission, FIXED_OVERHEAD_BYTES, SMALL_SLOT_BYTES};
 
 const MAX_SMALL_SLAB_BYTES: u64 = 16 << 30;
 /// Capacity reserved for the record and the file system's extents of each slot.
 const SLOT_OVERHEAD_BYTES: u64 = 128;
 
+/// The hashes of the keys that are exempt from eviction. Locked after a slab's state, never before.
+pub(crate) type RetainedKeys = RwLock<Arc<HashSet<u64>>>;
+
 pub(crate) struct Slab {
     files: SlabFiles,
     state: Mutex<SlabState>,
     quota: Arc<Quota>,
+    retained_keys: Arc<RetainedKeys>,
 }
 
 struct SlabState {
@@ -47,6 +51,7 @@ impl Slab {
     /// Opens the slab, and truncates it to its part of `capacity_bytes`.
     pub(crate) fn open(
         quota: Arc<Quota>,
+        retained_keys: Arc<RetainedKeys>,
         slot_bytes: u32,
         capacity_bytes: u64,
     ) -> io::Result<Self> {
@@ -54,7 +59,7 @@ impl Slab {
         let (files, index) = SlabFiles::open(&quota.directory, slot_bytes, slot_count)?;
         quota.add_existing_bytes(index.count_allocated_slots() as u64 * get_slot_cost(slot_bytes));
         let state = Mutex::new(SlabState { index, queued_values: HashMap::new() });
-        Ok(Self { files, state, quota })
+        Ok(Self { files, state, quota, retained_keys })
     }
 
     pub(crate) fn has_deleted_file(&self) -> bool {
@@ -90,6 +95,21 @@ impl Slab {
         }
     }
 
+    pub(crate) fn record_access(&self, key_hash: u64) {
+        let index = &mut self.state.lock().index;
+        if let Some(number) = index.find_slot(key_hash) {
+            index.record_access(number);
+        }
+    }
+
+    /// Applies a change of the retained keys to the entry of `key_hash`, if there is one.
+    pub(crate) fn refresh_retention(&self, key_hash: u64) {
+        let index = &mut self.state.lock().index;
+        if let Some(number) = index.find_slot(key_hash) {
+            index.set_retained(number, self.retained_keys.read().contains(&key_hash));
+        }
+    }
+
     /// Reads the value of `key_hash`. A failed blocking read removes the entry.
     pub(crate) fn read_value(&self, key_hash: u64, mode: ReadMode) -> io::Result<Option<Bytes>> {
         let mut state = self.state.lock();
@@ -101,10 +121,8 @@ impl Slab {
 
         let result = self.files.read_slot(number, length, mode);
         let index = &mut self.state.lock().index;
-        match (&result, mode) {
-            (Ok(_), _) => index.record_access(number),
-            (Err(_), ReadMode::Blocking) => index.remove_entry(number),
-            (Err(_), ReadMode::NonBlocking) => {}
+        if result.is_err() && mode == ReadMode::Blocking {
+            index.remove_entry(number);
         }
         index.unpin_slot(number);
         result.map(|value| Some(value.into()))
@@ -125,16 +143,21 @@ impl Slab {
     /// Writes and dequeues `value`. If the slab cannot grow or the write fails, the value replaces
     /// an existing entry, whose disk space is already allocated, so that the contents stay current
     /// on a full disk. The result is that of the first attempt.
-    pub(crate) fn write_queued_value(&self, key_hash: u64, value: &Arc<Bytes>) -> io::Result<()> {
+    pub(crate) fn write_queued_value(
+        &self,
+        key_hash: u64,
+        value: &Arc<Bytes>,
+        admission: Admission,
+    ) -> io::Result<()> {
         let is_written = self.pin_unused_slot().and_then(|slot| match slot {
-            Some(number) => self.write_to_slot(number, key_hash, value).map(|()| true),
+            Some(number) => self.write_to_slot(number, key_hash, value, admission).map(|()| true),
             None => self.quota.check_free_space().map(|()| false),
         });
         let mut replacement = Ok(());
         if !matches!(is_written, Ok(true)) {
-            let evicted_slot = self.state.lock().index.evict_entry();
+            let evicted_slot = self.state.lock().index.evict_entry(admission);
             if let Some(number) = evicted_slot {
-                replacement = self.write_to_slot(number, key_hash, value);
+                replacement = self.write_to_slot(number, key_hash, value, admission);
             }
         }
         self.state.lock().dequeue_value(key_hash, value);
@@ -170,7 +193,9 @@ impl Slab {
     fn pin_excess_slot(&self) -> Option<u32> {
         let index = &mut self.state.lock().index;
         let is_too_large = index.count_allocated_slots() > self.get_slot_limit();
-        index.pin_free_slot().or_else(|| is_too_large.then(|| index.evict_entry())?)
+        index
+            .pin_free_slot()
+            .or_else(|| is_too_large.then(|| index.evict_entry(Admission::Normal))?)
     }
 
     /// Returns a free slot, or a newly allocated one if the quota allows it.
@@ -193,12 +218,19 @@ impl Slab {
     }
 
     /// Writes `value` to the pinned slot `number`, and unpins it.
-    fn write_to_slot(&self, number: u32, key_hash: u64, value: &Arc<Bytes>) -> io::Result<()> {
+    fn write_to_slot(
+        &self,
+        number: u32,
+        key_hash: u64,
+        value: &Arc<Bytes>,
+        admission: Admission,
+    ) -> io::Result<()> {
         let entry = Entry { key_hash, length: value.len() as u32 };
         let result = self.files.write_slot(number, entry, value);
         let mut state = self.state.lock();
         if result.is_ok() && state.dequeue_value(key_hash, value) {
-            state.index.add_entry(number, entry);
+            state.index.add_entry(number, entry, admission);
+            state.index.set_retained(number, self.retained_keys.read().contains(&key_hash));
         }
         state.index.unpin_slot(number);
         result

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::directory::{CacheOwner, LockedDirectory};
 use crate::quota::Quota;
-use crate::slab::Slab;
+use crate::slab::{RetainedKeys, Slab};
 use crate::{LARGE_SLOT_BYTES, SMALL_SLOT_BYTES};
 
 #[derive(Clone)]
@@ -17,10 +17,17 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub(crate) fn open(parent: &Path, owner: &CacheOwner, capacity_bytes: u64) -> io::Result<Self> {
+    pub(crate) fn open(
+        parent: &Path,
+        owner: &CacheOwner,
+        capacity_bytes: u64,
+        retained_keys: &Arc<RetainedKeys>,
+    ) -> io::Result<Self> {
         let directory = LockedDirectory::lock_for_owner(parent, owner)?;
         let quota = Arc::new(Quota::new(directory, capacity_bytes));
-        let open_slab = |slot_bytes| Slab::open(quota.clone(), slot_bytes, capacity_bytes);
+        let open_slab = |slot_bytes| {
+            Slab::open(quota.clone(), retained_keys.clone(), slot_bytes, capacity_bytes)
+        };
         let slabs = [open_slab(SMALL_SLOT_BYTES)?.into(), open_slab(LARGE_SLOT_BYTES)?.into()];
         Ok(Self { quota, slabs })
     }

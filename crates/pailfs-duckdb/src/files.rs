@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pailfs_client::protocol::BlockGroup;
 use pailfs_client::{Error, ErrorKind, Result};
 
 /// DuckDB replays a WAL in reads of 4 KiB, each of which would cost a round trip to the daemon.
@@ -20,6 +21,12 @@ pub trait DatabaseFiles: Send + Sync {
     /// how many bytes a scan may request ahead of its reads. The default prefetches nothing.
     fn prefetch_scan(&self, _offsets: &[u64]) -> Result<u64> {
         Ok(0)
+    }
+
+    /// Asks the daemon to preload and keep `_offsets`, all blocks of `_group` without duplicates.
+    /// The default, which a writer has, does nothing.
+    fn retain_blocks(&self, _group: &BlockGroup, _offsets: &[u64]) -> Result<()> {
+        Ok(())
     }
 
     /// Returns whether the file existed.

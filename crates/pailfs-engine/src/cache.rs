@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cache_sweep::LiveRoots;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table, VolumeId};
+use crate::retention::RetainedChunks;
 use crate::{DiskCache, Options, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
@@ -81,6 +82,7 @@ pub(crate) struct ChunkCache {
     disk: Option<Arc<DiskCache>>,
     /// Stays empty without a disk cache, since only its sweep discards dropped references.
     pub roots: LiveRoots,
+    pub retained: RetainedChunks,
     /// Ends the maintenance of the disk cache.
     pub shutdown: CancellationToken,
     disk_inserts: AtomicU64,
@@ -100,6 +102,7 @@ impl ChunkCache {
             memory: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
             disk: disk.filter(DiskCache::is_enabled).map(Arc::new),
             roots: LiveRoots::default(),
+            retained: RetainedChunks::default(),
             shutdown: CancellationToken::new(),
             disk_inserts: AtomicU64::new(0),
             memory_hits: AtomicU64::new(0),
@@ -146,6 +149,8 @@ impl ChunkCache {
     pub async fn get(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
         if let Some(content) = self.get_from_memory(hash) {
             self.memory_hits.fetch_add(1, Relaxed);
+            // Otherwise the most frequently read chunks would be the first to leave the disk.
+            self.disk.as_ref().inspect(|disk| disk.record_access(to_disk_key(hash)));
             return Some(content);
         }
         let content = self.get_from_disk(volume_id, hash).await;

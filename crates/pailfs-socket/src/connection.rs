@@ -187,6 +187,10 @@ async fn run_request(
         Request::PrefetchScan { file, offsets } => {
             prefetch_scan(server, session, &file, &offsets).into()
         }
+        Request::RetainBlocks { handle, file_id, group, position, total_count, offsets } => {
+            let range = (position as usize, total_count as usize);
+            reader::retain_blocks(session, handle, file_id, group, range, &offsets).into()
+        }
         Request::Read { handle, file_id, offset, length } => Reply::with_payload(
             read_file(server, session, handle, file_id, offset, length as usize).await,
         ),

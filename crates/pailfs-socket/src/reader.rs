@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use pailfs_client::protocol::{FileInfo, Freshness, SnapshotInfo};
+use pailfs_client::protocol::{BlockGroup, FileInfo, Freshness, SnapshotInfo};
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_vfs::{FileRecord, Role, SnapshotDirectory, SnapshotSet};
+use pailfs_vfs::{FileRecord, GroupKind, GroupPart, Role, SnapshotDirectory, SnapshotSet};
 use tokio::time::timeout;
 
 use crate::Server;
@@ -98,6 +98,22 @@ pub(crate) fn find_file(snapshot: &SnapshotDirectory, file_id: u64) -> Result<&F
     file.ok_or_else(|| {
         describe_invalid_request(format!("snapshot {} has no file {file_id}", snapshot.version))
     })
+}
+
+pub(crate) fn retain_blocks(
+    session: &Session,
+    handle: u64,
+    file_id: u64,
+    group: BlockGroup,
+    (position, total_count): (usize, usize),
+    offsets: &[u64],
+) -> Result<bool> {
+    let snapshot = session.get_snapshot(handle)?;
+    let file = find_file(&snapshot, file_id)?;
+    let kind = if group.is_index { GroupKind::Index } else { GroupKind::Column };
+    let indexes = offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
+    let part = GroupPart { kind, name: group.name, position, total_count, indexes };
+    snapshot.retain_chunks(file, part).map_err(convert_error)
 }
 
 pub(crate) async fn digest_prefix(

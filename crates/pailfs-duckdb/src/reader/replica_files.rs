@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pailfs_client::protocol::BlockGroup;
 use pailfs_client::protocol::{FileInfo, Request};
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 use parking_lot::Mutex;
@@ -156,6 +157,11 @@ impl DatabaseFiles for ReplicaFiles {
         }
         let file = SnapshotFile { files: self.clone(), suffix: suffix.to_owned() };
         Ok(self.find_file(suffix)?.1.map(|_| Box::new(file) as _))
+    }
+
+    fn retain_blocks(&self, group: &BlockGroup, offsets: &[u64]) -> Result<()> {
+        let (snapshot, file) = self.find_file("")?;
+        file.map_or(Ok(()), |file| snapshot.retain_blocks(&file, group, offsets))
     }
 
     fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {

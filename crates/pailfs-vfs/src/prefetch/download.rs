@@ -31,7 +31,7 @@ pub(super) async fn find_candidates(
     Ok(candidates.collect())
 }
 
-fn list_keys(file: &FileRecord, indexes: &[u64]) -> Vec<ChunkKey> {
+pub(super) fn list_keys(file: &FileRecord, indexes: &[u64]) -> Vec<ChunkKey> {
     indexes.iter().map(|&index| file.get_chunk_key(index)).collect()
 }
 

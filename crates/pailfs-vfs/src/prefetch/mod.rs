@@ -8,6 +8,7 @@ mod hints;
 mod read_ahead;
 mod read_around;
 mod recorder;
+mod resident;
 mod scan;
 mod selection;
 
@@ -27,6 +28,8 @@ use parking_lot::Mutex;
 use read_ahead::{Read, ReadAhead};
 use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
+use resident::ResidentSet;
+pub use resident::{GroupKind, GroupPart};
 use scan::ScanChunks;
 use selection::{HintSelection, NewHints};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -51,6 +54,7 @@ struct Shared {
     downloader: Downloader,
     /// Has its own permits, so that the hints of a new snapshot never wait behind a scan.
     scan_downloader: Downloader,
+    resident_downloader: Downloader,
 }
 
 #[derive(Default)]
@@ -60,6 +64,7 @@ struct State {
     read_ahead: ReadAhead,
     read_around: ReadAround,
     scan_chunks: ScanChunks,
+    resident_set: ResidentSet,
 }
 
 impl Prefetcher {
@@ -68,6 +73,7 @@ impl Prefetcher {
             state: Mutex::default(),
             downloader: Downloader::new(volume),
             scan_downloader: Downloader::new(volume),
+            resident_downloader: Downloader::new(volume),
         };
         Self {
             volume: volume.clone(),
@@ -110,7 +116,7 @@ impl Prefetcher {
                 .extend((0..file.grid.count_chunks(size)).map(|index| file.get_chunk_key(index)));
             if let Some(hints) = namespace.hints.get(&file.id) {
                 let selection = state.files.entry(file.id).or_default();
-                hinted.push((*file, selection.take_new_hints(file, hints)));
+                hinted.push((*file, selection.take_new_hints(file, hints), &hints.metadata));
             }
         }
         drop(state);
@@ -119,7 +125,13 @@ impl Prefetcher {
             let chunks = snapshot.prefetch_chunks(&required, Priority::Foreground);
             try_join(chunks, snapshot.preload_index()).await.map(drop)
         });
-        for (file, hints) in hinted {
+        for (file, hints, metadata) in hinted {
+            if !hints.metadata.is_empty() {
+                let indexes: Vec<u64> = metadata.list_indexes().collect();
+                let (kind, name, total_count) = (GroupKind::Metadata, String::new(), indexes.len());
+                let part = GroupPart { kind, name, position: 0, total_count, indexes };
+                self.retain_chunks(snapshot, file, part);
+            }
             self.start_task(snapshot, |shared, snapshot| async move {
                 shared.follow_hints(&snapshot, &file, hints, is_first).await
             });

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::grid::slice_spans;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{GroupPart, Prefetcher};
 use crate::{Error, FileRecord, Namespace, Result};
 
 /// The files as one sync left them.
@@ -66,6 +66,11 @@ impl SnapshotDirectory {
     pub fn prefetch_scan(&self, file: &FileRecord, offsets: &[u64]) -> Result<u64> {
         let indexes = offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
         Ok(self.prefetcher.prefetch_scan(&self.get_snapshot()?, *file, indexes))
+    }
+
+    /// Adds `part` to the resident set. Returns whether its group's next part is needed.
+    pub fn retain_chunks(&self, file: &FileRecord, part: GroupPart) -> Result<bool> {
+        Ok(self.prefetcher.retain_chunks(&self.get_snapshot()?, *file, part))
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.

@@ -1,0 +1,244 @@
+//! The resident set: DuckDB's metadata, and the indexes and columns that clients' lookups read.
+//! They are preloaded and exempt from eviction, as far as they fit. See journal/resident-set.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pailfs_engine::format::{ContentHash, MAX_CHUNK_BYTES};
+use pailfs_engine::{FileId, Priority, Result, Retention, Snapshot, Volume};
+
+use super::download::list_keys;
+use super::{Prefetcher, Shared};
+use crate::FileRecord;
+
+/// A group that no client has sent for the checkpoints of this long is no longer in use.
+const GROUP_LIFETIME: Duration = Duration::from_secs(60 * 60);
+const MAX_GROUP_COUNT: usize = 4096;
+const SELECTION_DELAY: Duration = Duration::from_millis(100);
+/// How many chunks are looked up at once.
+const LOOKUP_BATCH_SIZE: usize = 4096;
+
+/// What the chunks of a group hold. An earlier kind has the first claim on the cache.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GroupKind {
+    /// DuckDB's metadata, which every open reads.
+    Metadata,
+    /// An index, of which a lookup reads several blocks in series.
+    Index,
+    /// A column. A lookup reads one block of each of its columns in parallel.
+    Column,
+}
+
+/// Consecutive chunks of a group, which is retained whole or not at all.
+pub struct GroupPart {
+    /// What the group holds.
+    pub kind: GroupKind,
+    /// Identifies the group across checkpoints.
+    pub name: String,
+    /// How many chunks the earlier parts have.
+    pub position: usize,
+    /// How many chunks all parts have.
+    pub total_count: usize,
+    /// The chunks of this part.
+    pub indexes: Vec<u64>,
+}
+
+type GroupKey = (GroupKind, FileId, String);
+
+#[derive(Default)]
+struct Group {
+    /// The state of the file that `total_count` and `received` describe.
+    revision: u64,
+    total_count: usize,
+    received: Vec<u64>,
+    received_at: Duration,
+    /// Whether `received` has been selected, and its preload has started.
+    is_preloaded: bool,
+    /// Those of the last selected list, which stay retained until the next one is complete.
+    hashes: Vec<ContentHash>,
+}
+
+#[derive(Default)]
+pub(super) struct ResidentSet(BTreeMap<GroupKey, Group>);
+
+impl ResidentSet {
+    /// Returns the groups that fit `max_count` chunks: by kind, and then the smallest first.
+    fn select_groups(&self, max_count: usize) -> BTreeSet<GroupKey> {
+        let mut groups: Vec<_> = self.0.iter().collect();
+        groups.sort_by_key(|(key, group)| (key.0, group.total_count));
+        let mut remaining_count = max_count;
+        let (mut selected, rejected): (Vec<_>, Vec<_>) =
+            groups.into_iter().partition(|(_, group)| {
+                remaining_count
+                    .checked_sub(group.total_count)
+                    .map(|n| remaining_count = n)
+                    .is_some()
+            });
+        // A lookup waits for its slowest column, so a minority of them would only take the space.
+        let count_columns = |groups: &[(&GroupKey, _)]| {
+            groups.iter().filter(|(key, _)| key.0 == GroupKind::Column).count()
+        };
+        if count_columns(&selected) < count_columns(&rejected) {
+            selected.retain(|(key, _)| key.0 != GroupKind::Column);
+        }
+        selected.into_iter().map(|(key, _)| key.clone()).collect()
+    }
+
+    /// Releases the groups that are no longer selected. Returns the chunks of the selected groups
+    /// of `file` that are complete, and that no earlier call has returned.
+    fn take_pending(&mut self, file: &FileRecord, max_count: usize) -> Vec<(GroupKey, Vec<u64>)> {
+        let (selected, mut pending) = (self.select_groups(max_count), Vec::new());
+        for (key, group) in &mut self.0 {
+            if !selected.contains(key) {
+                (group.is_preloaded, group.hashes) = (false, Vec::new());
+            } else if (key.1, group.revision) == (file.id, file.revision)
+                && group.received.len() == group.total_count
+                && !std::mem::replace(&mut group.is_preloaded, true)
+            {
+                pending.push((key.clone(), group.received.clone()));
+            }
+        }
+        pending
+    }
+
+    fn list_hashes(&self) -> Vec<ContentHash> {
+        self.0.values().flat_map(|group| &group.hashes).copied().collect()
+    }
+
+    /// Adds `part`, unless it is known or out of order, or its group exceeds `max_count` chunks.
+    fn add_part(
+        &mut self,
+        file: &FileRecord,
+        part: GroupPart,
+        max_count: usize,
+        now: Duration,
+    ) -> bool {
+        self.0.retain(|key, group| {
+            let is_current = (key.1, group.revision) == (file.id, file.revision);
+            is_current || now.saturating_sub(group.received_at) < GROUP_LIFETIME
+        });
+        let key = (part.kind, file.id, part.name);
+        if self.0.len() >= MAX_GROUP_COUNT && !self.0.contains_key(&key) {
+            return false;
+        }
+        let group = self.0.entry(key).or_default();
+        if file.revision > group.revision || group.total_count == 0 {
+            (group.revision, group.total_count) = (file.revision, part.total_count);
+            (group.received, group.is_preloaded) = (Vec::new(), false);
+        }
+        group.received_at = now;
+        let is_next = (file.revision, part.position) == (group.revision, group.received.len())
+            && part.position + part.indexes.len() <= group.total_count;
+        if !is_next || group.total_count > max_count {
+            return false;
+        }
+        group.received.extend(part.indexes);
+        true
+    }
+}
+
+impl Prefetcher {
+    /// Adds `part` to its group, which is preloaded and retained once it is complete, if it fits.
+    /// Returns whether the daemon needs the group's next part.
+    pub fn retain_chunks(&self, snapshot: &Snapshot, file: FileRecord, part: GroupPart) -> bool {
+        let max_count = count_resident_chunks(&self.volume);
+        let now = self.volume.get_time();
+        let is_last = part.position + part.indexes.len() >= part.total_count;
+        let is_added = self.shared.state.lock().resident_set.add_part(&file, part, max_count, now);
+        if is_added && is_last {
+            self.start_task(snapshot, |shared, snapshot| async move {
+                shared.update_resident_set(&snapshot, &file).await
+            });
+        }
+        is_added && !is_last
+    }
+}
+
+/// Half of the cache stays for the rows that are in demand.
+fn count_resident_chunks(volume: &Volume) -> usize {
+    let half_count = volume.get_cache_capacity() / u64::from(MAX_CHUNK_BYTES) / 2;
+    volume.count_retainable_chunks(Retention::ResidentSet).min(half_count as usize)
+}
+
+impl Shared {
+    /// Selects the groups again, and preloads those of `file` that have changed.
+    async fn update_resident_set(&self, snapshot: &Snapshot, file: &FileRecord) -> Result<()> {
+        // A client sends its groups together, and the selection depends on all of them.
+        tokio::time::sleep(SELECTION_DELAY).await;
+        let volume = snapshot.get_volume();
+        let pending =
+            self.state.lock().resident_set.take_pending(file, count_resident_chunks(volume));
+        for (key, indexes) in &pending {
+            let mut hashes = Vec::new();
+            for batch in indexes.chunks(LOOKUP_BATCH_SIZE) {
+                let chunks =
+                    snapshot.find_chunks(&list_keys(file, batch), Priority::Background).await?;
+                hashes.extend(chunks.into_iter().flatten().map(|chunk| chunk.hash));
+            }
+            if let Some(group) = self.state.lock().resident_set.0.get_mut(key) {
+                group.hashes = hashes;
+            }
+        }
+        if pending.is_empty() {
+            return Ok(());
+        }
+        let hashes = self.state.lock().resident_set.list_hashes();
+        volume.set_retained_chunks(Retention::ResidentSet, hashes);
+        let indexes: Vec<u64> = pending.into_iter().flat_map(|(_, indexes)| indexes).collect();
+        self.resident_downloader.download_chunks(snapshot, file, &indexes).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Grid;
+
+    fn create_file(revision: u64) -> FileRecord {
+        FileRecord { id: FileId(0), revision, size: 1 << 40, grid: Grid::default(), modified_at: 0 }
+    }
+
+    fn create_part(
+        kind: GroupKind,
+        name: &str,
+        range: std::ops::Range<usize>,
+        total_count: usize,
+    ) -> GroupPart {
+        let (name, position) = (name.to_owned(), range.start);
+        GroupPart { kind, name, position, total_count, indexes: range.map(|n| n as u64).collect() }
+    }
+
+    fn list_selected(sizes: &[(GroupKind, &str, usize)]) -> Vec<String> {
+        let (mut set, file) = (ResidentSet::default(), create_file(1));
+        for &(kind, name, count) in sizes {
+            set.add_part(&file, create_part(kind, name, 0..count, count), 100, Duration::ZERO);
+        }
+        let names = set.take_pending(&file, 100).into_iter().map(|(key, _)| key.2).collect();
+        assert!(set.take_pending(&file, 100).is_empty());
+        names
+    }
+
+    #[test]
+    fn selects_indexes_first_and_columns_only_if_most_fit() {
+        use GroupKind::{Column, Index};
+        let narrow = [(Column, "a", 10), (Column, "b", 20), (Column, "c", 500), (Index, "i", 60)];
+        assert_eq!(list_selected(&narrow), ["i", "a", "b"]);
+        let wide = [(Column, "a", 30), (Column, "b", 30), (Column, "c", 30), (Index, "i", 60)];
+        assert_eq!(list_selected(&wide), ["i"]);
+    }
+
+    #[test]
+    fn accepts_each_part_of_the_newest_checkpoint_once() {
+        let mut set = ResidentSet::default();
+        let mut add_part = |revision, range| {
+            let part = create_part(GroupKind::Index, "i", range, 4);
+            set.add_part(&create_file(revision), part, 100, Duration::ZERO)
+        };
+        let parts = [(2, 0..2), (2, 0..2), (1, 2..4), (2, 2..4), (2, 0..2), (3, 0..2)];
+        assert_eq!(
+            parts.map(|(revision, range)| add_part(revision, range)),
+            [true, false, false, true, false, true]
+        );
+        assert!(set.take_pending(&create_file(3), 100).is_empty());
+    }
+}
