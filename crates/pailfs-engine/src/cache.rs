@@ -154,8 +154,17 @@ impl ChunkCache {
             return Some(content);
         }
         let content = self.get_from_disk(volume_id, hash).await;
+        content.as_ref().inspect(|&content| self.insert_in_memory(hash, content.clone()));
         if content.is_some() { &self.disk_hits } else { &self.misses }.fetch_add(1, Relaxed);
         content
+    }
+
+    /// Like `get`, but neither counts the read nor adds the chunk to the memory cache.
+    pub async fn peek(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
+        match self.memory.peek(&hash) {
+            None => self.get_from_disk(volume_id, hash).await,
+            content => content,
+        }
     }
 
     async fn get_from_disk(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
@@ -166,7 +175,6 @@ impl ChunkCache {
             disk.remove(to_disk_key(hash));
             return None;
         }
-        self.insert_in_memory(hash, content.clone());
         Some(content)
     }
 

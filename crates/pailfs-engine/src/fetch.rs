@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::format::{ChunkRef, ContentHash, Location, ObjectId, decode_chunk};
-use crate::{Result, Volume};
+use crate::peer_source::RequestedChunk;
+use crate::{ChunkKey, Result, Volume};
 
 /// A gap of this size takes under a millisecond to transfer, which is cheaper than a request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
@@ -19,6 +20,7 @@ const MAX_REQUEST_BYTES: u64 = 2 << 20;
 
 /// The download of one chunk. Everyone who needs the same content waits for it.
 struct Download {
+    key: Option<ChunkKey>,
     chunk: ChunkRef,
     /// The priority of the request that reads the chunk. Set before another caller can join.
     priority: OnceLock<SharedPriority>,
@@ -96,11 +98,11 @@ impl Volume {
     /// Returns the content of `chunks`, which the caller has not found in the cache.
     pub(crate) async fn fetch_chunks(
         self: &Arc<Self>,
-        chunks: &[ChunkRef],
+        chunks: &[RequestedChunk],
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
         let downloads = self.start_downloads(chunks, priority);
-        let wait_for_chunk = async |(chunk, download): (&ChunkRef, Arc<Download>)| {
+        let wait_for_chunk = async |((_, chunk), download): (&RequestedChunk, Arc<Download>)| {
             match download.result.wait().await {
                 // The shared download used another copy, for example one that has been collected.
                 Err(_) if download.chunk.location != chunk.location => {
@@ -116,12 +118,12 @@ impl Volume {
     /// the others to `priority`.
     fn start_downloads(
         self: &Arc<Self>,
-        chunks: &[ChunkRef],
+        chunks: &[RequestedChunk],
         priority: Priority,
     ) -> Vec<Arc<Download>> {
         let mut started = Vec::new();
         let mut in_progress = self.downloads.in_progress.lock();
-        let join_or_start = |&chunk: &ChunkRef| {
+        let join_or_start = |&(key, chunk): &RequestedChunk| {
             if let Some(download) = in_progress.get(&chunk.hash) {
                 download.priority.get().inspect(|shared| shared.add_waiter(priority));
                 return download.clone();
@@ -129,7 +131,7 @@ impl Volume {
             // A download can have ended since the caller looked in the cache.
             let cached = self.cache.get_from_memory(chunk.hash).map(Ok);
             let result = SetOnce::new_with(cached);
-            let download = Arc::new(Download { chunk, priority: OnceLock::new(), result });
+            let download = Arc::new(Download { key, chunk, priority: OnceLock::new(), result });
             if !download.result.initialized() {
                 in_progress.insert(chunk.hash, download.clone());
                 started.push(download.clone());
@@ -151,14 +153,15 @@ impl Volume {
     }
 
     async fn run_request(self: Arc<Self>, downloads: Vec<Arc<Download>>, priority: SharedPriority) {
-        let chunks: Vec<ChunkRef> = downloads.iter().map(|download| download.chunk).collect();
-        let length: u64 = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
+        let chunks: Vec<_> =
+            downloads.iter().map(|download| (download.key, download.chunk)).collect();
+        let length: u64 = chunks.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
         let length = length.min(MAX_REQUEST_BYTES) as u32;
         let _background_permit = priority
             .run_while_background(self.downloads.background_share.acquire_many(length))
             .await;
         let _permit = self.downloads.buffer.acquire_many(length).await;
-        let results = self.download_chunks(&chunks, priority).await;
+        let results = self.download_from_peers_or_store(&chunks, priority).await;
         for (download, result) in downloads.iter().zip(&results) {
             match result {
                 Ok(content) => self.cache.insert_in_memory(download.chunk.hash, content.clone()),
@@ -166,7 +169,7 @@ impl Volume {
             }
             download.result.set(result.clone()).expect("only this task completes the download");
         }
-        for (chunk, result) in chunks.iter().zip(results) {
+        for ((_, chunk), result) in chunks.iter().zip(results) {
             if let Ok(content) = result {
                 self.cache.insert_on_disk(chunk.hash, content).await;
                 self.downloads.in_progress.lock().remove(&chunk.hash);

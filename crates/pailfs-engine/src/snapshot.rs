@@ -147,7 +147,7 @@ impl Snapshot {
                 contents[position] = content?;
             } else {
                 missing_positions.push(position);
-                missing_chunks.push(chunk);
+                missing_chunks.push((Some(keys[position]), chunk));
             }
         }
         if !missing_chunks.is_empty() {
@@ -164,13 +164,14 @@ impl Snapshot {
     pub async fn prefetch_chunks(&self, keys: &[ChunkKey], priority: Priority) -> Result<()> {
         let volume = self.get_volume();
         let mut missing_chunks = Vec::new();
-        for chunk in self.find_chunks(keys, priority).await?.into_iter().flatten() {
+        for (&key, chunk) in keys.iter().zip(self.find_chunks(keys, priority).await?) {
+            let Some(chunk) = chunk else { continue };
             if volume.cache.contains(chunk.hash) {
                 continue;
             }
             match self.read_inline_chunk(&chunk) {
                 Some(content) => volume.cache.insert_on_disk(chunk.hash, content?).await,
-                None => missing_chunks.push(chunk),
+                None => missing_chunks.push((Some(key), chunk)),
             }
         }
         volume.fetch_chunks(&missing_chunks, priority).await.map(drop)

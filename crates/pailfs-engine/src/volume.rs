@@ -16,7 +16,7 @@ use crate::keys::MANIFEST_KEY;
 use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
 use crate::tasks::TaskErrors;
-use crate::{CacheMetrics, DiskCache, Error, Options, Result};
+use crate::{CacheMetrics, DiskCache, Error, Options, PeerSource, Result};
 
 /// A connection to one volume, from which a [`Reader`](crate::Reader) or a
 /// [`Writer`](crate::Writer) is opened.
@@ -28,6 +28,7 @@ pub struct Volume {
     pub(crate) cache: ChunkCache,
     pub(crate) tables: TableCache,
     pub(crate) downloads: Downloads,
+    pub(crate) peer_source: OnceLock<Arc<dyn PeerSource>>,
     /// Each read that waits for a download holds a clone.
     pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,
@@ -49,6 +50,7 @@ impl Volume {
             cache: ChunkCache::new(&options, disk_cache),
             tables: create_memory_cache(options.get_table_cache_bytes()),
             downloads: Downloads::new(options.get_download_buffer_bytes()),
+            peer_source: OnceLock::new(),
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
             known_leases: Mutex::default(),

@@ -41,7 +41,9 @@ impl StagedChunk {
         }
         match object.get_stored_chunk(&chunk.location) {
             Some(stored) => decode_chunk(volume.get_id(), chunk, Some(&stored)),
-            None => Ok(volume.fetch_chunks(&[*chunk], Priority::Foreground).await?.remove(0)),
+            None => {
+                Ok(volume.fetch_chunks(&[(None, *chunk)], Priority::Foreground).await?.remove(0))
+            }
         }
     }
 }

@@ -1,0 +1,62 @@
+//! A second source of chunks, which is asked before the store.
+//!
+//! It is only a cache: whatever it does not deliver intact is downloaded.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use pailfs_store::SharedPriority;
+
+use crate::fetch::group_into_requests;
+use crate::format::{ChunkRef, ContentHash};
+use crate::{ChunkKey, Result, Volume};
+
+/// A chunk to fetch. It has no key while it is unpublished, and no peer can have it then.
+pub(crate) type RequestedChunk = (Option<ChunkKey>, ChunkRef);
+
+/// The caches of other processes.
+pub trait PeerSource: Send + Sync {
+    /// Returns the content of `chunk` after verifying it against `chunk.hash`, or `None`. Must end
+    /// within a short timeout.
+    fn fetch_chunk<'a>(
+        &'a self,
+        key: ChunkKey,
+        chunk: &'a ChunkRef,
+        priority: &'a SharedPriority,
+    ) -> BoxFuture<'a, Option<Bytes>>;
+}
+
+impl Volume {
+    /// Makes later cache misses ask `source` first. Only the first call has an effect.
+    pub fn set_peer_source(&self, source: Arc<dyn PeerSource>) {
+        self.peer_source.get_or_init(|| source);
+    }
+
+    /// Returns the verified content with `hash` if it is cached, for a peer. The read does not count
+    /// in the metrics, and does not add the chunk to the memory cache.
+    pub async fn read_for_peer(&self, hash: ContentHash) -> Option<Bytes> {
+        self.cache.peek(self.get_id(), hash).await
+    }
+
+    /// Reads `requested`, one group from [`group_into_requests`], from peers or else from the store.
+    pub(crate) async fn download_from_peers_or_store(
+        &self,
+        requested: &[RequestedChunk],
+        priority: SharedPriority,
+    ) -> Vec<Result<Bytes>> {
+        let ask_peers = async |(key, chunk): &RequestedChunk| {
+            self.peer_source.get()?.fetch_chunk((*key)?, chunk, &priority).await
+        };
+        let contents = join_all(requested.iter().map(ask_peers)).await;
+        let missing = requested.iter().zip(&contents).filter(|(_, content)| content.is_none());
+        let missing: Vec<ChunkRef> = missing.map(|((_, chunk), _)| *chunk).collect();
+        let requests = group_into_requests(&missing, |chunk| chunk.location).into_iter();
+        let replies = join_all(requests.map(|r| self.download_chunks(r, priority.clone()))).await;
+        let mut downloaded = replies.into_iter().flatten();
+        contents
+            .into_iter()
+            .filter_map(|content| content.map(Ok).or_else(|| downloaded.next()))
+            .collect()
+    }
+}
