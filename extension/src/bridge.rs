@@ -192,6 +192,7 @@ pub(crate) mod ffi {
         QueryEnd,
         Statement,
         ForcedStatement,
+        Alter,
         CatalogChange,
     }
 
@@ -223,6 +224,7 @@ pub(crate) mod ffi {
         ) -> Box<CheckpointWait>;
         fn should_attempt(self: &CheckpointWait) -> bool;
         fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
+        fn start_pause(self: &mut CheckpointWait);
         fn end_pause(self: &mut CheckpointWait);
     }
 }

@@ -88,6 +88,7 @@ impl Writer {
             ffi::CheckpointReason::QueryEnd => CheckpointReason::QueryEnd(threshold_count),
             ffi::CheckpointReason::Statement => CheckpointReason::Statement,
             ffi::CheckpointReason::ForcedStatement => CheckpointReason::ForcedStatement,
+            ffi::CheckpointReason::Alter => CheckpointReason::Alter,
             _ => CheckpointReason::CatalogChange,
         };
         Box::new(CheckpointWait(writer::CheckpointWait::new(self.gate.clone(), reason)))
@@ -102,6 +103,10 @@ impl CheckpointWait {
     pub fn wait_for_retry(&mut self, blockers: Vec<ffi::Blocker>) -> Result<bool> {
         let blockers: Vec<_> = blockers.into_iter().map(convert_blocker).collect();
         contain_panic(|| self.0.wait_for_retry(&blockers))
+    }
+
+    pub fn start_pause(&mut self) {
+        self.0.start_pause();
     }
 
     pub fn end_pause(&mut self) {

@@ -6,7 +6,7 @@
 # Expected: [], which are the rows without a value
 # Actual:   [(2,)]
 #
-# Workaround: none
+# Workaround: extension/cpp/workarounds/alter_preparation.hpp
 
 import duckdb
 

@@ -33,6 +33,7 @@ CHECKPOINT_STATEMENTS = [
     "ALTER TABLE items ADD COLUMN added INTEGER",
     "ALTER TABLE items RENAME added TO renamed",
     "COMMENT ON TABLE items IS 'text'",
+    "COMMENT ON COLUMN items.id IS 'text'",
     "CREATE INDEX items_id ON items (id)",
     "DROP TABLE items",
     "CREATE TABLE a (id INTEGER CHECK (id > 0))",
@@ -264,3 +265,57 @@ def test_overdue_checkpoint_runs_between_reports(writer):
     assert has_wal(writer)
     run_statement(report, "COMMIT")
     assert not has_wal(writer)
+
+
+def test_reader_of_updated_rows_still_blocks_after_it_has_bound_an_index(writer, executor):
+    """The index is bound in a second transaction with the same id, whose end must not count."""
+    report = open_cursor(writer)
+    run_statement(report, "CREATE TEMPORARY MACRO get_key(x) AS x; BEGIN; FROM items")
+    with pytest.raises(duckdb.BinderException, match="could not compute the keys"):
+        run_statement(report, "CREATE INDEX by_id ON items (get_key(id))")
+    run_statement(writer, UPSERT)
+    change = start_blocked_statement(executor, writer, "CREATE MACRO one() AS 1")
+    run_statement(report, "ROLLBACK")
+    assert change.result() == []
+
+
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "ALTER TABLE state ADD COLUMN added INTEGER DEFAULT 7",
+        "BEGIN; ALTER TABLE state ADD COLUMN added INTEGER DEFAULT 7; COMMIT",
+        "ALTER TABLE state ADD COLUMN added INTEGER DEFAULT 7 + floor(random())",
+    ],
+    ids=["autocommit", "explicit", "volatile_default"],
+)
+def test_table_stays_writable_while_its_migration_waits_for_a_query(
+    writer, attach, executor, migration
+):
+    has_started, may_end = threading.Event(), threading.Event()
+
+    def block_query():
+        has_started.set()
+        return may_end.wait(60)
+
+    writer.create_function("block_query", block_query, [], "BOOLEAN", side_effects=True)
+    query = "SELECT block_query() FROM state"
+    report = executor.submit(run_statement, open_cursor(writer), query)
+    try:
+        assert has_started.wait(60)
+        run_statement(writer, UPSERT)
+        change = start_blocked_statement(executor, open_cursor(writer), migration)
+        run_statement(writer, f"{UPSERT}; INSERT INTO state VALUES (1, 0)")
+    finally:
+        may_end.set()
+    assert (report.result(), change.result()) == ([(True,)], [])
+    assert run_statement(attach("reader"), "FROM state ORDER BY id") == [(0, 2, 7), (1, 0, 7)]
+
+
+def test_added_column_conflicts_with_a_row_that_it_would_miss(writer):
+    migration = "ALTER TABLE items ADD COLUMN key UUID DEFAULT uuid()"
+    run_statement(writer, "BEGIN; FROM items")
+    run_statement(open_cursor(writer), "INSERT INTO items VALUES (10, 0)")
+    with pytest.raises(duckdb.TransactionException, match='added rows to table "items"'):
+        run_statement(writer, migration)
+    run_statement(writer, f"ROLLBACK; BEGIN; DELETE FROM items WHERE id = 0; {migration}; COMMIT")
+    assert fetch_row(writer, "SELECT count(*), count(key) FROM items") == (10, 10)

@@ -1,5 +1,6 @@
 """Schema changes and constraint checks beside a commit whose rows are already in the tables."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
@@ -130,3 +131,25 @@ def test_duplicate_key_error_names_only_a_saved_key(
     assert (commit.exception() is None) == is_saved
     if is_saved:
         assert fetch_row(attach("reader"), "FROM items") == (1,)
+
+
+def test_update_conflicts_with_an_index_that_was_created_after_its_binding(attach, executor):
+    writer = attach("writer", writer=True)
+    run_statement(writer, "CREATE TABLE items AS SELECT 0 AS id")
+    has_started, may_end = threading.Event(), threading.Event()
+
+    def get_new_key():
+        has_started.set()
+        return int(may_end.wait(60))
+
+    writer.create_function("get_new_key", get_new_key, [], "INTEGER", side_effects=True)
+    creator = begin_transaction(writer)
+    update = executor.submit(run_statement, writer, "UPDATE items SET id = get_new_key()")
+    try:
+        assert has_started.wait(60)
+        run_statement(creator, "CREATE INDEX by_id ON items (id)")
+    finally:
+        may_end.set()
+    assert "while another transaction created an index" in str(update.exception())
+    run_statement(creator, "COMMIT")
+    assert fetch_row(attach("reader"), "FROM items WHERE id = 0") == (0,)

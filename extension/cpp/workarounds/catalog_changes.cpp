@@ -9,6 +9,8 @@
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_set.hpp"
 #include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "duckdb/transaction/update_info.hpp"
 #include "private_members.hpp"
 
 namespace pailfs {
@@ -108,6 +110,26 @@ void CheckIndexedTable(DuckTransaction &transaction, DuckIndexEntry &index) {
 	}
 }
 
+// DuckDB updates an indexed column by a delete and an insert, but decides that when it binds the UPDATE.
+void CheckUpdatedColumns(DuckTransaction &transaction) {
+	std::set<std::pair<DuckTableEntry *, idx_t>> columns;
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::UPDATE_TUPLE) {
+			auto &update = *reinterpret_cast<UpdateInfo *>(payload);
+			columns.emplace(update.table, update.column_index);
+		}
+	});
+	for (auto [table, column_index] : columns) {
+		// An ALTER can have moved the columns. DuckDB fails the commit if it is another transaction's.
+		if (!table->HasParent() &&
+		    table->GetStorage().GetDataTableInfo()->GetIndexes().GetIndexedColumns().count(column_index) > 0) {
+			throw TransactionException("pailfs: this transaction has updated a column of table \"%s\" while another "
+			                           "transaction created an index on it; repeat it",
+			                           table->name.GetIdentifierName());
+		}
+	}
+}
+
 } // namespace
 
 bool RequiresCheckpoint(DuckTransaction &transaction) {
@@ -137,6 +159,7 @@ void CheckCatalogConflicts(DuckTransaction &transaction, bool has_catalog_change
 			                           usage.first.get().name.GetIdentifierName());
 		}
 	}
+	CheckUpdatedColumns(transaction);
 	if (!has_catalog_changes) {
 		return;
 	}

@@ -5,13 +5,21 @@
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
+#include "duckdb/planner/operator/logical_alter.hpp"
+#include "duckdb/planner/operator/logical_create_index.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-
-#include <optional>
+#include "workarounds/alter_preparation.hpp"
+#include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
 namespace {
+
+// Returns the catalog that the transaction of `context` changes, if it is a writer's.
+optional_ptr<WriterCatalog> FindModifiedWriter(ClientContext &context) {
+	auto database = context.ActiveTransaction().ModifiedDatabase();
+	return database ? dynamic_cast<WriterCatalog *>(&database->GetCatalog()) : nullptr;
+}
 
 // Holds the exclusive commit permit until the end of the connection's statement, which precedes an autocommit.
 class ExclusionState : public ClientContextState {
@@ -20,13 +28,20 @@ public:
 		return *context.registered_state->GetOrCreate<ExclusionState>("pailfs_commit_exclusion");
 	}
 
-	// Does nothing unless the transaction of `context` changes a writer's database.
-	void LockCommits(ClientContext &context) {
-		auto database = context.ActiveTransaction().ModifiedDatabase();
-		auto catalog = database ? dynamic_cast<WriterCatalog *>(&database->GetCatalog()) : nullptr;
-		if (catalog && !permit) {
-			EnableCancellation(context);
-			permit = CallRust([&] { return catalog->writer->lock_commits(true); });
+	// `alter` is null for a CREATE INDEX.
+	void BeginSchemaChange(ClientContext &context, optional_ptr<const AlterInfo> alter) {
+		auto catalog = FindModifiedWriter(context);
+		if (!catalog) {
+			return;
+		}
+		auto &transaction = DuckTransaction::Get(context, *catalog);
+		if (alter && !alter_wait && ShouldWaitForBlockers(transaction, *alter)) {
+			auto &manager = static_cast<WriterManager &>(transaction.manager);
+			alter_wait = manager.WaitBeforeAlter(transaction, HasGeneratedUpdate(context, *alter));
+		}
+		LockCommits(context);
+		if (alter) {
+			PrepareSnapshot(context, transaction, *alter);
 		}
 	}
 
@@ -44,14 +59,28 @@ public:
 		permit.reset();
 	}
 
+	void QueryEnd() override {
+		alter_wait.reset();
+	}
+
+	std::optional<rust::Box<CheckpointWait>> alter_wait;
+
 private:
+	void LockCommits(ClientContext &context) {
+		if (auto catalog = FindModifiedWriter(context); catalog && !permit) {
+			EnableCancellation(context);
+			permit = CallRust([&] { return catalog->writer->lock_commits(true); });
+		}
+	}
+
 	std::optional<rust::Box<Permit>> permit;
 };
 
 // Is in no pipeline. DuckDB builds the pipelines once for each execution, before any scan has counted its rows.
 struct PhysicalCommitExclusion : PhysicalOperator {
-	PhysicalCommitExclusion(PhysicalPlan &plan, PhysicalOperator &change)
-	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, change.types, change.estimated_cardinality) {
+	PhysicalCommitExclusion(PhysicalPlan &plan, PhysicalOperator &change, unique_ptr<AlterInfo> alter)
+	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, change.types, change.estimated_cardinality),
+	      alter(std::move(alter)) {
 		children.push_back(change);
 	}
 	string GetName() const override {
@@ -59,14 +88,22 @@ struct PhysicalCommitExclusion : PhysicalOperator {
 	}
 	void BuildPipelines(Pipeline &current, MetaPipeline &meta_pipeline) override {
 		auto &context = current.GetClientContext();
-		ExclusionState::Get(context).LockCommits(context);
+		ExclusionState::Get(context).BeginSchemaChange(context, alter.get());
 		children[0].get().BuildPipelines(current, meta_pipeline);
 	}
+
+	unique_ptr<AlterInfo> alter;
 };
 
 struct LogicalCommitExclusion : LogicalExtensionOperator {
 	PhysicalOperator &CreatePlan(ClientContext &, PhysicalPlanGenerator &planner) override {
-		return planner.Make<PhysicalCommitExclusion>(planner.CreatePlan(*children[0]));
+		auto &change = *children[0];
+		const AlterInfo *alter = change.type == LogicalOperatorType::LOGICAL_ALTER
+		                             ? change.Cast<LogicalAlter>().info.get()
+		                             : change.Cast<LogicalCreateIndex>().alter_table_info.get();
+		// The child's plan takes the original.
+		auto alter_copy = alter ? alter->Copy() : nullptr;
+		return planner.Make<PhysicalCommitExclusion>(planner.CreatePlan(change), std::move(alter_copy));
 	}
 	void ResolveTypes() override {
 		types = children[0]->types;
@@ -77,6 +114,10 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 };
 
 } // namespace
+
+std::optional<rust::Box<CheckpointWait>> TakeAlterWait(ClientContext &context) {
+	return std::exchange(ExclusionState::Get(context).alter_wait, std::nullopt);
+}
 
 void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan) {
 	ExclusionState::Get(context);

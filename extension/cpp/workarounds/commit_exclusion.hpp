@@ -14,9 +14,14 @@
 #include "common.hpp"
 #include "duckdb/planner/logical_operator.hpp"
 
+#include <optional>
+
 namespace pailfs {
 
 // Applies both rules to `plan`, whose statement changes a writer's database.
 void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan);
+
+// Returns the wait that has preceded an ALTER of the current query, if any. It pauses new transactions.
+std::optional<rust::Box<CheckpointWait>> TakeAlterWait(ClientContext &context);
 
 } // namespace pailfs

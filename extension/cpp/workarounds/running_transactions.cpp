@@ -34,18 +34,21 @@ void RunningTransactions::Add(ClientContext &context, DuckTransaction &transacti
 }
 
 RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTransaction &transaction)
-    : transactions(transactions), id(transaction.GetTransactionId()) {
+    : transactions(transactions) {
 	lock_guard<mutex> guard(transactions.lock);
-	auto entry = transactions.records.find(id);
-	if (entry != transactions.records.end()) {
+	auto entry = transactions.records.find(transaction.GetTransactionId());
+	// An index session's transaction has the id of the one that creates the index.
+	if (entry != transactions.records.end() && entry->second.transaction == &transaction) {
 		entry->second.Refresh();
 		entry->second.transaction = nullptr;
+		id = entry->first;
 	}
 }
 
 RunningTransactions::Ending::~Ending() {
-	unique_lock<mutex> guard(transactions.lock);
-	if (transactions.records.erase(id) > 0) {
+	if (id) {
+		unique_lock<mutex> guard(transactions.lock);
+		transactions.records.erase(*id);
 		guard.unlock();
 		transactions.writer.record_transaction_end();
 	}
@@ -71,6 +74,18 @@ rust::Vec<Blocker> RunningTransactions::FindBlockers(const std::set<transaction_
 		}
 	}
 	return blockers;
+}
+
+std::set<transaction_t> RunningTransactions::RecordAlterWait(DuckTransaction &transaction) {
+	std::set<transaction_t> ids;
+	lock_guard<mutex> guard(lock);
+	for (auto &[id, record] : records) {
+		record.has_alter_wait |= record.transaction == &transaction;
+		if (record.has_alter_wait) {
+			ids.insert(id);
+		}
+	}
+	return ids;
 }
 
 Blocker RunningTransactions::DescribeBlocker(const Record &record) {

@@ -11,6 +11,7 @@
 
 #include <chrono>
 #include <map>
+#include <optional>
 #include <set>
 
 namespace pailfs {
@@ -28,7 +29,8 @@ public:
 
 	private:
 		RunningTransactions &transactions;
-		transaction_t id;
+		// Empty if the transaction is not listed.
+		std::optional<transaction_t> id;
 	};
 
 	explicit RunningTransactions(const Writer &writer) : writer(writer) {
@@ -39,6 +41,10 @@ public:
 	// Returns the transactions outside `ignored_ids` that have a key of the checkpoint lock, or cannot see the commit
 	// `destructive_commit`, whose old data the checkpoint would destroy.
 	rust::Vec<Blocker> FindBlockers(const std::set<transaction_t> &ignored_ids, transaction_t destructive_commit);
+
+	// Records that an ALTER of `transaction` waits for blockers. Returns all such transactions, which must not wait for
+	// each other.
+	std::set<transaction_t> RecordAlterWait(DuckTransaction &transaction);
 
 private:
 	struct Record {
@@ -54,6 +60,7 @@ private:
 		VisibilityBound bound {};
 		bool has_checkpoint_key = false;
 		bool is_read_only = true;
+		bool has_alter_wait = false;
 	};
 
 	static Blocker DescribeBlocker(const Record &record);

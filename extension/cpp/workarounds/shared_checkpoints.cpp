@@ -6,6 +6,7 @@
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+#include "workarounds/commit_exclusion.hpp"
 #include "workarounds/idle_results.hpp"
 
 namespace pailfs {
@@ -91,7 +92,12 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 	Member member {context, transaction, IsDestructive(transaction)};
 	std::exception_ptr failure;
 	try {
-		WaitForCheckpoint(context, *writer.start_wait(reason, CountThresholds(wal_bytes)), member);
+		auto wait = writer.start_wait(reason, CountThresholds(wal_bytes));
+		// An ALTER's pause continues without a gap, in which new transactions would only fail against it.
+		if (auto alter_wait = TakeAlterWait(context)) {
+			wait->start_pause();
+		}
+		WaitForCheckpoint(context, *wait, member);
 	} catch (std::exception &) {
 		failure = std::current_exception();
 	}
@@ -104,6 +110,18 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 		std::rethrow_exception(failure);
 	}
 	return member.result;
+}
+
+rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
+	auto wait = writer.start_wait(CheckpointReason::Alter, 0);
+	for (bool should_retry = true; should_retry;) {
+		auto blockers =
+		    running_transactions.FindBlockers(running_transactions.RecordAlterWait(transaction),
+			                                  is_destructive ? MAX_COMMIT_ID : last_destructive_commit.load());
+		should_retry = CallRust([&] { return wait->wait_for_retry(std::move(blockers)); });
+	}
+	wait->start_pause();
+	return wait;
 }
 
 bool SharedCheckpoints::RunStatement(ClientContext &context, bool is_forced) {

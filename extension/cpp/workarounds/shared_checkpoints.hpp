@@ -28,6 +28,9 @@ public:
 	// possible only for the reason `WalSize`. `wal_bytes` is what it would add to the WAL.
 	std::optional<ErrorData> Commit(ClientContext &context, DuckTransaction &transaction, CheckpointReason reason,
 	                                idx_t wal_bytes);
+	// Waits until no running statement would block the checkpoint of an ALTER of `transaction`. New transactions then
+	// pause until the result is dropped or the connection commits.
+	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive);
 	// Runs CHECKPOINT or FORCE CHECKPOINT. Returns false if other transactions have prevented it.
 	bool RunStatement(ClientContext &context, bool is_forced);
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.

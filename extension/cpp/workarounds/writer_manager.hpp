@@ -26,6 +26,10 @@ public:
 
 	// Ends DuckDB's recovery, unless it has ended.
 	void FinishRecovery();
+	// See SharedCheckpoints::WaitBeforeAlter.
+	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
+		return checkpoints.WaitBeforeAlter(transaction, is_destructive);
+	}
 
 protected:
 	void OnCommitCheckpointDecision(const CheckpointDecision &decision, DuckTransaction &transaction) override;

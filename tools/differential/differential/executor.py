@@ -14,7 +14,11 @@ from differential.local_file import Event, LocalFile, LocalFileError
 from differential.oracle import Answers, DifferenceError, Oracle, Rows, find_difference
 from differential.probes import build_checksum_query
 from differential.readers import Readers
-from differential.refusals import is_blocked_by_transaction, is_index_on_temporary_macro
+from differential.refusals import (
+    is_blocked_by_transaction,
+    is_default_for_unseen_rows,
+    is_index_on_temporary_macro,
+)
 from differential.routes import Route
 from differential.tables import Table, read_tables
 from differential.writer import Writer
@@ -66,6 +70,7 @@ class Executor:
     ) -> Rows | None:
         """Return the rows, or None if the writer has correctly refused `statement`."""
         has_other_transactions = bool(self.open_transactions - {connection})
+        is_in_transaction = connection in self.open_transactions
         outcome, rolled_back_connections = self._run_on_writer(connection, statement)
         refusal = outcome if isinstance(outcome, Refusal) else None
         # The writer ran the statement before or after these rollbacks, which only remove conflicts.
@@ -73,6 +78,7 @@ class Executor:
             self._roll_back_locally(rolled_back_connections)
         if refusal and (
             (has_other_transactions and is_blocked_by_transaction(refusal))
+            or (is_in_transaction and is_default_for_unseen_rows(refusal))
             or is_index_on_temporary_macro(refusal)
         ):
             self._roll_back_locally([connection])

@@ -36,6 +36,11 @@ def is_index_on_temporary_macro(refusal: Refusal) -> bool:
     return "keys of index" in refusal.message and TEMPORARY_MACRO_NAME in refusal.message
 
 
+def is_default_for_unseen_rows(refusal: Refusal) -> bool:
+    """Whether the writer refused an ADD COLUMN that leaves NULL in newer rows on a local file."""
+    return "would not get the default of the new column" in refusal.message
+
+
 def is_possible_locally(refusal: Refusal) -> bool:
     """Whether concurrent transactions on a local file can get this kind of error.
 

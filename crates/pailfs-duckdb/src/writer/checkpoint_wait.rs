@@ -25,6 +25,8 @@ const MIN_AGE_LIMIT: Duration = Duration::from_millis(500);
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A commit is refused once a blocker has been idle for this long during its wait.
 const IDLE_BLOCKER_TIMEOUT: Duration = Duration::from_secs(10);
+/// An `ALTER` does not wait for a blocker that has been idle for this long. Its commit then does.
+const ALTER_IDLE_LIMIT: Duration = Duration::from_millis(100);
 
 /// Why a checkpoint is requested.
 #[derive(Debug, Clone, Copy)]
@@ -37,6 +39,8 @@ pub enum CheckpointReason {
     Statement,
     /// A `FORCE CHECKPOINT` statement.
     ForcedStatement,
+    /// An `ALTER` is about to execute, and its table takes no other change from then to its commit.
+    Alter,
     /// A commit that must not reach the WAL.
     CatalogChange,
 }
@@ -90,11 +94,16 @@ impl CheckpointWait {
     pub fn wait_for_retry(&mut self, blockers: &[Blocker]) -> Result<bool> {
         let waited = self.started_at.elapsed();
         match decide_next_step(self.reason, waited, blockers)? {
-            Decision::PauseAndRetry => self.pause = Some(self.gate.pause_starts()),
+            Decision::PauseAndRetry => self.start_pause(),
             Decision::Retry => self.end_pause(),
             Decision::GiveUp => return Ok(false),
         }
         self.gate.wait_for_transaction_end(&mut self.seen_end_count, waited).map(|()| true)
+    }
+
+    /// Delays new transactions until the next retry decides otherwise, or the wait is dropped.
+    pub fn start_pause(&mut self) {
+        self.pause = Some(self.gate.pause_starts());
     }
 
     /// Lets new transactions start, as they can during a checkpoint that contains no unsaved commit.
@@ -117,6 +126,9 @@ fn decide_next_step(
         CheckpointReason::QueryEnd(_) => true,
         CheckpointReason::Statement => is_timed_out && running().next().is_some(),
         CheckpointReason::ForcedStatement => false,
+        CheckpointReason::Alter => {
+            running().all(|blocker| blocker.idle_duration >= ALTER_IDLE_LIMIT)
+        }
         CheckpointReason::CatalogChange => {
             let is_idle =
                 |blocker: &&Blocker| blocker.idle_duration.min(waited) > IDLE_BLOCKER_TIMEOUT;
