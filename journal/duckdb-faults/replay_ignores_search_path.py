@@ -7,6 +7,7 @@
 #           Type with name color does not exist!
 #
 # Workaround: extension/cpp/workarounds/catalog_changes.hpp
+# Workaround: extension/cpp/workarounds/replay_catalog.hpp
 
 import shutil
 import tempfile

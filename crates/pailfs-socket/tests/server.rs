@@ -165,8 +165,9 @@ fn wrong_token_or_protocol_version_starts_no_session() {
     ] {
         let mut connection = daemon.connect();
         let hello = Request::Hello { protocol_version, token: token.into(), session_id };
-        assert_error(connection.call::<u64>(&hello), ErrorKind::DaemonFailed, expected_text);
-        let result = connection.call::<bool>(&Request::RemoveFile { name: FILE_NAME.into() });
+        assert_error(connection.call_daemon::<u64>(&hello), ErrorKind::DaemonFailed, expected_text);
+        let result =
+            connection.call_daemon::<bool>(&Request::RemoveFile { name: FILE_NAME.into() });
         assert_error(result, ErrorKind::InvalidArgument, "has not been started");
         assert_eq!(connection.call(&Request::GetStatus), Ok("1 handles".to_owned()));
     }
@@ -200,7 +201,7 @@ fn truncated_write_changes_nothing() {
     let frame = [encode_frame(&Request::Write { handle, offset: 0 }, 4), vec![1; 4]].concat();
     for length in 0..=frame.len() {
         let mut connection = daemon.connect();
-        connection.call::<u64>(&daemon.create_hello(Some(session_id))).unwrap();
+        connection.call_daemon::<u64>(&daemon.create_hello(Some(session_id))).unwrap();
         connection.send_bytes(&frame[..length]);
         connection.0.shutdown(Shutdown::Write).unwrap();
         let is_complete = length == frame.len();
@@ -225,16 +226,20 @@ fn invalid_request_gets_an_error_and_leaves_the_connection_usable() {
         (Request::WaitForChange { version: 0 }, "is not a reader"),
         (daemon.create_hello(None), "has started"),
     ] {
-        assert_error(connection.call::<()>(&request), ErrorKind::InvalidArgument, expected_text);
+        assert_error(
+            connection.call_daemon::<()>(&request),
+            ErrorKind::InvalidArgument,
+            expected_text,
+        );
     }
-    connection.call::<()>(&Request::Sync { handle }).unwrap();
+    connection.call_daemon::<()>(&Request::Sync { handle }).unwrap();
 }
 
 #[test]
 fn handle_is_private_to_its_session() {
     let daemon = Daemon::start();
     let (_owner, _, handle) = daemon.open_raw_file();
-    let result = daemon.open_session().call::<()>(&Request::SetSize { handle, size: 1 });
+    let result = daemon.open_session().call_daemon::<()>(&Request::SetSize { handle, size: 1 });
     assert_error(result, ErrorKind::InvalidArgument, "is not open");
 }
 
@@ -243,12 +248,12 @@ fn disconnect_during_a_blocked_request_ends_the_session() {
     let daemon = Daemon::start();
     let (mut owner, session_id, _) = daemon.open_raw_file();
     let mut member = daemon.connect();
-    member.call::<u64>(&daemon.create_hello(Some(session_id))).unwrap();
+    member.call_daemon::<u64>(&daemon.create_hello(Some(session_id))).unwrap();
     owner.send_bytes(&encode_frame(&Request::WaitForFailure, 0));
     drop(owner);
     member.assert_closed();
     wait_until(|| daemon.server.count_open_handles() == 0);
-    let result = daemon.connect().call::<u64>(&daemon.create_hello(Some(session_id)));
+    let result = daemon.connect().call_daemon::<u64>(&daemon.create_hello(Some(session_id)));
     assert_error(result, ErrorKind::Disconnected, "ended the session");
 }
 
@@ -280,7 +285,11 @@ fn failed_change_ends_the_client_session() {
 fn client_reports_the_exit_of_the_daemon() {
     let daemon = Daemon::start();
     let session = daemon.open_session();
-    session.call::<u64>(&Request::GetVersion).unwrap();
+    session.call_daemon::<u64>(&Request::GetVersion).unwrap();
     drop(daemon);
-    assert_error(session.call::<u64>(&Request::GetVersion), ErrorKind::Disconnected, "exited");
+    assert_error(
+        session.call_daemon::<u64>(&Request::GetVersion),
+        ErrorKind::Disconnected,
+        "exited",
+    );
 }

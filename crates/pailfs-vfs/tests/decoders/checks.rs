@@ -150,9 +150,12 @@ pub fn check_chunk(payload: &[u8]) -> bool {
 pub fn check_lease(payload: &[u8]) -> bool {
     let Some(record) = decode_payload::<LeaseRecord>(payload) else { return false };
     let lease = LeaseInfo { key: KEY.into(), record: Ok(record), renewed_at: UNIX_EPOCH };
-    assert!(!lease.is_expired(UNIX_EPOCH, Epoch(0)));
+    assert!(!lease.summarize(UNIX_EPOCH, Epoch(0)).expired);
     let much_later = UNIX_EPOCH + 2 * pailfs_engine::Options::MAX_LEASE_DURATION;
-    assert!(lease.is_expired(much_later, Epoch(0)), "a lease would block collection for ever");
+    assert!(
+        lease.summarize(much_later, Epoch(0)).expired,
+        "a lease would block collection for ever"
+    );
     true
 }
 
