@@ -8,18 +8,17 @@ from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import urlsplit
 
+import pailfs
 from benchmarks.context import DUCKDB_THREAD_COUNT, Context
 from benchmarks.datasets import prepare_virtual_environment
 from benchmarks.sql_worker import SqlWorker
 from testkit.child_process import ChildProcess
-from testkit.mount import REPOSITORY_ROOT
 from zinfandel.ingest import quote_string
 from zinfandel.process import wait_for_mount_exit
 
 # The newest DuckDB versions for which PyPI has each extension.
 HTTPFS_VERSION = "2.0.0"
 DUCKLAKE_VERSION = "1.5.5"
-_EXTENSION_PATH = REPOSITORY_ROOT / "target/release/pailfs.duckdb_extension"
 
 
 @dataclass(frozen=True)
@@ -92,7 +91,7 @@ def build_extension_access(
     return Access(
         client_name,
         attach_statement=_build_attach(f"pailfs:{url}", options),
-        untimed_statements=[f"LOAD {quote_string(str(_EXTENSION_PATH))}"],
+        untimed_statements=[f"LOAD {quote_string(pailfs.get_extension_path())}"],
         config={"threads": DUCKDB_THREAD_COUNT, "allow_unsigned_extensions": True},
     )
 

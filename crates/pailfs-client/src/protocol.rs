@@ -156,10 +156,11 @@ pub enum Request {
     WaitForFailure,
     /// Publishes the writer's pending names, and releases its lease.
     CloseWriter,
-    /// Starts to download blocks that a table scan will read, and marks their reads as a scan's.
-    /// Never waits for the store. Returns how many bytes one scan may request ahead of its reads,
-    /// as a `u64`.
+    /// Announces blocks that a table scan will read. The daemon downloads a window of them ahead
+    /// of the session's reads, and treats those reads as the scan's. Never waits for the store.
     PrefetchScan {
+        /// Distinguishes the scans of a session.
+        scan_id: u64,
         /// The database file.
         file: ScannedFile,
         /// The first byte of each block, in the order of the scan.

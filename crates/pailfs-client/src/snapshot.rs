@@ -58,9 +58,13 @@ impl Snapshot {
     }
 
     /// Sends [`Request::PrefetchScan`] for `file`.
-    pub fn prefetch_scan(&self, file: &FileInfo, offsets: &[u64]) -> Result<u64> {
+    pub fn prefetch_scan(&self, file: &FileInfo, scan_id: u64, offsets: &[u64]) -> Result<()> {
         let file = ScannedFile::Snapshot { handle: self.info.handle, file_id: file.id };
-        self.session.call_daemon(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
+        self.session.call_daemon(&Request::PrefetchScan {
+            file,
+            scan_id,
+            offsets: offsets.to_vec(),
+        })
     }
 
     /// Sends as many [`Request::RetainBlocks`] for `offsets` as the daemon needs.

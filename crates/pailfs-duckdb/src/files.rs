@@ -17,10 +17,10 @@ pub trait DatabaseFiles: Send + Sync {
     /// Returns `None` if the file does not exist and `may_create` is false.
     fn open_file(self: Arc<Self>, suffix: &str, may_create: bool) -> Result<Option<Box<dyn File>>>;
 
-    /// Starts to download the database file's blocks at `_offsets`, which a scan will read. Returns
-    /// how many bytes a scan may request ahead of its reads. The default prefetches nothing.
-    fn prefetch_scan(&self, _offsets: &[u64]) -> Result<u64> {
-        Ok(0)
+    /// Announces the database file's blocks at `_offsets`, which the scan `_scan_id` will read in
+    /// that order. The daemon downloads them ahead of its reads. The default prefetches nothing.
+    fn prefetch_scan(&self, _scan_id: u64, _offsets: &[u64]) -> Result<()> {
+        Ok(())
     }
 
     /// Asks the daemon to preload and keep `_offsets`, all blocks of `_group` without duplicates.

@@ -1,15 +1,17 @@
-//! How far ahead of a table scan the daemon downloads its blocks. See journal/scan-prefetch.md.
+//! How far ahead of a table scan its blocks are announced. See journal/scan-prefetch.md.
 //!
 //! A batch index is the position of a row group in the scan's order, from 1. It also counts the
 //! row groups that the scan's filters prune.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::DatabaseFiles;
 
-/// Fills a link of 10 Gbit/s at a latency of 200 ms.
-const MAX_WINDOW_BYTES: u64 = 256 << 20;
+/// Must stay ahead of DuckDB's own reads, which only its memory limits, so that the daemon knows
+/// them as a scan's. The daemon downloads a smaller window.
+const MAX_WINDOW_BYTES: u64 = 8 << 30;
 /// The first window of a scan that can end early. It grows by `GROWTH_FACTOR` times what is read.
 const INITIAL_WINDOW_BYTES: u64 = 32 << 20;
 const GROWTH_FACTOR: u64 = 4;
@@ -17,8 +19,11 @@ const GROWTH_FACTOR: u64 = 4;
 const MAX_ROW_GROUP_COUNT: u64 = 1024;
 /// Listing an ordered scan's blocks sorts all row groups, and most such scans end before this one.
 const MIN_ORDERED_BATCH_INDEX: u64 = 4;
-/// The bytes of one request, and the window until the daemon has reported its limit.
+/// The downloads start once blocks of this size have been listed.
 const REQUEST_BYTES: u64 = 8 << 20;
+const MAX_REQUEST_OFFSET_COUNT: usize = 16 << 10;
+
+static NEXT_SCAN_ID: AtomicU64 = AtomicU64::new(0);
 
 /// How likely a scan is to read its table to the end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,9 +36,10 @@ pub enum ScanKind {
     Ordered,
 }
 
-/// The blocks of one scan that the daemon has been told to download, and the scan has not reached.
+/// The blocks of one scan that the daemon has been told of, and the scan has not reached.
 pub struct ScanWindow {
     files: Arc<dyn DatabaseFiles>,
+    id: u64,
     block_bytes: u64,
     kind: ScanKind,
     /// The highest batch index that the scan has reached.
@@ -42,8 +48,6 @@ pub struct ScanWindow {
     row_groups: VecDeque<(u64, u64)>,
     pending_bytes: u64,
     consumed_bytes: u64,
-    /// What the daemon's cache can keep for this scan.
-    daemon_limit_bytes: u64,
     unsent_offsets: Vec<u64>,
 }
 
@@ -52,13 +56,13 @@ impl ScanWindow {
     pub fn new(files: Arc<dyn DatabaseFiles>, block_bytes: u64, kind: ScanKind) -> Self {
         Self {
             files,
+            id: NEXT_SCAN_ID.fetch_add(1, Relaxed),
             block_bytes,
             kind,
             position: 0,
             row_groups: VecDeque::new(),
             pending_bytes: 0,
             consumed_bytes: 0,
-            daemon_limit_bytes: REQUEST_BYTES,
             unsent_offsets: Vec::new(),
         }
     }
@@ -105,20 +109,17 @@ impl ScanWindow {
     /// Sends the added blocks to the daemon, which answers without waiting for the store.
     pub fn send_blocks(&mut self) {
         let offsets = std::mem::take(&mut self.unsent_offsets);
-        for request in offsets.chunks((REQUEST_BYTES / self.block_bytes).max(1) as usize) {
+        for request in offsets.chunks(MAX_REQUEST_OFFSET_COUNT) {
             // The scan's own reads report an error, or recover from it.
-            if let Ok(limit_bytes) = self.files.prefetch_scan(request) {
-                self.daemon_limit_bytes = limit_bytes;
-            }
+            self.files.prefetch_scan(self.id, request).unwrap_or(());
         }
     }
 
     fn get_limit_bytes(&self) -> u64 {
-        let limit_bytes = match self.kind {
+        match self.kind {
             ScanKind::Drained => MAX_WINDOW_BYTES,
             _ => MAX_WINDOW_BYTES.min(INITIAL_WINDOW_BYTES + GROWTH_FACTOR * self.consumed_bytes),
-        };
-        limit_bytes.min(self.daemon_limit_bytes)
+        }
     }
 }
 
@@ -133,7 +134,6 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     struct Daemon {
-        limit_bytes: u64,
         offsets: Mutex<Vec<u64>>,
     }
 
@@ -142,15 +142,15 @@ mod tests {
             Ok(None)
         }
 
-        fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
+        fn prefetch_scan(&self, _: u64, offsets: &[u64]) -> Result<()> {
             self.offsets.lock().extend(offsets);
-            Ok(self.limit_bytes)
+            Ok(())
         }
     }
 
     /// Returns how many row groups of one block are announced when the scan is at `position`.
-    fn count_announced(kind: ScanKind, block_bytes: u64, limit_bytes: u64, position: u64) -> u64 {
-        let daemon = Arc::new(Daemon { limit_bytes, offsets: Mutex::default() });
+    fn count_announced(kind: ScanKind, block_bytes: u64, position: u64) -> u64 {
+        let daemon = Arc::new(Daemon { offsets: Mutex::default() });
         let (mut window, mut last_index) = (ScanWindow::new(daemon.clone(), block_bytes, kind), 0);
         for batch_index in 1..=position {
             if window.record_position(batch_index) {
@@ -168,19 +168,18 @@ mod tests {
     #[test]
     fn the_first_window_depends_on_the_kind_of_scan() {
         let kinds = [ScanKind::Drained, ScanKind::Streamed, ScanKind::Ordered];
-        assert_eq!(kinds.map(|kind| count_announced(kind, MIB, u64::MAX, 1)), [256, 32, 0]);
+        assert_eq!(kinds.map(|kind| count_announced(kind, 16 * MIB, 1)), [512, 2, 0]);
     }
 
     #[test]
     fn the_window_of_a_long_scan_grows_to_the_maximum() {
         for kind in [ScanKind::Streamed, ScanKind::Ordered] {
-            assert!((1224..=1256).contains(&count_announced(kind, MIB, u64::MAX, 1000)));
+            assert!((1448..=1512).contains(&count_announced(kind, 16 * MIB, 1000)));
         }
     }
 
     #[test]
-    fn the_window_respects_a_small_cache_and_the_row_group_limit() {
-        assert_eq!(count_announced(ScanKind::Drained, MIB, 20 * MIB, 1), 20);
-        assert_eq!(count_announced(ScanKind::Drained, 16 << 10, u64::MAX, 1), 1025);
+    fn the_window_respects_the_row_group_limit() {
+        assert_eq!(count_announced(ScanKind::Drained, 16 << 10, 1), 1025);
     }
 }

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cache_sweep::LiveRoots;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table, VolumeId};
 use crate::retention::RetainedChunks;
-use crate::{DiskCache, Options, Snapshot};
+use crate::{Admission, DiskCache, Options, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
 const HOT_FRACTION: f64 = 0.7;
@@ -115,6 +115,11 @@ impl ChunkCache {
         self.memory.capacity().max(self.disk.as_ref().map_or(0, |disk| disk.get_capacity()))
     }
 
+    /// Whether the disk cache can hold more than the memory cache.
+    pub fn has_large_disk(&self) -> bool {
+        self.get_capacity() > self.memory.capacity()
+    }
+
     pub fn get_disk(&self) -> Option<&Arc<DiskCache>> {
         self.disk.as_ref()
     }
@@ -146,15 +151,27 @@ impl ChunkCache {
         self.memory.get(&hash)
     }
 
-    pub async fn get(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
-        if let Some(content) = self.get_from_memory(hash) {
+    /// Counts the read. A transient one has no effect on eviction.
+    pub async fn get(
+        &self,
+        volume_id: VolumeId,
+        hash: ContentHash,
+        admission: Admission,
+    ) -> Option<Bytes> {
+        let is_kept = admission == Admission::Normal;
+        if let Some(disk) = self.disk.as_ref().filter(|_| is_kept) {
+            // Also on a hit in memory, or the hottest chunks would be the first to leave the disk.
+            disk.record_access(to_disk_key(hash));
+        }
+        let content = if is_kept { self.memory.get(&hash) } else { self.memory.peek(&hash) };
+        if content.is_some() {
             self.memory_hits.fetch_add(1, Relaxed);
-            // Otherwise the most frequently read chunks would be the first to leave the disk.
-            self.disk.as_ref().inspect(|disk| disk.record_access(to_disk_key(hash)));
-            return Some(content);
+            return content;
         }
         let content = self.get_from_disk(volume_id, hash).await;
-        content.as_ref().inspect(|&content| self.insert_in_memory(hash, content.clone()));
+        if let Some(content) = content.as_ref().filter(|_| is_kept) {
+            self.insert_in_memory(hash, content.clone());
+        }
         if content.is_some() { &self.disk_hits } else { &self.misses }.fetch_add(1, Relaxed);
         content
     }
@@ -169,7 +186,7 @@ impl ChunkCache {
 
     async fn get_from_disk(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
         let disk = self.disk.as_ref()?;
-        let content = timeout(DISK_TIMEOUT, disk.get(to_disk_key(hash))).await.ok()??;
+        let content = timeout(DISK_TIMEOUT, disk.peek(to_disk_key(hash))).await.ok()??;
         if ContentHash::compute(volume_id, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
             disk.remove(to_disk_key(hash));
@@ -183,10 +200,11 @@ impl ChunkCache {
     }
 
     /// Queues a write to the disk cache. Waits only while the queue is full.
-    pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes) {
+    pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes, admission: Admission) {
         if let Some(disk) = &self.disk {
             self.disk_inserts.fetch_add(1, Relaxed);
-            timeout(DISK_TIMEOUT, disk.insert(to_disk_key(hash), content)).await.unwrap_or(());
+            let insert = disk.insert_with_admission(to_disk_key(hash), content, admission);
+            timeout(DISK_TIMEOUT, insert).await.unwrap_or(());
         }
     }
 

@@ -1,10 +1,12 @@
 //! Reading chunks: from the cache, or by one shared and coalesced request.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use pailfs_disk_cache::Admission;
 use pailfs_store::{Priority, SharedPriority};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
@@ -18,13 +20,36 @@ const MAX_GAP_BYTES: u64 = 64 << 10;
 /// A request of this size spends about a fifth of its time on the transfer.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
 
+/// How a read competes for the store and for the cache.
+#[derive(Debug, Clone, Copy)]
+pub struct ReadClass {
+    /// The priority of its requests.
+    pub priority: Priority,
+    /// Whether its chunks are kept.
+    pub admission: Admission,
+}
+
+impl From<Priority> for ReadClass {
+    fn from(priority: Priority) -> Self {
+        Self { priority, admission: Admission::Normal }
+    }
+}
+
 /// The download of one chunk. Everyone who needs the same content waits for it.
 struct Download {
     key: Option<ChunkKey>,
     chunk: ChunkRef,
     /// The priority of the request that reads the chunk. Set before another caller can join.
     priority: OnceLock<SharedPriority>,
+    /// Whether all callers that wait for it have [`Admission::Transient`].
+    is_transient: AtomicBool,
     result: SetOnce<Result<Bytes>>,
+}
+
+impl Download {
+    fn get_admission(&self) -> Admission {
+        if self.is_transient.load(Relaxed) { Admission::Transient } else { Admission::Normal }
+    }
 }
 
 /// The downloads in progress.
@@ -36,6 +61,8 @@ pub(crate) struct Downloads {
     buffer: Semaphore,
     /// The part of `buffer` that background requests can hold or wait for.
     background_share: Semaphore,
+    /// Replaces `buffer` for [`Priority::Scan`], so that no other read waits behind a scan.
+    scan_buffer: Semaphore,
 }
 
 impl Downloads {
@@ -46,6 +73,7 @@ impl Downloads {
             table_priorities: Mutex::default(),
             buffer: create_semaphore(buffer_bytes),
             background_share: create_semaphore(buffer_bytes * 2 / 3),
+            scan_buffer: create_semaphore(buffer_bytes),
         }
     }
 
@@ -99,9 +127,10 @@ impl Volume {
     pub(crate) async fn fetch_chunks(
         self: &Arc<Self>,
         chunks: &[RequestedChunk],
-        priority: Priority,
+        class: impl Into<ReadClass>,
     ) -> Result<Vec<Bytes>> {
-        let downloads = self.start_downloads(chunks, priority);
+        let class @ ReadClass { priority, .. } = class.into();
+        let downloads = self.start_downloads(chunks, class);
         let wait_for_chunk = async |((_, chunk), download): (&RequestedChunk, Arc<Download>)| {
             match download.result.wait().await {
                 // The shared download used another copy, for example one that has been collected.
@@ -115,23 +144,31 @@ impl Volume {
     }
 
     /// Returns a download for each of `chunks`, starting those that are not in progress and raising
-    /// the others to `priority`.
+    /// the others to this class.
     fn start_downloads(
         self: &Arc<Self>,
         chunks: &[RequestedChunk],
-        priority: Priority,
+        ReadClass { priority, admission }: ReadClass,
     ) -> Vec<Arc<Download>> {
+        let is_transient = admission == Admission::Transient;
         let mut started = Vec::new();
         let mut in_progress = self.downloads.in_progress.lock();
         let join_or_start = |&(key, chunk): &RequestedChunk| {
             if let Some(download) = in_progress.get(&chunk.hash) {
                 download.priority.get().inspect(|shared| shared.add_waiter(priority));
+                download.is_transient.fetch_and(is_transient, Relaxed);
                 return download.clone();
             }
             // A download can have ended since the caller looked in the cache.
             let cached = self.cache.get_from_memory(chunk.hash).map(Ok);
             let result = SetOnce::new_with(cached);
-            let download = Arc::new(Download { key, chunk, priority: OnceLock::new(), result });
+            let download = Arc::new(Download {
+                key,
+                chunk,
+                priority: OnceLock::new(),
+                is_transient: is_transient.into(),
+                result,
+            });
             if !download.result.initialized() {
                 in_progress.insert(chunk.hash, download.clone());
                 started.push(download.clone());
@@ -157,22 +194,30 @@ impl Volume {
             downloads.iter().map(|download| (download.key, download.chunk)).collect();
         let length: u64 = chunks.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
         let length = length.min(MAX_REQUEST_BYTES) as u32;
+        let Downloads { buffer, background_share, scan_buffer, .. } = &self.downloads;
         let _background_permit = priority
-            .run_while_background(self.downloads.background_share.acquire_many(length))
+            .run_while_at(Priority::Background, background_share.acquire_many(length))
             .await;
-        let _permit = self.downloads.buffer.acquire_many(length).await;
+        let _permit =
+            match priority.run_while_at(Priority::Scan, scan_buffer.acquire_many(length)).await {
+                Some(permit) => permit,
+                None => buffer.acquire_many(length).await,
+            };
         let results = self.download_from_peers_or_store(&chunks, priority).await;
         for (download, result) in downloads.iter().zip(&results) {
             match result {
+                // Its readers find it in the download, and then on disk.
+                Ok(_) if download.is_transient.load(Relaxed) && self.cache.has_large_disk() => {}
                 Ok(content) => self.cache.insert_in_memory(download.chunk.hash, content.clone()),
                 Err(_) => drop(self.downloads.in_progress.lock().remove(&download.chunk.hash)),
             }
             download.result.set(result.clone()).expect("only this task completes the download");
         }
-        for ((_, chunk), result) in chunks.iter().zip(results) {
+        for (download, result) in downloads.iter().zip(results) {
             if let Ok(content) = result {
-                self.cache.insert_on_disk(chunk.hash, content).await;
-                self.downloads.in_progress.lock().remove(&chunk.hash);
+                let hash = download.chunk.hash;
+                self.cache.insert_on_disk(hash, content, download.get_admission()).await;
+                self.downloads.in_progress.lock().remove(&hash);
             }
         }
     }

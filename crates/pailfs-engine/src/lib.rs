@@ -35,12 +35,15 @@ pub use bulk::DownloadedChunk;
 pub use cache::CacheMetrics;
 pub use collector::CollectionReport;
 pub use error::{Error, Result};
+pub use fetch::ReadClass;
 pub use ids::{ChunkKey, Epoch, FileId, Version};
 pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
 pub use named_snapshot::{NamedSnapshotInfo, SnapshotName};
 pub use options::Options;
-pub use pailfs_disk_cache::{Admission, CacheOwner, DiskCache, is_disk_full};
+pub use pailfs_disk_cache::{
+    Admission, CacheOwner, DiskCache, TRANSIENT_SHARE_DIVISOR, is_disk_full,
+};
 pub use pailfs_store::{Priority, SharedPriority};
 pub use peer_source::PeerSource;
 pub use reader::{Head, Reader};

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::format::{ChunkRef, Manifest, decode_chunk};
 use crate::lease::LeaseTerm;
-use crate::{ChunkKey, Error, Result, Version, Volume};
+use crate::{ChunkKey, Error, ReadClass, Result, Version, Volume};
 
 /// How many tables a preload reads at once.
 const PRELOAD_BATCH_SIZE: usize = 16;
@@ -129,19 +129,26 @@ impl Snapshot {
 
     /// Returns the content of each of `keys`. A key that has no chunk has no bytes.
     pub async fn read_chunks(&self, keys: &[ChunkKey]) -> Result<Vec<Bytes>> {
-        self.check_lease()?;
-        // An object that is missing after the lease has ended was collected, and is not damage.
-        self.load_chunks(keys).await.or_else(|error| self.check_lease().and(Err(error)))
+        self.read_chunks_as(keys, Priority::Foreground.into()).await
     }
 
-    async fn load_chunks(&self, keys: &[ChunkKey]) -> Result<Vec<Bytes>> {
+    /// Like [`Self::read_chunks`], for a read that can be a scan's.
+    pub async fn read_chunks_as(&self, keys: &[ChunkKey], class: ReadClass) -> Result<Vec<Bytes>> {
+        self.check_lease()?;
+        // An object that is missing after the lease has ended was collected, and is not damage.
+        self.load_chunks(keys, class).await.or_else(|error| self.check_lease().and(Err(error)))
+    }
+
+    async fn load_chunks(&self, keys: &[ChunkKey], class: ReadClass) -> Result<Vec<Bytes>> {
         let volume = self.get_volume();
         let chunks = self.find_chunks(keys, Priority::Foreground).await?;
         let mut contents = vec![Bytes::new(); keys.len()];
         let (mut missing_positions, mut missing_chunks) = (Vec::new(), Vec::new());
         for (position, chunk) in chunks.into_iter().enumerate() {
             let Some(chunk) = chunk else { continue };
-            if let Some(content) = volume.cache.get(volume.get_id(), chunk.hash).await {
+            if let Some(content) =
+                volume.cache.get(volume.get_id(), chunk.hash, class.admission).await
+            {
                 contents[position] = content;
             } else if let Some(content) = self.read_inline_chunk(&chunk) {
                 contents[position] = content?;
@@ -152,7 +159,7 @@ impl Snapshot {
         }
         if !missing_chunks.is_empty() {
             let _waiting = volume.waiting_reads.clone();
-            let fetched = volume.fetch_chunks(&missing_chunks, Priority::Foreground).await?;
+            let fetched = volume.fetch_chunks(&missing_chunks, class).await?;
             for (position, content) in missing_positions.into_iter().zip(fetched) {
                 contents[position] = content;
             }
@@ -161,20 +168,26 @@ impl Snapshot {
     }
 
     /// Brings the chunks of `keys` into the cache, all at once.
-    pub async fn prefetch_chunks(&self, keys: &[ChunkKey], priority: Priority) -> Result<()> {
-        let volume = self.get_volume();
+    pub async fn prefetch_chunks(
+        &self,
+        keys: &[ChunkKey],
+        class: impl Into<ReadClass>,
+    ) -> Result<()> {
+        let (volume, class) = (self.get_volume(), class.into());
         let mut missing_chunks = Vec::new();
-        for (&key, chunk) in keys.iter().zip(self.find_chunks(keys, priority).await?) {
+        for (&key, chunk) in keys.iter().zip(self.find_chunks(keys, class.priority).await?) {
             let Some(chunk) = chunk else { continue };
             if volume.cache.contains(chunk.hash) {
                 continue;
             }
             match self.read_inline_chunk(&chunk) {
-                Some(content) => volume.cache.insert_on_disk(chunk.hash, content?).await,
+                Some(content) => {
+                    volume.cache.insert_on_disk(chunk.hash, content?, class.admission).await
+                }
                 None => missing_chunks.push((Some(key), chunk)),
             }
         }
-        volume.fetch_chunks(&missing_chunks, priority).await.map(drop)
+        volume.fetch_chunks(&missing_chunks, class).await.map(drop)
     }
 
     /// Loads the tables of the chunk index, newest first, as far as the cache holds them.

@@ -17,7 +17,7 @@ use fuser::{
     RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use futures::FutureExt;
-use pailfs_vfs::{MAX_FILE_COUNT, MAX_NAME_BYTES};
+use pailfs_vfs::{Client, MAX_FILE_COUNT, MAX_NAME_BYTES};
 use rustix::fs::OFlags;
 use tokio::task::AbortHandle;
 
@@ -302,7 +302,8 @@ impl Filesystem for Adapter {
         reply: ReplyData,
     ) {
         let task = self.run_request(|mount| async move {
-            let result = async { mount.read_file(mount.get_handle(handle)?, offset, size as usize).await };
+            let (length, client) = (size as usize, Client::MountHandle(handle.0));
+            let result = async { mount.read_file(mount.get_handle(handle)?, offset, length, client).await };
             let result = result.await.inspect_err(|_| {
                 mount.guarded_handles.kill_clients(Some(handle), "a read of the database failed");
             });

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode};
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::FileId;
-use pailfs_vfs::{FileRecord, SnapshotDirectory, WritableFile};
+use pailfs_vfs::{Client, FileRecord, SnapshotDirectory, WritableFile};
 
 use crate::error::FuseResult;
 use crate::inodes::{ControlFile, Node};
@@ -152,13 +152,14 @@ impl Mount {
         handle: Handle,
         offset: u64,
         length: usize,
+        client: Client,
     ) -> FuseResult<Vec<Bytes>> {
         match handle {
-            Handle::Snapshot(file, directory) => {
-                Ok(self.record_read_error(directory.read_at(&file, offset, length).await)?)
-            }
+            Handle::Snapshot(file, directory) => Ok(self.record_read_error(
+                directory.read_for_client(&file, offset, length, client).await,
+            )?),
             Handle::Writable(file) => {
-                Ok(self.record_read_error(file.read_confirmed_at(offset, length).await)?)
+                Ok(self.record_read_error(file.read_confirmed_at(offset, length, client).await)?)
             }
             Handle::Control(_, content) => {
                 let start = content.len().min(offset as usize);

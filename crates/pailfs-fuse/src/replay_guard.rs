@@ -132,7 +132,10 @@ impl Mount {
         let (mut inspector, mut hazard) = (WalInspector::new(replayer), None);
         for offset in (0..length).step_by(INSPECTION_READ_BYTES as usize) {
             let read_length = INSPECTION_READ_BYTES.min(length - offset) as usize;
-            for segment in self.read_file(file.clone(), offset, read_length).await? {
+            for segment in self
+                .read_file(file.clone(), offset, read_length, pailfs_vfs::Client::Internal)
+                .await?
+            {
                 hazard = hazard.or(inspector.inspect_bytes(&segment).hazard);
             }
         }

@@ -9,6 +9,7 @@ use pailfs_client::protocol::{
     FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, ScannedFile, decode_frame_prefix,
     decode_message, encode_frame,
 };
+use pailfs_vfs::Client;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
@@ -184,8 +185,8 @@ async fn run_request(
         Request::DigestPrefix { handle, file_id, length } => {
             reader::digest_prefix(session, handle, file_id, length).await.into()
         }
-        Request::PrefetchScan { file, offsets } => {
-            prefetch_scan(server, session, &file, &offsets).into()
+        Request::PrefetchScan { scan_id, file, offsets } => {
+            prefetch_scan(server, session, &file, scan_id, &offsets).into()
         }
         Request::RetainBlocks { handle, file_id, group, position, total_count, offsets } => {
             let range = (position as usize, total_count as usize);
@@ -225,15 +226,17 @@ fn prefetch_scan(
     server: &Server,
     session: &Session,
     file: &ScannedFile,
+    scan_id: u64,
     offsets: &[u64],
-) -> Result<u64> {
+) -> Result<()> {
+    let id = (session.id, scan_id);
     match file {
         ScannedFile::Snapshot { handle, file_id } => {
             let snapshot = session.get_snapshot(*handle)?;
             let file = reader::find_file(&snapshot, *file_id)?;
-            snapshot.prefetch_scan(file, offsets).map_err(convert_error)
+            snapshot.prefetch_scan(file, id, offsets).map_err(convert_error)
         }
-        ScannedFile::Writable { name } => writer::prefetch_scan(server, name, offsets),
+        ScannedFile::Writable { name } => writer::prefetch_scan(server, name, id, offsets),
     }
 }
 
@@ -250,11 +253,14 @@ async fn read_file(
             "a read has {length} bytes; the limit is {MAX_PAYLOAD_BYTES}"
         )));
     }
+    let client = Client::Session(session.id);
     let result = match session.get_handle(handle)? {
         Handle::Snapshot(snapshot) => {
-            snapshot.read_at(reader::find_file(&snapshot, file_id)?, offset, length).await
+            snapshot
+                .read_for_client(reader::find_file(&snapshot, file_id)?, offset, length, client)
+                .await
         }
-        Handle::File(file) => file.read_at(offset, length).await,
+        Handle::File(file) => file.read_for_client(offset, length, client).await,
     };
     if result.is_err() {
         server.config.volume.record_outcome("read", &result);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pailfs_client::protocol::{FileInfo, WriterIdentity};
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_engine::format::Manifest;
-use pailfs_vfs::{Role, WritableDirectory, WritableFile};
+use pailfs_vfs::{Role, ScanId, WritableDirectory, WritableFile};
 
 use crate::Server;
 use crate::error::{convert_error, describe_invalid_request};
@@ -154,8 +154,14 @@ pub(crate) async fn close_writer(server: &Server) -> Result<()> {
     result
 }
 
-pub(crate) fn prefetch_scan(server: &Server, name: &str, offsets: &[u64]) -> Result<u64> {
+pub(crate) fn prefetch_scan(
+    server: &Server,
+    name: &str,
+    id: ScanId,
+    offsets: &[u64],
+) -> Result<()> {
     let directory = server.get_directory()?;
     let file = directory.find_file(name).and_then(|record| directory.open_file(record.id));
-    Ok(file.map_err(convert_error)?.prefetch_scan(offsets))
+    file.map_err(convert_error)?.prefetch_scan(id, offsets);
+    Ok(())
 }

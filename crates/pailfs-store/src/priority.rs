@@ -11,13 +11,15 @@ pub enum Priority {
     Control,
     /// Data that a caller is waiting for.
     Foreground,
+    /// Data of a long scan: has a limit and a queue of its own, between the two others.
+    Scan,
     /// Prefetch and maintenance: has a lower limit and a queue of its own, so that no foreground
     /// request waits behind it.
     Background,
 }
 
 /// The priority of a request that several callers can wait for. Clones share it, and it can rise
-/// from background to foreground.
+/// to foreground.
 #[derive(Clone)]
 pub struct SharedPriority {
     initial: Priority,
@@ -34,14 +36,16 @@ impl SharedPriority {
     /// Returns the priority that applies now.
     pub fn get_current(&self) -> Priority {
         match self.initial {
-            Priority::Background if self.promotion.initialized() => Priority::Foreground,
+            Priority::Scan | Priority::Background if self.promotion.initialized() => {
+                Priority::Foreground
+            }
             priority => priority,
         }
     }
 
     /// Records that a caller with `priority` waits for the request too.
     pub fn add_waiter(&self, priority: Priority) {
-        if priority != Priority::Background {
+        if priority != Priority::Background && priority != self.initial {
             self.promotion.set(()).unwrap_or(());
         }
     }
@@ -51,10 +55,14 @@ impl SharedPriority {
         Arc::strong_count(&self.promotion) > 1
     }
 
-    /// Runs `admission`, a wait that only background requests have. Returns `None` as soon as the
-    /// priority is higher.
-    pub async fn run_while_background<T>(&self, admission: impl Future<Output = T>) -> Option<T> {
-        if self.initial != Priority::Background {
+    /// Runs `admission`, a wait that only requests with `priority` have, which is below
+    /// foreground. Returns `None` if this request has another priority, or as soon as it gets one.
+    pub async fn run_while_at<T>(
+        &self,
+        priority: Priority,
+        admission: impl Future<Output = T>,
+    ) -> Option<T> {
+        if self.initial != priority {
             return None;
         }
         tokio::select! {

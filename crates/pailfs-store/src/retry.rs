@@ -15,6 +15,7 @@ use crate::{Platform, Priority, Result, SharedPriority, StoreError};
 
 const MAX_READS: usize = 512;
 const MAX_WRITES: usize = 128;
+const MAX_SCAN_READS: usize = 512;
 const MAX_BACKGROUND_REQUESTS: usize = 192;
 /// A proxy can buffer a whole body, whose progress is then invisible. An attempt's timeout
 /// includes the time for its body at this rate.
@@ -76,6 +77,7 @@ pub(crate) struct Executor {
     downloads: Arc<Direction>,
     reads: Limiter,
     writes: Limiter,
+    scans: Limiter,
     background: Limiter,
 }
 
@@ -91,6 +93,7 @@ impl Executor {
             downloads: Arc::default(),
             reads: Limiter::new(MAX_READS),
             writes: Limiter::new(MAX_WRITES),
+            scans: Limiter::new(MAX_SCAN_READS),
             background: Limiter::new(MAX_BACKGROUND_REQUESTS),
         }
     }
@@ -175,12 +178,17 @@ impl Executor {
     async fn admit_attempt(&self, call: Call<'_>) -> (&Limiter, Option<Permits<'_>>) {
         let window = &self.get_direction(call).window;
         // The window comes first, so that the limiter's permits are held by requests in flight.
-        let background_admission = async {
-            let window_permit = window.acquire(Queue::Background, call.expected_bytes).await;
-            (self.background.acquire().await, window_permit)
-        };
-        if let Some(permits) = call.priority.run_while_background(background_admission).await {
-            return (&self.background, Some(permits));
+        for (priority, queue, limiter) in [
+            (Priority::Scan, Queue::Scan, &self.scans),
+            (Priority::Background, Queue::Background, &self.background),
+        ] {
+            let admission = async {
+                let window_permit = window.acquire(queue, call.expected_bytes).await;
+                (limiter.acquire().await, window_permit)
+            };
+            if let Some(permits) = call.priority.run_while_at(priority, admission).await {
+                return (limiter, Some(permits));
+            }
         }
         let limiter = if call.is_write { &self.writes } else { &self.reads };
         if call.priority.get_current() == Priority::Control {
@@ -244,7 +252,8 @@ impl Executor {
         match &result {
             Err(StoreError::Throttled(_)) => {
                 limiter.record_overload(started_at, now);
-                // Background requests share the store's request budget with all others.
+                // These requests share the store's request budget with all others.
+                self.scans.record_overload(started_at, now);
                 self.background.record_overload(started_at, now);
             }
             Err(error) if !error.is_definite() => {}

@@ -36,10 +36,11 @@ pub(crate) enum Queue {
     /// The uploads of small syncs, which must not wait for a bulk load.
     SmallUpload,
     Foreground,
+    Scan,
     Background,
 }
 
-const QUEUE_COUNT: usize = 3;
+const QUEUE_COUNT: usize = 4;
 
 impl Queue {
     pub fn select_foreground(is_write: bool, byte_count: u64) -> Self {

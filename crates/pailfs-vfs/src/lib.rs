@@ -15,7 +15,7 @@ mod writer;
 pub use error::{Error, Result};
 pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
-pub use prefetch::{ChunkList, GroupKind, GroupPart, PrefetchHints};
+pub use prefetch::{ChunkList, Client, GroupKind, GroupPart, PrefetchHints, ScanId};
 pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
 pub use role::Role;
 pub use writer::{WritableDirectory, WritableFile};

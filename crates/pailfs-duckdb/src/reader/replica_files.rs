@@ -164,9 +164,9 @@ impl DatabaseFiles for ReplicaFiles {
         file.map_or(Ok(()), |file| snapshot.retain_blocks(&file, group, offsets))
     }
 
-    fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
+    fn prefetch_scan(&self, scan_id: u64, offsets: &[u64]) -> Result<()> {
         let (snapshot, file) = self.find_file("")?;
-        file.map_or(Ok(0), |file| snapshot.prefetch_scan(&file, offsets))
+        file.map_or(Ok(()), |file| snapshot.prefetch_scan(&file, scan_id, offsets))
     }
 }
 

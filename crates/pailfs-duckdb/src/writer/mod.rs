@@ -134,9 +134,13 @@ impl DatabaseFiles for Writer {
         Ok(file.map(|file| Box::new(file) as _))
     }
 
-    fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
+    fn prefetch_scan(&self, scan_id: u64, offsets: &[u64]) -> Result<()> {
         let file = ScannedFile::Writable { name: self.format_name("")? };
-        self.session.call_daemon(&Request::PrefetchScan { file, offsets: offsets.to_vec() })
+        self.session.call_daemon(&Request::PrefetchScan {
+            file,
+            scan_id,
+            offsets: offsets.to_vec(),
+        })
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {

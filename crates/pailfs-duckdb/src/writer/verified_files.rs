@@ -45,8 +45,8 @@ impl DatabaseFiles for VerifiedFiles {
         })
     }
 
-    fn prefetch_scan(&self, offsets: &[u64]) -> Result<u64> {
-        self.files.prefetch_scan(offsets)
+    fn prefetch_scan(&self, scan_id: u64, offsets: &[u64]) -> Result<()> {
+        self.files.prefetch_scan(scan_id, offsets)
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {

@@ -17,7 +17,7 @@ use super::{LogObject, WriterState};
 use crate::format::{
     ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk, decode_chunk,
 };
-use crate::{ChunkKey, Error, FileId, Result, Volume};
+use crate::{Admission, ChunkKey, Error, FileId, Result, Volume};
 
 /// An open object holds about 160 bytes for each chunk, beside the buffer. Only chunks that
 /// compress to almost nothing reach this count.
@@ -36,7 +36,9 @@ impl StagedChunk {
     /// Returns the content.
     pub async fn read_content(&self, volume: &Arc<Volume>) -> Result<Bytes> {
         let (chunk, object) = self.wait_for_location().await;
-        if let Some(content) = volume.cache.get(volume.get_id(), chunk.hash).await {
+        if let Some(content) =
+            volume.cache.get(volume.get_id(), chunk.hash, Admission::Normal).await
+        {
             return Ok(content);
         }
         match object.get_stored_chunk(&chunk.location) {
@@ -78,7 +80,7 @@ impl ChunkSlot {
             let (length, stored) = (content.len() as u32, compress_chunk(&content));
             volume.cache.protect_staged_chunk(hash, &location);
             volume.cache.insert_in_memory(hash, content.clone());
-            volume.cache.insert_on_disk(hash, content).await;
+            volume.cache.insert_on_disk(hash, content, Admission::Normal).await;
             if let Some(previous_append) = previous_append {
                 previous_append.await.unwrap_or(());
             }

@@ -2,12 +2,12 @@
 
 use futures::future::try_join_all;
 use pailfs_engine::format::MAX_CHUNK_BYTES;
-use pailfs_engine::{ChunkKey, Priority, Result, Snapshot, Volume};
+use pailfs_engine::{Admission, ChunkKey, Priority, ReadClass, Result, Snapshot, Volume};
 use tokio::sync::Semaphore;
 
 use crate::FileRecord;
 
-const BATCH_CHUNK_COUNT: usize = 32;
+pub(super) const BATCH_CHUNK_COUNT: usize = 32;
 
 /// A chunk that could be prefetched, and what that would cost.
 #[derive(Debug, Clone, Copy)]
@@ -57,13 +57,25 @@ impl Downloader {
         file: &FileRecord,
         indexes: &[u64],
     ) -> Result<()> {
+        self.download_with_admission(snapshot, file, indexes, Admission::Normal).await
+    }
+
+    /// Like [`Self::download_chunks`], for chunks that can be a long scan's.
+    pub async fn download_with_admission(
+        &self,
+        snapshot: &Snapshot,
+        file: &FileRecord,
+        indexes: &[u64],
+        admission: Admission,
+    ) -> Result<()> {
+        let class = ReadClass { priority: Priority::Background, admission };
         let mut keys = list_keys(file, indexes);
         // More would evict itself before it is read.
         let max_bytes = snapshot.get_volume().get_cache_capacity() / 2;
         keys.truncate((max_bytes / u64::from(MAX_CHUNK_BYTES)) as usize);
         let download_batch = async |batch: &[ChunkKey]| {
             let _permit = self.batch_permits.acquire().await;
-            snapshot.prefetch_chunks(batch, Priority::Background).await
+            snapshot.prefetch_chunks(batch, class).await
         };
         try_join_all(keys.chunks(BATCH_CHUNK_COUNT).map(download_batch)).await.map(drop)
     }

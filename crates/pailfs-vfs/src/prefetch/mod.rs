@@ -3,8 +3,10 @@
 //! DuckDB opens a database with a chain of dependent reads: metadata blocks, then the index blocks
 //! that replaying the WAL touches. With the writer's hints, that chain costs one round trip.
 
+mod client_reads;
 mod download;
 mod hints;
+mod miss_rate;
 mod read_ahead;
 mod read_around;
 mod recorder;
@@ -13,28 +15,27 @@ mod scan;
 mod selection;
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 
+pub use client_reads::Client;
 use download::{Downloader, find_candidates};
 use futures::future::{try_join, try_join3};
-use futures::poll;
 pub use hints::{ChunkList, PrefetchHints};
+use miss_rate::MissRates;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{FileId, Priority, Result, Snapshot, Version, Volume};
 use parking_lot::Mutex;
-use read_ahead::{Read, ReadAhead};
+use read_ahead::ReadAhead;
 use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
 use resident::ResidentSet;
 pub use resident::{GroupKind, GroupPart};
-use scan::ScanChunks;
+pub use scan::ScanId;
+use scan::Scans;
 use selection::{HintSelection, NewHints};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::grid::Span;
 use crate::{FileRecord, Namespace};
 
 /// DuckDB checkpoints when its write-ahead log reaches 16 MiB, unless told otherwise.
@@ -52,8 +53,8 @@ pub(crate) struct Prefetcher {
 struct Shared {
     state: Mutex<State>,
     downloader: Downloader,
-    /// Has its own permits, so that the hints of a new snapshot never wait behind a scan.
-    scan_downloader: Downloader,
+    /// These have their own permits, so that the hints of a new snapshot never wait behind them.
+    read_ahead_downloader: Downloader,
     resident_downloader: Downloader,
 }
 
@@ -63,7 +64,8 @@ struct State {
     files: BTreeMap<FileId, HintSelection>,
     read_ahead: ReadAhead,
     read_around: ReadAround,
-    scan_chunks: ScanChunks,
+    scans: Scans,
+    miss_rates: MissRates,
     resident_set: ResidentSet,
 }
 
@@ -72,7 +74,7 @@ impl Prefetcher {
         let shared = Shared {
             state: Mutex::default(),
             downloader: Downloader::new(volume),
-            scan_downloader: Downloader::new(volume),
+            read_ahead_downloader: Downloader::new(volume),
             resident_downloader: Downloader::new(volume),
         };
         Self {
@@ -138,62 +140,6 @@ impl Prefetcher {
         }
     }
 
-    /// Runs `read`, a client's read of `spans` of `file`, and prefetches what may follow it.
-    pub async fn observe_read<T>(
-        &self,
-        snapshot: &Snapshot,
-        file: &FileRecord,
-        spans: &[Span],
-        read: impl Future<Output = T>,
-    ) -> T {
-        let mut read = pin!(read);
-        let first_poll = poll!(&mut read);
-        if let (Some(first), Some(last)) = (spans.first(), spans.last()) {
-            let waiting_count = self.volume.count_waiting_reads();
-            let (indexes, time) = (first.index..last.index + 1, self.volume.get_time());
-            let is_miss = first_poll.is_pending() && waiting_count > 0;
-            let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
-            self.record_read(snapshot, *file, &access);
-        }
-        match first_poll {
-            Poll::Ready(result) => result,
-            Poll::Pending => read.await,
-        }
-    }
-
-    fn record_read(&self, snapshot: &Snapshot, file: FileRecord, read: &Read) {
-        let mut state = self.shared.state.lock();
-        let mut indexes = Vec::new();
-        if let Some(selection) = state.files.get_mut(&file.id) {
-            for index in read.indexes.clone() {
-                indexes.extend(selection.record_read(&file, index, read.is_miss));
-            }
-        }
-        // A scan names its own blocks, and a guess would add those of other columns.
-        let is_scan = state.scan_chunks.record_read(read);
-        let max_window = self.shared.downloader.max_chunks_in_flight;
-        let ahead = if is_scan { 0..0 } else { state.read_ahead.record_read(read, max_window) };
-        // Regions would evict a reader's working set. A writer's misses stall everyone.
-        let may_read_around =
-            !is_scan && (self.is_writer || file.size <= self.volume.get_cache_capacity());
-        let around = if may_read_around { state.read_around.record_read(read) } else { 0..0 };
-        drop(state);
-        tracing::trace!(?read, confirmed_count = indexes.len(), ?ahead, ?around, "READ");
-        let is_in_file = |&index: &u64| index < file.grid.count_chunks(file.size);
-        indexes.extend(around.filter(is_in_file));
-        if !indexes.is_empty() {
-            self.start_task(snapshot, |shared, snapshot| async move {
-                shared.downloader.download_chunks(&snapshot, &file, &indexes).await
-            });
-        }
-        let ahead: Vec<u64> = ahead.filter(is_in_file).collect();
-        if !ahead.is_empty() {
-            self.start_task(snapshot, |shared, snapshot| async move {
-                shared.read_ahead(&snapshot, &file, &ahead).await
-            });
-        }
-    }
-
     fn start_task<F: Future<Output = Result<()>> + Send + 'static>(
         &self,
         snapshot: &Snapshot,
@@ -231,19 +177,6 @@ impl Shared {
         }
         let version = snapshot.get_manifest().version;
         tracing::trace!(%version, file.revision, selected_count = indexes.len(), "HINTS");
-        self.downloader.download_chunks(snapshot, file, &indexes).await
-    }
-
-    async fn read_ahead(
-        &self,
-        snapshot: &Snapshot,
-        file: &FileRecord,
-        indexes: &[u64],
-    ) -> Result<()> {
-        let candidates = find_candidates(snapshot, file, indexes).await?;
-        let missing = candidates.iter().filter(|candidate| !candidate.is_cached);
-        let indexes: Vec<u64> = missing.map(|candidate| candidate.index).collect();
-        self.state.lock().read_ahead.record_downloads(file.id, &indexes);
         self.downloader.download_chunks(snapshot, file, &indexes).await
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::grid::slice_spans;
-use crate::prefetch::{GroupPart, Prefetcher};
+use crate::prefetch::{Client, GroupPart, Prefetcher, ScanId};
 use crate::{Error, FileRecord, Namespace, Result};
 
 /// The files as one sync left them.
@@ -53,19 +53,31 @@ impl SnapshotDirectory {
         offset: u64,
         length: usize,
     ) -> Result<Vec<Bytes>> {
+        self.read_for_client(file, offset, length, Client::Internal).await
+    }
+
+    /// Like [`Self::read_at`], for a `client` whose scans are kept apart from other reads.
+    pub async fn read_for_client(
+        &self,
+        file: &FileRecord,
+        offset: u64,
+        length: usize,
+        client: Client,
+    ) -> Result<Vec<Bytes>> {
         let spans = file.grid.split_range(file.clamp_range(offset, length));
         let keys: Vec<ChunkKey> = spans.iter().map(|span| file.get_chunk_key(span.index)).collect();
         let snapshot = self.get_snapshot()?;
-        let read =
-            self.prefetcher.observe_read(&snapshot, file, &spans, snapshot.read_chunks(&keys));
+        let start_read = |class| snapshot.read_chunks_as(&keys, class);
+        let read = self.prefetcher.observe_read(&snapshot, file, &spans, client, start_read);
         Ok(slice_spans(&spans, &read.await?))
     }
 
-    /// Starts to download the blocks of `file` at `offsets`, which a table scan will read. Returns
-    /// how many bytes a scan may request ahead of its reads.
-    pub fn prefetch_scan(&self, file: &FileRecord, offsets: &[u64]) -> Result<u64> {
-        let indexes = offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
-        Ok(self.prefetcher.prefetch_scan(&self.get_snapshot()?, *file, indexes))
+    /// Starts to download the blocks of `file` at `offsets`, which the scan `id` will read.
+    pub fn prefetch_scan(&self, file: &FileRecord, id: ScanId, offsets: &[u64]) -> Result<()> {
+        let indexes: Vec<u64> =
+            offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
+        self.prefetcher.prefetch_scan(&self.get_snapshot()?, *file, id, &indexes);
+        Ok(())
     }
 
     /// Adds `part` to the resident set. Returns whether its group's next part is needed.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
 use pailfs_duckdb::database_file::{is_database_header, read_block_lists};
-use pailfs_engine::{ChunkKey, ChunkSlot, FileId, Snapshot};
+use pailfs_engine::{ChunkKey, ChunkSlot, FileId, Priority, ReadClass, Snapshot};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
@@ -15,7 +15,7 @@ use super::WritableDirectory;
 use super::changes::{ChunkSource, FileState};
 use crate::grid::{Span, slice_spans};
 use crate::namespace::MAX_FILE_BYTES;
-use crate::{Error, FileRecord, Grid, Result};
+use crate::{Client, Error, FileRecord, Grid, Result, ScanId};
 
 /// Hints are optional, so a sync does not wait long for the blocks that they are derived from.
 const HINT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,13 +53,28 @@ impl WritableFile {
 
     /// Like [`WritableFile::read_at`], for a client that does not check the writer's epoch itself.
     /// See [`pailfs_engine::Writer::wait_for_confirmation`].
-    pub async fn read_confirmed_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+    pub async fn read_confirmed_at(
+        &self,
+        offset: u64,
+        length: usize,
+        client: Client,
+    ) -> Result<Vec<Bytes>> {
         self.directory.writer.wait_for_confirmation().await?;
-        self.read_at(offset, length).await
+        self.read_for_client(offset, length, client).await
     }
 
     /// Returns up to `length` bytes at `offset`, in consecutive segments.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        self.read_for_client(offset, length, Client::Internal).await
+    }
+
+    /// Like [`Self::read_at`], for a `client` whose scans are kept apart from other reads.
+    pub async fn read_for_client(
+        &self,
+        offset: u64,
+        length: usize,
+        client: Client,
+    ) -> Result<Vec<Bytes>> {
         let (record, spans, sources, snapshot) = self.with_state(|file| {
             let spans = file.record.grid.split_range(file.record.clamp_range(offset, length));
             // Index blocks are read one at a time. Larger reads come from scans.
@@ -71,32 +86,30 @@ impl WritableFile {
             // Under the lock: a sync drops its changes only after its snapshot is visible.
             (file.record, spans, sources, self.directory.writer.get_snapshot())
         });
-        let read = self.read_sources(&snapshot, sources);
+        let start_read = |class| self.read_sources(&snapshot, sources, class);
+        let prefetcher = &self.directory.prefetcher;
         let contents =
-            self.directory.prefetcher.observe_read(&snapshot, &record, &spans, read).await?;
+            prefetcher.observe_read(&snapshot, &record, &spans, client, start_read).await?;
         Ok(slice_spans(&spans, &contents))
     }
 
-    /// Starts to download the blocks at `offsets`, which a table scan will read. Returns how many
-    /// bytes a scan may request ahead of its reads.
-    pub fn prefetch_scan(&self, offsets: &[u64]) -> u64 {
-        let (record, indexes) = self.with_state(|file| {
+    /// Starts to download the blocks at `offsets`, which the scan `id` will read.
+    pub fn prefetch_scan(&self, id: ScanId, offsets: &[u64]) {
+        let (record, indexes): (_, Vec<u64>) = self.with_state(|file| {
             let indexes = offsets.iter().map(|&offset| file.record.grid.find_index(offset));
             let is_published =
                 |&index: &u64| matches!(file.locate_chunk(index), ChunkSource::Published);
             (file.record, indexes.filter(is_published).collect())
         });
-        self.directory.prefetcher.prefetch_scan(
-            &self.directory.writer.get_snapshot(),
-            record,
-            indexes,
-        )
+        let snapshot = self.directory.writer.get_snapshot();
+        self.directory.prefetcher.prefetch_scan(&snapshot, record, id, &indexes);
     }
 
     async fn read_sources(
         &self,
         snapshot: &Snapshot,
         sources: Vec<(u64, ChunkSource)>,
+        class: ReadClass,
     ) -> EngineResult<Vec<Bytes>> {
         let published =
             sources.iter().filter(|(_, source)| matches!(source, ChunkSource::Published));
@@ -108,7 +121,8 @@ impl WritableFile {
             ChunkSource::Published => Ok(None),
         };
         let unpublished = try_join_all(sources.into_iter().map(read_unpublished));
-        let (published, contents) = try_join(snapshot.read_chunks(&keys), unpublished).await?;
+        let (published, contents) =
+            try_join(snapshot.read_chunks_as(&keys, class), unpublished).await?;
         let mut published = published.into_iter();
         Ok(contents
             .into_iter()
@@ -126,7 +140,10 @@ impl WritableFile {
             };
             (source, self.directory.writer.get_snapshot())
         });
-        Ok(self.read_sources(&snapshot, vec![(index, source)]).await?.remove(0))
+        Ok(self
+            .read_sources(&snapshot, vec![(index, source)], Priority::Foreground.into())
+            .await?
+            .remove(0))
     }
 
     /// Runs `change` under the write lock. A change that fails half-way fails the writer, so that
