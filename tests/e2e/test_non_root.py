@@ -162,6 +162,29 @@ def test_allow_other_gives_other_users_access(namespace):
     assert namespace.count_mounts() == 0
 
 
+def test_client_of_another_user_reads_a_database_but_cannot_write(namespace):
+    source = """if True:
+        import os, sys, duckdb
+        _, access_mode, query = sys.argv
+        config = {"access_mode": access_mode, "autoinstall_known_extensions": False}
+        path = f"{os.environ['MOUNTPOINT']}/latest/x.duckdb"
+        with duckdb.connect(path, config=config) as connection:
+            print(connection.execute(query).fetchall())
+    """
+
+    def run_query(access_mode, query, **arguments):
+        return namespace.run_script('python3 -c "$@"', source, access_mode, query, **arguments)
+
+    namespace.run_script("echo user_allow_other >/mnt/fuse.conf", uid=0)
+    mount_writer(namespace, "--allow-other")
+    run_query("READ_WRITE", "CREATE TABLE items AS SELECT 1 AS id")
+    output = run_query("READ_WRITE", "DELETE FROM items", uid=OTHER_UID, expected_code=1)
+    assert "Operation not permitted" in output
+    status = json.loads(namespace.run_script("cat $MOUNTPOINT/status.json"))
+    assert "it belongs to another user" in status["error"]
+    assert run_query("READ_ONLY", "FROM items", uid=OTHER_UID) == "[(1,)]\n"
+
+
 @pytest.mark.parametrize(
     ("root_script", "options", "expected_cause"),
     [
