@@ -1,5 +1,7 @@
 """A result that is not fetched to its end blocks nothing for ever, and never gives other rows."""
 
+import time
+
 import duckdb
 import pytest
 
@@ -15,6 +17,9 @@ from extension.attachments import (
 LIMIT_BUFFER = "USE db; SET max_streaming_buffer_size = '1MB'"
 LARGE_COUNT = 1_000_000
 SMALL_COUNT = 10_000
+# A stalled result is cancelled after this time, from this many times `checkpoint_threshold` on.
+IDLE_TIMEOUT_SECONDS = 5
+WAL_FACTOR = 4
 CHANGE_TYPE = "ALTER TABLE counters ALTER value TYPE VARCHAR USING uuid()::VARCHAR"
 
 
@@ -110,6 +115,25 @@ def test_large_wal_cancels_a_stalled_result_only_after_its_fetches_stop(sql_writ
     wait_until(commit_rows)
     with pytest.raises(duckdb.Error, match="prevented a checkpoint"):
         result.fetchall()
+
+
+def test_wal_stays_bounded_beside_a_stalled_result(sql_writer):
+    """Each commit has about a tenth of `threshold_bytes`."""
+    threshold_bytes = 2**17
+
+    def commit_rows():
+        sql_writer.execute("UPDATE small SET id = id + 1 WHERE rowid < 1000")
+        files = get_status(sql_writer)["daemon"]["files"]
+        return sum(size for name, size in files.items() if ".wal" in name)
+
+    result = start_result(sql_writer, "large")
+    sql_writer.execute(f"SET checkpoint_threshold = '{threshold_bytes}B'")
+    # The idle time counts from the first checkpoint that the result prevents.
+    wait_until(lambda: commit_rows() > 2 * threshold_bytes)
+    time.sleep(IDLE_TIMEOUT_SECONDS)
+    wal_sizes = [commit_rows() for _ in range(100)]
+    assert max(wal_sizes) <= (WAL_FACTOR + 0.5) * threshold_bytes
+    check_cancellation(result, "it was idle for 5 s and prevented a checkpoint")
 
 
 def test_attachment_leaves_the_streaming_buffer_unchanged(attach, sql_writer):

@@ -164,9 +164,10 @@ def test_schema_change(start_oracle, change):
     ("change", "context"),
     [
         (change, context)
-        for change in ["add_uuid", "convert_to_timestamptz", "drop_sequence_owner"]
+        # convert_to_date is of the same kind as convert_to_timestamptz.
+        for change in sorted(COMMON_CHANGES.keys() - {"convert_to_date"})
         for context in CONTEXTS
-        # A checkpoint would free the blocks of a table that the idle transaction can still read.
+        # The next test has these.
         if not (change == "drop_sequence_owner" and context.startswith("open_"))
     ],
 )
@@ -174,6 +175,20 @@ def test_schema_change_with_other_statements(start_oracle, change, context):
     earlier_steps, later_steps = CONTEXTS[context]
     oracle = start_oracle(SCHEMA)
     oracle.run_steps([*earlier_steps, *COMMON_CHANGES[change], *later_steps])
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("context", ["open_read_transaction", "open_write_transaction"])
+def test_drop_waits_for_an_open_transaction(start_oracle, context):
+    """Its checkpoint frees the blocks of a table that the transaction can still read."""
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps(CONTEXTS[context][0])
+    oracle.writer.start_blocked_statement("DROP TABLE sequence_owner", "main")
+    oracle.writer.run_statement("FROM sequence_owner; COMMIT", "other")
+    oracle.writer.finish_statement()
+    oracle.run_steps([INSERT])
+    assert 'FROM "sequence_owner"' not in oracle.expected
+    assert oracle.expected["sequences"] == [["numbers"]]
     oracle.check_takeover()
 
 

@@ -2,6 +2,7 @@
 
 import threading
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 from extension.clients import dump_database, open_client
@@ -27,6 +28,14 @@ class WriterProcess(ChildProcess):
     def run_statement(self, statement, connection="main"):
         self.call_method("run_statement", statement, connection)
 
+    def start_blocked_statement(self, statement, connection):
+        """Starts `statement`, and checks that it is still running a second later."""
+        self.call_method("start_blocked_statement", statement, connection)
+
+    def finish_statement(self):
+        """Waits for the blocked statement, and raises its error."""
+        self.call_method("finish_statement")
+
 
 class WriterServer:
     def __init__(self, interface, url, cache_directory):
@@ -36,9 +45,18 @@ class WriterServer:
         )
         self._connections = defaultdict(self._client.connect)
         self._checkpoint = None
+        self._blocked_statement = None
 
     def run_statement(self, statement, connection):
         self._connections[connection].execute(statement).fetchall()
+
+    def start_blocked_statement(self, statement, connection):
+        future = ThreadPoolExecutor(1).submit(self.run_statement, statement, connection)
+        assert not wait([future], timeout=1).done, f"not blocked: {future.exception()=}"
+        self._blocked_statement = future
+
+    def finish_statement(self):
+        self._blocked_statement.result()
 
     def start_checkpoint(self):
         connection = self._connections["checkpoint"]
