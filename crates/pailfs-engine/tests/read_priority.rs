@@ -59,15 +59,22 @@ async fn read_during_prefetch(
     index: u64,
     chunk_bytes: usize,
 ) -> (Duration, u64) {
+    read_beside(Priority::Background, snapshot, index, chunk_bytes).await
+}
+
+/// Like [`read_during_prefetch`], for prefetches with `priority`.
+async fn read_beside(
+    priority: Priority,
+    snapshot: &Snapshot,
+    index: u64,
+    chunk_bytes: usize,
+) -> (Duration, u64) {
     let count_requests = || snapshot.get_volume().get_store().get_metrics().requests;
     let initial_request_count = count_requests();
     let prefetch_chunk = |index| {
         let snapshot = snapshot.clone();
         tokio::spawn(async move {
-            snapshot
-                .prefetch_chunks(&[create_key(index)], Priority::Background)
-                .await
-                .expect(NO_FAULT);
+            snapshot.prefetch_chunks(&[create_key(index)], priority).await.expect(NO_FAULT);
         })
     };
     let prefetches: Vec<_> = (0..CHUNK_COUNT).map(prefetch_chunk).collect();
@@ -95,6 +102,15 @@ async fn read_overtakes_prefetches_that_wait_for_the_download_buffer() {
     let (_, snapshot) = open_snapshot(options, 256 << 10).await;
     snapshot.preload_index().await.unwrap();
     let result = read_during_prefetch(&snapshot, CHUNK_COUNT - 1, 256 << 10).await;
+    assert_eq!(result, (ROUND_TRIP, CHUNK_COUNT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_overtakes_a_scan_that_waits_for_the_download_buffer() {
+    let options = Options { memory_limit: 32 << 20, ..Options::default() };
+    let (_, snapshot) = open_snapshot(options, 256 << 10).await;
+    snapshot.preload_index().await.unwrap();
+    let result = read_beside(Priority::Scan, &snapshot, CHUNK_COUNT - 1, 256 << 10).await;
     assert_eq!(result, (ROUND_TRIP, CHUNK_COUNT));
 }
 
