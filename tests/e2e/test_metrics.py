@@ -40,6 +40,24 @@ def test_metrics_match_the_status_and_escape_label_values(writer_mount):
     assert send_request(writer_mount, "/other")[0] == 404
 
 
+def test_histograms_count_each_duration_in_its_bucket(store, writer_mount, start_mount):
+    store.set_network(latency_ms=(60, 60))
+    syncs = "pailfs_sync_duration_seconds"
+    fast_count = get_metric(writer_mount, f"{syncs}_bucket", 'le="0.05"')
+    sync_count = get_metric(writer_mount, f"{syncs}_count")
+    write_file(writer_mount.latest / "other", b"content")
+    assert get_metric(writer_mount, f"{syncs}_count") == sync_count + 1
+    assert get_metric(writer_mount, f"{syncs}_bucket", 'le="0.05"') == fast_count
+
+    reader, reads = start_mount("reader", options=METRICS_OPTIONS), "pailfs_read_duration_seconds"
+    with (reader.latest / "data").open("rb", buffering=0) as file:
+        assert os.pread(file.fileno(), 10, 1_500_000) == os.pread(file.fileno(), 10, 1_500_000)
+    assert get_metric(reader, f"{reads}_bucket", 'source="remote",le="0.05"') == 0
+    assert get_metric(reader, f"{reads}_bucket", 'source="remote",le="60"') == 1
+    assert get_metric(reader, f"{reads}_count", 'source="memory"') == 1
+    assert get_metric(reader, "pailfs_store_request_duration_seconds_sum", 'kind="read"') >= 0.12
+
+
 def test_json_log_has_the_mountpoint_as_plain_text(writer_mount):
     line = wait_until(lambda: re.search(r'.*"message":"mounted".*', writer_mount.read_log()))[0]
     assert json.loads(line)["mountpoint"] == str(writer_mount.mountpoint)

@@ -9,10 +9,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use pailfs_store::LatencyHistogram;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::cache_sweep::LiveRoots;
@@ -77,6 +78,19 @@ impl CacheMetrics {
     }
 }
 
+/// How long clients' reads took, by where the chunk was.
+#[derive(Default)]
+pub struct ReadLatencies {
+    /// Chunks in memory.
+    pub memory: LatencyHistogram,
+    /// Chunks in the disk cache.
+    pub disk: LatencyHistogram,
+    /// The waits for a peer or the store, apart from those of long scans.
+    pub remote: LatencyHistogram,
+    /// The waits of long scans.
+    pub remote_scan: LatencyHistogram,
+}
+
 pub(crate) struct ChunkCache {
     memory: MemoryCache<ContentHash, Bytes>,
     disk: Option<Arc<DiskCache>>,
@@ -86,8 +100,7 @@ pub(crate) struct ChunkCache {
     /// Ends the maintenance of the disk cache.
     pub shutdown: CancellationToken,
     disk_inserts: AtomicU64,
-    memory_hits: AtomicU64,
-    disk_hits: AtomicU64,
+    pub latencies: ReadLatencies,
     misses: AtomicU64,
 }
 
@@ -105,8 +118,7 @@ impl ChunkCache {
             retained: RetainedChunks::default(),
             shutdown: CancellationToken::new(),
             disk_inserts: AtomicU64::new(0),
-            memory_hits: AtomicU64::new(0),
-            disk_hits: AtomicU64::new(0),
+            latencies: ReadLatencies::default(),
             misses: AtomicU64::new(0),
         }
     }
@@ -158,21 +170,24 @@ impl ChunkCache {
         hash: ContentHash,
         admission: Admission,
     ) -> Option<Bytes> {
-        let is_kept = admission == Admission::Normal;
+        let (is_kept, started_at) = (admission == Admission::Normal, Instant::now());
         if let Some(disk) = self.disk.as_ref().filter(|_| is_kept) {
             // Also on a hit in memory, or the hottest chunks would be the first to leave the disk.
             disk.record_access(to_disk_key(hash));
         }
         let content = if is_kept { self.memory.get(&hash) } else { self.memory.peek(&hash) };
         if content.is_some() {
-            self.memory_hits.fetch_add(1, Relaxed);
+            self.latencies.memory.record_duration(started_at.elapsed());
             return content;
         }
         let content = self.get_from_disk(volume_id, hash).await;
         if let Some(content) = content.as_ref().filter(|_| is_kept) {
             self.insert_in_memory(hash, content.clone());
         }
-        if content.is_some() { &self.disk_hits } else { &self.misses }.fetch_add(1, Relaxed);
+        match content {
+            Some(_) => self.latencies.disk.record_duration(started_at.elapsed()),
+            None => _ = self.misses.fetch_add(1, Relaxed),
+        }
         content
     }
 
@@ -184,9 +199,13 @@ impl ChunkCache {
         }
     }
 
+    /// Returns the disk cache's entry for `key`, which the caller must verify.
+    pub async fn read_unverified(&self, key: ContentHash) -> Option<Bytes> {
+        timeout(DISK_TIMEOUT, self.disk.as_ref()?.peek(to_disk_key(key))).await.ok()?
+    }
+
     async fn get_from_disk(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
-        let disk = self.disk.as_ref()?;
-        let content = timeout(DISK_TIMEOUT, disk.peek(to_disk_key(hash))).await.ok()??;
+        let (disk, content) = (self.disk.as_ref()?, self.read_unverified(hash).await?);
         if ContentHash::compute(volume_id, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
             disk.remove(to_disk_key(hash));
@@ -214,8 +233,8 @@ impl ChunkCache {
 
     pub fn get_metrics(&self) -> CacheMetrics {
         CacheMetrics {
-            memory_hits: self.memory_hits.load(Relaxed),
-            disk_hits: self.disk_hits.load(Relaxed),
+            memory_hits: self.latencies.memory.get_counts().count,
+            disk_hits: self.latencies.disk.get_counts().count,
             misses: self.misses.load(Relaxed),
         }
     }

@@ -32,7 +32,7 @@ mod volume;
 mod writer;
 
 pub use bulk::DownloadedChunk;
-pub use cache::CacheMetrics;
+pub use cache::{CacheMetrics, ReadLatencies};
 pub use collector::CollectionReport;
 pub use error::{Error, Result};
 pub use fetch::ReadClass;

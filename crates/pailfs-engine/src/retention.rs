@@ -31,9 +31,11 @@ impl Volume {
         hashes: impl IntoIterator<Item = ContentHash>,
     ) {
         let Some(disk) = self.cache.get_disk() else { return };
-        let mut sets = self.cache.retained.0.lock();
-        sets.insert(retention, hashes.into_iter().collect());
-        disk.set_retained_keys(sets.values().flatten().copied().map(to_disk_key));
+        let (hashes, mut sets) = (Vec::from_iter(hashes), self.cache.retained.0.lock());
+        if sets.get(&retention) != Some(&hashes) {
+            sets.insert(retention, hashes);
+            disk.set_retained_keys(sets.values().flatten().copied().map(to_disk_key));
+        }
     }
 
     /// Returns how many chunks `retention` may have: what the earlier reasons leave of three

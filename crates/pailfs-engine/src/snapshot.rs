@@ -8,13 +8,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use pailfs_store::Priority;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::format::{ChunkRef, Manifest, decode_chunk};
+use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
 use crate::{ChunkKey, Error, ReadClass, Result, Version, Volume};
-
-/// How many tables a preload reads at once.
-const PRELOAD_BATCH_SIZE: usize = 16;
 
 /// The number of live snapshots of each version. The process's lease covers all of them.
 #[derive(Default)]
@@ -159,7 +158,14 @@ impl Snapshot {
         }
         if !missing_chunks.is_empty() {
             let _waiting = volume.waiting_reads.clone();
+            let (latencies, started_at) = (volume.get_read_latencies(), Instant::now());
             let fetched = volume.fetch_chunks(&missing_chunks, class).await?;
+            if class.priority == Priority::Scan {
+                &latencies.remote_scan
+            } else {
+                &latencies.remote
+            }
+            .record_duration(started_at.elapsed());
             for (position, content) in missing_positions.into_iter().zip(fetched) {
                 contents[position] = content;
             }
@@ -190,12 +196,17 @@ impl Snapshot {
         volume.fetch_chunks(&missing_chunks, class).await.map(drop)
     }
 
-    /// Loads the tables of the chunk index, newest first, as far as the cache holds them.
+    /// Loads the tables of the chunk index, newest first, as far as the cache holds them. An index
+    /// that exceeds it goes to the disk cache first.
     pub async fn preload_index(&self) -> Result<()> {
         let PinnedManifest { volume, manifest, .. } = &*self.0;
         let mut remaining_bytes = volume.options.get_table_cache_bytes() / 2;
+        let tables: Vec<_> = manifest.chunks.list_tables().collect();
+        if tables.iter().map(|table| u64::from(table.size)).sum::<u64>() > remaining_bytes {
+            volume.preload_tables_to_disk(&tables).await?;
+        }
         let mut missing_tables = Vec::new();
-        for table in manifest.chunks.list_tables() {
+        for table in tables {
             let Some(rest) = remaining_bytes.checked_sub(table.size.into()) else { break };
             remaining_bytes = rest;
             if !volume.tables.contains_key(&table.object_id) {

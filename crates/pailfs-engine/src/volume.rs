@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_store::{ETag, Object, RetryPolicy, SharedPriority, Store, StoreError};
+use pailfs_store::{
+    ETag, LatencyHistogram, Object, RetryPolicy, SharedPriority, Store, StoreError,
+};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -16,7 +18,7 @@ use crate::keys::MANIFEST_KEY;
 use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
 use crate::tasks::TaskErrors;
-use crate::{CacheMetrics, DiskCache, Error, Options, PeerSource, Result};
+use crate::{CacheMetrics, DiskCache, Error, Options, PeerSource, ReadLatencies, Result};
 
 /// A connection to one volume, from which a [`Reader`](crate::Reader) or a
 /// [`Writer`](crate::Writer) is opened.
@@ -27,7 +29,9 @@ pub struct Volume {
     pub(crate) host: String,
     pub(crate) cache: ChunkCache,
     pub(crate) tables: TableCache,
+    pub(crate) table_preload: tokio::sync::Mutex<()>,
     pub(crate) downloads: Downloads,
+    sync_latency: LatencyHistogram,
     pub(crate) peer_source: OnceLock<Arc<dyn PeerSource>>,
     /// Each read that waits for a download holds a clone.
     pub(crate) waiting_reads: Arc<()>,
@@ -49,6 +53,8 @@ impl Volume {
         let volume = Arc::new(Self {
             cache: ChunkCache::new(&options, disk_cache),
             tables: create_memory_cache(options.get_table_cache_bytes()),
+            table_preload: tokio::sync::Mutex::default(),
+            sync_latency: LatencyHistogram::default(),
             downloads: Downloads::new(options.get_download_buffer_bytes()),
             peer_source: OnceLock::new(),
             waiting_reads: Arc::default(),
@@ -77,6 +83,16 @@ impl Volume {
     /// Returns the counters of the chunk cache.
     pub fn get_cache_metrics(&self) -> CacheMetrics {
         self.cache.get_metrics()
+    }
+
+    /// Returns the durations of reads.
+    pub fn get_read_latencies(&self) -> &ReadLatencies {
+        &self.cache.latencies
+    }
+
+    /// Returns the durations of clients' syncs, which the layer above records.
+    pub fn get_sync_latency(&self) -> &LatencyHistogram {
+        &self.sync_latency
     }
 
     /// Returns how many bytes of chunks the cache can hold.

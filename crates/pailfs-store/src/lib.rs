@@ -8,6 +8,7 @@ mod backend;
 mod conditional;
 mod error;
 mod health;
+mod histogram;
 mod limiter;
 mod platform;
 mod priority;
@@ -24,6 +25,7 @@ pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, Object
 pub use conditional::PutOutcome;
 pub use error::{Result, StoreError};
 pub use health::StoreMetrics;
+pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};
 pub use platform::{Platform, SystemPlatform};
 pub use priority::{Priority, SharedPriority};
 pub use probe::PROBE_PREFIX;

@@ -11,7 +11,7 @@ use crate::health::Health;
 use crate::limiter::{Limiter, Permit};
 use crate::progress::{CallProgress, Direction};
 use crate::window::{LinkState, Queue, WindowPermit};
-use crate::{Platform, Priority, Result, SharedPriority, StoreError};
+use crate::{LatencyHistogram, Platform, Priority, Result, SharedPriority, StoreError};
 
 const MAX_READS: usize = 512;
 const MAX_WRITES: usize = 128;
@@ -73,6 +73,9 @@ pub(crate) struct Call<'a> {
 pub(crate) struct Executor {
     pub platform: Arc<dyn Platform>,
     pub health: Health,
+    /// Of each attempt, from its admission to its end.
+    pub read_latency: LatencyHistogram,
+    pub write_latency: LatencyHistogram,
     pub uploads: Arc<Direction>,
     downloads: Arc<Direction>,
     reads: Limiter,
@@ -89,6 +92,8 @@ impl Executor {
         Self {
             platform,
             health: Health::default(),
+            read_latency: LatencyHistogram::default(),
+            write_latency: LatencyHistogram::default(),
             uploads: Arc::default(),
             downloads: Arc::default(),
             reads: Limiter::new(MAX_READS),
@@ -248,6 +253,8 @@ impl Executor {
         if was_paused && !is_timeout && matches!(result, Err(StoreError::Unreachable(_))) {
             return AttemptResult { result, was_paused, is_timeout };
         }
+        if call.is_write { &self.write_latency } else { &self.read_latency }
+            .record_duration(now - started_at);
         self.health.record_outcome(call.is_write, result.as_ref().err(), started_at..now);
         match &result {
             Err(StoreError::Throttled(_)) => {

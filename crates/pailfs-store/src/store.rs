@@ -11,8 +11,8 @@ use bytes::Bytes;
 use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
-    Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Priority, Result,
-    RetryPolicy, SharedPriority, StoreError, StoreMetrics,
+    Backend, Condition, ETag, LatencyCounts, ListCursor, ListPage, Object, ObjectInfo, Platform,
+    Priority, Result, RetryPolicy, SharedPriority, StoreError, StoreMetrics,
 };
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -108,6 +108,11 @@ impl Store {
     /// Returns the request counters.
     pub fn get_metrics(&self) -> StoreMetrics {
         self.executor.health.get_metrics()
+    }
+
+    /// Returns the durations of the attempts to read, and of those to write.
+    pub fn get_request_latencies(&self) -> (LatencyCounts, LatencyCounts) {
+        (self.executor.read_latency.get_counts(), self.executor.write_latency.get_counts())
     }
 
     /// Returns the moving average of the latency of small requests.

@@ -10,7 +10,9 @@ pub fn encode_status(status: &MountStatus) -> Result<String> {
     families.add_mount_gauges()?;
     families.add_volume_gauges()?;
     families.add_counters()?;
-    TextEncoder::new().encode_to_string(&families.registry.gather())
+    let labels = [("role", &*status.role), ("url", &*status.volume.url)];
+    let histograms = status.latencies.build_families(&labels);
+    TextEncoder::new().encode_to_string(&[families.registry.gather(), histograms].concat())
 }
 
 struct Families<'a> {

@@ -3,6 +3,7 @@
 //! Both are computed from [`MountStatus`], so neither sends a request to the store.
 
 mod families;
+mod latencies;
 
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
@@ -14,6 +15,7 @@ use axum::{Json, Router};
 use serde_json::json;
 use tokio::net::TcpListener;
 
+pub use self::latencies::Latencies;
 use crate::status::{MountState, MountStatus};
 
 /// Parses `[HOST:]PORT`. The default host is loopback.

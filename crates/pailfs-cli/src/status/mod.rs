@@ -13,6 +13,7 @@ use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::display::write_row;
+use crate::metrics::Latencies;
 
 /// The promised bound on a reader's staleness.
 const MAX_STALENESS_SECONDS: f64 = 15.0;
@@ -143,6 +144,9 @@ pub struct MountStatus {
     pub lease_listing_age_seconds: Option<u64>,
     pub cache: CacheStatus,
     pub store: StoreMetrics,
+    /// Only the metrics have these.
+    #[serde(skip)]
+    pub latencies: Latencies,
     pub task_errors: BTreeMap<String, TaskError>,
 }
 
@@ -231,6 +235,7 @@ impl MountStatus {
             lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),
             cache: CacheStatus::new(volume.get_cache_metrics()),
             store: store.get_metrics(),
+            latencies: Latencies::collect(volume),
             task_errors,
         }
     }

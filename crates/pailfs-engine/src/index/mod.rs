@@ -1,12 +1,15 @@
 //! Reading and writing the layers of an index. The chunk index and the object index share it.
 
 mod build;
+mod disk_tables;
 mod lookup;
 mod scan;
 
 use std::sync::Arc;
 
 pub(crate) use build::{LayerBuilder, StoredLayer};
+use bytes::Bytes;
+pub(crate) use disk_tables::PRELOAD_BATCH_SIZE;
 use pailfs_store::{Priority, SharedPriority};
 pub(crate) use scan::Scan;
 
@@ -23,12 +26,24 @@ impl Volume {
         table: &TableRef<K>,
         priority: impl Into<SharedPriority>,
     ) -> Result<Arc<Table>> {
+        self.decode_table(table, &self.download_table_body(table, priority).await?)
+    }
+
+    async fn download_table_body<K>(
+        &self,
+        table: &TableRef<K>,
+        priority: impl Into<SharedPriority>,
+    ) -> Result<Bytes> {
         let key = table.object_id.format_key(self.get_id());
         let body = self.read_object(table.object_id, 0..u64::from(table.size), priority).await?;
         if ContentHash::compute(self.get_id(), &body) != table.hash {
             return Err(Error::corrupt(&key, "its checksum does not match"));
         }
-        Table::decode(&key, &body).map(Arc::new)
+        Ok(body)
+    }
+
+    fn decode_table<K>(&self, table: &TableRef<K>, body: &Bytes) -> Result<Arc<Table>> {
+        Table::decode(&table.object_id.format_key(self.get_id()), body).map(Arc::new)
     }
 
     /// Returns a table through the cache. A table is read whole: at about 1.4 MB it takes one
@@ -39,8 +54,12 @@ impl Volume {
         priority: Priority,
     ) -> Result<Arc<Table>> {
         let priority = self.downloads.join_table_load(table.object_id, priority);
-        self.tables
-            .get_or_insert_async(&table.object_id, self.download_table(table, priority))
-            .await
+        let read_table = async {
+            match self.read_table_from_disk(table).await {
+                Some(body) => self.decode_table(table, &body),
+                None => self.download_table(table, priority).await,
+            }
+        };
+        self.tables.get_or_insert_async(&table.object_id, read_table).await
     }
 }

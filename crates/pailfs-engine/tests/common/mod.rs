@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pailfs_engine::{Options, Volume};
+use pailfs_engine::{DiskCache, Options, Volume};
 use pailfs_store::{
     Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Platform, Result, Store,
     StoreError, SystemPlatform,
@@ -49,8 +49,16 @@ pub struct MemoryBackend {
 
 impl MemoryBackend {
     pub fn connect_with_options(self: &Arc<Self>, options: Options) -> Arc<Volume> {
+        self.connect_with_cache(options, None)
+    }
+
+    pub fn connect_with_cache(
+        self: &Arc<Self>,
+        options: Options,
+        disk_cache: Option<DiskCache>,
+    ) -> Arc<Volume> {
         let store = Store::new(self.clone(), Arc::new(TokioPlatform(Instant::now())));
-        Volume::new(store, options, None, "host".into())
+        Volume::new(store, options, disk_cache, "host".into())
     }
 }
 

@@ -329,6 +329,8 @@ impl WritableFile {
 
     /// Returns once the writes so far are durable in the bucket.
     pub async fn sync(&self) -> Result<()> {
+        let volume = self.directory.writer.get_snapshot().get_volume().clone();
+        let started_at = volume.get_time();
         let request = {
             let _guard = self.prepare_close().await?;
             // Under one lock, so that the publish that takes these changes completes this sync.
@@ -336,6 +338,8 @@ impl WritableFile {
             state.files.get_mut(&self.id).expect("an open file has a state").close_changes();
             state.request_sync()
         };
-        self.directory.complete_sync(request).await
+        let result = self.directory.complete_sync(request).await;
+        volume.get_sync_latency().record_duration(volume.get_time() - started_at);
+        result
     }
 }
