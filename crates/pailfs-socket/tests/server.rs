@@ -74,9 +74,11 @@ impl Daemon {
     /// Returns the connection that owns a new session, the session's id, and a file's handle.
     fn open_raw_file(&self) -> (RawConnection, u64, u64) {
         let mut connection = self.connect();
-        let session_id = connection.call(&self.create_hello(None)).expect("the token is valid");
+        let session_id =
+            connection.call_daemon(&self.create_hello(None)).expect("the token is valid");
         let request = Request::OpenFile { name: FILE_NAME.into(), may_create: true };
-        let reply: Option<(u64, u64)> = connection.call(&request).expect("the name is valid");
+        let reply: Option<(u64, u64)> =
+            connection.call_daemon(&request).expect("the name is valid");
         (connection, session_id, reply.expect("the file was created").0)
     }
 
@@ -105,7 +107,7 @@ impl RawConnection {
         decode_message(&message).expect("the reply is well-formed")
     }
 
-    fn call<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T> {
+    fn call_daemon<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T> {
         self.send_bytes(&encode_frame(request, 0));
         self.receive_reply()
     }
@@ -169,7 +171,7 @@ fn wrong_token_or_protocol_version_starts_no_session() {
         let result =
             connection.call_daemon::<bool>(&Request::RemoveFile { name: FILE_NAME.into() });
         assert_error(result, ErrorKind::InvalidArgument, "has not been started");
-        assert_eq!(connection.call(&Request::GetStatus), Ok("1 handles".to_owned()));
+        assert_eq!(connection.call_daemon(&Request::GetStatus), Ok("1 handles".to_owned()));
     }
 }
 
