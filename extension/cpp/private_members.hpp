@@ -45,7 +45,7 @@ PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database,
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
-// workarounds/append_mode.cpp, which writes the second, and tuning/wal_bytes.cpp
+// workarounds/append_mode.cpp, which writes the second, row_conflicts.cpp and tuning/wal_bytes.cpp
 PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
@@ -76,7 +76,7 @@ PAILFS_EXPOSE_MEMBER(BufferedBytes, SimpleBufferedData, buffered_count, atomic<i
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
 PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
 
-// workarounds/index_session.cpp
+// workarounds/index_session.cpp, alter_preparation.cpp and checkpoint_group.cpp
 PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
 
 // workarounds/row_group_loading.cpp, which writes `reader`
@@ -89,7 +89,7 @@ PAILFS_EXPOSE_MEMBER(RequestedOptions, StorageManager, storage_options, StorageO
 PAILFS_EXPOSE_MEMBER(FileOptions, SingleFileBlockManager, options, StorageManagerOptions)
 PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_t)
 
-// workarounds/shared_checkpoints.cpp, which writes `recovery_mode` and `checkpoint_lock`, and running_transactions.cpp
+// workarounds/checkpoint_group.cpp, which writes `recovery_mode` and `checkpoint_lock`, and running_transactions.cpp
 PAILFS_EXPOSE_MEMBER(CheckpointKey, DuckTransaction, checkpoint_lock, unique_ptr<StorageLockKey>)
 PAILFS_EXPOSE_MEMBER(FinishedTransactions, DuckTransactionManager, recently_committed_transactions,
                      vector<unique_ptr<DuckTransaction>>)

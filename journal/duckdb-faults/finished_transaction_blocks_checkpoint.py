@@ -7,6 +7,7 @@
 # Actual:   about 80 KiB of WAL
 #
 # Workaround: extension/cpp/workarounds/running_transactions.hpp
+# Workaround: extension/cpp/workarounds/checkpoint_group.hpp
 # Workaround: extension/cpp/workarounds/shared_checkpoints.hpp
 
 import tempfile

@@ -93,8 +93,17 @@ def test_only_row_changes_and_plain_definitions_reach_the_wal(writer):
         ("UPDATE large SET value = 1", False),
         ("UPDATE large SET text = repeat('a', 1000) WHERE id < 2000", False),
         ("INSERT INTO large SELECT 0, 0, repeat('a', 1000) FROM range(2000)", False),
+        ("INSERT INTO nested SELECT [{'text': repeat('a', 1000)}] FROM range(2000)", False),
+        ("INSERT INTO nested SELECT [{'text': repeat('a', 100)}] FROM range(2000)", True),
     ],
-    ids=["scattered_update", "dense_update", "long_updated_strings", "long_inserted_strings"],
+    ids=[
+        "scattered_update",
+        "dense_update",
+        "long_updated_strings",
+        "long_inserted_strings",
+        "long_nested_strings",
+        "short_nested_strings",
+    ],
 )
 def test_wal_bytes_decide_whether_a_commit_is_large(writer, statement, is_in_wal):
     """A commit by a checkpoint is the only way to a version in which the WAL never had the rows."""
@@ -102,6 +111,7 @@ def test_wal_bytes_decide_whether_a_commit_is_large(writer, statement, is_in_wal
         writer,
         """
         CREATE TABLE large AS SELECT range AS id, 0 AS value, '' AS text FROM range(200_000);
+        CREATE TABLE nested (entries STRUCT(text VARCHAR)[]);
         CHECKPOINT; SET checkpoint_threshold = '1MB'
         """,
     )

@@ -142,3 +142,12 @@ def test_attachment_leaves_the_streaming_buffer_unchanged(attach, sql_writer):
         expected = fetch_row(stock, query)
     for connection in (sql_writer, attach("reader")):
         assert fetch_row(connection.execute("FROM counters"), query) == expected
+
+
+def test_migration_does_not_cancel_a_result_that_does_not_block_it(sql_writer):
+    result = start_result(sql_writer, "large")
+    sql_writer.execute("ALTER TABLE counters ADD COLUMN first INTEGER")
+    # Longer than the 5 s after which a stalled blocker is cancelled.
+    time.sleep(5.5)
+    sql_writer.execute("ALTER TABLE counters ADD COLUMN second INTEGER")
+    assert fetch_ids(result) == list(range(1, LARGE_COUNT))

@@ -1,6 +1,7 @@
 #include "tuning/wal_bytes.hpp"
 
 #include "adapter/undo_entries.hpp"
+#include "duckdb/common/serializer/binary_serializer.hpp"
 #include "duckdb/storage/table/column_data.hpp"
 #include "duckdb/storage/table/update_segment.hpp"
 #include "duckdb/transaction/delete_info.hpp"
@@ -28,12 +29,35 @@ idx_t CountUpdateBytes(UpdateInfo &update) {
 	return bytes;
 }
 
-// Whole row groups reach the WAL only as block pointers.
-idx_t CountAppendedStringBytes(DuckTransaction &transaction, LocalTableStorage &table) {
+struct ByteCounter : WriteStream {
+	void WriteData(const_data_ptr_t, idx_t size) override {
+		bytes += size;
+	}
+	idx_t bytes = 0;
+};
+
+idx_t CountValueBytes(Vector &column, idx_t row_count) {
+	ByteCounter counter;
+	if (column.GetType().InternalType() == PhysicalType::VARCHAR) {
+		for (auto entry : column.Values<string_t>()) {
+			counter.bytes += entry.IsValid() ? entry.GetValue().GetSize() : 0;
+		}
+		return counter.bytes;
+	}
+	BinarySerializer serializer(counter);
+	serializer.Begin();
+	column.Serialize(serializer, row_count);
+	serializer.End();
+	return counter.bytes;
+}
+
+// Counts the strings and nested values, whose content DuckDB's estimate omits. Whole row groups reach the WAL only as
+// block pointers.
+idx_t CountAppendedValueBytes(DuckTransaction &transaction, LocalTableStorage &table) {
 	vector<StorageIndex> columns;
 	auto &types = table.GetCollection().GetTypes();
 	for (idx_t index = 0; index < types.size(); index++) {
-		if (types[index].InternalType() == PhysicalType::VARCHAR) {
+		if (!TypeIsConstantSize(types[index].InternalType())) {
 			columns.emplace_back(index);
 		}
 	}
@@ -43,9 +67,7 @@ idx_t CountAppendedStringBytes(DuckTransaction &transaction, LocalTableStorage &
 	idx_t bytes = 0;
 	for (auto &chunk : table.GetCollection().Chunks(transaction, columns)) {
 		for (auto &column : chunk.data) {
-			for (auto entry : column.Values<string_t>()) {
-				bytes += entry.IsValid() ? entry.GetValue().GetSize() : 0;
-			}
+			bytes += CountValueBytes(column, chunk.size());
 		}
 	}
 	return bytes;
@@ -56,7 +78,7 @@ idx_t CountAppendedStringBytes(DuckTransaction &transaction, LocalTableStorage &
 idx_t EstimateWalBytes(DuckTransaction &transaction) {
 	auto bytes = transaction.GetLocalStorage().EstimatedSize();
 	for (auto &table : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
-		bytes += CountAppendedStringBytes(transaction, *table);
+		bytes += CountAppendedValueBytes(transaction, *table);
 	}
 	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
 		if (type == UndoFlags::UPDATE_TUPLE) {

@@ -137,6 +137,17 @@ void IdleResults::ReleaseCompleteResults() {
 	});
 }
 
+void IdleResults::RetainBlockers(const rust::Vec<Blocker> &blockers) {
+	vector<Result> blocking_results;
+	for (auto &result : results) {
+		auto is_its_blocker = [&](auto &blocker) { return blocker.connection_id == result.context->GetConnectionId(); };
+		if (std::any_of(blockers.begin(), blockers.end(), is_its_blocker)) {
+			blocking_results.push_back(std::move(result));
+		}
+	}
+	results.swap(blocking_results);
+}
+
 idx_t IdleResults::CountStalledResults(std::chrono::milliseconds timeout) const {
 	auto is_stalled = [&](const Result &result) { return result.IsStalled(timeout); };
 	return NumericCast<idx_t>(std::count_if(results.begin(), results.end(), is_stalled));
@@ -165,9 +176,11 @@ void IdleResults::FailStalledResults(std::chrono::milliseconds timeout, const st
 	});
 }
 
-void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, bool is_checkpoint_required) {
+void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const rust::Vec<Blocker> &blockers,
+                    bool is_checkpoint_required) {
 	IdleResults results(writer, own_context);
 	results.ReleaseCompleteResults();
+	results.RetainBlockers(blockers);
 	auto limits = get_idle_result_limits();
 	auto threshold_bytes = DBConfig::Get(writer).options.checkpoint_wal_size;
 	if (is_checkpoint_required || writer.GetStorageManager().GetWALSize() / limits.wal_factor >= threshold_bytes) {

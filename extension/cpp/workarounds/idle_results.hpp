@@ -30,6 +30,9 @@ public:
 	// fetched. The other queries continue until their buffers are full, so that a later call can find them complete.
 	void ReleaseCompleteResults();
 
+	// Unlocks and ignores the results of all other connections.
+	void RetainBlockers(const rust::Vec<Blocker> &blockers);
+
 	// Returns the number of results that wait for a fetch, and have seen none for `timeout`. That time starts when an
 	// IdleResults first selects the result.
 	idx_t CountStalledResults(std::chrono::milliseconds timeout) const;
@@ -52,8 +55,9 @@ private:
 	vector<Result> results;
 };
 
-// To be called while a checkpoint of `writer` is blocked. Releases the complete results. Fails the stalled ones only if
-// a commit requires the checkpoint, or if the WAL is far above `checkpoint_threshold`.
-void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, bool is_checkpoint_required);
+// To be called before a checkpoint of `writer`. Releases the complete results. Fails the stalled ones among `blockers`
+// only if a commit requires the checkpoint, or if the WAL is far above `checkpoint_threshold`.
+void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const rust::Vec<Blocker> &blockers,
+                    bool is_checkpoint_required);
 
 } // namespace pailfs

@@ -21,12 +21,12 @@ void WriterManager::FinishRecovery() {
 		return;
 	}
 	FinishReplay();
-	checkpoints.has_unreliable_wal = replayed_changes.risk != ReplayRisk::NONE;
+	checkpoints.group.has_unreliable_wal = replayed_changes.risk != ReplayRisk::NONE;
 	// Until a checkpoint, a replay would read new entries in the old storage format.
 	if (PrepareStorageUpgrade(db)) {
 		auto connection = Connection::CreateInternal(db.GetDatabase());
 		auto lock = TryGetCheckpointLock();
-		auto error = checkpoints.RunCheckpoint(*connection.context, true);
+		auto error = checkpoints.group.RunCheckpoint(*connection.context, true);
 		if (error.HasError()) {
 			error.Throw();
 		}
@@ -63,13 +63,16 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 	auto &duck_transaction = transaction.Cast<DuckTransaction>();
 	auto is_internal = IsInternal();
 	auto has_changes = duck_transaction.ChangesMade();
+	auto transaction_id = duck_transaction.GetTransactionId();
 	ErrorData error;
 	{
 		RunningTransactions::Ending ending(running_transactions, duck_transaction);
 		error = is_internal || !has_changes ? ReplayManager::CommitTransaction(context, transaction)
 		                                    : CommitChanges(context, duck_transaction);
 	}
-	if (!is_internal && !error.HasError()) {
+	if (error.HasError()) {
+		row_conflicts.EndCommit(transaction_id, 0);
+	} else if (!is_internal) {
 		checkpoints.CheckpointIfDue(context, !has_changes);
 	}
 	return error;
@@ -79,6 +82,7 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 	std::optional<rust::Box<Permit>> permit;
 	try {
 		CallRust([&] { writer.check_failure(); });
+		row_conflicts.BeginCommit(transaction);
 		auto properties = transaction.GetUndoProperties();
 		if (auto result = TryCommitByCheckpoint(context, transaction, properties)) {
 			return *result;
@@ -95,7 +99,7 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 
 std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
                                                               const UndoBufferProperties &properties) {
-	if (checkpoints.has_unreliable_wal || (properties.has_catalog_changes && RequiresCheckpoint(transaction))) {
+	if (checkpoints.group.has_unreliable_wal || (properties.has_catalog_changes && RequiresCheckpoint(transaction))) {
 		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
 	}
 	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
@@ -108,7 +112,10 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 
 // DuckDB calls this under its transaction lock, once a commit is saved and before any transaction can see it.
 void WriterManager::OnCommitCheckpointDecision(const CheckpointDecision &, DuckTransaction &transaction) {
-	checkpoints.RecordCommit(transaction);
+	checkpoints.group.RecordCommit(transaction);
+	if (transaction.ChangesMade() && !IsReplaying()) {
+		row_conflicts.EndCommit(transaction.GetTransactionId(), transaction.commit_id);
+	}
 }
 
 void WriterManager::Checkpoint(ClientContext &context, bool force) {

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "workarounds/replay_manager.hpp"
+#include "workarounds/row_conflicts.hpp"
 #include "workarounds/shared_checkpoints.hpp"
 
 namespace pailfs {
@@ -45,6 +46,7 @@ private:
 
 	const Writer &writer;
 	RunningTransactions running_transactions;
+	RowConflicts row_conflicts;
 	SharedCheckpoints checkpoints;
 };
 

@@ -16,7 +16,7 @@ from differential.probes import build_checksum_query
 from differential.readers import Readers
 from differential.refusals import (
     is_blocked_by_transaction,
-    is_default_for_unseen_rows,
+    is_conflict_missed_locally,
     is_index_on_temporary_macro,
 )
 from differential.routes import Route
@@ -78,7 +78,7 @@ class Executor:
             self._roll_back_locally(rolled_back_connections)
         if refusal and (
             (has_other_transactions and is_blocked_by_transaction(refusal))
-            or (is_in_transaction and is_default_for_unseen_rows(refusal))
+            or (is_in_transaction and is_conflict_missed_locally(refusal))
             or is_index_on_temporary_macro(refusal)
         ):
             self._roll_back_locally([connection])

@@ -10,6 +10,7 @@ from differential.tables import TEMPORARY_MACRO_NAME
 # A commit needs a checkpoint, which an idle transaction blocks.
 _IDLE_TRANSACTION = re.compile(r"\bidle\b")
 _BLOCKED_CHECKPOINT = "Cannot CHECKPOINT: there are other write transactions active"
+_MISSED_CONFLICT = re.compile("would not get the default of|one of the changes would be lost")
 _CONFLICT = re.compile(
     r"[Cc]onflict|another transaction|has been altered|[Cc]onstraint violat|outstanding updates"
     r"|uncommitted|[Dd]epende"
@@ -36,9 +37,9 @@ def is_index_on_temporary_macro(refusal: Refusal) -> bool:
     return "keys of index" in refusal.message and TEMPORARY_MACRO_NAME in refusal.message
 
 
-def is_default_for_unseen_rows(refusal: Refusal) -> bool:
-    """Whether the writer refused an ADD COLUMN that leaves NULL in newer rows on a local file."""
-    return "would not get the default of the new column" in refusal.message
+def is_conflict_missed_locally(refusal: Refusal) -> bool:
+    """Whether the writer refused a transaction that loses a newer commit's data on a local file."""
+    return bool(_MISSED_CONFLICT.search(refusal.message))
 
 
 def is_possible_locally(refusal: Refusal) -> bool:

@@ -1,0 +1,77 @@
+#include "workarounds/row_conflicts.hpp"
+
+#include "adapter/undo_entries.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "duckdb/transaction/delete_info.hpp"
+#include "duckdb/transaction/update_info.hpp"
+#include "private_members.hpp"
+
+#include <set>
+
+namespace pailfs {
+
+RowConflicts::ChangedRows RowConflicts::ListChangedRows(DuckTransaction &transaction) {
+	std::set<DataTableInfo *> tables_with_inserts;
+	for (auto &local_table : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
+		if (local_table->GetCollection().GetTotalRows() > local_table->deleted_rows) {
+			tables_with_inserts.insert(local_table->table_ref.get().GetDataTableInfo().get());
+		}
+	}
+	ChangedRows rows;
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::UPDATE_TUPLE) {
+			auto &update = *reinterpret_cast<UpdateInfo *>(payload);
+			auto first_row = update.row_group_start + update.vector_index * STANDARD_VECTOR_SIZE;
+			auto &flags = rows.updated[{update.table->GetStorage().GetDataTableInfo().get(), first_row}];
+			std::for_each_n(update.GetTuples(), update.N, [&](sel_t row) { flags.set(row); });
+		} else if (type == UndoFlags::DELETE_TUPLE) {
+			auto &deletion = *reinterpret_cast<DeleteInfo *>(payload);
+			if (auto table = deletion.table->GetStorage().GetDataTableInfo().get(); tables_with_inserts.count(table)) {
+				auto &flags = rows.replaced[{table, deletion.base_row}];
+				for (idx_t index = 0; index < deletion.count; index++) {
+					flags.set(deletion.is_consecutive ? index : deletion.GetRows()[index]);
+				}
+			}
+		}
+	});
+	return rows;
+}
+
+void RowConflicts::CheckDisjoint(const RowSet &own_rows, const RowSet &other_rows) {
+	for (auto &[vector, flags] : other_rows) {
+		if (auto own = own_rows.find(vector); own != own_rows.end() && (own->second & flags).any()) {
+			throw TransactionException("pailfs: conflict on update: another transaction has changed the same row of "
+			                           "table %s, and one of the changes would be lost; repeat this transaction",
+			                           vector.first->GetTableName());
+		}
+	}
+}
+
+void RowConflicts::BeginCommit(DuckTransaction &transaction) {
+	auto rows = ListChangedRows(transaction);
+	if (rows.updated.empty() && rows.replaced.empty()) {
+		return;
+	}
+	auto lowest_bound = transaction.GetTransactionManager().LowestVisibilityBound();
+	lock_guard<mutex> guard(lock);
+	while (!commits.empty() && commits.begin()->first < lowest_bound) {
+		commits.erase(commits.begin());
+	}
+	auto bound = transaction.view.visibility_bound;
+	for (auto other = commits.rbegin(); other != commits.rend() && other->first >= bound; ++other) {
+		CheckDisjoint(rows.updated, other->second.replaced);
+		CheckDisjoint(rows.replaced, other->second.updated);
+	}
+	commits.emplace(transaction.GetTransactionId(), std::move(rows));
+}
+
+void RowConflicts::EndCommit(transaction_t transaction_id, transaction_t commit_id) {
+	lock_guard<mutex> guard(lock);
+	if (auto commit = commits.extract(transaction_id); commit && commit_id != 0) {
+		commit.key() = commit_id;
+		commits.insert(std::move(commit));
+	}
+}
+
+} // namespace pailfs

@@ -1,0 +1,41 @@
+// Detects the conflict between an update of a row in place, and its replacement by a delete and an insert.
+//
+// DuckDB updates a list or an indexed column by a replacement. It compares updates only with updates, and deletes only
+// with deletes, so both transactions would commit, and the new row would lack the update. Here the later commit fails.
+//
+// Reproduction: journal/duckdb-faults/overlapping_updates_lose_one.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+#include <bitset>
+#include <map>
+
+namespace pailfs {
+
+class RowConflicts {
+public:
+	// Throws if `transaction` conflicts with a commit that it cannot see, or one that has begun.
+	void BeginCommit(DuckTransaction &transaction);
+	// `commit_id` is 0 if the commit has failed. Only the first call for a transaction has an effect.
+	void EndCommit(transaction_t transaction_id, transaction_t commit_id);
+
+private:
+	// The changed rows of each vector, by its table and its first row id.
+	using RowSet = std::map<std::pair<DataTableInfo *, idx_t>, std::bitset<STANDARD_VECTOR_SIZE>>;
+	struct ChangedRows {
+		RowSet updated;
+		// The deleted rows of the tables into which the transaction also inserts.
+		RowSet replaced;
+	};
+
+	static ChangedRows ListChangedRows(DuckTransaction &transaction);
+	static void CheckDisjoint(const RowSet &own_rows, const RowSet &other_rows);
+
+	mutex lock;
+	// By transaction id during a commit, and then by commit id. No snapshot sees the former, which sort last.
+	std::map<transaction_t, ChangedRows> commits;
+};
+
+} // namespace pailfs

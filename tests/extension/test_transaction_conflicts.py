@@ -1,0 +1,98 @@
+"""The exact outcome of two transactions that change one row, table or name."""
+
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import duckdb
+import pytest
+
+from extension.attachments import create_attach_function, fetch_row  # noqa: F401
+
+IN_PLACE_UPDATE = "UPDATE items SET amount = 1 WHERE id = {}"
+REPLACEMENT = "UPDATE items SET tags = [1] WHERE id = {}"
+CHANGED_ROWS = "FROM items WHERE amount = 1 OR tags = [1] ORDER BY id"
+
+
+@pytest.fixture
+def writer(attach):
+    rows = "SELECT range AS id, 0 AS amount, [0] AS tags FROM range(5000)"
+    return attach("writer", writer=True).execute(f"CREATE TABLE items AS {rows}")
+
+
+def run_statement(connection, statement):
+    return connection.execute(statement).fetchall()
+
+
+def begin_transaction(writer):
+    cursor = writer.cursor()
+    run_statement(cursor, "USE db; BEGIN; SELECT count(*) FROM items")
+    return cursor
+
+
+@pytest.mark.parametrize("is_executed_first", [True, False], ids=["overlapping", "old_snapshot"])
+@pytest.mark.parametrize(
+    ("winner", "loser", "expected_row"),
+    [
+        (REPLACEMENT, IN_PLACE_UPDATE, (3000, 0, [1])),
+        (IN_PLACE_UPDATE, REPLACEMENT, (3000, 1, [0])),
+    ],
+    ids=["replacement_wins", "update_wins"],
+)
+def test_later_change_of_a_row_conflicts(
+    writer, attach, winner, loser, expected_row, is_executed_first
+):
+    cursor = begin_transaction(writer)
+    steps = [(cursor, loser), (writer, winner)]
+    for connection, statement in steps if is_executed_first else reversed(steps):
+        run_statement(connection, statement.format(3000))
+    with pytest.raises(duckdb.TransactionException, match='the same row of table "items"'):
+        run_statement(cursor, "COMMIT")
+    assert run_statement(attach("reader"), CHANGED_ROWS) == [expected_row]
+    run_statement(cursor, loser.format(3000))
+    assert run_statement(writer, CHANGED_ROWS) == [(3000, 1, [1])]
+
+
+def test_changes_of_other_rows_and_plain_deletes_do_not_conflict(writer):
+    cursor = begin_transaction(writer)
+    run_statement(cursor, IN_PLACE_UPDATE.format("3000 OR id = 1"))
+    run_statement(writer, REPLACEMENT.format("3001 OR id = 3000 - 2048"))
+    run_statement(writer, "DELETE FROM items WHERE id = 1")
+    run_statement(cursor, "COMMIT")
+    assert run_statement(writer, CHANGED_ROWS) == [(952, 0, [1]), (3000, 1, [0]), (3001, 0, [1])]
+
+
+def test_failed_commit_causes_no_conflict(writer):
+    run_statement(writer, "CREATE TABLE keys (id INTEGER PRIMARY KEY)")
+    failing, cursor = begin_transaction(writer), begin_transaction(writer)
+    run_statement(failing, f"{REPLACEMENT.format(0)}; INSERT INTO keys VALUES (1)")
+    run_statement(writer, "INSERT INTO keys VALUES (1)")
+    with pytest.raises(duckdb.TransactionException, match="duplicate key"):
+        run_statement(failing, "COMMIT")
+    run_statement(cursor, f"{IN_PLACE_UPDATE.format(0)}; COMMIT")
+    assert run_statement(writer, CHANGED_ROWS) == [(0, 1, [0])]
+
+
+def test_commit_beside_a_rename_that_rolls_back_leaves_no_trace(writer, attach):
+    inserter, renamer = begin_transaction(writer), begin_transaction(writer)
+    run_statement(inserter, "INSERT INTO items VALUES (-1, 1, [])")
+    run_statement(renamer, "ALTER TABLE items RENAME TO renamed")
+    with pytest.raises(duckdb.TransactionException, match="Attempting to modify table"):
+        run_statement(inserter, "COMMIT")
+    run_statement(renamer, "ROLLBACK")
+    run_statement(inserter, "INSERT INTO items VALUES (-2, 1, [])")
+    for client in (attach("reader"), attach("next", writer=True)):
+        assert run_statement(client, "SHOW TABLES") == [("items",)]
+        assert run_statement(client, CHANGED_ROWS) == [(-2, 1, [])]
+
+
+def test_dropped_table_stays_readable_in_an_idle_transaction(writer, attach):
+    """The drop reaches the WAL at once. Only the next checkpoint, which frees its blocks, waits."""
+    run_statement(writer, "CHECKPOINT")
+    idle = begin_transaction(writer)
+    run_statement(writer, "DROP TABLE items")
+    assert run_statement(attach("reader"), "SHOW TABLES") == []
+    with ThreadPoolExecutor(1) as executor:
+        change = executor.submit(run_statement, writer, "CREATE MACRO one() AS 1")
+        assert not wait([change], timeout=0.5).done
+        assert fetch_row(idle, "SELECT sum(id) FROM items") == (sum(range(5000)),)
+        run_statement(idle, "COMMIT")
+    assert change.result() == []
