@@ -56,12 +56,12 @@ A commit without the WAL is in memory before it is saved. The old gate relied on
 that had its snapshot. Now a commit by checkpoint always blocks starts, and first waits for those in progress.
 
 A wrong guess: that an older transaction's `INSERT OR IGNORE` could find the unsaved key in the index, and report success. A guard was written,
-and its test showed that DuckDB raises a constraint error there. The guard was removed.
+and its test showed that DuckDB raises a constraint error there. The guard was removed. That error has [its own](commit-exclusion.md) now.
 
 ## The size of a commit
 
 DuckDB's estimate counts a whole vector for each updated row's vector, and no string's content. 400 scattered rows chose a checkpoint of 320 MB,
-and 2,000 strings of 1 KB counted as 32 KB. `wal_bytes.cpp` counts rows and string lengths. Strings inside nested values are still not counted.
+and 2,000 strings of 1 KB counted as 32 KB. `wal_bytes.cpp` counts rows and string lengths. Nested values are serialized into a byte counter.
 
 ## Verification
 
@@ -72,9 +72,3 @@ checkpoints that it started itself, and missed the one at close. The hook is now
   A second DuckDB instance was not built: it would lack the host's extensions, and refuse catalogs that readers can open.
 - A failed checkpoint invalidates its database, so a takeover that needs one could never open the volume. It now runs in a private database
   first. If it fails there, the writer opens anyway, and commits only by checkpoints until one succeeds.
-
-## Left to DuckDB
-
-[Overlapping updates of a number and a list](duckdb-faults/overlapping_updates_lose_one.py) would need a comparison of each commit's deleted and
-updated rows with those of every overlapping commit. [The row that `ADD COLUMN` misses](duckdb-faults/added_column_misses_concurrent_row.py) could
-become a conflict, which would refuse migrations beside live inserts.

@@ -81,3 +81,16 @@ def test_writer_opens_and_repairs_after_a_failed_takeover_checkpoint(url, attach
         writer.execute("INSERT INTO events VALUES (4)").fetchall()
     attach("next", writer=True).execute("DROP TABLE items")
     assert attach("reader").execute("FROM events").fetchall() == [(2,), (3,)]
+
+
+def test_unbindable_index_with_replayed_rows_refuses_only_schema_changes(attach, import_wal):
+    import_wal("""
+        CREATE TEMPORARY MACRO get_key(id) AS id; CREATE INDEX by_key ON events (get_key(id));
+        CHECKPOINT; INSERT INTO events VALUES (3)
+    """)
+    writer = attach("writer", writer=True)
+    with pytest.raises(duckdb.TransactionException, match='unbound index of table "events"'):
+        writer.execute("CREATE MACRO one() AS 1").fetchall()
+    writer.execute("INSERT INTO items VALUES (1); DROP INDEX by_key; CREATE MACRO one() AS 1")
+    query = f"SELECT one(), ({COUNT_EVENTS}), id FROM items"
+    assert fetch_row(attach("reader"), query) == (1, 3, 1)

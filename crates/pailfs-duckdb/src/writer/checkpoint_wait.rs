@@ -171,7 +171,7 @@ fn describe_refusal(blocker: &Blocker) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use CheckpointReason::{CatalogChange, ForcedStatement, QueryEnd, Statement, WalSize};
+    use CheckpointReason::{Alter, CatalogChange, ForcedStatement, QueryEnd, Statement, WalSize};
     use Decision::{GiveUp, PauseAndRetry, Retry};
 
     use super::*;
@@ -187,6 +187,7 @@ mod tests {
     #[test]
     fn pauses_only_for_blockers_that_should_end_soon() {
         let commit = || Blocker { is_ending: true, ..create_writer(60.0) };
+        let idle_query = || Blocker { idle_duration: ALTER_IDLE_LIMIT, ..create_query(60.0) };
         let cases = [
             (WalSize(1), 30, vec![commit(), create_writer(0.4)], PauseAndRetry),
             (WalSize(1), 0, vec![commit(), create_query(0.0)], GiveUp),
@@ -206,6 +207,9 @@ mod tests {
             (CatalogChange, 0, vec![create_query(0.4), create_writer(5.0)], Retry),
             (CatalogChange, 12, vec![create_writer(5.0)], PauseAndRetry),
             (CatalogChange, 600, vec![create_writer(601.0)], Retry),
+            (Alter, 0, vec![commit(), create_query(0.4)], PauseAndRetry),
+            (Alter, 60, vec![create_query(61.0)], Retry),
+            (Alter, 0, vec![commit(), idle_query()], GiveUp),
         ];
         for (reason, seconds, blockers, expected) in cases {
             let decision = decide_next_step(reason, Duration::from_secs(seconds), &blockers);
