@@ -1,13 +1,13 @@
-"""A database with the row group count of 2 TB, without its bytes: row groups have 2,048 rows.
+"""Dashboards on a table with the shape of 2 TB, and on a small one, during ingest.
 
-Readers use the Python API or plain SQL on the extension, each with its own daemon. The floor serves
-the same requests from an open local database that never changes. It has the whole file in the page
-cache, so the daemons' caches are preloaded too, except for a first answer.
+`synthetic_shipments` describes the table, which has no index. The readers share one daemon. One of
+them filters on a column that is only roughly ordered. The floors serve the same requests from an
+open local database that never changes. They have the whole file in the page cache, so the daemon's
+cache is preloaded too, except for a first answer.
 
-The CPU time of an advance is that of the extension's background thread. The writer checkpoints far
-more often than by default, so "CPU per commit" is the cost of a replay, plus that of a checkpoint
-divided by the commits that fill the default `checkpoint_threshold`. "Process load" includes the
-requests, so it shows any work that an advance leaves to them.
+The CPU time of an advance is that of the extension's background thread. "Process load" includes
+the requests, so it shows any work that an advance leaves to them. A figure of several readers is
+their median, with their range.
 """
 
 import contextlib
@@ -16,201 +16,172 @@ import os
 import shutil
 from contextlib import AbstractContextManager
 
-import duckdb
-
 from benchmarks.context import MEGABYTE, Context, read_cpu_seconds, read_thread_cpu_seconds
 from benchmarks.report import Report
 from benchmarks.synthetic_runner import (
     report_commits,
     report_requests,
     run_worker,
+    stop_worker,
     wait_for_first,
 )
-from benchmarks.synthetic_schema import Schema, prepare_synthetic_database
+from benchmarks.synthetic_shipments import Shipments, prepare_shipments_database
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS
 from testkit.memory import read_peak_rss
 from zinfandel.connections import EXTENSION_PREFIX
-from zinfandel.history import read_clock, select_successes
+from zinfandel.history import read_clock
 from zinfandel.process import WorkloadProcess
 
-_ROW_GROUP_COUNTS = (1_000, 10_000, 40_000, 160_000)
-_ROW_GROUP_SIZE = 2_048
-# Less than a row group, as at full size. DuckDB writes larger batches to the file, not the WAL.
-_BATCH_SIZE = 2_000
+_SMALL_ROW_GROUP_COUNT = 32
+_LARGE_ROW_GROUP_COUNT = 160_000
 _COMMIT_INTERVAL_SECONDS = 5
 _CYCLE_COUNT = 2
-_HALF_CYCLE_COMMIT_COUNT = 6
-_REQUEST_INTERVAL_SECONDS = 0.5
+# Fewer commits than fill the default `checkpoint_threshold`, so that each cycle has one checkpoint.
+_CYCLE_LENGTH = 12
+_REQUEST_INTERVAL_SECONDS = 0.1
+# A local database of the large size would need several cores for the rate of the others.
+_LARGE_LOCAL_INTERVAL_SECONDS = 0.5
 _ADVANCE_THREAD_NAME = "pailfs-reader"
-_INTERFACES = ("Python", "SQL")
-_LIMITS = {
-    "first answer": 15,
-    "staleness max": 15_000,
-    "advance CPU per commit": 60,
-    "peak RSS": 2.3 * 1024,
+_LARGE_LIMITS = {
+    "first answer": 5,
+    "request p50": 15,
+    "staleness max": 3_000,
+    "advance CPU per commit": 25,
+    "advance CPU per checkpoint": 1_500,
+    "peak RSS": 1_024,
 }
 
 
+@dataclasses.dataclass(frozen=True)
+class _Reader:
+    label: str
+    time_column: str = "created_at"
+    seed: int = 0
+
+    @property
+    def is_local(self) -> bool:
+        return self.label.startswith("local")
+
+
+_READERS = (
+    _Reader("local"),
+    *(_Reader("pailfs", seed=seed) for seed in range(3)),
+    _Reader("local, rough", "shipped_at"),
+    _Reader("pailfs, rough", "shipped_at"),
+)
+
+
 def measure_database_shape(context: Context, report: Report) -> None:
-    """First answer, staleness and the cost of an advance, at up to 160,000 row groups."""
-    for row_group_count in _ROW_GROUP_COUNTS:
-        measure_size(context, report, context.options.scale_size(row_group_count))
-
-
-def measure_size(context: Context, report: Report, row_group_count: int) -> None:
-    """Measure one database, in a column of its own, and delete its caches afterwards."""
-    schema = Schema(
-        row_count=row_group_count * _ROW_GROUP_SIZE,
-        column_count=16,
-        batch_size=_BATCH_SIZE,
-        is_compressible=True,
-        row_group_size=_ROW_GROUP_SIZE,
-    )
-    context = dataclasses.replace(context, directory=context.directory / str(row_group_count))
-    run = _Run(context, report, schema, f"{row_group_count} row groups")
-    run.measure_ingest()
-    shutil.rmtree(context.directory)
-    report.parameters[f"load_average_{row_group_count}"] = round(os.getloadavg()[0])
-    floor = report.get_value("local: request p99", run.subject)
-    for interface in _INTERFACES:
-        for metric, limit in _LIMITS.items():
-            report.add_limit_target(f"{interface}: {metric}", limit, run.subject)
-        name = f"{interface}: request p99"
-        ratio = report.get_value(name, run.subject) / floor
-        report.add_target(f"{run.subject}: {name}, ratio to local", ratio, 1.5)
+    """Requests, staleness and the cost of an advance, at 32 and at 160,000 row groups."""
+    _Run(context, report, "small", _SMALL_ROW_GROUP_COUNT).measure_ingest()
+    large_count = context.options.scale_size(_LARGE_ROW_GROUP_COUNT)
+    _Run(context, report, "large", large_count).measure_ingest()
+    report.add_ratio_target("request p50", "small local", 1.2, "small pailfs")
+    report.add_ratio_target("request p99", "small local", 1.2, "small pailfs")
+    report.add_ratio_target("request p99", "large local", 0.2, "large pailfs")
+    for metric, limit in _LARGE_LIMITS.items():
+        report.add_limit_target(metric, limit, "large pailfs")
 
 
 class _Run:
-    def __init__(self, context: Context, report: Report, schema: Schema, subject: str) -> None:
-        self.subject = subject
-        self._context = context
+    def __init__(self, context: Context, report: Report, size: str, row_group_count: int) -> None:
+        self._context = dataclasses.replace(context, directory=context.directory / size)
         self._report = report
-        self._schema = schema
-        self._url = context.store.get_url(str(schema.row_count))
-        self._source = prepare_synthetic_database(context.options, schema)
+        self._size = size
+        self._shipments = Shipments(row_group_count)
+        self._url = context.store.get_url(size)
+        self._source = prepare_shipments_database(context.options, self._shipments)
 
     def measure_ingest(self) -> None:
-        """Start readers with empty caches during ingest, and then measure preloaded ones."""
-        context = self._context
-        self._describe_database()
+        """Measure a first answer and then preloaded readers, and delete the caches afterwards."""
+        context, subject = self._context, f"{self._size} pailfs"
+        self._report.add_sample("file size", subject, self._source.stat().st_size / MEGABYTE, "MB")
         context.upload_database(self._source, self._url, "loader")
         shutil.rmtree(context.get_cache_directory("loader"))
-        for interface in _INTERFACES:
-            context.preload_cache(
-                self._url, self._source.name, self._format_name(interface, "warm")
-            )
-        cycle_length = 2 * context.options.scale_sample_count(_HALF_CYCLE_COMMIT_COUNT)
+        self._measure_first_answer()
+        context.preload_cache(self._url, self._source.name, f"{self._size}-warm")
         interval_seconds = _COMMIT_INTERVAL_SECONDS * min(max(context.options.time_scale, 0.2), 1)
-        arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={cycle_length}"]
+        arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={_CYCLE_LENGTH}"]
         with contextlib.ExitStack() as stack:
-            identity = (context, self._schema, f"{self._schema.row_count}-writer", "write")
-            writer = stack.enter_context(run_worker(*identity, self._url, *arguments))
-            wait_for_first(writer, "commit")
             readers = {
-                interface: stack.enter_context(self._run_reader(interface, "warm"))
-                for interface in ("local", *_INTERFACES)
+                reader: stack.enter_context(self._run_reader(reader, "warm")) for reader in _READERS
             }
-            for repeat in range(context.options.repeat_count):
-                for interface in readers:
-                    self._measure_first_answer(interface, str(repeat))
-            for reader in readers.values():
-                wait_for_first(reader, "query")
-            window = self._measure_advances(writer, readers, cycle_length)
-        report_commits(self._report, self.subject, "", writer)
-        for interface, reader in readers.items():
-            report_requests(self._report, self.subject, f"{interface}: ", (writer, reader), window)
+            for process in readers.values():
+                wait_for_first(process, "query")
+            identity = (context, self._shipments, f"{self._size}-writer", "write")
+            writer = stack.enter_context(run_worker(*identity, self._url, *arguments))
+            window = self._measure_advances(writer, readers)
+            self._report.parameters[f"load_average_{self._size}"] = round(os.getloadavg()[0])
+            for process in (writer, *readers.values()):
+                stop_worker(process)
+        report_commits(self._report, subject, "", writer)
+        for reader, process in readers.items():
+            report_requests(self._report, self._get_subject(reader), "", (writer, process), window)
+        shutil.rmtree(context.directory)
 
-    def _add_sample(self, metric: str, value: float, unit: str = "") -> None:
-        self._report.add_sample(metric, self.subject, value, unit)
+    def _get_subject(self, reader: _Reader) -> str:
+        return f"{self._size} {reader.label}"
 
-    def _describe_database(self) -> None:
-        with duckdb.connect(self._source, read_only=True) as connection:
-            block_count = len(connection.execute("FROM pragma_metadata_info()").fetchall())
-        self._add_sample("file size", self._source.stat().st_size / MEGABYTE, "MB")
-        self._add_sample("metadata blocks", block_count)
+    def _run_reader(self, reader: _Reader, cache: str) -> AbstractContextManager[WorkloadProcess]:
+        is_slow = reader.is_local and self._size == "large"
+        interval = _LARGE_LOCAL_INTERVAL_SECONDS if is_slow else _REQUEST_INTERVAL_SECONDS
+        target = str(self._source) if reader.is_local else EXTENSION_PREFIX + self._url
+        client_name = f"{self._size}-{'local' if reader.is_local else cache}"
+        return run_worker(
+            self._context,
+            dataclasses.replace(self._shipments, time_column=reader.time_column),
+            f"{client_name}-{reader.time_column}-{reader.seed}",
+            *("read", target, f"--interval={interval}", f"--request-seed={reader.seed}"),
+            client_name=client_name,
+        )
 
-    def _format_name(self, interface: str, label: str) -> str:
-        return f"{self._schema.row_count}-{interface}-{label}"
-
-    def _run_reader(self, interface: str, label: str) -> AbstractContextManager[WorkloadProcess]:
-        targets = {"local": self._source, "Python": self._url, "SQL": EXTENSION_PREFIX + self._url}
-        arguments = ("read", str(targets[interface]), f"--interval={_REQUEST_INTERVAL_SECONDS}")
-        name = self._format_name(interface, label)
-        return run_worker(self._context, self._schema, name, *arguments)
-
-    def _measure_first_answer(self, interface: str, label: str) -> None:
+    def _measure_first_answer(self) -> None:
         """Start a reader with an empty cache, and record the time to its first answer."""
-        with self._run_reader(interface, label) as reader:
-            answered_at = wait_for_first(reader, "query")["ended_at"]
-            seconds = answered_at - wait_for_first(reader, "open")["started_at"]
-            self._add_sample(f"{interface}: first answer", seconds, "s")
-            if interface != "local":
-                request_count, _, downloaded = self._context.count_traffic(reader.name)
-                self._add_sample(f"{interface}: first answer requests", request_count)
-                self._add_sample(f"{interface}: first answer download", downloaded, "MB")
+        reader, client_name = _Reader("pailfs"), f"{self._size}-cold"
+        with self._run_reader(reader, "cold") as process:
+            answered_at = wait_for_first(process, "query")["ended_at"]
+            seconds = answered_at - wait_for_first(process, "open")["started_at"]
+            self._add_sample(reader, "first answer", seconds, "s")
+            _, _, downloaded = self._context.count_traffic(client_name)
+            self._add_sample(reader, "first answer download", downloaded, "MB")
+        shutil.rmtree(self._context.get_cache_directory(client_name))
+
+    def _add_sample(self, reader: _Reader, metric: str, value: float, unit: str) -> None:
+        self._report.add_sample(metric, self._get_subject(reader), value, unit)
 
     def _measure_advances(
-        self, writer: WorkloadProcess, readers: dict[str, WorkloadProcess], cycle_length: int
+        self, writer: WorkloadProcess, readers: dict[_Reader, WorkloadProcess]
     ) -> tuple[float, float]:
         """Record CPU and memory over whole checkpoint cycles, and return their period."""
 
-        def sample_after_commit(commit_number: int) -> tuple[float, dict[str, float]]:
+        def sample_after_commit(number: int) -> tuple[float, dict[_Reader, tuple[float, float]]]:
             writer.wait_for_record(
-                "commit",
-                lambda commit: commit["commit_number"] == commit_number,
-                PROCESS_TIMEOUT_SECONDS,
+                "commit", lambda commit: commit["commit_number"] == number, PROCESS_TIMEOUT_SECONDS
             )
-            return read_clock(), _read_cpu_times(readers)
+            return read_clock(), {key: _read_cpu_times(key, item) for key, item in readers.items()}
 
         # Both replicas open in the first half of a cycle, so the second half has only replays.
-        half_length = cycle_length // 2
-        commit_count = len(select_successes(writer.read_records(), "commit"))
-        first_commit = (commit_count + half_length) // cycle_length * cycle_length + half_length
-        boundaries = range(
-            first_commit, first_commit + _CYCLE_COUNT * cycle_length + 1, cycle_length
-        )
-        samples = [
-            sample_after_commit(commit_number + offset)
-            for commit_number in boundaries
-            for offset in ((0,) if commit_number == boundaries[-1] else (0, half_length - 1))
-        ]
-        (started_at, first), (ended_at, last) = samples[0], samples[-1]
-        commits_per_checkpoint = self._count_commits_per_checkpoint(writer)
-        for name in first:
-            total_seconds = last[name] - first[name]
-            if name.endswith("process"):
-                self._add_sample(f"{name} load", total_seconds / (ended_at - started_at), "cores")
-                continue
-            replay_seconds = sum(
-                after[name] - before[name]
-                for (_, before), (_, after) in zip(samples[:-1:2], samples[1::2], strict=True)
-            )
-            commit_cost = 1000 * replay_seconds / (_CYCLE_COUNT * (half_length - 1))
-            checkpoint_cost = 1000 * total_seconds / _CYCLE_COUNT - cycle_length * commit_cost
-            mean_cost = commit_cost + checkpoint_cost / commits_per_checkpoint
-            self._add_sample(f"{name} CPU per replay", commit_cost, "ms")
-            self._add_sample(f"{name} CPU per checkpoint", checkpoint_cost, "ms")
-            self._add_sample(f"{name} CPU per commit", mean_cost, "ms")
-        for interface, reader in readers.items():
-            self._add_sample(f"{interface}: peak RSS", read_peak_rss(reader.process.pid), "MiB")
-            if daemon_pid := wait_for_first(reader, "open").get("mount_pid"):
-                self._add_sample(f"{interface}: daemon peak RSS", read_peak_rss(daemon_pid), "MiB")
-        return started_at, ended_at
-
-    def _count_commits_per_checkpoint(self, writer: WorkloadProcess) -> float:
-        """Return the length of a checkpoint cycle with the writer's default threshold."""
-        threshold_bytes = wait_for_first(writer, "open")["checkpoint_threshold_bytes"]
-        commit_count: float = threshold_bytes / wait_for_first(writer, "commit")["wal_bytes"]
-        self._add_sample("commits per default checkpoint", commit_count)
-        return commit_count
+        half_length = _CYCLE_LENGTH // 2
+        boundaries = [half_length + cycle * _CYCLE_LENGTH for cycle in range(_CYCLE_COUNT + 1)]
+        numbers = [*boundaries, *(number + half_length - 1 for number in boundaries[:-1])]
+        times, samples = zip(*map(sample_after_commit, sorted(numbers)), strict=True)
+        for reader, process in readers.items():
+            process_seconds, advance_seconds = zip(*(item[reader] for item in samples), strict=True)
+            load = (process_seconds[-1] - process_seconds[0]) / (times[-1] - times[0])
+            self._add_sample(reader, "process load", load, "cores")
+            self._add_sample(reader, "peak RSS", read_peak_rss(process.process.pid), "MiB")
+            if not reader.is_local:
+                replay_seconds = sum(advance_seconds[1::2]) - sum(advance_seconds[:-1:2])
+                commit_cost = 1000 * replay_seconds / (_CYCLE_COUNT * (half_length - 1))
+                cycle_cost = 1000 * (advance_seconds[-1] - advance_seconds[0]) / _CYCLE_COUNT
+                checkpoint_cost = cycle_cost - _CYCLE_LENGTH * commit_cost
+                self._add_sample(reader, "advance CPU per commit", commit_cost, "ms")
+                self._add_sample(reader, "advance CPU per checkpoint", checkpoint_cost, "ms")
+        return times[0], times[-1]
 
 
-def _read_cpu_times(readers: dict[str, WorkloadProcess]) -> dict[str, float]:
-    times = {}
-    for interface, reader in readers.items():
-        pid = reader.process.pid
-        times[f"{interface}: process"] = read_cpu_seconds(pid)
-        if daemon_pid := wait_for_first(reader, "open").get("mount_pid"):
-            times[f"{interface}: advance"] = read_thread_cpu_seconds(pid, _ADVANCE_THREAD_NAME)
-            times[f"{interface}: daemon"] = read_cpu_seconds(daemon_pid)
-    return times
+def _read_cpu_times(reader: _Reader, process: WorkloadProcess) -> tuple[float, float]:
+    """Return the CPU seconds of the process, and those of its background thread."""
+    pid = process.process.pid
+    advance_seconds = 0 if reader.is_local else read_thread_cpu_seconds(pid, _ADVANCE_THREAD_NAME)
+    return read_cpu_seconds(pid), advance_seconds

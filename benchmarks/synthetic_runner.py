@@ -8,6 +8,7 @@ from benchmarks import synthetic_worker
 from benchmarks.context import Context
 from benchmarks.report import Report
 from benchmarks.synthetic_schema import Schema
+from benchmarks.synthetic_shipments import Shipments
 from benchmarks.wide_schema import WideSchema
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
 from zinfandel import summary
@@ -17,18 +18,26 @@ from zinfandel.process import WorkloadProcess
 
 @contextlib.contextmanager
 def run_worker(
-    context: Context, schema: Schema, name: str, role: str, target: str, *arguments: str
+    context: Context,
+    schema: Schema | Shipments,
+    name: str,
+    role: str,
+    target: str,
+    *arguments: str,
+    client_name: str = "",
 ) -> Iterator[WorkloadProcess]:
-    """Run a worker as the store client `name` during the block, and then check its history."""
+    """Run a worker in the block, and then check its history. `client_name` defaults to `name`."""
     arguments = (role, target, *list_schema_arguments(schema), *arguments)
     with WorkloadRunner(context) as runner:
-        process = runner.start_client(name, name, *arguments, module=synthetic_worker.__name__)
+        process = runner.start_client(
+            name, client_name or name, *arguments, module=synthetic_worker.__name__
+        )
         yield process
         stop_worker(process)
     check_answers(schema, process.read_records())
 
 
-def list_schema_arguments(schema: Schema | WideSchema) -> list[str]:
+def list_schema_arguments(schema: Schema | WideSchema | Shipments) -> list[str]:
     """Return the arguments that select `schema` in a worker."""
     return [f"--schema-type={type(schema).__name__}", f"--schema={json.dumps(vars(schema))}"]
 
@@ -77,7 +86,7 @@ def report_commits(report: Report, subject: str, prefix: str, writer: WorkloadPr
     report.add_percentiles(f"{prefix}commit", subject, seconds)
 
 
-def check_answers(schema: Schema | WideSchema, records: list[Record]) -> None:
+def check_answers(schema: Schema | WideSchema | Shipments, records: list[Record]) -> None:
     """Raise if any operation in `records` failed or returned a wrong answer."""
     for record in records:
         if record["error"]:

@@ -20,7 +20,6 @@ from zinfandel.workload import DATABASE_FILE_NAME
 QUERY_ROW_COUNT = 10_000
 
 _MODULUS = 1_000_003
-_CONSTANT_RUN_ROW_COUNT = 2_048
 _BULK_VALUE_COUNT = 2**28
 
 
@@ -28,8 +27,7 @@ _BULK_VALUE_COUNT = 2**28
 class Schema:
     """`row_count` is the initial size of each table. A commit changes about `batch_size` rows.
 
-    `update` and `reinsert` change rows at equal distances across the whole table. With
-    `is_compressible`, only the first value column varies within a row group.
+    `update` and `reinsert` change rows at equal distances across the whole table.
     """
 
     row_count: int
@@ -37,8 +35,6 @@ class Schema:
     table_count: int = 1
     batch_size: int = 5_000
     operation: Literal["append", "update", "reinsert"] = "append"
-    is_compressible: bool = False
-    row_group_size: int | None = None
 
     @property
     def stride(self) -> int:
@@ -101,8 +97,6 @@ class Schema:
         base = (ids + revisions) % _MODULUS
         first = base * base % _MODULUS * (base + 1) % _MODULUS
         last = base * base % _MODULUS * (base + self.column_count) % _MODULUS
-        if self.is_compressible:
-            last = ids // _CONSTANT_RUN_ROW_COUNT + self.column_count - 1
         is_selected = (first % 7 > 0) | bool(key % 2)
         columns = (np.ones_like(ids), revisions, first, last)
         return [int(column[is_selected].sum()) for column in columns]
@@ -115,15 +109,13 @@ class Schema:
         return table_index, range(max(stop - QUERY_ROW_COUNT, 0), stop)
 
     def _build_value(self, index: int, revision: int) -> str:
-        if self.is_compressible and index > 0:
-            return f"id // {_CONSTANT_RUN_ROW_COUNT} + {index}"
         base = f"((id + {revision}) % {_MODULUS})"
         return f"{base} * {base} % {_MODULUS} * ({base} + {index + 1}) % {_MODULUS}"
 
 
 def prepare_synthetic_database(options: Options, schema: Schema) -> Path:
     """Return a checkpointed database with the content of `schema` at commit 0."""
-    layout = (schema.column_count, schema.table_count, schema.row_group_size)
+    layout = (schema.column_count, schema.table_count)
     definition = f"{layout} {schema.build_insert('facts', 'ids', 0)} {duckdb.__version__}"
     name = f"synthetic-{schema.row_count}-{hashlib.sha256(definition.encode()).hexdigest()[:8]}"
     directory = prepare_directory(
@@ -134,10 +126,9 @@ def prepare_synthetic_database(options: Options, schema: Schema) -> Path:
 
 def _load_database(path: Path, schema: Schema) -> None:
     columns = ", ".join(f"value_{index} INTEGER" for index in range(schema.column_count))
-    option = f"(ROW_GROUP_SIZE {schema.row_group_size})" if schema.row_group_size else ""
     bulk_row_count = 2 ** (_BULK_VALUE_COUNT // (schema.column_count + 2)).bit_length() // 2
     with duckdb.connect(config={"threads": DUCKDB_THREAD_COUNT}) as connection:
-        connection.execute(f"ATTACH {quote_string(str(path))} AS db {option}; USE db")
+        connection.execute(f"ATTACH {quote_string(str(path))} AS db; USE db")
         connection.execute("CREATE TABLE commits AS SELECT 0::BIGINT AS commit_number")
         for table in (f"facts_{index}" for index in range(schema.table_count)):
             connection.execute(

@@ -13,13 +13,18 @@ from pathlib import Path
 from duckdb import DuckDBPyConnection
 
 from benchmarks.synthetic_schema import Schema
+from benchmarks.synthetic_shipments import Shipments
 from benchmarks.wide_schema import WideSchema
 from zinfandel import connections
 from zinfandel.connections import SnapshotSource, Target, describe_mount
 from zinfandel.history import HistoryWriter, read_clock
 from zinfandel.workload import DATABASE_FILE_NAME
 
-_SCHEMA_TYPES: dict[str, type[Schema | WideSchema]] = {"Schema": Schema, "WideSchema": WideSchema}
+_SCHEMA_TYPES: dict[str, type[Schema | WideSchema]] = {
+    "Schema": Schema,
+    "WideSchema": WideSchema,
+    "Shipments": Shipments,
+}
 _POLL_SECONDS = 0.1
 _THRESHOLD_QUERY = "SELECT parse_formatted_bytes(current_setting('checkpoint_threshold'))"
 
@@ -38,7 +43,7 @@ class _Worker:
         """Commit at an interval. A checkpoint counts as part of the commit that it follows."""
         arguments = self._arguments
         with self._history.record_operation("open", target=arguments.target) as record:
-            writer = connections.open_writer_connection(self._target, self._schema.row_group_size)
+            writer = connections.open_writer_connection(self._target)
             [threshold_bytes] = _fetch_row(writer, _THRESHOLD_QUERY)
             record.update(describe_mount(writer), checkpoint_threshold_bytes=threshold_bytes)
         for commit_number in itertools.count(1):

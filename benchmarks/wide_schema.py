@@ -50,7 +50,6 @@ class WideSchema:
 
     row_count: int
     batch_size: int = 10
-    row_group_size: int | None = None
 
     @property
     def customer_count(self) -> int:

@@ -43,7 +43,7 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
         ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
         ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
         ("wal-size", "first commit", {"16 MiB", "64 MiB"}),
-        ("database-shape", "Python: first answer", {"2 row groups", "320 row groups"}),
+        ("database-shape", "request p99", {"small local", "large pailfs", "large pailfs, rough"}),
     ],
 )
 def test_benchmark_reports_each_subject(tmp_path, name, metric, subjects):
