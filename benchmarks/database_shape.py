@@ -6,8 +6,9 @@ open local database that never changes. They have the whole file in the page cac
 cache is preloaded too, except for a first answer.
 
 The CPU time of an advance is that of the extension's background thread. "Process load" includes
-the requests, so it shows any work that an advance leaves to them. A figure of several readers is
-their median, with their range.
+the requests, so it shows any work that an advance leaves to them. A cycle is 12 commits and a
+checkpoint; its split is valid only if a checkpoint takes under half of it. A figure of several
+readers is their median, with their range.
 """
 
 import contextlib
@@ -175,6 +176,7 @@ class _Run:
                 commit_cost = 1000 * replay_seconds / (_CYCLE_COUNT * (half_length - 1))
                 cycle_cost = 1000 * (advance_seconds[-1] - advance_seconds[0]) / _CYCLE_COUNT
                 checkpoint_cost = cycle_cost - _CYCLE_LENGTH * commit_cost
+                self._add_sample(reader, "advance CPU per cycle", cycle_cost, "ms")
                 self._add_sample(reader, "advance CPU per commit", commit_cost, "ms")
                 self._add_sample(reader, "advance CPU per checkpoint", checkpoint_cost, "ms")
         return times[0], times[-1]
