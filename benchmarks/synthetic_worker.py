@@ -20,7 +20,7 @@ from zinfandel.connections import SnapshotSource, Target, describe_mount
 from zinfandel.history import HistoryWriter, read_clock
 from zinfandel.workload import DATABASE_FILE_NAME
 
-_SCHEMA_TYPES: dict[str, type[Schema | WideSchema]] = {
+_SCHEMA_TYPES: dict[str, type[Schema | WideSchema | Shipments]] = {
     "Schema": Schema,
     "WideSchema": WideSchema,
     "Shipments": Shipments,
