@@ -4,6 +4,7 @@
 #include "rust/cxx.h"
 
 #include <cstdint>
+#include <memory>
 
 namespace pailfs {
 
@@ -25,6 +26,22 @@ public:
 	virtual uint64_t GetMetadataBytes(uint64_t id) const = 0;
 	virtual uint64_t GetMemoryLimit() const = 0;
 	virtual void LogWarning(rust::Str message) const = 0;
+};
+
+class ZoneStatistics {
+public:
+	virtual ~ZoneStatistics() = default;
+};
+
+// `pailfs_duckdb::zones::StatisticsSource` documents the methods. None of them throws.
+class ZoneSource {
+public:
+	virtual ~ZoneSource() = default;
+	virtual std::shared_ptr<ZoneStatistics> ReadStored(uint64_t first, uint64_t end, size_t column) const = 0;
+	virtual std::shared_ptr<ZoneStatistics> ReadLive(uint64_t row_group, size_t column) const = 0;
+	virtual std::shared_ptr<ZoneStatistics> MergeStatistics(const ZoneStatistics &left,
+	                                                        const ZoneStatistics &right) const = 0;
+	virtual int64_t CountVisibleRows(uint64_t first, uint64_t end) const = 0;
 };
 
 bool IsQueryInterrupted();

@@ -6,6 +6,7 @@
 #include "duckdb/catalog/dependency_manager.hpp"
 #include "duckdb/execution/executor.hpp"
 #include "duckdb/execution/index/fixed_size_allocator.hpp"
+#include "duckdb/function/table_function.hpp"
 #include "duckdb/main/active_query_context.hpp"
 #include "duckdb/main/buffered_data/simple_buffered_data.hpp"
 #include "duckdb/main/valid_checker.hpp"
@@ -15,6 +16,7 @@
 #include "duckdb/storage/table/row_group.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
+#include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/local_storage.hpp"
@@ -95,8 +97,22 @@ PAILFS_EXPOSE_MEMBER(FinishedTransactions, DuckTransactionManager, recently_comm
                      vector<unique_ptr<DuckTransaction>>)
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
 
-// tuning/column_usage.cpp
-PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)
+// tuning/row_group_list.cpp, which also writes `current_row_group`
+PAILFS_EXPOSE_MEMBER(StoredCount, RowGroupSegmentTree, max_row_group, idx_t)
+
+// tuning/zone_scan.cpp, which writes `state`. No header declares DuckTableScanState, so the compiler checks nothing.
+inline ParallelTableScanState &GetParallelScanState(GlobalTableFunctionState &table_scan_state) {
+	struct Layout {
+		void *virtual_table;
+		idx_t max_threads;
+		idx_t total_row_groups_to_scan;
+		vector<idx_t> projection_ids;
+		vector<LogicalType> scanned_types;
+		ParallelTableScanState state;
+	};
+	static_assert(sizeof(GlobalTableFunctionState) == sizeof(void *));
+	return reinterpret_cast<Layout &>(table_scan_state).state;
+}
 
 // tuning/index_usage.cpp
 PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)

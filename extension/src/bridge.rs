@@ -14,6 +14,9 @@ use crate::interrupts::{
 };
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::writer::{Writer, connect_writer};
+use crate::zones::{
+    CheckpointZones, TableZones, ZoneCache, ZoneListBuilder, create_zone_cache, create_zone_list,
+};
 
 #[cxx::bridge(namespace = "pailfs")]
 pub(crate) mod ffi {
@@ -167,6 +170,88 @@ pub(crate) mod ffi {
         fn record_failure(self: &Writer, cause: &str);
     }
 
+    /// See [`pailfs_duckdb::zones::Span`].
+    struct ZoneSpan {
+        first_row: u64,
+        end_row: u64,
+        first_row_group: u64,
+        end_row_group: u64,
+        first_zone: usize,
+        end_zone: usize,
+        row_count: u64,
+        has_deletes: bool,
+        has_updates: bool,
+    }
+
+    unsafe extern "C++" {
+        type ZoneStatistics;
+    }
+
+    unsafe extern "C++" {
+
+        /// See [`pailfs_duckdb::zones::StatisticsSource`]. Null and -1 stand for `None`.
+        type ZoneSource;
+        fn ReadStored(&self, first: u64, end: u64, column: usize) -> SharedPtr<ZoneStatistics>;
+        fn ReadLive(&self, row_group: u64, column: usize) -> SharedPtr<ZoneStatistics>;
+        fn MergeStatistics(
+            &self,
+            left: &ZoneStatistics,
+            right: &ZoneStatistics,
+        ) -> SharedPtr<ZoneStatistics>;
+        fn CountVisibleRows(&self, first: u64, end: u64) -> i64;
+    }
+
+    extern "Rust" {
+        type ZoneCache;
+        fn create_zone_cache() -> Box<ZoneCache>;
+        fn open_checkpoint(
+            self: &ZoneCache,
+            files: &Directory,
+            iteration: u64,
+        ) -> Box<CheckpointZones>;
+
+        type CheckpointZones;
+        fn needs_zones(self: &CheckpointZones, row_group_count: u64, row_count: u64) -> bool;
+        fn add_table(
+            self: &CheckpointZones,
+            table_name: String,
+            builder: Box<ZoneListBuilder>,
+        ) -> Box<TableZones>;
+
+        type ZoneListBuilder;
+        fn create_zone_list(
+            row_group_count: u64,
+            row_count: u64,
+            column_types: Vec<String>,
+        ) -> Box<ZoneListBuilder>;
+        /// `pointers` has two elements for each column.
+        fn add_row_group(
+            self: &mut ZoneListBuilder,
+            first_row: u64,
+            row_count: u64,
+            has_deletes: bool,
+            pointers: &[u64],
+        );
+
+        /// See [`pailfs_duckdb::zones::TableZones`]. Null and -1 stand for `None`.
+        type TableZones;
+        fn get_first_region(self: &TableZones) -> usize;
+        fn get_end_region(self: &TableZones) -> usize;
+        fn get_span(self: &TableZones, id: usize) -> ZoneSpan;
+        fn find_statistics(
+            self: &TableZones,
+            id: usize,
+            column: usize,
+            may_read: bool,
+            source: &ZoneSource,
+        ) -> SharedPtr<ZoneStatistics>;
+        fn count_visible_rows(self: &TableZones, id: usize, source: &ZoneSource) -> i64;
+        fn record_update(self: &TableZones, row_group: u64, column: usize);
+        fn record_delete(self: &TableZones, row_group: u64);
+        fn record_use(self: &TableZones, id: usize, column: usize, is_scanned: bool);
+        fn warm_up(self: &TableZones, source: &ZoneSource, warm_up: &WarmUp);
+    }
+
     /// See [`pailfs_duckdb::writer::EntryKind`].
     enum EntryKind {
         Absent,
@@ -291,3 +376,7 @@ impl Options {
 unsafe impl Send for ffi::ReplicaHost {}
 // SAFETY: As above.
 unsafe impl Sync for ffi::ReplicaHost {}
+// SAFETY: The C++ object is immutable.
+unsafe impl Send for ffi::ZoneStatistics {}
+// SAFETY: As above.
+unsafe impl Sync for ffi::ZoneStatistics {}

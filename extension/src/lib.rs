@@ -6,6 +6,7 @@ mod files;
 mod interrupts;
 mod reader;
 mod writer;
+mod zones;
 
 use std::any::Any;
 use std::cell::Cell;

@@ -51,6 +51,13 @@ pub(crate) fn read_last_checkpoint(header: &[u8]) -> Option<(u64, u64)> {
     Some((iteration, read_field(database_header, CATALOG_OFFSET)?))
 }
 
+/// Whether the headers `next` are `previous` with one database header replaced, as by one checkpoint.
+pub(crate) fn has_one_new_header(previous: &[u8], next: &[u8]) -> bool {
+    let [previous, next] = [previous, next].map(|bytes| bytes.chunks(DATABASE_HEADER_OFFSETS[0]));
+    let is_changed: Vec<bool> = previous.zip(next).map(|(old, new)| old != new).collect();
+    matches!(is_changed[..], [false, true, false] | [false, false, true])
+}
+
 /// Returns the block size field of each database header.
 pub fn read_block_sizes(header: &[u8]) -> impl Iterator<Item = u64> {
     let read = |offset: usize| read_field(header, offset + BLOCK_SIZE_OFFSET);

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use pailfs_client::protocol::BlockGroup;
 use pailfs_client::{Error, ErrorKind, Result};
 
+use crate::wal::CheckpointId;
+
 /// DuckDB replays a WAL in reads of 4 KiB, each of which would cost a round trip to the daemon.
 const READ_BUFFER_BYTES: u64 = 1 << 20;
 
@@ -27,6 +29,11 @@ pub trait DatabaseFiles: Send + Sync {
     /// The default, which a writer has, does nothing.
     fn retain_blocks(&self, _group: &BlockGroup, _offsets: &[u64]) -> Result<()> {
         Ok(())
+    }
+
+    /// Returns the checkpoint of a reader's replica, unless its WAL is opaque.
+    fn find_checkpoint(&self) -> Option<CheckpointId> {
+        None
     }
 
     /// Returns whether the file existed.

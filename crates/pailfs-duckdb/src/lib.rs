@@ -12,6 +12,7 @@ mod scan_window;
 mod secret;
 pub mod wal;
 pub mod writer;
+pub mod zones;
 
 pub use attach_options::AttachOptions;
 pub use container::MemoryBudget;

@@ -4,6 +4,7 @@
 #include "duckdb/common/random_engine.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "workarounds/guarded_writer.hpp"
+#include "workarounds/replay_manager.hpp"
 
 #include <charconv>
 
@@ -74,9 +75,9 @@ public:
 	bool CanSeek() override {
 		return true;
 	}
-	// DuckDB prefetches blocks only from a file that is not on a disk.
+	// DuckDB prefetches blocks only from a file that is not on a disk. An open would prefetch all metadata.
 	bool OnDiskFile(FileHandle &handle) override {
-		return !GetFile(handle).should_prefetch();
+		return ReplayManager::GetReplayedDatabase() || !GetFile(handle).should_prefetch();
 	}
 
 	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener>) override {

@@ -130,7 +130,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 	} catch (std::exception &exception) {
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
-	replica.database->GetCatalog().Cast<ReplicaCatalog>().usage = usage;
+	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.cache = is_trial ? nullptr : zone_cache;
 	auto replayed_bytes = RunReplay(replica, [&] {
 		replica.database->Initialize(context);
 		replica.database->FinalizeLoad(context);
@@ -167,11 +167,7 @@ uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 
 void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const {
 	auto &replica = GetReplica(id);
-	auto started_at = ColumnUsage::Clock::now();
-	if (usage->HasChangedSince(replica.warmed_at)) {
-		usage->WarmUpDatabase(*replica.database, *GetReplica(reference_id).database, warm_up);
-		replica.warmed_at = warm_up.should_stop() ? replica.warmed_at : started_at;
-	}
+	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
 	if (!warm_up.should_stop()) {
 		index_usage.PreloadIndexes(*replica.database);
 	}

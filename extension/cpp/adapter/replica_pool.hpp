@@ -3,9 +3,11 @@
 
 #include "adapter/catalog_oids.hpp"
 #include "adapter/file_system.hpp"
-#include "tuning/column_usage.hpp"
 #include "tuning/index_usage.hpp"
+#include "tuning/replica_zones.hpp"
 #include "workarounds/replay_catalog.hpp"
+
+#include <map>
 
 namespace pailfs {
 
@@ -19,7 +21,7 @@ public:
 
 	// Unique in the process, and replaced by each replay.
 	atomic<idx_t> state_id {0};
-	std::shared_ptr<ColumnUsage> usage;
+	ReplicaZones zones;
 };
 
 class ReplicaPool : public ReplicaHost {
@@ -59,7 +61,6 @@ private:
 	struct Replica {
 		std::unique_ptr<DirectoryRegistration> registration;
 		shared_ptr<AttachedDatabase> database;
-		ColumnUsage::Clock::time_point warmed_at;
 	};
 
 	Replica &GetReplica(uint64_t id) const;
@@ -73,7 +74,7 @@ private:
 	unordered_map<string, Value> options;
 	bool is_trial;
 	AccessMode access_mode = AccessMode::READ_ONLY;
-	std::shared_ptr<ColumnUsage> usage = std::make_shared<ColumnUsage>();
+	std::shared_ptr<rust::Box<ZoneCache>> zone_cache = std::make_shared<rust::Box<ZoneCache>>(create_zone_cache());
 	mutable IndexUsage index_usage;
 	mutable CatalogOids catalog_oids;
 	// Guards the members below. Only the background thread adds or removes a replica.

@@ -1,9 +1,11 @@
 #include "adapter/scan_optimizer.hpp"
 
-#include "adapter/replica_pool.hpp"
+#include "adapter/file_system.hpp"
+#include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "tuning/scan_prefetch.hpp"
+#include "tuning/zone_partitions.hpp"
 #include "workarounds/scan_pruning.hpp"
 
 namespace pailfs {
@@ -23,9 +25,6 @@ bool VisitScans(LogicalOperator &plan) {
 		return has_scan;
 	}
 	ClearRowGroupPruning(plan.Cast<LogicalGet>());
-	if (auto replica = ReplicaPool::FindReplicaCatalog(table->ParentCatalog().GetAttached())) {
-		replica->usage->RecordScan(plan.Cast<LogicalGet>());
-	}
 	return true;
 }
 
@@ -38,6 +37,9 @@ void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &
 
 void RegisterScanOptimizer(DatabaseInstance &instance) {
 	OptimizerExtension extension;
+	extension.pre_optimize_function = [](OptimizerExtensionInput &, unique_ptr<LogicalOperator> &plan) {
+		UseRegionsAsPartitions(*plan);
+	};
 	extension.optimize_function = OptimizeScans;
 	OptimizerExtension::Register(instance.config, extension);
 }

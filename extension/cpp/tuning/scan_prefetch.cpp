@@ -13,29 +13,29 @@
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
+#include "tuning/zone_scan.hpp"
 
 namespace pailfs {
 namespace {
 
 constexpr idx_t FIRST_BLOCK_OFFSET = 3 * Storage::FILE_HEADER_SIZE;
 
-const TableFunction &GetStockScan() {
-	static const auto function = TableScanFunction::GetFunction();
-	return function;
-}
-
 // Visits the row groups in the order of a scan, with its filters, and reads no data.
 class RowGroupCursor {
 public:
 	RowGroupCursor(ClientContext &context, const TableScanBindData &bind_data, const vector<ColumnIndex> &columns,
-	               optional_ptr<TableFilterSet> filters)
+	               optional_ptr<TableFilterSet> filters, const ZoneScan &zones)
 	    : context(context), transaction(DuckTransaction::Get(context, bind_data.table.ParentCatalog())) {
 		auto &collection = *bind_data.table.GetStorage().GetRowGroupCollection();
-		if (bind_data.order_options) {
+		if (bind_data.order_options && !zones.row_groups) {
 			order.reorderer = make_uniq<RowGroupReorderer>(*bind_data.order_options, transaction);
 		}
 		order.partitions_to_scan = bind_data.partitions_to_scan.get();
 		collection.InitializeParallelScan(order);
+		if (zones.row_groups) {
+			order.row_groups = zones.row_groups;
+			order.AssignRowGroup(zones.row_groups->GetRootSegment());
+		}
 		vector<StorageIndex> storage_indexes;
 		storage_indexes.reserve(columns.size());
 		for (auto &column : columns) {
@@ -96,12 +96,11 @@ private:
 // Wraps the state of DuckDB's scan. A scan that never waits for a block does no further work.
 struct PrefetchingScan : GlobalTableFunctionState {
 	PrefetchingScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
-	    : stock_state(GetStockScan().init_global(context, input)), columns(input.column_indexes),
-	      filters(input.filters), is_drained(is_drained) {
+	    : zones(context, input), columns(input.column_indexes), filters(input.filters), is_drained(is_drained) {
 	}
 
 	idx_t MaxThreads() const override {
-		return stock_state->MaxThreads();
+		return zones.stock_state->MaxThreads();
 	}
 
 	// `batch_index` is that of the row group which the calling thread scans.
@@ -121,7 +120,7 @@ struct PrefetchingScan : GlobalTableFunctionState {
 			return;
 		}
 		if (!cursor) {
-			cursor = make_uniq<RowGroupCursor>(context, bind_data, columns, filters);
+			cursor = make_uniq<RowGroupCursor>(context, bind_data, columns, filters, zones);
 		}
 		while (scan_window.has_capacity(cursor->GetBatchIndex())) {
 			auto node = cursor->Advance();
@@ -136,7 +135,7 @@ struct PrefetchingScan : GlobalTableFunctionState {
 		scan_window.send_blocks();
 	}
 
-	unique_ptr<GlobalTableFunctionState> stock_state;
+	ZoneScan zones;
 	const vector<ColumnIndex> columns;
 	const optional_ptr<TableFilterSet> filters;
 	const bool is_drained;
@@ -147,7 +146,7 @@ struct PrefetchingScan : GlobalTableFunctionState {
 };
 
 GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
-	return state->Cast<PrefetchingScan>().stock_state.get();
+	return state->Cast<PrefetchingScan>().zones.stock_state.get();
 }
 
 template <bool IS_DRAINED>
@@ -157,7 +156,7 @@ unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, Tab
 
 void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
 	auto &scan = input.global_state->Cast<PrefetchingScan>();
-	input.global_state = scan.stock_state.get();
+	input.global_state = scan.zones.stock_state.get();
 	GetStockScan().function(context, input, output);
 	input.global_state = &scan;
 	if (input.async_result.GetResultType() == AsyncResultType::BLOCKED) {
@@ -165,7 +164,7 @@ void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &out
 	}
 	if (scan.has_blocked) {
 		auto partition_info = OperatorPartitionInfo::BatchIndex();
-		TableFunctionGetPartitionInput query(input.bind_data, input.local_state, scan.stock_state.get(),
+		TableFunctionGetPartitionInput query(input.bind_data, input.local_state, scan.zones.stock_state.get(),
 		                                     partition_info);
 		scan.PrefetchFrom(context, input.bind_data->Cast<TableScanBindData>(),
 		                  GetStockScan().get_partition_data(context, query).batch_index);

@@ -9,6 +9,8 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
+#include "tuning/replayed_rows.hpp"
+#include "tuning/replica_zones.hpp"
 #include "workarounds/append_mode.hpp"
 #include "workarounds/replay_isolation.hpp"
 
@@ -75,6 +77,7 @@ void ReplayManager::FinishReplay() {
 
 void ReplayManager::PrepareTables() {
 	if (!std::exchange(has_loaded_tables, true)) {
+		ReplicaZones::LoadTables(db);
 		for (auto &table : ListCommittedTables(db)) {
 			PreventAppendsToCheckpointedRowGroups(table);
 			changed_tables.push_back(table.get().GetStorage().GetDataTableInfo());
@@ -155,7 +158,15 @@ ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &
 		}
 	}
 	auto commit = [&] { return DuckTransactionManager::CommitTransaction(context, transaction); };
-	return IsReplaying() ? RunIsolated(db.GetDatabase(), commit) : commit();
+	if (!IsReplaying()) {
+		return commit();
+	}
+	ReplayedRows rows(duck_transaction);
+	auto error = RunIsolated(db.GetDatabase(), commit);
+	if (!error.HasError()) {
+		rows.CompressDeletes(LowestVisibilityBound());
+	}
+	return error;
 }
 
 void ReplayManager::RollbackTransaction(Transaction &transaction) {

@@ -164,6 +164,10 @@ impl DatabaseFiles for ReplicaFiles {
         file.map_or(Ok(()), |file| snapshot.retain_blocks(&file, group, offsets))
     }
 
+    fn find_checkpoint(&self) -> Option<CheckpointId> {
+        self.get_checkpoint()
+    }
+
     fn prefetch_scan(&self, scan_id: u64, offsets: &[u64]) -> Result<()> {
         let (snapshot, file) = self.find_file("")?;
         file.map_or(Ok(()), |file| snapshot.prefetch_scan(&file, scan_id, offsets))

@@ -25,7 +25,7 @@ use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 use scan::{WalHeader, read_wal_header, scan_commits};
 
-use crate::database_file::{HEADER_BYTES, read_last_checkpoint};
+use crate::database_file::{HEADER_BYTES, has_one_new_header, read_last_checkpoint};
 use crate::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX};
 use crate::files::File;
 
@@ -88,6 +88,21 @@ impl CheckpointId {
         let mut header = vec![0; file.size.min(HEADER_BYTES.into()) as usize];
         files.read_at(file, 0, &mut header)?;
         Ok(Self { writer_id: files.get_writer_id(), file_id: file.id, header: header.into() })
+    }
+
+    /// Whether the same writer has written both checkpoints, to the same file.
+    pub(crate) fn has_writer_of(&self, other: &Self) -> bool {
+        (self.writer_id, self.file_id) == (other.writer_id, other.file_id)
+    }
+
+    /// Whether one checkpoint of that writer leads from one of the two to the other.
+    pub(crate) fn is_adjacent_to(&self, other: &Self) -> bool {
+        self.has_writer_of(other) && has_one_new_header(&other.header, &self.header)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn from_parts(writer_id: u64, header: Vec<u8>) -> Self {
+        Self { writer_id, file_id: 1, header: header.into() }
     }
 }
 

@@ -1,0 +1,85 @@
+//! What the replicas of one attachment share, and what is carried to the next checkpoint.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+
+use super::usage::TableUsage;
+use super::{TableZones, ZoneListBuilder};
+use crate::wal::CheckpointId;
+
+/// The stored statistics of one column in one zone. It is freed with the last checkpoint that has it.
+pub(super) type Slot<S> = Arc<OnceLock<S>>;
+
+struct Checkpoint<S> {
+    id: CheckpointId,
+    iteration: u64,
+    slots: Mutex<HashMap<u128, Slot<S>>>,
+}
+
+type Usages = Mutex<HashMap<(String, Vec<String>), Weak<Mutex<TableUsage>>>>;
+
+/// The state that outlives replicas.
+pub struct ZoneCache<S> {
+    newest: Mutex<Option<Arc<Checkpoint<S>>>>,
+    /// By table name and column types. A replica that has the table keeps its entry alive.
+    usages: Arc<Usages>,
+}
+
+impl<S> Default for ZoneCache<S> {
+    fn default() -> Self {
+        Self { newest: Mutex::default(), usages: Arc::default() }
+    }
+}
+
+impl<S> ZoneCache<S> {
+    /// Starts to load the tables of a replica. `iteration` is DuckDB's number of the checkpoint.
+    pub fn open_checkpoint(&self, id: CheckpointId, iteration: u64) -> CheckpointZones<S> {
+        self.usages.lock().retain(|_, usage| usage.strong_count() > 0);
+        let usages = self.usages.clone();
+        let mut newest = self.newest.lock();
+        if let Some(current) = newest.clone().filter(|newest| newest.id == id) {
+            return CheckpointZones { current, predecessor: None, usages };
+        }
+        // A checkpoint overwrites no metadata of the one before it.
+        let predecessor = newest
+            .clone()
+            .filter(|old| old.iteration + 1 == iteration && id.is_adjacent_to(&old.id));
+        // A replica for a held version can have an older checkpoint.
+        let is_older = newest
+            .as_ref()
+            .is_some_and(|old| iteration < old.iteration && id.has_writer_of(&old.id));
+        let current = Arc::new(Checkpoint { id, iteration, slots: Mutex::default() });
+        if !is_older {
+            *newest = Some(current.clone());
+        }
+        CheckpointZones { current, predecessor, usages }
+    }
+}
+
+/// Creates the zones of the tables of one replica.
+pub struct CheckpointZones<S> {
+    current: Arc<Checkpoint<S>>,
+    predecessor: Option<Arc<Checkpoint<S>>>,
+    usages: Arc<Usages>,
+}
+
+impl<S: Clone> CheckpointZones<S> {
+    /// `table_name` only selects what a warm-up loads.
+    pub fn add_table(&self, table_name: String, builder: ZoneListBuilder) -> TableZones<S> {
+        let layout = builder.finish();
+        let carried_slots = self.predecessor.as_ref().map(|checkpoint| checkpoint.slots.lock());
+        let mut shared_slots = self.current.slots.lock();
+        let get_slot = |key: &u128| {
+            let carry_slot = || carried_slots.as_ref().and_then(|slots| slots.get(key).cloned());
+            shared_slots.entry(*key).or_insert_with(|| carry_slot().unwrap_or_default()).clone()
+        };
+        let slots = layout.keys.iter().map(get_slot).collect();
+        let usage_key = (table_name, layout.column_types.clone());
+        let mut usages = self.usages.lock();
+        let usage = usages.get(&usage_key).and_then(Weak::upgrade).unwrap_or_default();
+        usages.insert(usage_key, Arc::downgrade(&usage));
+        TableZones::new(layout, slots, usage)
+    }
+}

@@ -1,0 +1,42 @@
+//! Zone maps: merged statistics for runs of row groups, with which a scan skips them unloaded.
+//!
+//! A **zone** is the checkpointed row groups that start in one range of row ids. A **region** is a
+//! run of zones. Both are **spans**. The last checkpointed row group and all later ones are the
+//! **tail**, which is in no span, because a replay appends there. Statistics are DuckDB's objects:
+//! this module decides which ones are valid, and a [`StatisticsSource`] reads and merges them.
+//!
+//! Invariants:
+//!
+//! - A span's statistics are at least as wide as those of each of its row groups, replayed updates
+//!   included. A failed read stores nothing.
+//! - Replicas share only statistics of stored metadata, under a key that identifies its bytes.
+//! - A key is carried only to a checkpoint's direct successor. Any later one can reuse a pointer.
+
+mod cache;
+mod layout;
+mod table;
+#[cfg(test)]
+mod tests;
+mod usage;
+mod warm_up;
+
+use std::ops::Range;
+
+pub use cache::{CheckpointZones, ZoneCache};
+pub use layout::{Span, TableShape, ZoneListBuilder};
+pub use table::TableZones;
+
+/// One table of one replica. A method returns `None` after an error, which the source keeps.
+pub trait StatisticsSource<S> {
+    /// Returns the merged statistics of `column` as the checkpoint has stored them.
+    fn read_stored(&self, row_groups: Range<u64>, column: usize) -> Option<S>;
+
+    /// Loads `column` of `row_group` in the replica. Returns its statistics with replayed updates.
+    fn read_live(&self, row_group: u64, column: usize) -> Option<S>;
+
+    /// Returns statistics that cover both arguments.
+    fn merge_statistics(&self, left: &S, right: &S) -> Option<S>;
+
+    /// Returns the number of rows that are not deleted, or `None` if that needs a read.
+    fn count_visible_rows(&self, row_groups: Range<u64>) -> Option<u64>;
+}

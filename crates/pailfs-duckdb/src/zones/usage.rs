@@ -1,0 +1,56 @@
+//! What recent queries have needed of a table's zones, so that a new replica loads it in advance.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// What no query has needed for this long is not loaded again.
+pub(super) const USAGE_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub(super) struct ColumnUsage {
+    used_at: Duration,
+    /// The start of the first span whose statistics have been of use.
+    pub first_row: u64,
+    /// When a scan last checked the row groups of a zone, by the zone's first row id.
+    scanned_at: BTreeMap<u64, Duration>,
+}
+
+impl ColumnUsage {
+    pub fn is_scanned(&self, rows: Range<u64>) -> bool {
+        self.scanned_at.range(rows).next().is_some()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TableUsage {
+    columns: BTreeMap<usize, ColumnUsage>,
+    /// Increases when a warm-up would load more than before.
+    pub generation: u64,
+}
+
+impl TableUsage {
+    pub fn record_use(&mut self, column: usize, first_row: u64, is_scanned: bool, now: Duration) {
+        let create =
+            || ColumnUsage { used_at: now, first_row: u64::MAX, scanned_at: BTreeMap::new() };
+        let usage = self.columns.entry(column).or_insert_with(create);
+        usage.used_at = now;
+        let is_new = if is_scanned {
+            usage.scanned_at.insert(first_row, now).is_none()
+        } else {
+            let old_first_row = usage.first_row;
+            usage.first_row = old_first_row.min(first_row);
+            first_row < old_first_row
+        };
+        self.generation += u64::from(is_new);
+    }
+
+    /// Forgets what has expired, and returns the rest.
+    pub fn list_columns(&mut self, now: Duration) -> BTreeMap<usize, ColumnUsage> {
+        self.columns.retain(|_, usage| {
+            usage.scanned_at.retain(|_, scanned_at| now < *scanned_at + USAGE_TIMEOUT);
+            now < usage.used_at + USAGE_TIMEOUT
+        });
+        self.columns.clone()
+    }
+}

@@ -1,0 +1,61 @@
+#include "tuning/replica_zones.hpp"
+
+#include "adapter/replica_pool.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/single_file_block_manager.hpp"
+#include "duckdb/storage/storage_manager.hpp"
+#include "tuning/row_group_list.hpp"
+#include "tuning/zone_reader.hpp"
+#include "workarounds/replay_manager.hpp"
+
+namespace pailfs {
+
+void ReplicaZones::LoadTables(AttachedDatabase &database) {
+	auto replica = ReplicaPool::FindReplicaCatalog(database);
+	if (!replica || !replica->zones.cache) {
+		return;
+	}
+	auto &blocks = database.GetStorageManager().GetBlockManager().Cast<SingleFileBlockManager>();
+	auto &cache = *replica->zones.cache;
+	auto checkpoint = cache->open_checkpoint(**GetDirectory(database), blocks.GetCheckpointIteration());
+	MetadataStream stream(blocks);
+	for (DuckTableEntry &table : ListCommittedTables(database)) {
+		auto &collection = table.GetStorage().GetRowGroupCollection();
+		auto row_group_count = CountUnloadedRowGroups(*collection);
+		if (!checkpoint->needs_zones(row_group_count, collection->GetTotalRows())) {
+			continue;
+		}
+		rust::Vec<rust::String> type_names;
+		for (auto &type : collection->GetTypes()) {
+			type_names.push_back(rust::String::lossy(type.ToString()));
+		}
+		auto list = create_zone_list(row_group_count, collection->GetTotalRows(), std::move(type_names));
+		if (TryLoadRowGroups(*collection, stream, *list)) {
+			auto name = table.ParentSchema().name.GetIdentifierName() + "." + table.name.GetIdentifierName();
+			auto zones = checkpoint->add_table(rust::String::lossy(name), std::move(list));
+			replica->zones.tables.emplace(collection.get(), Table {collection, std::move(zones)});
+		}
+	}
+}
+
+optional_ptr<const TableZones> ReplicaZones::FindZones(TableCatalogEntry &table) {
+	auto replica = ReplicaPool::FindReplicaCatalog(table.ParentCatalog().GetAttached());
+	if (!replica) {
+		return nullptr;
+	}
+	auto &tables = replica->zones.tables;
+	auto entry = tables.find(table.GetStorage().GetRowGroupCollection().get());
+	return entry == tables.end() || entry->second.collection.expired() ? nullptr : &*entry->second.zones;
+}
+
+void ReplicaZones::WarmUpTables(const WarmUp &warm_up) const {
+	for (auto &[address, table] : tables) {
+		if (auto collection = table.collection.lock()) {
+			table.zones->warm_up(ZoneReader(*table.zones, *collection), warm_up);
+		}
+	}
+}
+
+} // namespace pailfs

@@ -1,0 +1,120 @@
+#include "tuning/zone_reader.hpp"
+
+#include "duckdb/function/partition_stats.hpp"
+#include "duckdb/storage/table/column_data.hpp"
+
+namespace pailfs {
+
+using SharedStatistics = std::shared_ptr<ZoneStatistics>;
+
+MergedStatistics::MergedStatistics(const BaseStatistics &row_group)
+    : statistics(row_group.Copy()),
+      has_all_bounds(row_group.GetStatsType() == StatisticsType::NUMERIC_STATS ? NumericStats::HasMinMax(row_group)
+	                                                                           : StringStats::HasMinMax(row_group)) {
+}
+
+void MergedStatistics::Merge(const MergedStatistics &other) {
+	statistics.Merge(other.statistics, StatsMergeType::EXPAND_BOUNDS);
+	has_all_bounds &= other.has_all_bounds;
+}
+
+ZoneReader::ZoneReader(const TableZones &zones, RowGroupCollection &collection)
+    : zones(zones), collection(collection), tree(collection.GetRowGroups()), stream(collection.GetBlockManager()) {
+}
+
+template <class RESULT, class FUNCTION>
+RESULT ZoneReader::CatchError(RESULT fallback, FUNCTION function) const {
+	try {
+		return function();
+	} catch (...) {
+		error = std::current_exception();
+		return fallback;
+	}
+}
+
+void ZoneReader::RethrowError() {
+	if (error) {
+		std::rethrow_exception(std::exchange(error, nullptr));
+	}
+}
+
+bool ZoneReader::HasStatistics(const StorageIndex &column) const {
+	if (column.IsRowIdColumn() || column.IsRowNumberColumn() || column.IsPushdownExtract()) {
+		return false;
+	}
+	auto kind = BaseStatistics::GetStatsType(collection.GetTypes()[column.GetPrimaryIndex()]);
+	return kind == StatisticsType::NUMERIC_STATS || kind == StatisticsType::STRING_STATS;
+}
+
+std::shared_ptr<const MergedStatistics> ZoneReader::FindStatistics(idx_t id, const StorageIndex &column,
+                                                                   bool may_read) {
+	auto statistics = zones.find_statistics(id, column.GetPrimaryIndex(), may_read, *this);
+	RethrowError();
+	return std::static_pointer_cast<const MergedStatistics>(statistics);
+}
+
+optional_idx ZoneReader::CountRows(idx_t id, TransactionData transaction) {
+	counting_transaction.emplace(transaction);
+	auto count = zones.count_visible_rows(id, *this);
+	RethrowError();
+	return count < 0 ? optional_idx() : idx_t(count);
+}
+
+SegmentNode<RowGroup> &ZoneReader::GetNode(idx_t row_group) const {
+	return *tree->GetSegmentByIndex(NumericCast<int64_t>(row_group));
+}
+
+idx_t ZoneReader::GetTailIndex() const {
+	return zones.get_span(zones.get_end_region() - 1).end_row_group;
+}
+
+SharedStatistics ZoneReader::ReadStored(uint64_t first, uint64_t end, size_t column) const {
+	return CatchError<SharedStatistics>(nullptr, [&] {
+		std::shared_ptr<MergedStatistics> merged;
+		for (auto index = first; index < end; index++) {
+			// The loaded column can have updates that another replica does not.
+			stream.SeekPointer(GetNode(index).GetNode().GetColumnStartPointers()[column]);
+			auto data = ColumnData::Deserialize(collection.GetBlockManager(), collection.GetTableInfo(), column, stream,
+			                                    collection.GetTypes()[column]);
+			MergedStatistics row_group(data->GetStatisticsRef());
+			if (merged) {
+				merged->Merge(row_group);
+			} else {
+				merged = std::make_shared<MergedStatistics>(std::move(row_group));
+			}
+		}
+		return merged;
+	});
+}
+
+SharedStatistics ZoneReader::ReadLive(uint64_t row_group, size_t column) const {
+	return CatchError<SharedStatistics>(nullptr, [&] {
+		return std::make_shared<MergedStatistics>(*GetNode(row_group).GetNode().GetStatistics(column));
+	});
+}
+
+SharedStatistics ZoneReader::MergeStatistics(const ZoneStatistics &left, const ZoneStatistics &right) const {
+	return CatchError<SharedStatistics>(nullptr, [&] {
+		auto &first = static_cast<const MergedStatistics &>(left);
+		auto merged = std::make_shared<MergedStatistics>(first.statistics);
+		merged->has_all_bounds = first.has_all_bounds;
+		merged->Merge(static_cast<const MergedStatistics &>(right));
+		return merged;
+	});
+}
+
+int64_t ZoneReader::CountVisibleRows(uint64_t first, uint64_t end) const {
+	return CatchError<int64_t>(-1, [&]() -> int64_t {
+		idx_t count = 0;
+		for (auto index = first; index < end; index++) {
+			auto partition = RowGroup::GetPartitionStats(GetNode(index), counting_transaction.value());
+			if (partition.count_type != CountType::COUNT_EXACT) {
+				return -1;
+			}
+			count += partition.count;
+		}
+		return NumericCast<int64_t>(count);
+	});
+}
+
+} // namespace pailfs

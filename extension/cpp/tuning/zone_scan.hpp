@@ -1,0 +1,26 @@
+// Gives DuckDB's own table scan only the row groups of the zones that its filters can match.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/function/table/table_scan.hpp"
+#include "duckdb/storage/table/row_group_segment_tree.hpp"
+
+namespace pailfs {
+
+const TableFunction &GetStockScan();
+
+// The global state of DuckDB's table scan, with or without zones.
+struct ZoneScan {
+	ZoneScan(ClientContext &context, TableFunctionInitInput &input);
+
+	// If the scan uses zones, the copy of its bind data that `stock_state` refers to. It has no scan order.
+	unique_ptr<FunctionData> unordered_bind_data;
+	unique_ptr<GlobalTableFunctionState> stock_state;
+	// If the scan uses zones, the row groups that it visits, in that order.
+	shared_ptr<RowGroupSegmentTree> row_groups;
+};
+
+// Returns the number of rows that a table scan with the filters of `input` would visit, if its table has zones.
+optional_idx CountMatchingRows(ClientContext &context, TableFunctionInitInput &input);
+
+} // namespace pailfs
