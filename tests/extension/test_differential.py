@@ -13,8 +13,8 @@ EXCLUDED_STEPS = ["concurrent", "low_memory"]
 EXCLUDED_STOCK_STEPS = ["series", "alias", "index", "unique_index", "comment", "offset_probes"]
 
 
-def run_differential(route, *seeds):
-    command = [sys.executable, "-m", "differential", f"--route={route}", "--jobs=2", "--steps=60"]
+def run_differential(route, *seeds, options=("--steps=60",)):
+    command = [sys.executable, "-m", "differential", f"--route={route}", "--jobs=2", *options]
     command += ["--exclude", *EXCLUDED_STEPS, *(EXCLUDED_STOCK_STEPS if route == "stock" else [])]
     return subprocess.run([*command, "--seeds", *map(str, seeds)], capture_output=True, text=True)
 
@@ -26,6 +26,13 @@ def test_readers_and_new_writers_return_the_writers_answers(route, seeds):
     totals = re.search(r"(\d+) seeds passed with (\d+) answers", result.stdout)
     assert int(totals[1]) == len(seeds)
     assert int(totals[2]) >= MIN_ANSWER_COUNT
+
+
+def test_readers_with_zone_maps_return_the_writers_answers():
+    options = ("--steps=10", "--row-group-size=2048", "--prefer=zone_series")
+    result = run_differential("sql", 1, options=options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "1 seeds passed" in result.stdout
 
 
 @pytest.mark.parametrize(

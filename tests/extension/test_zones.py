@@ -89,6 +89,8 @@ def count_metadata_bytes(connection):
             "DELETE FROM items WHERE id BETWEEN 100000 AND 200000 AND id % 9 > 0; CHECKPOINT",
         ],
         [
+            # With an index, stock DuckDB appends to the last checkpointed row group.
+            "CREATE INDEX by_id ON items (id); CHECKPOINT",
             f"INSERT INTO items (id, position) VALUES (-1, {OUTLIER}), (-2, -5)",
             f"INSERT INTO items {build_rows(ROW_COUNT, ROW_COUNT + 9_000)}",
         ],

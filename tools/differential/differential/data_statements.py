@@ -1,6 +1,6 @@
 """Random DML. Each builder returns one statement on `table`, which the writer may refuse."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 
 from differential.tables import ID_LIMIT, SEQUENCE_NAMES, Table
@@ -58,9 +58,9 @@ def _build_bulk_insert(generator: Random, table: Table) -> str:
     return f"INSERT INTO {table.name} BY NAME {build_row_query(generator, table.column_types, ids)}"
 
 
-def _build_append(generator: Random, table: Table) -> str:
+def _build_append(generator: Random, table: Table, counts: Sequence[int] = (1, 50, 2_500)) -> str:
     start = table.max_id + 1
-    ids = range(start, start + generator.choice([1, 50, 2_500]))
+    ids = range(start, start + generator.choice(counts))
     return f"INSERT INTO {table.name} BY NAME {build_row_query(generator, table.column_types, ids)}"
 
 
@@ -156,6 +156,7 @@ DATA_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "insert": (20, _build_insert),
     "bulk_insert": (1.5, _build_bulk_insert),
     "append": (4, _build_append),
+    "long_append": (0, lambda generator, table: _build_append(generator, table, [9_000])),
     "null_insert": (0.5, _build_null_insert),
     "fill_ids": (0.5, _build_id_fill),
     "fill_nulls": (1, _build_null_fill),

@@ -4,7 +4,7 @@ The seed fixes the steps, as long as the writer accepts the same statements and 
 """
 
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,7 +19,7 @@ from differential.oracle import Answers, DifferenceError
 from differential.readers import Readers
 from differential.routes import ROUTES, StorageOptions
 from differential.schema_statements import build_schema_creation, build_table_creation
-from differential.steps import OFFSET_PROBES, STATEMENTS, draw_series, select_weights
+from differential.steps import OFFSET_PROBES, STATEMENTS, ZONE_SERIES, draw_series, select_weights
 from differential.tables import SCHEMA_NAMES, SEQUENCE_NAMES, TABLE_NAMES, UNMIRRORED_SCHEMA
 from testkit.mount import run_pailfs
 
@@ -107,6 +107,7 @@ class History:
             "commit": lambda: executor.end_transaction(connection, "COMMIT"),
             "rollback": lambda: executor.end_transaction(connection, "ROLLBACK"),
             "series": lambda: self._run_series(connection),
+            "zone_series": lambda: self._run_series(connection, ZONE_SERIES),
             "checkpoint": lambda: self._run_on_writer_only(connection, "CHECKPOINT"),
             "checkpoint_threshold": lambda: self._set_checkpoint_threshold(connection),
             "slow_checkpoint": self._start_slow_checkpoint,
@@ -131,11 +132,11 @@ class History:
             table = generator.choice([item for item in tables if item.name == table_name] or tables)
             executor.execute_statement(connection, STATEMENTS[kind][1](generator, table))
 
-    def _run_series(self, connection: int) -> None:
+    def _run_series(self, connection: int, series: Sequence[str] | None = None) -> None:
         table_name = self._generator.choice(TABLE_NAMES)
         if table_name not in {table.name for table in self._executor.tables}:
             self._create_table(connection, table_name)
-        for kind, offset in draw_series(self._generator, self._weights):
+        for kind, offset in draw_series(self._generator, self._weights, series):
             self._run_step(kind, (connection + offset) % CONNECTION_COUNT, table_name)
 
     def _create_table(self, connection: int, name: str) -> None:

@@ -1,6 +1,6 @@
 """The kinds of step with their weights, and the series of steps that act on one table."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from random import Random
 
 from differential.data_statements import DATA_STATEMENTS
@@ -25,9 +25,11 @@ _STEP_WEIGHTS = {kind: weight for kind, (weight, _) in STATEMENTS.items()} | {
     "snapshot": 0.7,
     "restore": 0.7,
 }
+# These slow every probe, so they run only if they are preferred.
+_OPTIONAL_STEP_WEIGHTS = {"zone_series": 2}
 _PREFERENCE_FACTOR = 20
 OFFSET_PROBES = "offset_probes"
-EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, OFFSET_PROBES)
+EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, *_OPTIONAL_STEP_WEIGHTS, OFFSET_PROBES)
 
 _ROW_CHANGES = "insert upsert update null_update key_update delete"
 _COLUMN_CHANGES = "add_column drop_column alter_field retype_column"
@@ -45,23 +47,31 @@ _SERIES = (
     ("begin", _TABLE_CHANGES, f"other: {_ANY_CHANGE}", "commit rollback"),
     ("append", "append", "delete", "append", "update", "checkpoint", "append"),
 )
+# With row groups of 2,048 rows, readers then have zone maps, which the changes must widen.
+ZONE_SERIES = ("long_append", "checkpoint", "update", "null_update", "append", "update", "delete")
 
 
 def select_weights(
     excluded_steps: Collection[str], preferred_steps: Collection[str], is_repeatable: bool
 ) -> dict[str, float]:
     """Return the weight of each kind of step. A repeatable history has no volatile values."""
+    optional = {k: weight for k, weight in _OPTIONAL_STEP_WEIGHTS.items() if k in preferred_steps}
     return {
         kind: weight * (_PREFERENCE_FACTOR if kind in preferred_steps else 1)
-        for kind, weight in _STEP_WEIGHTS.items()
+        for kind, weight in (_STEP_WEIGHTS | optional).items()
         if kind not in excluded_steps and not (is_repeatable and "unrepeatable" in kind)
     }
 
 
-def draw_series(generator: Random, allowed_kinds: Collection[str]) -> list[tuple[str, int]]:
-    """Return the kind of each step, and the offset of its connection's index."""
+def draw_series(
+    generator: Random, allowed_kinds: Collection[str], series: Sequence[str] | None
+) -> list[tuple[str, int]]:
+    """Return the kind of each step, and the offset of its connection's index.
+
+    Without `series`, one is drawn.
+    """
     steps = [
         (generator.choice(item.removeprefix("other:").split()), int(item.startswith("other:")))
-        for item in generator.choice(_SERIES)
+        for item in series or generator.choice(_SERIES)
     ]
     return [(kind, offset) for kind, offset in steps if kind in allowed_kinds]
