@@ -28,6 +28,7 @@ from benchmarks import (
     load,
     scan,
     schemas,
+    shared_cache,
     sync,
     tail,
     transfer,
@@ -40,6 +41,7 @@ from testkit.mount import REPOSITORY_ROOT
 BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "dashboard": dashboard.measure_dashboard,
     "cache-miss": cache_miss.measure_cache_miss,
+    "shared-cache": shared_cache.measure_shared_cache,
     "small-sync": sync.measure_small_sync,
     "commit": commit.measure_commit,
     "large-sync": sync.measure_large_sync,

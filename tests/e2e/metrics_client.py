@@ -33,3 +33,10 @@ def get_health(mount):
 def get_health_state(mount):
     status_code, health = get_health(mount)
     return status_code, health["state"]
+
+
+def get_metric(mount, name, label=""):
+    """Returns the value of the one sample of `name` whose labels contain the text `label`."""
+    lines = send_request(mount, "/metrics")[1].splitlines()
+    [line] = [line for line in lines if line.startswith(f"{name}{{") and label in line]
+    return float(line.rpartition(" ")[2])

@@ -11,16 +11,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from e2e.commands import get_status, run_expecting_error, run_program, run_successfully
-from e2e.metrics_client import METRICS_OPTIONS, find_metrics_address, get_health, send_request
+from e2e.metrics_client import (
+    METRICS_OPTIONS,
+    find_metrics_address,
+    get_health,
+    get_metric,
+    send_request,
+)
 from e2e.support import wait_until, write_file
 from testkit.mount import get_pailfs_binary
-
-
-def get_metric(mount, name, label=""):
-    """Returns the value of the one sample of `name` whose labels contain the text `label`."""
-    lines = send_request(mount, "/metrics")[1].splitlines()
-    [line] = [line for line in lines if line.startswith(f"{name}{{") and label in line]
-    return float(line.rpartition(" ")[2])
 
 
 @pytest.fixture

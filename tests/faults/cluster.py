@@ -114,6 +114,7 @@ class Cluster:
         module="zinfandel",
         launcher=(),
         url_prefix="",
+        url_suffix="",
     ):
         """Starts a workload process: on `mount` with plain SQL, or else with the Python API."""
         if mount:
@@ -122,7 +123,8 @@ class Cluster:
                 "--set=storage_block_prefetch=ALWAYS_PREFETCH",
             ]
         else:
-            target = [url_prefix + self.url, f"--cache-dir={self.directory / name}.cache"]
+            location = url_prefix + self.url + url_suffix
+            target = [location, f"--cache-dir={self.directory / name}.cache"]
         environment = self.store.get_environment(name) | (environment or {})
         arguments = [command, *target, "--set=threads=2", *arguments]
         process = WorkloadProcess(name, arguments, self.directory, environment, module, launcher)

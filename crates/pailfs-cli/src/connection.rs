@@ -24,7 +24,7 @@ pub async fn connect_backend(url: &VolumeUrl) -> Result<Arc<S3Backend>> {
     Ok(Arc::new(S3Backend::connect(url).await?))
 }
 
-fn create_store(backend: Arc<S3Backend>) -> Store {
+pub fn create_store(backend: Arc<S3Backend>) -> Store {
     Store::new(backend, Arc::new(SystemPlatform::default()))
 }
 

@@ -11,6 +11,7 @@ mod logging;
 mod metrics;
 mod mount_table;
 mod output;
+mod peers;
 mod recovery;
 mod session;
 mod socket_table;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use pailfs_engine::{Options, Volume};
 use pailfs_store::{S3Backend, VolumeUrl};
-use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
+use pailfs_vfs::{Role, SharedCache, SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -15,7 +15,7 @@ use tracing::Level;
 
 use crate::cache_directory::{create_cache_directory, open_disk_cache};
 use crate::commands::daemon_arguments::DaemonArguments;
-use crate::connection::{connect_backend, create_volume};
+use crate::connection::{connect_backend, create_store, create_volume};
 use crate::logging::LogFile;
 use crate::termination::TerminationSignals;
 use crate::writer_id_file::resume_writer;
@@ -29,6 +29,7 @@ pub struct Startup {
     pub volume: Arc<Volume>,
     pub cache_directory: PathBuf,
     pub metrics_listener: Option<TcpListener>,
+    pub shared_cache: Option<Arc<SharedCache>>,
     pub signals: TerminationSignals,
     /// `None` with `--foreground`.
     background_log_file: Option<Arc<LogFile>>,
@@ -71,14 +72,23 @@ impl Startup {
             }
         };
         let cache_directory = cache_directory.unwrap_or_else(std::env::temp_dir);
-        let volume = create_volume(backend.await?, options, disk_cache);
+        let backend = backend.await?;
+        let volume = create_volume(backend.clone(), options, disk_cache);
+        let shared_cache = arguments.peers.bind_listener(&volume, create_store(backend)).await?;
         let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
         if arguments.foreground {
             // Tests the socket. An empty status is the initial one.
             notify_supervisor(NotifyState::Status(""))?;
         }
         let background_log_file = log_file.filter(|_| !arguments.foreground);
-        Ok(Self { volume, cache_directory, metrics_listener, signals, background_log_file })
+        Ok(Self {
+            volume,
+            cache_directory,
+            metrics_listener,
+            shared_cache,
+            signals,
+            background_log_file,
+        })
     }
 
     /// Waits for `operation`, unless a termination signal arrives first.
@@ -89,6 +99,20 @@ impl Startup {
         tokio::select! {
             result = operation => result,
             () = self.signals.wait_for_signal() => Err(anyhow!("interrupted by a signal")),
+        }
+    }
+
+    /// Joins the peer group, if there is one, once `get_role` returns a role.
+    pub fn start_sharing(&self, get_role: impl Fn() -> Option<Role> + Send + 'static) {
+        if let Some(shared_cache) = &self.shared_cache {
+            shared_cache.start_sharing(get_role);
+        }
+    }
+
+    /// Leaves the peer group, if there is one.
+    pub async fn stop_sharing(&self) {
+        if let Some(shared_cache) = &self.shared_cache {
+            shared_cache.stop_sharing().await;
         }
     }
 

@@ -39,6 +39,11 @@ impl Volume {
         self.cache.peek(self.get_id(), hash).await
     }
 
+    /// Whether the last write to the disk cache has failed.
+    pub fn is_disk_cache_failing(&self) -> bool {
+        self.cache.get_disk_error().is_some()
+    }
+
     /// Reads `requested`, one group from [`group_into_requests`], from peers or else from the store.
     pub(crate) async fn download_from_peers_or_store(
         &self,

@@ -9,6 +9,7 @@ mod namespace;
 mod prefetch;
 mod reader;
 mod role;
+mod shared_cache;
 pub mod transfer;
 mod writer;
 
@@ -18,4 +19,5 @@ pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
 pub use prefetch::{ChunkList, Client, GroupKind, GroupPart, PrefetchHints, ScanId};
 pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
 pub use role::Role;
+pub use shared_cache::{PeerStatus, ShareStatus, SharedCache};
 pub use writer::{WritableDirectory, WritableFile};

@@ -12,6 +12,7 @@ use pailfs_engine::{Options, SnapshotName};
 use crate::local_path::create_path_parser;
 use crate::logging::LogFormat;
 use crate::metrics::parse_address;
+use crate::peers::PeerArguments;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
 /// A smaller size is most likely a number whose unit is missing.
@@ -58,6 +59,8 @@ pub struct DaemonArguments {
     /// Serve /metrics and /health over HTTP; HOST defaults to 127.0.0.1
     #[arg(long, value_name = "[HOST:]PORT", value_parser = parse_address)]
     pub metrics_address: Option<SocketAddr>,
+    #[command(flatten)]
+    pub peers: PeerArguments,
     /// Append the log to FILE [default: standard error with --foreground, else CACHE_DIR/pailfs.log]
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub log_file: Option<PathBuf>,

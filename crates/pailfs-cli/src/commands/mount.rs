@@ -59,13 +59,16 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
     let volume = startup.volume.clone();
     let role = startup.run_until_signal(open_role(&volume, &arguments)).await;
     let role = role.with_context(|| format!("cannot open {url}"))?;
-    let status_url = url.to_string();
+    let shared_role = role.clone();
+    startup.start_sharing(move || Some(shared_role.clone()));
+    let (status_url, shared_cache) = (url.to_string(), startup.shared_cache.clone());
     let collect_status = move |mount: &Mount| {
         MountStatus::collect(
             mount.get_volume(),
             mount.get_role(),
             mount.count_open_files(),
             &status_url,
+            shared_cache.as_deref(),
         )
     };
     let collect_metrics = collect_status.clone();
@@ -92,7 +95,7 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         () = startup.signals.wait_for_signal() => mount.stop_if_files_closed().await,
         _ = session_end => mount.stop_if_files_closed().await,
     };
-    let result = mount.shut_down(publish_files).await;
+    let ((), result) = tokio::join!(startup.stop_sharing(), mount.shut_down(publish_files));
     drop(attachment);
     tracing::info!(%url, mountpoint, "unmounted");
     result.map_err(|message| anyhow!(message))

@@ -126,8 +126,15 @@ impl Daemon {
         let role = startup.run_until_signal(open_first_role(&volume, &arguments)).await;
         let role = role.with_context(|| format!("cannot open {url}"))?;
         let (status_volume, status_url) = (volume.clone(), url.to_string());
+        let shared_cache = startup.shared_cache.clone();
         let collect_status = move |role: &Role, handle_count| {
-            MountStatus::collect(&status_volume, role, handle_count, &status_url)
+            MountStatus::collect(
+                &status_volume,
+                role,
+                handle_count,
+                &status_url,
+                shared_cache.as_deref(),
+            )
         };
         let collect_metrics = collect_status.clone();
         let server = Server::new(ServerConfig {
@@ -152,6 +159,8 @@ impl Daemon {
             server.close_role().await;
             return Err(error);
         }
+        let sharing_server = server.clone();
+        startup.start_sharing(move || sharing_server.get_role());
         Ok(Self { url, startup, server, listener })
     }
 
@@ -175,7 +184,9 @@ impl Daemon {
             tokio::time::sleep(LEASE_RELEASE_WAIT).await;
             server.release_last_client();
         };
-        let mut close_role = std::pin::pin!(server.close_role());
+        let mut close_role = std::pin::pin!(async {
+            tokio::join!(startup.stop_sharing(), server.close_role());
+        });
         tokio::select! {
             () = stop_local_writes => close_role.await,
             () = &mut close_role => startup.close_local_files().await,

@@ -1,5 +1,6 @@
 //! The status of a mount as Prometheus metric families.
 
+use pailfs_vfs::PeerStatus;
 use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
 
 use crate::status::{MountState, MountStatus};
@@ -10,6 +11,7 @@ pub fn encode_status(status: &MountStatus) -> Result<String> {
     families.add_mount_gauges()?;
     families.add_volume_gauges()?;
     families.add_counters()?;
+    status.peers.iter().try_for_each(|peers| families.add_peer_metrics(peers))?;
     let labels = [("role", &*status.role), ("url", &*status.volume.url)];
     let histograms = status.latencies.build_families(&labels);
     TextEncoder::new().encode_to_string(&[families.registry.gather(), histograms].concat())
@@ -47,6 +49,34 @@ impl Families<'_> {
         let gauge = Gauge::with_opts(self.create_options(name, help))?;
         gauge.set(value);
         self.registry.register(Box::new(gauge))
+    }
+
+    fn add_counter(&self, name: &str, help: &str, value: u64) -> Result<()> {
+        let counter = IntCounter::with_opts(self.create_options(&format!("{name}_total"), help))?;
+        counter.inc_by(value);
+        self.registry.register(Box::new(counter))
+    }
+
+    fn add_peer_metrics(&self, PeerStatus { group, share }: &PeerStatus) -> Result<()> {
+        for (name, help, value) in [
+            ("peer_members", "Members of the group", group.member_count as u64),
+            ("peer_unreachable_members", "Failing members", group.unreachable_count as u64),
+            ("peer_share_bytes", "Size of this member's share", share.share_bytes),
+            ("peer_retained_bytes", "Part of the share that fits the cache", share.retained_bytes),
+            ("peer_preloaded_bytes", "Part of the share that is cached", share.preloaded_bytes),
+        ] {
+            self.add_gauge(name, help, value as f64)?;
+        }
+        for (name, help, value) in [
+            ("peer_hits", "Chunks that a peer delivered", group.hits),
+            ("peer_misses", "Chunks that no peer delivered", group.misses),
+            ("peer_failed_requests", "Timeouts, errors and wrong bytes", group.failed_requests),
+            ("peer_served_chunks", "Chunks delivered to peers", group.served_chunks),
+            ("peer_refused_connections", "Connections of non-members", group.refused_connections),
+        ] {
+            self.add_counter(name, help, value)?;
+        }
+        Ok(())
     }
 
     fn add_mount_gauges(&self) -> Result<()> {
@@ -112,10 +142,7 @@ impl Families<'_> {
             ("store_downloaded_bytes", "Body bytes of successful GETs", store.downloaded_bytes),
             ("store_uploaded_bytes", "Body bytes of successful PUTs", store.uploaded_bytes),
         ] {
-            let counter =
-                IntCounter::with_opts(self.create_options(&format!("{name}_total"), help))?;
-            counter.inc_by(value);
-            self.registry.register(Box::new(counter))?;
+            self.add_counter(name, help, value)?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::fmt::{Display, Formatter, Result, Write};
 
 use bytesize::ByteSize;
 use pailfs_engine::LeaseSummary;
+use pailfs_vfs::PeerStatus;
 use serde::Serialize;
 
 use super::{BucketStatus, MountState, MountStatus, VolumeStatus};
@@ -54,6 +55,23 @@ fn write_lease(output: &mut Formatter<'_>, lease: &LeaseSummary) -> Result {
     )
 }
 
+fn write_peers(output: &mut Formatter<'_>, PeerStatus { group, share }: &PeerStatus) -> Result {
+    let members = format!(
+        "{} members in group {} ({} unreachable), this one at {}",
+        group.member_count, group.group, group.unreachable_count, group.address
+    );
+    write_row(output, "peers", members)?;
+    let reads = format!(
+        "{} hits, {} misses, {} failed requests, {} chunks served",
+        group.hits, group.misses, group.failed_requests, group.served_chunks
+    );
+    write_row(output, "peer reads", reads)?;
+    let [owned, retained, preloaded] =
+        [share.share_bytes, share.retained_bytes, share.preloaded_bytes].map(ByteSize);
+    let progress = format!("{owned}, of which {retained} fit the cache and {preloaded} are loaded");
+    write_row(output, "share", progress)
+}
+
 impl Display for BucketStatus {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         self.volume.fmt(output)?;
@@ -102,6 +120,7 @@ impl Display for MountStatus {
             format!("{:.1}% hit rate in {read_count} chunk reads", 100.0 * rate)
         });
         write_row(output, "cache", hit_rate)?;
+        self.peers.iter().try_for_each(|peers| write_peers(output, peers))?;
         let store = &self.store;
         let (downloaded, uploaded) =
             (ByteSize(store.downloaded_bytes), ByteSize(store.uploaded_bytes));

@@ -9,7 +9,7 @@ use anyhow::Result;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Version, Volume};
 use pailfs_store::StoreMetrics;
-use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot, Role};
+use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot, PeerStatus, Role, SharedCache};
 use serde::{Deserialize, Serialize};
 
 pub use self::display::write_row;
@@ -143,6 +143,8 @@ pub struct MountStatus {
     /// The time since that round. `None` if `leases` has only the mount's own lease.
     pub lease_listing_age_seconds: Option<u64>,
     pub cache: CacheStatus,
+    /// `None` without `--peer-address`.
+    pub peers: Option<PeerStatus>,
     pub store: StoreMetrics,
     /// Only the metrics have these.
     #[serde(skip)]
@@ -169,7 +171,13 @@ fn find_task_failure(volume: &Volume, task_name: &str) -> Option<String> {
 }
 
 impl MountStatus {
-    pub fn collect(volume: &Volume, role: &Role, open_files: usize, url: &str) -> Self {
+    pub fn collect(
+        volume: &Volume,
+        role: &Role,
+        open_files: usize,
+        url: &str,
+        shared_cache: Option<&SharedCache>,
+    ) -> Self {
         let (role_name, snapshot, error, snapshots) = match role {
             Role::Writer(directory) => {
                 let writer = directory.get_writer();
@@ -234,6 +242,7 @@ impl MountStatus {
             leases,
             lease_listing_age_seconds: lease_listing_age.map(|age| age.as_secs()),
             cache: CacheStatus::new(volume.get_cache_metrics()),
+            peers: shared_cache.and_then(SharedCache::get_status),
             store: store.get_metrics(),
             latencies: Latencies::collect(volume),
             task_errors,

@@ -1,0 +1,163 @@
+"""The requests of `cache-miss`, on one of 60 daemons that share their caches.
+
+Each daemon has 7% of the database, and all run on this machine, so a peer is a loopback away. One
+of them gets the requests. A daemon without peers, whose cache has the whole database, gets the
+same requests at the same time: it is the floor for this machine and its load.
+
+After a phase with all peers, the peer that has served most is killed at the start of a second
+phase, and the next one is stopped with SIGSTOP at the start of a third.
+"""
+
+import contextlib
+import json
+import re
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from benchmarks import cache_miss
+from benchmarks.cache_miss_cases import CASES, Case
+from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
+from benchmarks.report import Report
+from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
+from testkit.mount import Mount, run_pailfs
+from zinfandel import summary
+from zinfandel.history import read_clock, select_successes
+from zinfandel.process import WorkloadProcess, find_daemon_socket
+from zinfandel.workload import DATABASE_FILE_NAME
+
+_DAEMON_COUNT = 60
+_PEER_OPTION = "--peer-address=127.0.0.1:0"
+_P99_LIMITS_MS = {"zinfandel": 35, "wide": 60}
+# The three readers send 36 and 12 requests a second.
+_RATE_ARGUMENTS = {"zinfandel": "--rate=12", "wide": "--interval=0.25"}
+_WARM_UP_SECONDS = 10
+_PHASE_SECONDS = 40
+_PRELOAD_TIMEOUT_SECONDS = 300
+_PHASES = {"60 peers": None, "one killed": Mount.kill, "one hung": Mount.pause}
+
+
+def measure_shared_cache(context: Context, report: Report) -> None:
+    """Lookups with a cache of 7% of the database and 60 peers, of which two fail."""
+    for name in _P99_LIMITS_MS:
+        if re.search(context.options.subject_pattern, name):
+            _measure_case(context, report, name, CASES[name](context.options))
+
+
+def _measure_case(context: Context, report: Report, name: str, case: Case) -> None:
+    cache_miss.import_database(context, name, case)
+    url, options = context.store.get_url(name), [*cache_miss.list_cache_options(case), _PEER_OPTION]
+    context.preload_cache(url, DATABASE_FILE_NAME, f"{name}-floor")
+    with contextlib.ExitStack() as cleanup:
+        started_at = read_clock()
+        peers = _start_peers(context, cleanup, name, options)
+        runner = cleanup.enter_context(WorkloadRunner(context))
+        writer = cache_miss.start_writer(context, runner, name, case)
+        readers = {
+            subject: cache_miss.start_readers(
+                runner,
+                case,
+                cache_miss.build_location(url, subject_options),
+                f"{name}-{subject}",
+                _RATE_ARGUMENTS[name],
+            )
+            for subject, subject_options in {
+                "member": options,
+                "floor": ["--cache-size=20GiB"],
+            }.items()
+        }
+        for reader in (*readers["member"], *readers["floor"]):
+            reader.wait_for_record("query", timeout_seconds=PROCESS_TIMEOUT_SECONDS)
+        _wait_for_preload(peers)
+        report.add_sample("start and preload", name, read_clock() - started_at, "s")
+        downloaded = context.count_traffic(f"{name}-peers")[2] * MEGABYTE
+        ratio = downloaded / context.store.get_usage(f"{name}/").stored_bytes
+        report.add_sample("preload, downloaded over stored bytes", name, ratio, "")
+        time.sleep(_WARM_UP_SECONDS * context.options.time_scale)
+        pid = readers["member"][0].wait_for_record("open")["mount_pid"]
+        windows = [_run_phase(context, report, name, phase, peers, pid) for phase in _PHASES]
+        for process in runner.processes:
+            process.request_stop()
+        for process in runner.processes:
+            process.wait_for_success(PROCESS_TIMEOUT_SECONDS)
+    for subject, processes in readers.items():
+        _report_requests(report, name, subject, case, [writer, *processes], windows)
+    for path in context.directory.glob(f"{name}-*cache"):
+        shutil.rmtree(path)
+
+
+def _start_peers(
+    context: Context, cleanup: contextlib.ExitStack, name: str, options: list[str]
+) -> list[Mount]:
+    url, environment = context.store.get_url(name), context.store.get_environment(f"{name}-peers")
+
+    def start_peer(index: int) -> Mount:
+        mountpoint = context.directory / f"{name}-peer-{index}"
+        return cleanup.enter_context(
+            Mount(url, mountpoint, environment=environment, options=options)
+        )
+
+    with ThreadPoolExecutor(_DAEMON_COUNT) as pool:
+        return list(pool.map(start_peer, range(_DAEMON_COUNT - 1)))
+
+
+def _wait_for_preload(peers: list[Mount]) -> None:
+    def is_preloaded(peer: Mount) -> bool:
+        status = peer.get_status()["peers"]
+        is_complete = status["preloaded_bytes"] == status["retained_bytes"] > 0
+        return bool(is_complete and status["member_count"] == _DAEMON_COUNT)
+
+    deadline = read_clock() + _PRELOAD_TIMEOUT_SECONDS
+    while peers := [peer for peer in peers if not is_preloaded(peer)]:
+        if read_clock() > deadline:
+            raise TimeoutError(f"the preload is incomplete: {peers[0].get_status()['peers']}")
+        time.sleep(0.5)
+
+
+def _get_daemon_counters(pid: int) -> dict[str, int]:
+    result = run_pailfs("status", find_daemon_socket(pid), "--json")
+    return dict(json.loads(result.stdout)["peers"])
+
+
+def _run_phase(
+    context: Context, report: Report, name: str, phase: str, peers: list[Mount], daemon_pid: int
+) -> tuple[float, float]:
+    """Return the times at which `phase` started and ended. Removes its failed peer from `peers`."""
+    peers.sort(key=lambda peer: peer.get_status()["peers"]["served_chunks"])
+    before, started_at = _get_daemon_counters(daemon_pid), read_clock()
+    if fail_peer := _PHASES[phase]:
+        fail_peer(peers.pop())
+    cpu_seconds = -sum(read_cpu_seconds(peer.pid) for peer in peers)
+    context.store.reset_counters()
+    time.sleep(seconds := _PHASE_SECONDS * context.options.time_scale)
+    cpu_seconds += sum(read_cpu_seconds(peer.pid) for peer in peers)
+    after, subject = _get_daemon_counters(daemon_pid), f"{name}, {phase}"
+    for counter in ("hits", "misses", "failed_requests"):
+        label = f"peer {counter.replace('_', ' ')}"
+        report.add_sample(label, subject, after[counter] - before[counter], "")
+    report.add_sample("CPU of a peer", subject, 100 * cpu_seconds / seconds / len(peers), "%")
+    request_count = context.count_traffic(f"{name}-member")[0]
+    report.add_sample("store requests", subject, request_count / seconds, "/s")
+    return started_at, started_at + seconds
+
+
+def _report_requests(
+    report: Report,
+    name: str,
+    subject: str,
+    case: Case,
+    processes: list[WorkloadProcess],
+    windows: list[tuple[float, float]],
+) -> None:
+    records = [record for process in processes for record in process.read_records()]
+    case.check_records(records)
+    for phase, (start, end) in zip(_PHASES, windows, strict=True):
+        queries = [q for q in select_successes(records, "query") if start <= q["arrived_at"] < end]
+        column, latencies = f"{name}, {phase}", summary.list_request_latencies(queries)
+        if subject == "floor":
+            report.add_percentiles("all cached, request", column, latencies)
+            continue
+        report.add_sample("answers checked", column, len(queries), "")
+        report.add_percentiles("request", column, latencies)
+        limit_ms = _P99_LIMITS_MS[name] * (2 if _PHASES[phase] else 1)
+        report.add_limit_target("request p99", limit_ms, column)

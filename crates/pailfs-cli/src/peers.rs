@@ -1,0 +1,61 @@
+//! The options of the shared cache, and its start.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use pailfs_engine::{Retention, Volume};
+use pailfs_peer::GroupConfig;
+use pailfs_peer::record::GroupName;
+use pailfs_store::Store;
+use pailfs_vfs::SharedCache;
+use tokio::net::TcpListener;
+
+/// With the default lease, a member sends one PUT and one LIST every 5 minutes.
+const REFRESHES_PER_LEASE_DURATION: u32 = 6;
+
+#[derive(Args)]
+pub struct PeerArguments {
+    /// Share the cache with the volume's other daemons, which connect to this address; port 0
+    /// picks a free port. Needs write access to peers/ in the volume
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    peer_address: Option<SocketAddr>,
+    /// Share the cache only with the daemons that give this NAME, such as an availability zone
+    #[arg(long, value_name = "NAME", default_value = "default", requires = "peer_address")]
+    peer_group: GroupName,
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr> {
+    let address = text.trim().to_socket_addrs().map(|mut addresses| addresses.next());
+    let address = address.ok().flatten().context("expected HOST:PORT, such as 10.0.1.5:7400")?;
+    ensure!(
+        !address.ip().is_unspecified(),
+        "it is published to the peers, so it must be an address that the other machines can reach"
+    );
+    Ok(address)
+}
+
+impl PeerArguments {
+    /// Listens on `--peer-address`, if it is given. `store` must not be that of `volume`, so that a
+    /// policy that denies access to peers/ does not make the volume count as unreachable.
+    pub async fn bind_listener(
+        &self,
+        volume: &Arc<Volume>,
+        store: Store,
+    ) -> Result<Option<Arc<SharedCache>>> {
+        let Some(address) = self.peer_address else { return Ok(None) };
+        let context = || format!("cannot listen on --peer-address {address}");
+        let listener = TcpListener::bind(address).await.with_context(context)?;
+        let config = GroupConfig {
+            store,
+            name: self.peer_group.clone(),
+            address: listener.local_addr()?,
+            listener,
+            is_owner: volume.count_retainable_chunks(Retention::PeerShare) > 0,
+            refresh_interval: volume.get_options().lease_duration / REFRESHES_PER_LEASE_DURATION,
+            read_value: SharedCache::create_value_reader(volume),
+        };
+        Ok(Some(SharedCache::new(volume, config)))
+    }
+}

@@ -1,0 +1,195 @@
+//! Shares the chunk cache with the other daemons of a group. See journal/shared-cache.md.
+//!
+//! A file's chunks are owned in runs of consecutive indexes. A run is usually adjacent in its log
+//! object, so its download is one or two requests, and compaction does not change its owners.
+//! Write-ahead logs and file headers are not shared: every reader needs them as soon as they exist.
+
+mod share;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_engine::format::{ChunkRef, ContentHash, VolumeId};
+use pailfs_engine::{ChunkKey, Error, FileId, PeerSource, SharedPriority, Snapshot, Volume};
+use pailfs_peer::{GroupConfig, GroupStatus, PeerGroup, ReadValue};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use share::Share;
+pub use share::ShareStatus;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::{FileRecord, Namespace, Role};
+
+const RUN_CHUNK_COUNT: u64 = 16;
+/// How often an owner looks for a new snapshot and for new members.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What a daemon knows about its group and its share.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The members and the counters.
+    #[serde(flatten)]
+    pub group: GroupStatus,
+    /// The progress of the preload.
+    #[serde(flatten)]
+    pub share: ShareStatus,
+}
+
+/// A daemon's part in a shared cache.
+pub struct SharedCache {
+    volume: Arc<Volume>,
+    /// Taken by the join.
+    config: Mutex<Option<GroupConfig>>,
+    source: OnceLock<Arc<Source>>,
+    share_status: Mutex<ShareStatus>,
+    shutdown: CancellationToken,
+}
+
+struct Source {
+    group: Arc<PeerGroup>,
+    volume_id: VolumeId,
+    /// The files of the latest snapshot that have owners.
+    file_ids: Mutex<BTreeSet<FileId>>,
+}
+
+fn get_run_id(key: ChunkKey) -> u128 {
+    u128::from(key.file_id.0) << 64 | u128::from(key.index / RUN_CHUNK_COUNT)
+}
+
+fn list_shared_files(snapshot: &Snapshot) -> pailfs_engine::Result<Vec<FileRecord>> {
+    let files = Namespace::decode(snapshot.get_manifest())?.files.into_iter();
+    Ok(files.filter(|(name, _)| !is_wal_name(name)).map(|(_, file)| file).collect())
+}
+
+/// Returns the latest snapshot of `role`, or `None` if it has permanently stopped advancing.
+fn find_current_snapshot(role: &Role) -> Option<Snapshot> {
+    match role {
+        Role::Writer(directory) => {
+            let writer = directory.get_writer();
+            writer.check_failure().is_ok().then(|| writer.get_snapshot())
+        }
+        Role::Reader(snapshots) => match snapshots.get_reader()?.get_manifest_error() {
+            Some(Error::VolumeReplaced(_)) => None,
+            _ => Some(snapshots.get_latest_snapshot()),
+        },
+    }
+}
+
+impl PeerSource for Source {
+    fn fetch_chunk<'a>(
+        &'a self,
+        key: ChunkKey,
+        chunk: &'a ChunkRef,
+        priority: &'a SharedPriority,
+    ) -> BoxFuture<'a, Option<Bytes>> {
+        let (volume_id, hash) = (self.volume_id, chunk.hash);
+        let is_intact = move |content: &[u8]| ContentHash::compute(volume_id, content) == hash;
+        Box::pin(async move {
+            if key.index == 0 || !self.file_ids.lock().contains(&key.file_id) {
+                return None;
+            }
+            let value = (hash.0, chunk.length as usize);
+            self.group.fetch_value(get_run_id(key), value, priority, is_intact).await
+        })
+    }
+}
+
+impl SharedCache {
+    /// Returns the [`GroupConfig::read_value`] that serves the cache of `volume`.
+    pub fn create_value_reader(volume: &Arc<Volume>) -> ReadValue {
+        let volume = volume.clone();
+        Box::new(move |hash| {
+            let volume = volume.clone();
+            Box::pin(async move { volume.read_for_peer(ContentHash(hash)).await })
+        })
+    }
+
+    /// Sends no request until [`SharedCache::start_sharing`].
+    pub fn new(volume: &Arc<Volume>, config: GroupConfig) -> Arc<Self> {
+        Arc::new(Self {
+            volume: volume.clone(),
+            config: Mutex::new(Some(config)),
+            source: OnceLock::new(),
+            share_status: Mutex::default(),
+            shutdown: CancellationToken::new(),
+        })
+    }
+
+    /// Joins the group once `get_role` returns a role: a record under the URL of a volume that does
+    /// not exist yet would prevent its creation. Leaves it when that role stops advancing.
+    pub fn start_sharing(self: &Arc<Self>, get_role: impl Fn() -> Option<Role> + Send + 'static) {
+        get_role()
+            .as_ref()
+            .and_then(find_current_snapshot)
+            .map(|snapshot| self.join_once(&snapshot));
+        let cache = self.clone();
+        self.volume.spawn_task(&self.shutdown, async move {
+            let mut share = Share::default();
+            loop {
+                let has_more_work = match get_role().as_ref().map(find_current_snapshot) {
+                    None => false,
+                    Some(None) => return cache.leave_group().await,
+                    Some(Some(snapshot)) => {
+                        let outcome = cache.maintain_share(&mut share, &snapshot).await;
+                        cache.volume.record_outcome("peer_preload", &outcome);
+                        outcome.unwrap_or(false)
+                    }
+                };
+                if !has_more_work {
+                    sleep(CHECK_INTERVAL).await;
+                }
+            }
+        });
+    }
+
+    fn join_once(&self, snapshot: &Snapshot) -> &Source {
+        self.source.get_or_init(|| {
+            let config = self.config.lock().take().expect("the group is joined once");
+            let volume = self.volume.clone();
+            let group = PeerGroup::join_group(config, move |outcome| {
+                volume.record_outcome("peer_membership", outcome);
+            });
+            let volume_id = snapshot.get_manifest().volume_id;
+            let source = Arc::new(Source { group, volume_id, file_ids: Mutex::default() });
+            self.volume.set_peer_source(source.clone());
+            source
+        })
+    }
+
+    /// Follows `snapshot` and the members, and preloads one batch. Returns whether more remain.
+    async fn maintain_share(
+        &self,
+        share: &mut Share,
+        snapshot: &Snapshot,
+    ) -> pailfs_engine::Result<bool> {
+        let (source, files) = (self.join_once(snapshot), list_shared_files(snapshot)?);
+        *source.file_ids.lock() = files.iter().map(|file| file.id).collect();
+        snapshot.check_lease()?;
+        share.update_selection(snapshot, files, source.group.get_ownership()).await?;
+        *self.share_status.lock() = share.get_status();
+        share.preload_batch(snapshot).await
+    }
+
+    /// Returns `None` before the group is joined.
+    pub fn get_status(&self) -> Option<PeerStatus> {
+        let group = self.source.get()?.group.get_status();
+        Some(PeerStatus { group, share: *self.share_status.lock() })
+    }
+
+    /// Stops preloading and serving, and deletes this daemon's record.
+    pub async fn stop_sharing(&self) {
+        self.shutdown.cancel();
+        self.leave_group().await;
+    }
+
+    async fn leave_group(&self) {
+        if let Some(source) = self.source.get() {
+            source.group.leave_group().await;
+        }
+    }
+}
