@@ -68,10 +68,12 @@ class WideSchema:
         order_ids = [_compute_key(number) for number in self._select_orders(key, commit_number)]
         if not self._is_join(key):
             return f"SELECT * FROM orders WHERE order_id = {order_ids[0]}"
+        # With the keys in an IN list, DuckDB scans both tables.
+        values = ", ".join(f"({order_id})" for order_id in order_ids)
         return f"""
             SELECT count(*), sum(number_0), sum(number_1), sum(credit_limit)
-            FROM orders JOIN customers USING (customer_id)
-            WHERE order_id IN ({", ".join(map(str, order_ids))})"""
+            FROM (VALUES {values}) AS keys(order_id)
+            JOIN orders USING (order_id) JOIN customers USING (customer_id)"""
 
     def compute_answer(self, key: int, commit_number: int) -> list[int | str]:
         """Return the expected row of `build_query`, without DuckDB."""
