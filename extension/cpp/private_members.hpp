@@ -6,6 +6,7 @@
 #include "duckdb/catalog/dependency_manager.hpp"
 #include "duckdb/execution/executor.hpp"
 #include "duckdb/execution/index/fixed_size_allocator.hpp"
+#include "duckdb/execution/index/unbound_index.hpp"
 #include "duckdb/function/table_function.hpp"
 #include "duckdb/main/active_query_context.hpp"
 #include "duckdb/main/buffered_data/simple_buffered_data.hpp"
@@ -13,6 +14,7 @@
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/storage/table/index_entry.hpp"
 #include "duckdb/storage/table/row_group.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
@@ -114,10 +116,17 @@ inline ParallelTableScanState &GetParallelScanState(GlobalTableFunctionState &ta
 	return reinterpret_cast<Layout &>(table_scan_state).state;
 }
 
-// tuning/index_usage.cpp
+// tuning/delta_index.cpp, which writes all four
+PAILFS_EXPOSE_MEMBER(OwnedIndex, IndexEntry, owned_index, unique_ptr<Index>)
+PAILFS_EXPOSE_MEMBER(Deltas, IndexEntry, deltas, IndexDeltas)
+PAILFS_EXPOSE_MEMBER(ScannedDelta, IndexDeltas, deleted_rows_in_use, unique_ptr<BoundIndex>)
+PAILFS_EXPOSE_MEMBER(UnboundStorageInfo, UnboundIndex, storage_info, IndexStorageInfo)
+
+// tuning/stored_indexes.cpp, which writes the last two
+PAILFS_EXPOSE_MEMBER(EntryLock, IndexEntry, lock, StorageLock)
 PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)
-PAILFS_EXPOSE_MEMBER(DirtyFlag, FixedSizeBuffer, dirty, bool)
 PAILFS_EXPOSE_MEMBER(StoredBlock, FixedSizeBuffer, block_pointer, BlockPointer)
 PAILFS_EXPOSE_MEMBER(PinnedBuffer, FixedSizeBuffer, buffer_handle, BufferHandle)
+PAILFS_EXPOSE_MEMBER(SourceBlock, FixedSizeBuffer, block_handle, shared_ptr<BlockHandle>)
 
 } // namespace pailfs

@@ -5,6 +5,7 @@
 use std::path::Path;
 
 use pailfs_client::Result;
+use pailfs_duckdb::index_policy::{is_index_large, list_order_samples, should_unload_indexes};
 use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
 use crate::commits::{CheckpointWait, Permit, is_allowed_in_wal};
@@ -70,6 +71,10 @@ pub(crate) mod ffi {
         fn find_resource_limits() -> ResourceLimits;
 
         fn get_idle_result_limits() -> IdleResultLimits;
+
+        fn is_index_large(buffer_count: u64) -> bool;
+        fn list_order_samples(row_group_count: u64) -> Vec<u64>;
+        fn should_unload_indexes(grown_bytes: u64, memory_limit: u64) -> bool;
 
         type Options;
         fn is_option_name(name: &str) -> bool;

@@ -13,11 +13,12 @@ from extension.clients import BASE_CONFIG
 from testkit.instances import connect_with_extension
 from zinfandel.process import is_running
 
-# The index of this many keys spans so many blocks that readahead does not download all of them.
+# A column of this many rows spans so many blocks that readahead does not download all of them.
 KEY_COUNT = 1_000_000
 CREATE_KEYS = f"""
-    CREATE TABLE keys (id UBIGINT PRIMARY KEY); CREATE TABLE commits (key_count BIGINT);
-    INSERT INTO keys SELECT hash(range) FROM range({KEY_COUNT});
+    CREATE TABLE keys (id UBIGINT PRIMARY KEY, value UBIGINT);
+    CREATE TABLE commits (key_count BIGINT);
+    INSERT INTO keys SELECT hash(range), hash(-range) FROM range({KEY_COUNT});
     INSERT INTO commits VALUES ({KEY_COUNT}); CHECKPOINT
 """
 COUNT_KEYS = "SELECT (SELECT count(*) FROM db.keys), (SELECT max(key_count) FROM db.commits)"
@@ -73,12 +74,13 @@ def pause_daemon(connection):
 
 
 def commit_keys(writer, key_count):
-    """Commits `key_count` keys, and the new total. Only the keys' replay reads old blocks."""
+    """Commits `key_count` keys, and the new total. Only the UPDATE's replay reads old blocks."""
     [first] = fetch_row(writer, "SELECT max(key_count) FROM commits")
     total = first + key_count
     writer.execute(f"""
         BEGIN; INSERT INTO commits VALUES ({total});
-        INSERT INTO keys SELECT hash(range) FROM range({first}, {total}); COMMIT
+        UPDATE keys SET value = 0 WHERE rowid = {KEY_COUNT // 2};
+        INSERT INTO keys SELECT hash(range), 0 FROM range({first}, {total}); COMMIT
     """)
     return total
 

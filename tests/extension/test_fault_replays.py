@@ -39,7 +39,7 @@ def attach_reader(attach, **arguments):
 
 @contextmanager
 def block_replay(store, writer):
-    """Commits, and yields the new key count once the reader's replay waits for an index block."""
+    """Commits, and yields the new key count once the reader's replay waits for a stored block."""
     with add_rules_for_stored_blocks(store, "pause", "reader") as count_reads:
         key_count = commit_keys(writer, 5000)
         wait_until(count_reads)
@@ -83,7 +83,7 @@ def test_daemon_is_killed_in_a_replay(store, attach, key_writer):
     assert get_status(reader)["reader"]["failure_count"] > 0
 
 
-@pytest.mark.parametrize("memory_limit", ["6MB", "12MB"])
+@pytest.mark.parametrize("memory_limit", ["6MB", "8MB"])
 def test_out_of_memory_in_a_replay(attach, key_writer, memory_limit):
     reader = attach_reader(attach, config={"threads": 1})
     reader.execute(f"SET temp_directory = ''; SET memory_limit = '{memory_limit}'")

@@ -7,6 +7,7 @@ pub mod database_file;
 pub mod database_size;
 pub mod file_names;
 mod files;
+pub mod index_policy;
 pub mod reader;
 mod scan_window;
 mod secret;

@@ -3,6 +3,7 @@
 
 #include "common.hpp"
 #include "duckdb/storage/storage_extension.hpp"
+#include "tuning/stored_indexes.hpp"
 
 #include <map>
 
@@ -20,6 +21,7 @@ struct InstanceState : StorageExtensionInfo {
 	}
 
 	std::shared_ptr<DirectoryRegistry> registry = std::make_shared<DirectoryRegistry>();
+	StoredIndexes stored_indexes;
 	mutex lock;
 	// The attachment with `main_database=true`, which starts the search path of each new connection.
 	Identifier main_database;

@@ -10,6 +10,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "tuning/replica_schema.hpp"
 #include "workarounds/idle_results.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_group_loading.hpp"
@@ -25,7 +26,17 @@ constexpr int MAX_RELEASE_WAIT_MILLISECONDS = 100;
 
 atomic<idx_t> last_state_id {0};
 
+ReplayManager &GetReplayManager(AttachedDatabase &replica) {
+	return static_cast<ReplayManager &>(replica.GetTransactionManager());
+}
+
 } // namespace
+
+optional_ptr<CatalogEntry> ReplicaCatalog::CreateSchema(CatalogTransaction transaction, CreateSchemaInfo &info) {
+	auto uses_delta_indexes = GetReplayManager(GetAttached()).uses_delta_indexes;
+	auto schema = uses_delta_indexes ? TryCreateReplicaSchema(*this, transaction, info) : nullptr;
+	return schema ? schema : DuckCatalog::CreateSchema(transaction, info);
+}
 
 ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_map<string, Value> options,
                          bool is_trial)
@@ -93,7 +104,7 @@ shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const At
 
 template <class FUNCTION>
 uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
-	auto &manager = static_cast<ReplayManager &>(replica.database->GetTransactionManager());
+	auto &manager = GetReplayManager(*replica.database);
 	try {
 		manager.BeginReplay();
 		replay();
@@ -106,7 +117,9 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 	if (auto error = FindValueError(manager.replayed_changes, is_trial); error.HasError()) {
 		throw std::runtime_error(error.RawMessage());
 	}
-	catalog_oids.AssignOids(*replica.database);
+	if (std::exchange(manager.has_new_catalog_entries, false)) {
+		catalog_oids.AssignOids(*replica.database);
+	}
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().state_id = ++last_state_id;
 	return replica.database->GetStorageManager().GetWALSize();
 }
@@ -131,6 +144,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.cache = is_trial ? nullptr : zone_cache;
+	GetReplayManager(*replica.database).uses_delta_indexes = !is_trial;
 	auto replayed_bytes = RunReplay(replica, [&] {
 		replica.database->Initialize(context);
 		replica.database->FinalizeLoad(context);
@@ -158,19 +172,12 @@ void ReplicaPool::TryCheckpoint(rust::Box<Directory> files) {
 uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 	auto &replica = GetReplica(id);
 	auto &storage = replica.database->GetStorageManager();
-	index_usage.PreloadIndexes(*replica.database);
-	auto replayed_bytes =
-	    RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
-	index_usage.RecordReplay(*replica.database);
-	return replayed_bytes;
+	return RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
 }
 
 void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const {
 	auto &replica = GetReplica(id);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
-	if (!warm_up.should_stop()) {
-		index_usage.PreloadIndexes(*replica.database);
-	}
 }
 
 void ReplicaPool::CloseReplica(uint64_t id) const {

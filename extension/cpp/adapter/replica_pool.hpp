@@ -3,7 +3,6 @@
 
 #include "adapter/catalog_oids.hpp"
 #include "adapter/file_system.hpp"
-#include "tuning/index_usage.hpp"
 #include "tuning/replica_zones.hpp"
 #include "workarounds/replay_catalog.hpp"
 
@@ -18,6 +17,7 @@ public:
 	optional_idx GetCatalogVersion(ClientContext &) override {
 		return state_id.load();
 	}
+	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction transaction, CreateSchemaInfo &info) override;
 
 	// Unique in the process, and replaced by each replay.
 	atomic<idx_t> state_id {0};
@@ -75,7 +75,6 @@ private:
 	bool is_trial;
 	AccessMode access_mode = AccessMode::READ_ONLY;
 	std::shared_ptr<rust::Box<ZoneCache>> zone_cache = std::make_shared<rust::Box<ZoneCache>>(create_zone_cache());
-	mutable IndexUsage index_usage;
 	mutable CatalogOids catalog_oids;
 	// Guards the members below. Only the background thread adds or removes a replica.
 	mutable mutex lock;

@@ -1,6 +1,7 @@
 #include "tuning/scan_prefetch.hpp"
 
 #include "adapter/file_system.hpp"
+#include "adapter/instance_state.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/execution/partition_info.hpp"
@@ -151,6 +152,7 @@ GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
 
 template <bool IS_DRAINED>
 unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, TableFunctionInitInput &input) {
+	InstanceState::Get(*context.db).stored_indexes.PrepareScan(context, input);
 	return make_uniq<PrefetchingScan>(context, input, IS_DRAINED);
 }
 

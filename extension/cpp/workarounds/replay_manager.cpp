@@ -9,6 +9,7 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
+#include "tuning/delta_index.hpp"
 #include "tuning/replayed_rows.hpp"
 #include "tuning/replica_zones.hpp"
 #include "workarounds/append_mode.hpp"
@@ -84,7 +85,11 @@ void ReplayManager::PrepareTables() {
 		}
 	}
 	for (auto &table : std::exchange(changed_tables, {})) {
-		index_session.BindStoredIndexes(*table);
+		if (uses_delta_indexes) {
+			AttachDeltas(*table, [&] { index_session.BindStoredIndexes(*table); });
+		} else {
+			index_session.BindStoredIndexes(*table);
+		}
 	}
 }
 
@@ -146,6 +151,7 @@ ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &
 		}
 	}
 	if (IsReplaying() && has_catalog_changes) {
+		has_new_catalog_entries = true;
 		RecordChangedTables(duck_transaction);
 		auto changes = InspectCatalogChanges(duck_transaction);
 		// The fenced writer can have committed since the trial. DuckDB checkpoints no database whose load has failed.
@@ -157,16 +163,28 @@ ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &
 			replayed_changes = std::move(changes);
 		}
 	}
-	auto commit = [&] { return DuckTransactionManager::CommitTransaction(context, transaction); };
 	if (!IsReplaying()) {
-		return commit();
+		return DuckTransactionManager::CommitTransaction(context, transaction);
 	}
 	ReplayedRows rows(duck_transaction);
-	auto error = RunIsolated(db.GetDatabase(), commit);
+	auto error = RunIsolated(db.GetDatabase(), [&] { return CommitReplayedTransaction(context, duck_transaction); });
 	if (!error.HasError()) {
 		rows.CompressDeletes(LowestVisibilityBound());
 	}
 	return error;
+}
+
+ErrorData ReplayManager::CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction) {
+	std::optional<HiddenIndexes> hidden_indexes;
+	try {
+		if (uses_delta_indexes) {
+			hidden_indexes.emplace(transaction);
+		}
+	} catch (...) {
+		DuckTransactionManager::RollbackTransaction(transaction);
+		throw;
+	}
+	return DuckTransactionManager::CommitTransaction(context, transaction);
 }
 
 void ReplayManager::RollbackTransaction(Transaction &transaction) {

@@ -44,6 +44,10 @@ public:
 
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
+	// Set at first, and by each replayed schema change.
+	bool has_new_catalog_entries = true;
+	// Set for a reader's replica. A writer's trial must fail if the writer's recovery would. See delta_index.hpp.
+	bool uses_delta_indexes = false;
 
 protected:
 	bool IsReplaying() const;
@@ -54,6 +58,7 @@ private:
 	// Throws the error of `operation`, which uses `index_session`.
 	void RunInIndexSession(const std::function<ErrorData()> &operation);
 	void RecordChangedTables(DuckTransaction &transaction);
+	ErrorData CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction);
 
 	bool has_loaded_tables = false;
 	vector<shared_ptr<DataTableInfo>> changed_tables;

@@ -58,14 +58,6 @@ impl ReplicaFiles {
         Ok(true)
     }
 
-    /// Runs `open` with no WAL staged, unless the WAL is opaque. Returns what `open` returns.
-    pub(super) fn hide_wal<T>(&self, open: impl FnOnce() -> T) -> T {
-        let tail = self.state.lock().tail.take();
-        let result = open();
-        self.state.lock().tail = tail;
-        result
-    }
-
     /// Returns the size of the staged WAL, or `None` if it is opaque.
     pub(super) fn count_staged_bytes(&self) -> Option<u64> {
         self.state.lock().tail.as_ref().map(|tail| tail.count_bytes())

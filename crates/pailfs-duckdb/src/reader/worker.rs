@@ -268,23 +268,15 @@ impl Worker {
         let files = Arc::new(files.with_source(self.follower.source.clone()));
         self.next_replica_id += 1;
         let id = self.next_replica_id;
-        let wal_bytes =
-            self.open_and_replay(id, &files).inspect_err(|_| self.host.close_replica(id))?;
+        let wal_bytes = (self.host.open_replica(id, files.clone()))
+            .and_then(|wal_bytes| files.finish_replay(wal_bytes).map(|()| wal_bytes))
+            .inspect_err(|_| self.host.close_replica(id))?;
         self.warm_up_replica(id);
         self.follower.state.lock().status.open_count += 1;
         let (version, checkpoint) = (snapshot.get_info().version, files.get_checkpoint());
         let last_used_at = read_clock();
         self.last_open_duration = last_used_at - started_at;
         Ok(Replica { id, files, version, checkpoint, wal_bytes, pin_count: 0, last_used_at })
-    }
-
-    /// Replays the WAL as a step of its own, so that the host can first load the indexes it needs.
-    fn open_and_replay(&self, id: u64, files: &Arc<ReplicaFiles>) -> Result<u64> {
-        let mut wal_bytes = files.hide_wal(|| self.host.open_replica(id, files.clone()))?;
-        if files.count_staged_bytes().is_some_and(|size| size > 0) {
-            wal_bytes = self.host.replay_wal(id)?;
-        }
-        files.finish_replay(wal_bytes).map(|()| wal_bytes)
     }
 
     fn warm_up_replica(&self, id: u64) {

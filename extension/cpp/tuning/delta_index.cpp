@@ -1,0 +1,132 @@
+#include "tuning/delta_index.hpp"
+
+#include "adapter/undo_entries.hpp"
+#include "duckdb/execution/index/unbound_index.hpp"
+#include "duckdb/logging/logger.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/transaction/delete_info.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+namespace {
+
+constexpr const char *INCOMPLETE_TYPE_NAME = "PAILFS_DELTA";
+
+vector<shared_ptr<IndexEntry>> ListPlainArts(DataTableInfo &table) {
+	vector<shared_ptr<IndexEntry>> entries;
+	for (auto entry : table.GetIndexes().IndexEntries()) {
+		if (entry->GetIndexType() == ART::TYPE_NAME && !DeltaIndex::Find(*entry)) {
+			entries.push_back(entry);
+		}
+	}
+	return entries;
+}
+
+// Leaves an unbound index with no storage, so that binding it creates an empty ART.
+std::optional<IndexStorageInfo> TakeStorageInfo(IndexEntry &entry) {
+	if (entry.GetBindState() == IndexBindState::BOUND || entry.HasBufferedReplays()) {
+		return std::nullopt;
+	}
+	auto &info = GetUnboundStorageInfo(GetOwnedIndex(entry)->Cast<UnboundIndex>());
+	return std::exchange(info, IndexStorageInfo(info.name));
+}
+
+bool HasOnlyDeltas(TableIndexList &indexes) {
+	bool has_only_deltas = true;
+	for (auto entry : indexes.IndexEntries()) {
+		has_only_deltas = has_only_deltas && DeltaIndex::Find(*entry);
+	}
+	return has_only_deltas;
+}
+
+} // namespace
+
+DeltaIndex::DeltaIndex(const ART &definition, std::optional<IndexStorageInfo> stored_info_p)
+    : ART(definition.name, definition.index_constraint_type, definition.GetColumnIds(), definition.table_io_manager,
+	      definition.unbound_expressions, definition.db),
+      stored_info(std::move(stored_info_p)) {
+	if (stored_info) {
+		index_type = INCOMPLETE_TYPE_NAME;
+	}
+}
+
+optional_ptr<DeltaIndex> DeltaIndex::Find(IndexEntry &entry) {
+	return dynamic_cast<DeltaIndex *>(GetOwnedIndex(entry).get());
+}
+
+void DeltaIndex::BuildStoredIndex(IndexEntry &entry) {
+	if (!stored_info) {
+		return;
+	}
+	GetScannedDelta(GetDeltas(entry)) = make_uniq<ART>(name, index_constraint_type, column_ids, table_io_manager,
+	                                                   unbound_expressions, db, nullptr, *stored_info);
+	stored_info.reset();
+	index_type = TYPE_NAME;
+}
+
+// The binder reads the constraint type, but a key that was deleted and inserted again has several row ids here.
+ErrorData DeltaIndex::Insert(IndexLock &lock, DataChunk &chunk, Vector &row_ids, IndexAppendInfo &info) {
+	auto constraint_type = std::exchange(index_constraint_type, IndexConstraintType::NONE);
+	auto error = ART::Insert(lock, chunk, row_ids, info);
+	index_constraint_type = constraint_type;
+	return error;
+}
+
+idx_t DeltaIndex::TryDelete(IndexLock &, DataChunk &chunk, Vector &, optional_ptr<SelectionVector>,
+                            optional_ptr<SelectionVector>) {
+	return chunk.size();
+}
+
+void AttachDelta(IndexEntry &entry, std::optional<IndexStorageInfo> stored_info) {
+	auto &index = GetOwnedIndex(entry);
+	auto is_stored_index = !stored_info;
+	auto replaced = std::exchange(index, make_uniq<DeltaIndex>(index->Cast<ART>(), std::move(stored_info)));
+	if (is_stored_index) {
+		GetScannedDelta(GetDeltas(entry)) = unique_ptr_cast<Index, BoundIndex>(std::move(replaced));
+	}
+}
+
+void AttachDeltas(DataTableInfo &table, const std::function<void()> &bind_indexes) {
+	vector<pair<shared_ptr<IndexEntry>, std::optional<IndexStorageInfo>>> indexes;
+	for (auto &entry : ListPlainArts(table)) {
+		indexes.emplace_back(entry, TakeStorageInfo(*entry));
+	}
+	bind_indexes();
+	for (auto &[entry, stored_info] : indexes) {
+		if (entry->GetBindState() == IndexBindState::BOUND) {
+			AttachDelta(*entry, std::move(stored_info));
+			continue;
+		}
+		DUCKDB_LOG_WARNING(table.GetDB().GetDatabase(), "pailfs: index %s cannot be bound, so queries do not use it",
+		                   entry->GetName());
+		table.GetIndexes().RemoveIndex(entry->GetIndexOid());
+	}
+}
+
+HiddenIndexes::HiddenIndexes(DuckTransaction &transaction) {
+	auto properties = transaction.GetUndoProperties();
+	// A schema change needs the lists, to drop an index.
+	if (!properties.has_index_deletes || properties.has_catalog_changes) {
+		return;
+	}
+	transaction.GetLocalStorage().Commit(nullptr);
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type != UndoFlags::DELETE_TUPLE) {
+			return;
+		}
+		auto &table = reinterpret_cast<DeleteInfo *>(payload)->table->GetStorage().GetDataTableInfo();
+		if (!table->GetIndexes().Empty() && HasOnlyDeltas(table->GetIndexes())) {
+			auto &list = lists.emplace_back();
+			list.table = table;
+			list.indexes.Move(table->GetIndexes());
+		}
+	});
+}
+
+HiddenIndexes::~HiddenIndexes() {
+	for (auto &list : lists) {
+		list.table->GetIndexes().Move(list.indexes);
+	}
+}
+
+} // namespace pailfs
