@@ -59,7 +59,8 @@ def measure_uuid_ingest(context: Context, report: Report) -> None:
     # The slack allows for one commit that is in progress at the end of the run.
     report.add_limit_target("mean commit interval", _COMMIT_INTERVAL_SECONDS * 1.02)
     for subject in _INTERFACES:
-        report.add_limit_target("staleness p99", 2_000, subject)
+        report.add_limit_target("reader peak RSS", 400, subject)
+        report.add_limit_target("staleness p99", 1_200, subject)
         report.add_limit_target("staleness max", 15_000, subject)
         # Staleness counts to a request's arrival, so it hides a request that waits for a snapshot.
         report.add_limit_target("request max", 15_000, subject)
