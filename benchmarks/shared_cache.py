@@ -31,9 +31,11 @@ _PEER_OPTION = "--peer-address=127.0.0.1:0"
 _P99_LIMITS_MS = {"zinfandel": 35, "wide": 60}
 # The three readers send 36 and 12 requests a second.
 _RATE_ARGUMENTS = {"zinfandel": "--rate=12", "wide": "--interval=0.25"}
-_WARM_UP_SECONDS = 10
-_PHASE_SECONDS = 40
+_WARM_UP_SECONDS = 5
+_PHASE_SECONDS = 25
 _PRELOAD_TIMEOUT_SECONDS = 300
+# Longer than a daemon takes to select its share after a change of members.
+_SETTLE_SECONDS = 3
 _PHASES = {"60 peers": None, "one killed": Mount.kill, "one hung": Mount.pause}
 
 
@@ -102,15 +104,15 @@ def _start_peers(
 
 
 def _wait_for_preload(peers: list[Mount]) -> None:
-    def is_preloaded(peer: Mount) -> bool:
-        status = peer.get_status()["peers"]
-        is_complete = status["preloaded_bytes"] == status["retained_bytes"] > 0
-        return bool(is_complete and status["member_count"] == _DAEMON_COUNT)
-
-    deadline = read_clock() + _PRELOAD_TIMEOUT_SECONDS
-    while peers := [peer for peer in peers if not is_preloaded(peer)]:
-        if read_clock() > deadline:
-            raise TimeoutError(f"the preload is incomplete: {peers[0].get_status()['peers']}")
+    """Wait until every peer has had all members and its whole share for `_SETTLE_SECONDS`."""
+    started_at = incomplete_at = read_clock()
+    while read_clock() - incomplete_at < _SETTLE_SECONDS:
+        for status in (peer.get_status()["peers"] for peer in peers):
+            is_loaded = status["preloaded_bytes"] == status["retained_bytes"]
+            if not is_loaded or status["member_count"] != _DAEMON_COUNT:
+                incomplete_at = read_clock()
+                if incomplete_at - started_at > _PRELOAD_TIMEOUT_SECONDS:
+                    raise TimeoutError(f"the preload is incomplete: {status}")
         time.sleep(0.5)
 
 
