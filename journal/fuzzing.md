@@ -50,4 +50,7 @@ likely cause is a race with the leak check, which is off for that target.
 The parsers of DuckDB's free list and catalog were added later, as `duckdb_metadata`. Its property tests
 also read generated lists from slots in any order, and found no fault. libFuzzer has not run on it yet.
 
+The socket's frames (`socket_frame`, 0.9 million runs) and the peers' request paths and records
+(`peer_message`, 1.2 million runs) were added later too, and showed no fault. hyper parses the peers' HTTP.
+
 Not fuzzed: the engine running on an accepted manifest.

@@ -30,3 +30,26 @@ The rejected options were judged by arithmetic or by reasoning, and were not bui
 The floor is a daemon whose cache has the whole database, with the same requests at the same time.
 A peer is a loopback away; between two machines, a block takes 5 to 8 ms.
 
+Each figure is one run, at a load average of 76 to 92 from other work, so the floor matters more than the target.
+
+| Request p50 / p99, ms | 60 peers | One killed | One hung | Target p99 |
+|---|---|---|---|---|
+| Zinfandel, 900 requests in each phase | 14 / 52 | 17 / 54 | 18 / 48 | 35; 70 with a failed peer |
+| Its floor | 14 / 63 | 16 / 45 | 17 / 49 | |
+| Zinfandel, a second run of 570 | 15 / 41 | 17 / 50 | 15 / 44 | |
+| Its floor | 14 / 38 | 16 / 51 | 17 / 57 | |
+| Wide, 180 requests in each phase | 16 / 358 | 19 / 339 | 15 / 275 | 60; 120 |
+| Its floor | 11 / 45 | 14 / 85 | 11 / 60 | |
+
+- Zinfandel is at its floor. A killed or hung peer cost at most 3 failed requests in these runs, and no visible latency.
+- The wide table misses its target. Every chunk of its first phase came from a peer, 27 for each request, and
+  DuckDB read them one at a time: these runs had no parallel row fetch. That the slow requests are the joins,
+  with three times the reads, is inferred.
+- An earlier wide workload, whose joins did not use the indexes, had a p99 of 599 to 694 ms over a floor of 400 ms. At 37
+  requests a second instead of 12, its queue grew without bound, at 1,150 chunks a second from peers.
+- The 60 daemons started and preloaded in 7 to 13 s. They downloaded 1.13 to 1.27 times the stored bytes for two copies,
+  because the second owner usually copies from the first. A peer used 1 to 2% of a core.
+- Up to 104 chunks in a phase came from the bucket. They are probably those of a new checkpoint: an owner without
+  clients polls only every 10 s.
+
+Not tried: compressing chunks for the network, and any run between machines.
