@@ -34,6 +34,8 @@ class LocalFile:
             ATTACH '{path}' AS db (ROW_GROUP_SIZE {storage.row_group_size})""")
         self.oracle_connection = self._open_connection()
         self._connections = open_connections(self._open_connection)
+        # These stay open: an index on an expression can use its creator's context after a close.
+        self._replaced_connections: list[DuckDBPyConnection] = []
         for event in events:
             if event:
                 self.execute_statement(*event)
@@ -44,7 +46,10 @@ class LocalFile:
         """Return the statement's rows, or its refusal."""
         self.events.append((connection_index, statement))
         outcome = try_statement(self._connections[connection_index], statement)
-        if isinstance(outcome, Refusal) and outcome.is_fatal:
+        # Nothing interrupts this file, but an index can see the flag of its creator's context.
+        if isinstance(outcome, Refusal) and (
+            outcome.is_fatal or outcome.error_type is duckdb.InterruptException
+        ):
             raise LocalFileError(f"{outcome.message} in {statement}")
         return outcome
 
@@ -52,7 +57,10 @@ class LocalFile:
         """Discard the open transactions and the settings of the connections, as a takeover does."""
         self.events.append(None)
         for connection in self._connections:
-            connection.close()
+            try_statement(connection, "ROLLBACK")
+            # A failed statement leaves the context interrupted, until the next one starts.
+            connection.execute("SELECT 1").fetchall()
+        self._replaced_connections += self._connections
         self._connections = open_connections(self._open_connection)
 
     def _open_connection(self) -> DuckDBPyConnection:
