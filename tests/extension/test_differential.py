@@ -7,15 +7,14 @@ import sys
 import pytest
 
 MIN_ANSWER_COUNT = 10_000
-# These two still find differences, which journal/differential-local-file.md describes.
-EXCLUDED_STEPS = ["concurrent", "low_memory"]
 # Stock DuckDB fails on these so early that the control would compare few answers.
 EXCLUDED_STOCK_STEPS = ["series", "alias", "index", "unique_index", "comment", "offset_probes"]
+EXCLUDED_STOCK_STEPS += ["concurrent", "low_memory"]
 
 
 def run_differential(route, *seeds, options=("--steps=60",)):
     command = [sys.executable, "-m", "differential", f"--route={route}", "--jobs=2", *options]
-    command += ["--exclude", *EXCLUDED_STEPS, *(EXCLUDED_STOCK_STEPS if route == "stock" else [])]
+    command += ["--exclude", *EXCLUDED_STOCK_STEPS] if route == "stock" else []
     return subprocess.run([*command, "--seeds", *map(str, seeds)], capture_output=True, text=True)
 
 
