@@ -57,3 +57,13 @@ Without the low-memory step, 18 seeds passed with 404,069 answers. Six jobs chec
 One further seed failed, and is not explained. A transaction deleted rows and inserted one. Its `COMMIT` failed, because another
 thread had run `ADD COLUMN`. The writer then had the old rows, and a reader had the inserted row too. About 900 attempts of
 that race alone did not repeat it.
+
+## Results with every kind of step
+
+The load average was 60 to 110 on 32 cores. On three commits up to `a4657eb`, 18 seeds passed with 613,900 answers. Of those, 11 preferred
+the concurrent step, and 3 the low-memory step. So the quick test no longer excludes either.
+
+One seed ended with a SIGSEGV in the process of the readers and the local file, and left no stack. Its last statement inserted into a
+table with an index on `list_sort`, after a takeover had closed the index's creator. In stock DuckDB that index still uses the creator's
+context: a short script fails at once on a local file, and passes on a volume. The local file's replaced connections now stay open.
+The cause is inferred, since the seed's statements on a local file alone did not crash.
