@@ -45,7 +45,7 @@ In the first two rows, a scan took 10.8 s on the release, and 9.9 s with isolati
 **Unexplained: some scans run in a slow mode,** on the release too. Zinfandel's then takes 141 to 199 s instead of 10, and the wide table's 40 s instead of 10.
 The daemon then sees few reads at a time, and downloads more than the table, which suggests serial reads that nothing has announced. Such a scan would not be isolated,
 which probably explains the wide table's ratio. Zinfandel's 1.02 was measured in this mode, so it shows the resident set more than the isolation.
-One guess was that the daemon evicted a row group before DuckDB read it, and another that DuckDB's `memory_limit` of 600 MB did. The mode remained with the new window, and at 1,000 MB.
+One guess was that the daemon evicted a row group before DuckDB read it, and another that DuckDB's `memory_limit` of 600 MB did. The mode remained with the new window, and at 1,000 MB. A run with `read_ahead_depth = 1` was stopped while it waited for its last scan.
 
 The wide table's first join had its keys in an `IN` list, for which DuckDB scans four whole columns. Its p99 was 2,910 ms alone and 8,918 ms beside a scan,
 since long scans share one queue. The join now takes its keys from `VALUES`.
