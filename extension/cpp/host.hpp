@@ -19,6 +19,7 @@ public:
 	virtual void ReleaseInstance() const = 0;
 	virtual void ReleaseCompleteResults() const = 0;
 	virtual void FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str cause) const = 0;
+	virtual void RevokeReplica(uint64_t id, rust::Str message) const = 0;
 	virtual uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const = 0;
 	virtual uint64_t ReplayWal(uint64_t id) const = 0;
 	virtual void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const = 0;
@@ -45,5 +46,7 @@ public:
 };
 
 bool IsQueryInterrupted();
+// Whether the calling thread's query, which has been blocked for `blocked_milliseconds`, exceeds `max_execution_time`.
+bool IsQueryTimedOut(uint64_t blocked_milliseconds);
 
 } // namespace pailfs

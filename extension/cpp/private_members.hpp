@@ -69,7 +69,7 @@ struct DependencyCheckAccess {
 template struct DependencyCheckAccess<&DependencyManager::VerifyCommitDrop>;
 } // namespace
 
-// workarounds/idle_results.cpp, which writes `task`
+// adapter/revocation.cpp, and workarounds/idle_results.cpp, which writes `task`
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
 PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
 PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)

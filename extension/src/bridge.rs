@@ -50,6 +50,7 @@ pub(crate) mod ffi {
         fn ReleaseInstance(&self);
         fn ReleaseCompleteResults(&self) -> Result<()>;
         fn FailStalledResults(&self, id: u64, pin_count: u64, cause: &str) -> Result<()>;
+        fn RevokeReplica(&self, id: u64, message: &str) -> Result<()>;
         fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
         fn ReplayWal(&self, id: u64) -> Result<u64>;
         fn WarmUpReplica(&self, id: u64, reference_id: u64, warm_up: &WarmUp) -> Result<()>;
@@ -60,6 +61,7 @@ pub(crate) mod ffi {
 
         /// Whether the query that this thread works for has been cancelled.
         fn IsQueryInterrupted() -> bool;
+        fn IsQueryTimedOut(blocked_milliseconds: u64) -> bool;
     }
 
     extern "Rust" {

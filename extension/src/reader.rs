@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cxx::SharedPtr;
-use pailfs_client::Result;
+use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_duckdb::reader::{self, Follower, ReplicaFiles, Requirements};
 use parking_lot::Mutex;
 
@@ -17,6 +17,8 @@ use crate::{contain_panic, run_replay};
 static FOLLOWERS: Mutex<Vec<Weak<Follower>>> = Mutex::new(Vec::new());
 /// Bounds the wait for a lock that a thread of the parent process held at a fork.
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shorter wait is left to DuckDB's own check of `max_execution_time`.
+const MIN_TIMED_OUT_WAIT: Duration = Duration::from_millis(100);
 
 pub(crate) struct Reader(Arc<Follower>);
 pub(crate) struct Pin(reader::Pin);
@@ -24,8 +26,19 @@ pub(crate) struct Hold(reader::Hold);
 pub(crate) struct WarmUp<'a>(&'a dyn Fn() -> bool);
 struct Host(SharedPtr<ffi::ReplicaHost>);
 
+/// Also enforces `max_execution_time`. A writer does not, since a cancelled write would end it.
+fn check_cancellation(blocked_for: Duration) -> Result<()> {
+    check_interrupt(blocked_for)?;
+    if blocked_for >= MIN_TIMED_OUT_WAIT && ffi::IsQueryTimedOut(blocked_for.as_millis() as u64) {
+        let message =
+            format!("the query exceeded max_execution_time after waiting for {blocked_for:.1?}");
+        return Err(Error::new(ErrorKind::Interrupted, message));
+    }
+    Ok(())
+}
+
 pub(crate) fn connect_reader(options: &Options) -> Result<Box<Reader>> {
-    let follower = contain_panic(|| Follower::connect(options.0.clone(), check_interrupt))?;
+    let follower = contain_panic(|| Follower::connect(options.0.clone(), check_cancellation))?;
     if let Some(mut followers) = FOLLOWERS.try_lock_for(REGISTRY_TIMEOUT) {
         followers.retain(|follower| follower.strong_count() > 0);
         followers.push(Arc::downgrade(&follower));
@@ -122,6 +135,11 @@ impl reader::ReplicaHost for Host {
 
     fn fail_stalled_results(&self, id: u64, pin_count: usize, cause: &str) {
         self.0.FailStalledResults(id, pin_count as u64, cause).unwrap_or(());
+    }
+
+    fn revoke_replica(&self, id: u64, error: &Error) {
+        // The replica counts as revoked even if the rollback of an idle transaction fails.
+        self.0.RevokeReplica(id, &error.to_string()).unwrap_or(());
     }
 
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64> {

@@ -136,22 +136,6 @@ def test_reader_follows_other_formats_through_a_takeover(attach, clause, is_need
     assert count_rows(transaction) == 1
 
 
-def test_long_transactions_cannot_exceed_max_replicas(attach, sql_writer):
-    reader = attach("reader", max_replicas=3)
-    transactions = []
-    for _ in range(3):
-        wait_for_writer(reader, sql_writer)
-        transactions.append(reader.cursor().execute("USE db; BEGIN; FROM items"))
-        sql_writer.execute(INSERT_ITEM)
-    with pytest.raises(duckdb.IOException, match="open transactions use all 3 replicas"):
-        wait_for_writer(reader, sql_writer)
-    assert get_status(reader)["reader"]["replica_count"] == 3
-    assert [count_rows(transaction) for transaction in transactions] == [1, 2, 3]
-    transactions[0].execute("COMMIT")
-    wait_for_writer(reader, sql_writer)
-    assert count_rows(reader) == 4
-
-
 @pytest.mark.parametrize("is_detached", [True, False], ids=["detach", "close"])
 def test_transaction_keeps_its_snapshot_after_the_reader_ends(attach, sql_writer, is_detached):
     sql_writer.execute("CREATE TABLE large AS SELECT range AS id FROM range(500_000); CHECKPOINT")

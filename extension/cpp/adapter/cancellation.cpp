@@ -1,6 +1,7 @@
 #include "adapter/cancellation.hpp"
 
 #include "duckdb/main/client_context_state.hpp"
+#include "duckdb/main/settings.hpp"
 
 namespace pailfs {
 namespace {
@@ -42,6 +43,21 @@ bool IsQueryInterrupted() {
 	auto context = running_context.lock();
 	return context &&
 	       (context->IsInterrupted() || count_sigints() > CancellationState::Get(*context).initial_sigint_count);
+}
+
+bool IsQueryTimedOut(uint64_t blocked_milliseconds) {
+	auto context = running_context.lock();
+	auto timeout_milliseconds = context ? Settings::Get<MaxExecutionTimeSetting>(*context) : 0;
+	if (timeout_milliseconds <= 0) {
+		return false;
+	}
+	try {
+		context->BlockingInterruptCheck();
+	} catch (InterruptException &) {
+		return true;
+	}
+	// A statement that is only being bound has no deadline.
+	return blocked_milliseconds > NumericCast<uint64_t>(timeout_milliseconds);
 }
 
 } // namespace pailfs

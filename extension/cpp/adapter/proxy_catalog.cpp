@@ -56,8 +56,11 @@ public:
 			replica = replayed_database->shared_from_this();
 		} else {
 			WakeReadersIfMany(context);
-			transaction->pin = PinReplica(context);
-			replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);
+			while (!replica) {
+				transaction->pin = PinReplica(context);
+				replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);
+			}
+			ObserveRevocation(context, replica->GetCatalog().Cast<ReplicaCatalog>().revocation);
 		}
 		transaction->replica = replica.get();
 		auto &meta_transaction = MetaTransaction::Get(context);

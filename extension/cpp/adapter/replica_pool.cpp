@@ -86,6 +86,11 @@ void ReplicaPool::FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str 
 	}
 }
 
+void ReplicaPool::RevokeReplica(uint64_t id, rust::Str message) const {
+	auto &database = *GetReplica(id).database;
+	database.GetCatalog().Cast<ReplicaCatalog>().revocation->Revoke(database, string(message));
+}
+
 ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {
 	lock_guard<mutex> guard(lock);
 	return replicas.at(id);
@@ -93,6 +98,9 @@ ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {
 
 shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const {
 	lock_guard<mutex> guard(lock);
+	if (!replicas.count(id)) {
+		return nullptr;
+	}
 	auto &database = replicas.at(id).database;
 	// System tables join on the oid. Only a replica's first pin, or an ALTER DATABASE, changes anything here.
 	if (database->oid != proxy.oid || database->GetName() != proxy.GetName()) {

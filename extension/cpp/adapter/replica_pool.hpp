@@ -3,6 +3,7 @@
 
 #include "adapter/catalog_oids.hpp"
 #include "adapter/file_system.hpp"
+#include "adapter/revocation.hpp"
 #include "tuning/replica_zones.hpp"
 #include "workarounds/replay_catalog.hpp"
 
@@ -15,6 +16,7 @@ public:
 	using ReplayCatalog::ReplayCatalog;
 	// A prepared statement is bound again unless this is unchanged, so no plan outlives its replica or its version.
 	optional_idx GetCatalogVersion(ClientContext &) override {
+		revocation->Check();
 		return state_id.load();
 	}
 	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction transaction, CreateSchemaInfo &info) override;
@@ -22,6 +24,7 @@ public:
 	// Unique in the process, and replaced by each replay.
 	atomic<idx_t> state_id {0};
 	ReplicaZones zones;
+	std::shared_ptr<Revocation> revocation = std::make_shared<Revocation>();
 };
 
 class ReplicaPool : public ReplicaHost {
@@ -34,6 +37,7 @@ public:
 	void ReleaseInstance() const override;
 	void ReleaseCompleteResults() const override;
 	void FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str cause) const override;
+	void RevokeReplica(uint64_t id, rust::Str message) const override;
 	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
 	uint64_t ReplayWal(uint64_t id) const override;
 	void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const override;
@@ -42,7 +46,7 @@ public:
 	uint64_t GetMemoryLimit() const override;
 	void LogWarning(rust::Str message) const override;
 
-	// Returns the pinned replica `id`, with the name and oid of `proxy`.
+	// Returns the pinned replica `id`, with the name and oid of `proxy`, or null if it was revoked and closed.
 	shared_ptr<AttachedDatabase> GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const;
 	// Replays and checkpoints a writer's `files` in a database of this trial pool, and only logs a failure. A failed
 	// checkpoint invalidates its database, so the writer's own could not be opened to repair the cause.

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::ReplicaHost;
 use super::freshness::{FRESHNESS_BOUND, FreshnessLog, Requirements};
-use super::replica_set::{HeldVersion, Replica, ReplicaSet};
+use super::replica_set::{HeldVersion, Replica, ReplicaSet, remove_time};
 use super::source::Source;
 use super::worker::Worker;
 use crate::AttachOptions;
@@ -22,6 +22,8 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A waiting request fails after this many failed advances, since one can be a daemon's restart.
 const MAX_FAILURE_COUNT: u64 = 2;
+/// In an outage, the time that a running advance gets to reach a request's `min_version`.
+const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// DuckDB's binder recurses, so the background thread gets the stack of a main thread.
 const STACK_BYTES: usize = 8 << 20;
 
@@ -65,6 +67,8 @@ pub struct ReaderStatus {
     pub open_count: u64,
     /// Replays of new commits on an open replica.
     pub replay_count: u64,
+    /// Replicas whose transactions were failed at the replica limit.
+    pub revocation_count: u64,
     /// Failed rounds of the background thread.
     pub failure_count: u64,
     /// The error of the last round, if it failed.
@@ -74,6 +78,7 @@ pub struct ReaderStatus {
 /// Keeps a replica from changing, for one transaction.
 pub struct Pin {
     follower: Arc<Follower>,
+    pinned_at: Duration,
     /// The replica.
     pub replica_id: u64,
     /// Its version.
@@ -218,6 +223,7 @@ impl Follower {
                 return Ok(self.pin_replica(current));
             }
             self.check_wait(&state, arrived_at, failure_count)?;
+            check_outage_wait(&state, requirements.min_version, arrived_at)?;
             if read_clock() >= next_poll_at {
                 let bound =
                     if must_poll { Duration::ZERO } else { state.freshness.get_staleness_bound() };
@@ -278,8 +284,9 @@ impl Follower {
     }
 
     fn pin_replica(self: &Arc<Self>, replica: &mut Replica) -> Pin {
-        replica.pin_count += 1;
-        Pin { follower: self.clone(), replica_id: replica.id, version: replica.version }
+        let pinned_at = read_clock();
+        replica.pin_times.push(pinned_at);
+        Pin { follower: self.clone(), pinned_at, replica_id: replica.id, version: replica.version }
     }
 
     /// Retains `version`, which must be pinned or held already.
@@ -287,13 +294,10 @@ impl Follower {
         let mut state = self.lock_state()?;
         let replica = state
             .replicas
-            .find_replica(|replica| replica.version == version && replica.pin_count > 0);
+            .find_replica(|replica| replica.version == version && !replica.pin_times.is_empty());
         if let Some(files) = replica.map(|replica| replica.files.clone()) {
-            let create = || HeldVersion {
-                hold_count: 0,
-                snapshot: files.get_exact_snapshot(),
-                waiter_count: 0,
-            };
+            let create =
+                || HeldVersion { snapshot: files.get_exact_snapshot(), ..HeldVersion::default() };
             state.replicas.held_versions.entry(version).or_insert_with(create).hold_count += 1;
         } else {
             let held =
@@ -305,12 +309,30 @@ impl Follower {
     }
 }
 
+/// Fails a request for `min_version` that has waited in an outage, in which no replica advances.
+fn check_outage_wait(state: &State, min_version: u64, arrived_at: Duration) -> Result<()> {
+    let (version, now) = (state.status.version, read_clock());
+    if version >= min_version
+        || !state.freshness.is_outage(now)
+        || now < arrived_at + OUTAGE_WAIT_TIMEOUT
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "version {version} is below min_version={min_version}, and the bucket is unreachable"
+    );
+    Err(Error::new(ErrorKind::StaleSnapshot, message))
+}
+
 impl Hold {
     /// Pins a replica of the held version, after waiting for its open if it has none.
     pub fn pin_replica(&self) -> Result<Pin> {
         let follower = &self.follower;
         let (arrived_at, mut state) = (read_clock(), follower.lock_state()?);
         let failure_count = state.status.failure_count;
+        if state.status.version != self.version {
+            self.update_held_version(&mut state, |held| held.last_queried_at = Some(arrived_at));
+        }
         loop {
             if let Some(replica) =
                 state.replicas.find_replica(|replica| replica.version == self.version)
@@ -318,10 +340,21 @@ impl Hold {
                 replica.last_used_at = arrived_at;
                 return Ok(follower.pin_replica(replica));
             }
+            let held = state.replicas.held_versions.get(&self.version);
+            if let Some((failed_at, error)) = held.and_then(|held| held.open_failure.as_ref())
+                && *failed_at > arrived_at
+            {
+                return Err(error.clone());
+            }
             follower.check_wait(&state, arrived_at, failure_count)?;
-            self.update_held_version(&mut state, |held| held.waiter_count += 1);
+            self.update_held_version(&mut state, |held| {
+                let index = held.waiter_times.partition_point(|&time| time < arrived_at);
+                held.waiter_times.insert(index, arrived_at);
+            });
             follower.wait_for_worker(&mut state);
-            self.update_held_version(&mut state, |held| held.waiter_count -= 1);
+            self.update_held_version(&mut state, |held| {
+                remove_time(&mut held.waiter_times, arrived_at);
+            });
         }
     }
 
@@ -346,7 +379,7 @@ impl Drop for Pin {
             && let Some(replica) =
                 state.replicas.find_replica(|replica| replica.id == self.replica_id)
         {
-            replica.pin_count -= 1;
+            remove_time(&mut replica.pin_times, self.pinned_at);
             self.follower.state_changed.notify_all();
         }
     }

@@ -10,12 +10,14 @@
 //! - Only the background thread opens, changes or closes a replica. It first takes the replica out
 //!   of the set, so that no transaction can reach it.
 //! - A replica is discarded after any error in a replay.
+//! - At the replica limit, the oldest long transaction is **revoked**. No new request fails.
 //! - The current version never decreases.
 //! - A request that the current replica satisfies does not access the daemon.
 
 mod follower;
 mod freshness;
 mod replica_files;
+mod replica_limit;
 mod replica_set;
 mod source;
 mod worker;
@@ -24,7 +26,7 @@ use std::sync::Arc;
 
 pub use follower::{Follower, Hold, Pin, ReaderStatus};
 pub use freshness::Requirements;
-use pailfs_client::Result;
+use pailfs_client::{Error, Result};
 pub use replica_files::ReplicaFiles;
 
 /// The calls of DuckDB's internal API that the background thread needs.
@@ -42,6 +44,9 @@ pub trait ReplicaHost: Send + Sync {
     /// Fails the unfinished results on the replica `id` with `cause`, which drops their pins. Does
     /// nothing unless results that wait for a fetch have all of its `pin_count` pins.
     fn fail_stalled_results(&self, id: u64, pin_count: usize, cause: &str);
+
+    /// Fails the running and later queries of the transactions on the replica `id` with `error`.
+    fn revoke_replica(&self, id: u64, error: &Error);
 
     /// Attaches `files` as the replica `id`, and replays their WAL. Returns the replayed bytes.
     fn open_replica(&self, id: u64, files: Arc<ReplicaFiles>) -> Result<u64>;

@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_client::Snapshot;
+use pailfs_client::{Error, Snapshot};
 
 use super::ReplicaFiles;
 use crate::wal::CheckpointId;
 
-/// From this replica count on, those that only an idle connection holds are reused.
+/// From this replica count on, those that only idle connections hold are reused.
 const MAX_REPLICAS_FOR_HOLDS: usize = 4;
 /// A third replica, which a long transaction made necessary, is kept this long for the next one.
 const SPARE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection is idle if it has not queried its superseded version for this long.
+const HOLD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Replica {
     pub id: u64,
@@ -22,17 +24,30 @@ pub(super) struct Replica {
     pub checkpoint: Option<CheckpointId>,
     /// The WAL bytes that it has replayed.
     pub wal_bytes: u64,
-    pub pin_count: usize,
+    /// When each of its pins was taken, in ascending order.
+    pub pin_times: Vec<Duration>,
     /// When it stopped being current, or was last pinned through a hold.
     pub last_used_at: Duration,
 }
 
+#[derive(Default)]
 pub(super) struct HeldVersion {
     pub hold_count: usize,
     /// Lets the version be opened again, after its replica was reused.
     pub snapshot: Option<Arc<Snapshot>>,
-    /// The number of transactions that wait for that open.
-    pub waiter_count: usize,
+    /// When each transaction that waits for that open has arrived.
+    pub waiter_times: Vec<Duration>,
+    /// When a transaction last used the version while it was not current.
+    pub last_queried_at: Option<Duration>,
+    /// When and why an open last failed.
+    pub open_failure: Option<(Duration, Error)>,
+}
+
+/// Removes one occurrence of `time`.
+pub(super) fn remove_time(times: &mut Vec<Duration>, time: Duration) {
+    if let Some(index) = times.iter().position(|&other| other == time) {
+        times.remove(index);
+    }
 }
 
 #[derive(Default)]
@@ -73,13 +88,13 @@ impl ReplicaSet {
 
     /// Whether no transaction or connection uses `replica`.
     pub fn is_free(&self, replica: &Replica) -> bool {
-        replica.pin_count == 0 && !self.is_held(replica)
+        replica.pin_times.is_empty() && !self.is_held(replica)
     }
 
     /// Whether a hold has the version of `replica`, and can open it again when it needs it.
     fn can_reopen(&self, replica: &Replica) -> bool {
         let held = self.held_versions.get(&replica.version);
-        held.is_some_and(|held| held.snapshot.is_some() && held.waiter_count == 0)
+        held.is_some_and(|held| held.snapshot.is_some() && held.waiter_times.is_empty())
     }
 
     fn is_reusable(&self, replica: &Replica) -> bool {
@@ -110,15 +125,39 @@ impl ReplicaSet {
     }
 
     /// Removes the least recently used of the standbys that only holds need, if there are too many.
-    pub fn reclaim_held_standby(&mut self, max_replicas: usize) -> Option<Replica> {
-        let is_at_limit = self.count_replicas() >= max_replicas.min(MAX_REPLICAS_FOR_HOLDS);
-        let reclaimable = self
+    /// Below `max_replicas`, a connection that is not idle keeps its replica.
+    pub fn reclaim_held_standby(&mut self, max_replicas: usize, now: Duration) -> Option<Replica> {
+        let replica_count = self.count_replicas();
+        let is_reclaimable = |replica: &&Replica| {
+            let held = self.held_versions.get(&replica.version);
+            let is_idle = (held.and_then(|held| held.last_queried_at))
+                .is_none_or(|time| now >= time + HOLD_IDLE_TIMEOUT);
+            let is_at_limit = replica_count >= max_replicas
+                || (is_idle && replica_count >= MAX_REPLICAS_FOR_HOLDS);
+            is_at_limit && replica.pin_times.is_empty() && self.can_reopen(replica)
+        };
+        let reclaimable = self.standbys.iter().filter(is_reclaimable);
+        self.take_standby(reclaimable.min_by_key(|replica| replica.last_used_at)?.id)
+    }
+
+    /// Removes the standby with the oldest pin, among those with no pin later than `pinned_before`.
+    pub fn take_longest_pinned_standby(&mut self, pinned_before: Duration) -> Option<Replica> {
+        let candidates = self
             .standbys
             .iter()
-            .filter(|replica| replica.pin_count == 0 && self.can_reopen(replica));
-        let oldest =
-            reclaimable.min_by_key(|replica| replica.last_used_at).filter(|_| is_at_limit)?;
-        self.take_standby(oldest.id)
+            .filter(|replica| replica.pin_times.last().is_some_and(|&time| time <= pinned_before));
+        self.take_standby(candidates.min_by_key(|replica| replica.pin_times[0])?.id)
+    }
+
+    /// Returns the held version without a replica whose transaction has waited longest.
+    pub fn find_awaited_version(&self) -> Option<(u64, &HeldVersion)> {
+        let has_replica = |version: u64| {
+            self.current.iter().chain(&self.standbys).any(|replica| replica.version == version)
+        };
+        (self.held_versions.iter())
+            .filter(|&(&version, held)| !held.waiter_times.is_empty() && !has_replica(version))
+            .min_by_key(|(_, held)| held.waiter_times[0])
+            .map(|(&version, held)| (version, held))
     }
 
     /// Returns the id and pin count of each standby that only its pins keep, oldest version first.
@@ -126,13 +165,14 @@ impl ReplicaSet {
         let mut standbys: Vec<_> =
             self.standbys.iter().filter(|replica| self.is_reusable(replica)).collect();
         standbys.sort_by_key(|replica| replica.version);
-        standbys.iter().map(|replica| (replica.id, replica.pin_count)).collect()
+        standbys.iter().map(|replica| (replica.id, replica.pin_times.len())).collect()
     }
 
     /// Removes the standby `id`, if it has no pin and no hold depends on it.
     pub fn take_unpinned_standby(&mut self, id: u64) -> Option<Replica> {
         let replica = self.standbys.iter().find(|replica| replica.id == id)?;
-        (replica.pin_count == 0 && self.is_reusable(replica)).then(|| self.take_standby(id))?
+        (replica.pin_times.is_empty() && self.is_reusable(replica))
+            .then(|| self.take_standby(id))?
     }
 
     /// Removes the free standbys that are of no use under `checkpoint`. With `may_keep_spares`,

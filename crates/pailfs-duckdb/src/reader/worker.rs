@@ -8,6 +8,7 @@ use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot, read_clock};
 
 use super::follower::State;
+use super::replica_limit::ReplicaLimit;
 use super::replica_set::Replica;
 use super::{Follower, ReplicaFiles, ReplicaHost};
 use crate::wal::CheckpointId;
@@ -18,9 +19,6 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A warm-up delays a new checkpoint's commits by at most this, within the freshness bound.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(6);
-/// The limits of the replica count that follows from `memory_limit`.
-const REPLICA_LIMIT_RANGE: (u64, u64) = (4, 64);
-const MIN_REPLICA_BYTES: u64 = 8 << 20;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Worker {
@@ -33,6 +31,8 @@ pub(super) struct Worker {
     /// Whether commits are arriving through the WAL, so that a second replica pays.
     needs_standby: bool,
     is_last_advance_incremental: bool,
+    /// Since when the replica limit has prevented every advance.
+    blocked_since: Option<Duration>,
     next_warning_at: Duration,
 }
 
@@ -46,6 +46,7 @@ impl Worker {
             checkpoint: None,
             needs_standby: false,
             is_last_advance_incremental: false,
+            blocked_since: None,
             next_warning_at: Duration::ZERO,
         }
     }
@@ -110,6 +111,9 @@ impl Worker {
         };
         let request = if std::mem::take(&mut state.is_poll_requested) {
             Request::Poll { min_version: 0, max_staleness: Duration::ZERO }
+        } else if state.replicas.find_awaited_version().is_some() {
+            // Returns at once, since no version is 0.
+            Request::WaitForChange { version: 0 }
         } else {
             Request::WaitForChange { version }
         };
@@ -142,11 +146,14 @@ impl Worker {
             state.replicas.current.as_ref().is_none_or(|current| {
                 current.version != state.freshness.latest_version && !is_outage
             });
+        let is_version_awaited = state.replicas.find_awaited_version().is_some();
         drop(state);
-        if should_advance {
-            self.advance_current()?;
+        if !should_advance && !is_version_awaited {
+            self.blocked_since = None;
         }
-        self.open_held_version()?;
+        let result = if should_advance { self.advance_current() } else { Ok(()) };
+        self.open_held_version();
+        result?;
         if is_outage { Ok(()) } else { self.prepare_standby() }
     }
 
@@ -172,7 +179,7 @@ impl Worker {
         // Frees the old checkpoint's standby before the new replica takes its memory.
         self.release_unneeded(false);
         let standby = self.wait_for_standby(&checkpoint);
-        let replica = self.advance_replica(standby, &snapshot)?;
+        let Some(replica) = self.advance_replica(standby, &snapshot)? else { return Ok(()) };
         self.checkpoint = replica.checkpoint.clone();
         self.needs_standby = is_incremental || self.is_last_advance_incremental;
         self.is_last_advance_incremental = is_incremental;
@@ -201,51 +208,28 @@ impl Worker {
         }
     }
 
-    /// Returns a replica of `snapshot`: `standby` if it can advance, or else a new one.
+    /// Returns a replica of `snapshot`: `standby` if it can advance, or else a new one. Returns
+    /// `None` if all replicas are in use, and no transaction is long enough to be revoked yet.
     fn advance_replica(
         &mut self,
         standby: Option<Replica>,
         snapshot: &Arc<Snapshot>,
-    ) -> Result<Replica> {
-        let max_replicas = self.get_max_replicas();
-        let standby = standby
-            .or_else(|| self.follower.state.lock().replicas.reclaim_held_standby(max_replicas))
-            .or_else(|| self.reclaim_from_idle_results(max_replicas));
-        if let Some(mut replica) = standby {
+    ) -> Result<Option<Replica>> {
+        let limit = ReplicaLimit::compute(&self.follower, &*self.host);
+        if let Some(mut replica) = standby.or_else(|| limit.reclaim_standby()) {
             let result = self.replay_commits(&mut replica, snapshot);
             if result == Ok(true) {
-                return Ok(replica);
+                self.blocked_since = None;
+                return Ok(Some(replica));
             }
             self.host.close_replica(replica.id);
             result?;
         }
-        if self.follower.state.lock().replicas.count_replicas() >= max_replicas {
-            let message = format!(
-                "open transactions use all {max_replicas} replicas, so the reader cannot open \
-                 version {}: end some of them, or raise max_replicas or memory_limit",
-                snapshot.get_info().version
-            );
-            return Err(Error::new(ErrorKind::StaleSnapshot, message));
+        if !limit.free_slot(*self.blocked_since.get_or_insert_with(read_clock)) {
+            return Ok(None);
         }
-        self.open_replica(snapshot)
-    }
-
-    /// At the replica limit, takes the oldest standby that only unfinished results pin.
-    fn reclaim_from_idle_results(&self, max_replicas: usize) -> Option<Replica> {
-        let state = self.follower.state.lock();
-        if state.replicas.count_replicas() < max_replicas {
-            return None;
-        }
-        let candidates = state.replicas.list_reusable_standbys();
-        drop(state);
-        let cause = format!(
-            "open results and transactions used all {max_replicas} replicas (max_replicas), and \
-             this one had the oldest snapshot"
-        );
-        candidates.into_iter().find_map(|(id, pin_count)| {
-            self.host.fail_stalled_results(id, pin_count, &cause);
-            self.follower.state.lock().replicas.take_unpinned_standby(id)
-        })
+        self.blocked_since = None;
+        self.open_replica(snapshot).map(Some)
     }
 
     /// Returns false if `snapshot` does not continue `replica`.
@@ -276,7 +260,15 @@ impl Worker {
         let (version, checkpoint) = (snapshot.get_info().version, files.get_checkpoint());
         let last_used_at = read_clock();
         self.last_open_duration = last_used_at - started_at;
-        Ok(Replica { id, files, version, checkpoint, wal_bytes, pin_count: 0, last_used_at })
+        Ok(Replica {
+            id,
+            files,
+            version,
+            checkpoint,
+            wal_bytes,
+            pin_times: Vec::new(),
+            last_used_at,
+        })
     }
 
     fn warm_up_replica(&self, id: u64) {
@@ -292,45 +284,26 @@ impl Worker {
         }
     }
 
-    /// DuckDB's `memory_limit` does not cover a replica's loaded metadata, which takes about twice
-    /// its stored size, nor all that a replay allocates. So the replica count follows from it.
-    fn get_max_replicas(&self) -> usize {
-        let current = self
-            .follower
-            .state
-            .lock()
-            .replicas
-            .current
-            .as_ref()
-            .map(|replica| (replica.id, replica.wal_bytes));
-        self.follower.options.max_replicas.unwrap_or_else(|| {
-            let replica_bytes = current
-                .map_or(0, |(id, wal_bytes)| 2 * self.host.get_metadata_bytes(id) + 4 * wal_bytes);
-            let count = self.host.get_memory_limit() / replica_bytes.max(MIN_REPLICA_BYTES);
-            count.clamp(REPLICA_LIMIT_RANGE.0, REPLICA_LIMIT_RANGE.1) as usize
-        })
-    }
-
-    /// Opens a replica for a held version whose own was reused, if a transaction waits for one.
-    fn open_held_version(&mut self) -> Result<()> {
-        let mut state = self.follower.state.lock();
-        let held_versions = state.replicas.held_versions.values();
-        let awaited: Vec<Arc<Snapshot>> = held_versions
-            .filter(|held| held.waiter_count > 0)
-            .filter_map(|held| held.snapshot.clone())
-            .collect();
-        let snapshot = awaited.iter().find(|snapshot| {
-            state
-                .replicas
-                .find_replica(|replica| replica.version == snapshot.get_info().version)
-                .is_none()
+    /// Opens a replica for the held version whose transaction has waited longest. A failure concerns
+    /// only the transactions of that version.
+    fn open_held_version(&mut self) {
+        let state = self.follower.state.lock();
+        let Some((version, held)) = state.replicas.find_awaited_version() else { return };
+        let snapshot = held.snapshot.clone().ok_or_else(|| {
+            Error::new(ErrorKind::SnapshotExpired, format!("version {version} has been released"))
         });
         drop(state);
-        if let Some(snapshot) = snapshot {
-            let replica = self.advance_replica(None, snapshot)?;
-            self.add_standby(Replica { last_used_at: read_clock(), ..replica });
+        match snapshot.and_then(|snapshot| self.advance_replica(None, &snapshot)) {
+            Ok(Some(replica)) => {
+                self.add_standby(Replica { last_used_at: read_clock(), ..replica })
+            }
+            Ok(None) => {}
+            Err(error) => {
+                let mut state = self.follower.state.lock();
+                let entry = state.replicas.held_versions.entry(version);
+                entry.and_modify(|held| held.open_failure = Some((read_clock(), error)));
+            }
         }
-        Ok(())
     }
 
     fn add_standby(&self, replica: Replica) {
@@ -364,7 +337,10 @@ impl Worker {
             None if !may_open => return Ok(()),
             standby => {
                 self.release_unneeded(false);
-                self.advance_replica(standby, &snapshot)?
+                let Some(replica) = self.advance_replica(standby, &snapshot)? else {
+                    return Ok(());
+                };
+                replica
             }
         };
         self.warm_up_replica(replica.id);

@@ -1,0 +1,117 @@
+"""Long queries, transactions and cursors beside new requests, at limits and across failures."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+from e2e.support import count_rows, wait_until
+from extension.attachments import (
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    pause_daemon,
+    wait_for_writer,
+)
+
+INSERT_ITEM = "INSERT INTO items SELECT count(*) FROM items"
+ENDLESS_QUERY = "SELECT sum(hash(range, id) % 2) FROM range(1_000_000_000_000), db.items"
+REVOCATION_ERROR = "snapshot expired: open queries and transactions used all 3 replicas"
+
+
+@pytest.fixture
+def sql_writer(attach):
+    return attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 0::BIGINT AS id")
+
+
+def commit_item(reader, writer):
+    writer.execute(INSERT_ITEM)
+    wait_for_writer(reader, writer)
+
+
+def hold_newest_version(reader):
+    cursor = reader.cursor().execute("USE db")
+    fetch_row(cursor, "SELECT pailfs_hold_snapshot('db', NULL, NULL)")
+    return cursor
+
+
+@pytest.mark.parametrize("has_changes", [False, True], ids=["read_only", "with_changes"])
+def test_replica_limit_fails_the_oldest_transaction(attach, sql_writer, has_changes):
+    reader = attach("reader", max_replicas=3)
+    transactions = []
+    for _ in range(3):
+        transactions.append(reader.cursor().execute("USE db; BEGIN; FROM items"))
+        transactions[-1].fetchall()
+        if has_changes:
+            transactions[-1].execute("CREATE TEMP TABLE copied AS FROM items").fetchall()
+        commit_item(reader, sql_writer)
+    assert count_rows(reader) == 4
+    status = get_status(reader)["reader"]
+    assert (status["replica_count"], status["revocation_count"]) == (3, 1)
+    with pytest.raises(duckdb.IOException, match=REVOCATION_ERROR):
+        count_rows(transactions[0])
+    transactions[0].execute("ROLLBACK")
+    assert [count_rows(transaction) for transaction in transactions] == [4, 2, 3]
+
+
+def test_replica_limit_fails_the_oldest_running_query(attach, sql_writer):
+    reader = attach("reader", max_replicas=3, config={"threads": 1})
+    cursor = reader.cursor().execute("BEGIN; FROM db.items")
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(fetch_row, cursor, ENDLESS_QUERY)
+        try:
+            commit_item(reader, sql_writer)
+            transaction = reader.cursor().execute("USE db; BEGIN; FROM items")
+            for _ in range(2):
+                commit_item(reader, sql_writer)
+            with pytest.raises(duckdb.IOException, match=REVOCATION_ERROR):
+                future.result(timeout=30)
+        finally:
+            cursor.interrupt()
+    assert (count_rows(reader), count_rows(transaction)) == (4, 2)
+
+
+@pytest.mark.parametrize("max_replicas", [3, 16])
+def test_cursors_on_different_versions_all_answer(attach, sql_writer, max_replicas):
+    reader = attach("reader", max_replicas=max_replicas)
+    cursors = []
+    for _ in range(8):
+        cursors.append(hold_newest_version(reader))
+        commit_item(reader, sql_writer)
+    expected_counts = list(range(1, 9))
+    with ThreadPoolExecutor(len(cursors)) as pool:
+        assert list(pool.map(count_rows, cursors)) == expected_counts
+        open_count = get_status(reader)["reader"]["open_count"]
+        assert list(pool.map(count_rows, cursors)) == expected_counts
+    status = get_status(reader)["reader"]
+    assert status["revocation_count"] == 0
+    assert status["replica_count"] <= max_replicas
+    if max_replicas > len(cursors):
+        assert status["open_count"] == open_count
+
+
+def test_wait_for_an_unreadable_version_ends_in_an_outage(store, attach, sql_writer):
+    reader = attach("reader")
+    with store.add_rule("reset", client="reader", method="GET", key_contains="logs/") as rule:
+        sql_writer.execute("CREATE TABLE texts AS SELECT sha256(range::TEXT) FROM range(100_000)")
+        wait_until(lambda: rule.get_status().triggered_count > 0)
+        with (
+            store.add_rule("reset", client="reader"),
+            pytest.raises(duckdb.IOException, match=r"stale snapshot: .* bucket is unreachable"),
+        ):
+            wait_for_writer(reader, sql_writer)
+
+
+def test_max_execution_time_ends_a_blocked_read_and_a_blocked_pin(attach, sql_writer):
+    sql_writer.execute("CREATE TABLE large AS SELECT range AS id FROM range(500_000); CHECKPOINT")
+    reader = attach("reader", max_staleness=1)
+    transaction = reader.cursor().execute("USE db; BEGIN; FROM items")
+    with pause_daemon(reader):
+        time.sleep(1)
+        for connection in (transaction, reader):
+            connection.execute("SET max_execution_time = 300")
+            with pytest.raises(duckdb.Error, match=r"max_execution_time|maximum execution time"):
+                fetch_row(connection, "SELECT sum(id) FROM large")
+    reader.execute("RESET max_execution_time")
+    assert fetch_row(reader, "SELECT sum(id) FROM large") == (sum(range(500_000)),)
