@@ -2,7 +2,9 @@
 //!
 //! An attempt times out when none of its requests has transferred a byte for the timeout. Its
 //! duration is not limited. A request that waits for its reply is duplicated and not cancelled,
-//! since on a slow store it is the one that completes first. Only a fast link carries two bodies.
+//! since on a slow store it is the one that completes first. Only a fast link carries two bodies,
+//! except in a **probe**: a slow download on an underused link gets one duplicate on a new
+//! connection, and the request that is further ahead after [`PROBE_DURATION`] continues.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +23,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// On a saturated link, packet loss and full buffers stall a healthy request for seconds.
 const SATURATED_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// Also the age at which a download can get a probe, if it needs twice as long to complete.
+const PROBE_DURATION: Duration = Duration::from_secs(2);
 /// The duplicate of a request up to this size is negligible on a saturated link too.
 const MAX_SMALL_REQUEST_BYTES: u64 = 32 << 10;
 /// How often a waiting attempt checks the link's state, the hedge budget and for a pause.
@@ -67,7 +71,7 @@ impl Attempt<'_> {
         // When any request last transferred a byte, and when one last exceeded `max_offset`.
         let (mut progressed_at, mut advanced_at) = (requests.last_sent_at, requests.last_sent_at);
         let (mut max_offset, mut was_paused) = (self.progress.max_offset.load(Relaxed), false);
-        let mut wait = hedge_delay;
+        let (mut wait, mut probed_at) = (hedge_delay, None);
         loop {
             wait = wait.min(CHECK_INTERVAL);
             let wait_started_at = platform.get_time();
@@ -102,7 +106,17 @@ impl Attempt<'_> {
                 (max_offset, advanced_at) = (self.progress.max_offset.load(Relaxed), now);
             }
             let link_state = self.progress.direction.window.get_link_state();
-            if link_state != LinkState::Fast {
+            if probed_at.is_none()
+                && now - requests.last_sent_at >= PROBE_DURATION
+                && self.needs_probe(requests.get_transfer(0))
+                && self.try_hedge(requests.count_in_flight())
+            {
+                requests.add_request(Transfer::new(self.progress, true), start_request);
+                probed_at = Some(now);
+            }
+            if link_state != LinkState::Fast
+                && probed_at.is_none_or(|at| now - at >= PROBE_DURATION)
+            {
                 requests.cancel_trailing_requests();
             }
             let hedge_at = self.compute_hedge_time(
@@ -120,6 +134,13 @@ impl Attempt<'_> {
             let timeout_at = progressed_at + self.timeout;
             wait = if hedge_at > now { hedge_at.min(timeout_at) } else { timeout_at } - now;
         }
+    }
+
+    fn needs_probe(&self, transfer: &Transfer) -> bool {
+        self.progress.is_data
+            && !self.progress.is_write
+            && transfer.needs_longer_than(PROBE_DURATION * 2)
+            && self.progress.direction.window.is_underused()
     }
 
     fn compute_hedge_time(
@@ -144,5 +165,51 @@ impl Attempt<'_> {
         let may_hedge = self.call.may_hedge && !self.call.policy.timeout.is_zero();
         // More copies of a data request would add to the congestion that slows it.
         may_hedge && (!self.progress.is_data || (request_count == 1 && self.limiter.try_hedge()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::{Priority, RetryPolicy, SystemPlatform};
+
+    const BODY_BYTES: u64 = 300_000;
+
+    /// Downloads one body, whose nth request receives `rates[n]` bytes a second. Returns the
+    /// duration in whole seconds, and the number of requests.
+    async fn download_body(rates: [u64; 2]) -> (u64, usize) {
+        let (executor, request_count) =
+            (Executor::new(Arc::new(SystemPlatform)), AtomicUsize::new(0));
+        let call = Call {
+            priority: &Priority::Foreground.into(),
+            policy: RetryPolicy::FAIL_FAST,
+            is_policy_deferred: false,
+            is_write: false,
+            may_hedge: true,
+            expected_bytes: BODY_BYTES,
+            has_exact_size: true,
+        };
+        let send = || async {
+            let segment_bytes = rates[request_count.fetch_add(1, Relaxed)] / 100;
+            for index in 1..=BODY_BYTES / segment_bytes {
+                sleep(Duration::from_millis(10)).await;
+                Transfer::get_current().unwrap().record_received(index * segment_bytes);
+            }
+            Ok(())
+        };
+        let started_at = Instant::now();
+        executor.execute(call, send).await.unwrap();
+        (started_at.elapsed().as_secs(), request_count.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_connection_is_replaced_by_a_faster_one_only() {
+        assert_eq!(download_body([10_000, 1_000_000]).await, (2, 2));
+        assert_eq!(download_body([10_000, 10_000]).await, (30, 2));
+        assert_eq!(download_body([100_000, 100_000]).await, (3, 1));
     }
 }

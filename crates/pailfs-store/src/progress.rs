@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -65,6 +66,15 @@ impl Transfer {
 
     pub fn get_offset(&self) -> u64 {
         self.position.lock().0
+    }
+
+    /// Whether the body has begun, and needs more than `duration` for its rest at its mean rate.
+    pub fn needs_longer_than(&self, duration: Duration) -> bool {
+        let offset = self.get_offset();
+        let remaining_fraction =
+            self.call.expected_bytes.saturating_sub(offset) as f64 / offset as f64;
+        offset > 0
+            && self.started_at.elapsed().as_secs_f64() * remaining_fraction > duration.as_secs_f64()
     }
 
     pub fn get_last_progress_time(&self) -> Option<Instant> {

@@ -27,6 +27,8 @@ const IDLE_BYTES_PER_SECOND: f64 = 50e3;
 const MAX_REQUEST_COST: u64 = 2 << 20;
 /// How long the link counts as saturated after a slow request.
 const SLOW_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// A link that carries less than its peak rate divided by this is underused.
+const UNDERUSE_DIVISOR: f64 = 8.0;
 /// A link that gives each request this many bytes a second is fast.
 pub(crate) const FAST_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -73,6 +75,7 @@ struct State {
     /// An exponentially weighted average, as of `measured_at`.
     bytes_per_second: f64,
     measured_at: Instant,
+    peak_bytes_per_second: f64,
     admitted_at: Instant,
     slow_request_at: Option<Instant>,
 }
@@ -128,6 +131,7 @@ impl Default for Window {
             waiter_counts: [0; QUEUE_COUNT],
             bytes_per_second: 0.0,
             measured_at: Instant::now(),
+            peak_bytes_per_second: 0.0,
             admitted_at: Instant::now(),
             slow_request_at: None,
         };
@@ -164,6 +168,7 @@ impl Window {
         state.bytes_per_second =
             state.get_rate(now) + byte_count as f64 / RATE_TIME_CONSTANT.as_secs_f64();
         state.measured_at = now;
+        state.peak_bytes_per_second = state.peak_bytes_per_second.max(state.bytes_per_second);
         if is_slow {
             state.slow_request_at = Some(now);
         }
@@ -190,6 +195,14 @@ impl Window {
             drop(state);
             self.changed.notify_waiters();
         }
+    }
+
+    /// Whether all requests together transfer almost nothing, or far less than the link has carried.
+    /// A slow request is then more likely slowed by its own connection than by the link.
+    pub fn is_underused(&self) -> bool {
+        let state = self.state.lock();
+        state.get_rate(Instant::now())
+            < IDLE_BYTES_PER_SECOND.max(state.peak_bytes_per_second / UNDERUSE_DIVISOR)
     }
 
     pub fn get_link_state(&self) -> LinkState {
