@@ -1,19 +1,24 @@
 """Long queries, transactions and cursors beside new requests, at limits and across failures."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
 
+from e2e.commands import run_successfully
 from e2e.support import count_rows, wait_until
 from extension.attachments import (
     create_attach_function,  # noqa: F401
     fetch_row,
     get_status,
+    kill_process,
     pause_daemon,
     wait_for_writer,
 )
+from zinfandel.process import is_running
 
 INSERT_ITEM = "INSERT INTO items SELECT count(*) FROM items"
 ENDLESS_QUERY = "SELECT sum(hash(range, id) % 2) FROM range(1_000_000_000_000), db.items"
@@ -89,6 +94,62 @@ def test_cursors_on_different_versions_all_answer(attach, sql_writer, max_replic
     assert status["replica_count"] <= max_replicas
     if max_replicas > len(cursors):
         assert status["open_count"] == open_count
+
+
+def create_large_tables(writer, names):
+    for name in names:
+        writer.execute(f"CREATE TABLE {name} AS SELECT hash(range, '{name}') h FROM range(200_000)")
+    writer.execute("CHECKPOINT")
+
+
+def count_intact_rows(connection, name):
+    return fetch_row(connection, f"SELECT count_if(h = hash(rowid, '{name}')) FROM {name}")[0]
+
+
+def delete_leases(store, keys):
+    for key in keys:
+        store.delete_object(key)
+
+
+def list_leases(store):
+    return {key for key in store.list_objects() if "/leases/" in key}
+
+
+def test_old_versions_survive_killed_daemons_and_collection(store, url, attach, sql_writer):
+    create_large_tables(sql_writer, ["first", "second"])
+    reader = attach("reader", mount_options="--cache-size=0")
+    connections = [reader.cursor().execute("USE db; BEGIN; FROM items")]
+    for _ in range(5):
+        commit_item(reader, sql_writer)
+        connections.append(hold_newest_version(reader))
+    sql_writer.execute("DROP TABLE first; DROP TABLE second; CHECKPOINT").close()
+    successor = attach("successor", writer=True)
+    create_large_tables(successor, ["third"])
+    wait_for_writer(reader, successor)
+    successor.close()
+    for name in ("first", "second"):
+        old_leases = list_leases(store)
+        kill_process(get_status(reader)["daemon"]["pid"])
+        for row_count, connection in enumerate(connections, 1):
+            assert count_intact_rows(connection, name) == 200_000
+            assert count_rows(connection) == row_count
+        # As if they had expired: only the new daemon's leases protect the next table.
+        delete_leases(store, old_leases)
+        run_successfully("gc", url)
+
+
+def test_old_version_expires_if_its_daemon_has_released_the_lease(attach, sql_writer):
+    create_large_tables(sql_writer, ["first"])
+    reader = attach("reader", mount_options="--cache-size=0")
+    transaction = reader.cursor().execute("USE db; BEGIN; FROM items")
+    sql_writer.execute("DROP TABLE first; CHECKPOINT")
+    wait_for_writer(reader, sql_writer)
+    pid = get_status(reader)["daemon"]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid))
+    with pytest.raises(duckdb.IOException, match="snapshot expired: the daemon has exited"):
+        count_intact_rows(transaction, "first")
+    assert count_rows(reader) == 1
 
 
 def test_wait_for_an_unreadable_version_ends_in_an_outage(store, attach, sql_writer):

@@ -17,5 +17,5 @@ pub use daemon_requests::{check_sharing, request_status};
 pub use error::{Error, ErrorKind, Result};
 pub use launcher::{DaemonAddress, DaemonCommand, DaemonRole};
 pub use session::Session;
-pub use snapshot::{FreshnessReport, Snapshot, read_clock};
+pub use snapshot::{FreshnessReport, Reconnect, Snapshot, read_clock};
 pub use writable_file::WritableFile;

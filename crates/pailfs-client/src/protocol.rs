@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +19,8 @@ use crate::{Error, ErrorKind, Result};
 pub const PROTOCOL_VERSION: u32 = 4;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
-/// Fits the list of a volume's 1,000 files.
-pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A longer read or write is split.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// The environment variable that has the token for [`crate::DaemonCommand::socket`].
@@ -182,6 +183,26 @@ pub enum Request {
         /// The first byte of each block.
         offsets: Vec<u64>,
     },
+    /// Retains the snapshot that an earlier daemon had open. Returns its [`SnapshotInfo`], or fails
+    /// with [`ErrorKind::SnapshotExpired`] if that daemon's lease no longer protects it.
+    ReopenSnapshot {
+        /// The version of the snapshot.
+        version: u64,
+        /// What the earlier daemon returned last.
+        source: SnapshotSource,
+    },
+    /// Returns a snapshot's [`SnapshotSource`] as an `Option`, which is `None` if it is unchanged.
+    /// It changes while the snapshot is the latest, when the writer moves chunks.
+    RefreshSource {
+        /// The snapshot.
+        handle: u64,
+        /// The known [`SnapshotSource::manifest_version`].
+        manifest_version: u64,
+        /// The known [`SnapshotSource::lease_id`].
+        lease_id: u64,
+    },
+    /// Replaces what the daemon's status shows about this session's reader.
+    ReportReader(ReaderReport),
 }
 
 /// All blocks of one index or one column, which lookups read.
@@ -262,6 +283,40 @@ pub struct SnapshotInfo {
     pub writer_id: u64,
     /// The files.
     pub files: Vec<FileInfo>,
+    /// Lets another daemon reopen the snapshot.
+    pub source: SnapshotSource,
+}
+
+/// The manifest through which a daemon reads a snapshot, and the lease that protects it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct SnapshotSource {
+    /// The encoded manifest, which is opaque to a client.
+    pub manifest: Bytes,
+    /// Its version, which can be higher than that of its sync.
+    pub manifest_version: u64,
+    /// The id of the lease.
+    pub lease_id: u64,
+}
+
+/// What the queries of one attached reader get.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReaderReport {
+    /// The reader's process, in its own PID namespace.
+    pub pid: u32,
+    /// The newest version that it has served.
+    pub version: u64,
+    /// The staleness of that version. `None` while it is idle, and for a named snapshot.
+    pub staleness_seconds: Option<f64>,
+    /// All its failed advances.
+    pub failure_count: u64,
+    /// The last error, if its advances keep failing.
+    pub error: Option<String>,
+    /// Its open replicas.
+    pub replica_count: usize,
+    /// The replicas whose transactions it has failed at its replica limit.
+    pub revocation_count: u64,
+    /// The age of its oldest query or transaction, if it has one.
+    pub oldest_transaction_seconds: Option<f64>,
 }
 
 /// Returns the bytes of a frame that precede its payload.

@@ -1,12 +1,18 @@
 //! A reader's calls: freshness, and the files of a retained snapshot.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::protocol::{BlockGroup, FileInfo, Freshness, Request, ScannedFile, SnapshotInfo};
-use crate::{Result, Session};
+use crate::protocol::{
+    BlockGroup, FileInfo, Freshness, Request, ScannedFile, SnapshotInfo, SnapshotSource,
+};
+use crate::{Error, ErrorKind, Result, Session};
+
+/// For a call whose daemons exit before they answer.
+const MAX_REOPEN_COUNT: usize = 2;
 
 /// Keeps a [`Request::RetainBlocks`] below the limit on a message.
 const MAX_RETAINED_OFFSET_COUNT: usize = 64 << 10;
@@ -25,10 +31,30 @@ pub struct FreshnessReport {
     pub measured_at: Duration,
 }
 
+/// Returns a session with a running daemon, in place of one that has ended.
+pub type Reconnect = Box<dyn Fn() -> Result<Arc<Session>> + Send + Sync>;
+
 /// A snapshot that the daemon retains until this value is dropped.
 pub struct Snapshot {
-    session: Arc<Session>,
     info: SnapshotInfo,
+    /// The error is that of a reopen which cannot succeed later either.
+    handle: Mutex<Result<Arc<SnapshotHandle>>>,
+    reconnect: OnceLock<Reconnect>,
+}
+
+/// A snapshot in one daemon.
+struct SnapshotHandle {
+    session: Arc<Session>,
+    number: u64,
+    source: Mutex<SnapshotSource>,
+}
+
+impl SnapshotHandle {
+    /// Takes the source out of `info`.
+    fn new(session: Arc<Session>, info: &mut SnapshotInfo) -> Arc<Self> {
+        let source = Mutex::new(std::mem::take(&mut info.source));
+        Arc::new(Self { session, number: info.handle, source })
+    }
 }
 
 impl Session {
@@ -42,7 +68,10 @@ impl Session {
     /// Retains the daemon's latest snapshot, if it has one.
     pub fn open_snapshot(self: &Arc<Self>) -> Result<Option<Arc<Snapshot>>> {
         let info: Option<SnapshotInfo> = self.call_daemon(&Request::OpenSnapshot)?;
-        Ok(info.map(|info| Arc::new(Snapshot { session: self.clone(), info })))
+        Ok(info.map(|mut info| {
+            let handle = Mutex::new(Ok(SnapshotHandle::new(self.clone(), &mut info)));
+            Arc::new(Snapshot { info, handle, reconnect: OnceLock::new() })
+        }))
     }
 }
 
@@ -52,18 +81,77 @@ impl Snapshot {
         &self.info
     }
 
+    /// Lets calls continue in a daemon from `reconnect`, if the snapshot's own has exited.
+    pub fn enable_reopening(&self, reconnect: Reconnect) {
+        self.reconnect.get_or_init(|| reconnect);
+    }
+
+    fn call_daemon<T>(&self, mut call: impl FnMut(&SnapshotHandle) -> Result<T>) -> Result<T> {
+        let handle = self.handle.lock().clone()?;
+        let mut result = call(&handle);
+        for _ in 0..MAX_REOPEN_COUNT {
+            let (Err(Error { kind: ErrorKind::Disconnected, .. }), Some(reconnect)) =
+                (&result, self.reconnect.get())
+            else {
+                break;
+            };
+            result = reconnect().and_then(|session| call(&*self.reopen_handle(session)?));
+        }
+        result
+    }
+
+    /// Returns the handle in `session`, after opening it unless another thread has done so.
+    fn reopen_handle(&self, session: Arc<Session>) -> Result<Arc<SnapshotHandle>> {
+        let old_handle = self.handle.lock().clone()?;
+        if Arc::ptr_eq(&old_handle.session, &session) {
+            return Ok(old_handle);
+        }
+        let (version, source) = (self.info.version, old_handle.source.lock().clone());
+        let new_handle = match session.call_daemon(&Request::ReopenSnapshot { version, source }) {
+            Ok(SnapshotInfo { volume_id, writer_id, .. })
+                if (volume_id, writer_id) != (self.info.volume_id, self.info.writer_id) =>
+            {
+                Err("the volume has been replaced".to_owned())
+            }
+            Ok(mut info) => Ok(SnapshotHandle::new(session, &mut info)),
+            Err(Error { kind: ErrorKind::SnapshotExpired, message }) => Err(message),
+            Err(error) => return Err(error),
+        };
+        let new_handle = new_handle.map_err(|cause| {
+            let message = format!("the daemon has exited, and version {version} is lost: {cause}");
+            Error::new(ErrorKind::SnapshotExpired, message)
+        });
+        let mut handle = self.handle.lock();
+        if handle.as_ref().is_ok_and(|handle| Arc::ptr_eq(handle, &old_handle)) {
+            handle.clone_from(&new_handle);
+        }
+        handle.clone()
+    }
+
+    /// Sends [`Request::RefreshSource`], which a snapshot needs until it is superseded.
+    pub fn refresh_source(&self) -> Result<()> {
+        self.call_daemon(|handle| {
+            let SnapshotSource { manifest_version, lease_id, .. } = *handle.source.lock();
+            let request =
+                Request::RefreshSource { handle: handle.number, manifest_version, lease_id };
+            if let Some(source) = handle.session.call_daemon(&request)? {
+                *handle.source.lock() = source;
+            }
+            Ok(())
+        })
+    }
+
     /// Fills `buffer` from `offset` of `file`.
     pub fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.session.read_at(self.info.handle, file.id, offset, buffer)
+        self.call_daemon(|handle| handle.session.read_at(handle.number, file.id, offset, buffer))
     }
 
     /// Sends [`Request::PrefetchScan`] for `file`.
     pub fn prefetch_scan(&self, file: &FileInfo, scan_id: u64, offsets: &[u64]) -> Result<()> {
-        let file = ScannedFile::Snapshot { handle: self.info.handle, file_id: file.id };
-        self.session.call_daemon(&Request::PrefetchScan {
-            file,
-            scan_id,
-            offsets: offsets.to_vec(),
+        self.call_daemon(|handle| {
+            let file = ScannedFile::Snapshot { handle: handle.number, file_id: file.id };
+            let request = Request::PrefetchScan { file, scan_id, offsets: offsets.to_vec() };
+            handle.session.call_daemon(&request)
         })
     }
 
@@ -74,32 +162,36 @@ impl Snapshot {
         group: &BlockGroup,
         offsets: &[u64],
     ) -> Result<()> {
-        for (part_index, part) in offsets.chunks(MAX_RETAINED_OFFSET_COUNT).enumerate() {
-            let is_next_needed: bool = self.session.call_daemon(&Request::RetainBlocks {
-                handle: self.info.handle,
-                file_id: file.id,
-                group: group.clone(),
-                position: (part_index * MAX_RETAINED_OFFSET_COUNT) as u32,
-                total_count: offsets.len() as u32,
-                offsets: part.to_vec(),
-            })?;
-            if !is_next_needed {
-                break;
+        self.call_daemon(|handle| {
+            for (part_index, part) in offsets.chunks(MAX_RETAINED_OFFSET_COUNT).enumerate() {
+                let is_next_needed: bool = handle.session.call_daemon(&Request::RetainBlocks {
+                    handle: handle.number,
+                    file_id: file.id,
+                    group: group.clone(),
+                    position: (part_index * MAX_RETAINED_OFFSET_COUNT) as u32,
+                    total_count: offsets.len() as u32,
+                    offsets: part.to_vec(),
+                })?;
+                if !is_next_needed {
+                    break;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
     pub fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
-        let (handle, file_id) = (self.info.handle, file.id);
-        self.session.call_daemon(&Request::DigestPrefix { handle, file_id, length })
+        self.call_daemon(|handle| {
+            let request = Request::DigestPrefix { handle: handle.number, file_id: file.id, length };
+            handle.session.call_daemon(&request)
+        })
     }
 }
 
-impl Drop for Snapshot {
+impl Drop for SnapshotHandle {
     fn drop(&mut self) {
         // After an error, the daemon releases the snapshot with the session.
-        self.session.call_daemon(&Request::Close { handle: self.info.handle }).unwrap_or(());
+        self.session.call_daemon(&Request::Close { handle: self.number }).unwrap_or(());
     }
 }

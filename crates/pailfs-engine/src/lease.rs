@@ -50,7 +50,7 @@ pub(crate) enum LeaseHolder {
 
 /// The period in which one lease id is valid. Once it has ended, no renewal extends it.
 pub(crate) struct LeaseTerm {
-    id: u64,
+    pub id: u64,
     volume: Arc<Volume>,
     /// When the last successful renewal was sent.
     renewed_at: Mutex<Duration>,
@@ -98,7 +98,7 @@ pub(crate) struct Lease {
     last_etag: tokio::sync::Mutex<Option<ETag>>,
 }
 
-fn format_lease_key(id: u64) -> String {
+pub(crate) fn format_lease_key(id: u64) -> String {
     format!("{LEASE_PREFIX}{id:016x}")
 }
 
@@ -275,7 +275,7 @@ impl Volume {
         Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    async fn read_lease(&self, key: String) -> Result<Option<LeaseInfo>> {
+    pub(crate) async fn read_lease(&self, key: String) -> Result<Option<LeaseInfo>> {
         Ok(self.store.get(&key).await?.map(|object| LeaseInfo {
             record: LeaseRecord::decode(&key, &object.body),
             renewed_at: object.modified_at,

@@ -23,6 +23,7 @@ mod named_snapshot;
 mod options;
 mod peer_source;
 mod reader;
+mod reopen;
 mod retention;
 mod rollback;
 mod snapshot;

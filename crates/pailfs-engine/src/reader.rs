@@ -8,7 +8,7 @@
 //! - A poll confirms the head only if the lease has its whole duration left. The same holds for
 //!   handing the head out, except while the store is unreachable: then it is handed out until the
 //!   lease ends.
-//! - A reader writes nothing but its lease.
+//! - A reader writes nothing but its leases.
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::format::Manifest;
 use crate::lease::{Lease, LeaseHolder, LeaseTerm};
+use crate::reopen::ReopenedLeases;
 use crate::snapshot::VersionPins;
 use crate::{Error, Result, Snapshot, SnapshotName, Volume};
 
@@ -68,6 +69,7 @@ struct Poller {
     volume: Arc<Volume>,
     pins: Arc<VersionPins>,
     lease: Lease,
+    reopened_leases: Arc<ReopenedLeases>,
     /// Set if the head is this named snapshot, and not the newest manifest.
     snapshot_name: Option<SnapshotName>,
     head: watch::Sender<Head>,
@@ -131,6 +133,7 @@ impl Reader {
         let reader = Self(Arc::new(Poller {
             volume: volume.clone(),
             lease: Lease::new(volume, &pins, holder),
+            reopened_leases: Arc::default(),
             snapshot_name,
             pins,
             head: watch::Sender::new(Head { snapshot, confirmed_at, etag }),
@@ -261,10 +264,21 @@ impl Reader {
         }
     }
 
+    /// Returns the snapshot of `encoded_manifest`, which another process has read under the lease
+    /// `lease_id`. Fails with [`Error::LeaseExpired`] if that lease no longer protects it.
+    pub async fn reopen_snapshot(
+        &self,
+        encoded_manifest: &[u8],
+        lease_id: u64,
+    ) -> Result<Snapshot> {
+        let Poller { volume, shutdown, reopened_leases, .. } = &*self.0;
+        reopened_leases.reopen_snapshot(volume, shutdown, encoded_manifest, lease_id).await
+    }
+
     /// Stops polling and releases the lease. Snapshots are unprotected afterwards.
     pub async fn close(&self) {
         self.0.shutdown.cancel();
-        self.0.lease.release().await;
+        join(self.0.lease.release(), self.0.reopened_leases.release_all()).await;
     }
 }
 

@@ -182,6 +182,16 @@ async fn run_request(
             reader::poll_bucket(server, min_version, max_staleness).await.into()
         }
         Request::OpenSnapshot => reader::open_snapshot(server, session).into(),
+        Request::ReopenSnapshot { version, source } => {
+            reader::reopen_snapshot(server, session, version, &source).await.into()
+        }
+        Request::RefreshSource { handle, manifest_version, lease_id } => {
+            reader::refresh_source(session, handle, (manifest_version, lease_id)).into()
+        }
+        Request::ReportReader(report) => {
+            session.set_reader_report(report, server.config.volume.get_time());
+            Ok(()).into()
+        }
         Request::DigestPrefix { handle, file_id, length } => {
             reader::digest_prefix(session, handle, file_id, length).await.into()
         }

@@ -1,9 +1,11 @@
 //! The requests of a reader.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_client::protocol::{BlockGroup, FileInfo, Freshness, SnapshotInfo};
+use pailfs_client::protocol::{BlockGroup, FileInfo, Freshness, SnapshotInfo, SnapshotSource};
 use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_engine::{Snapshot, Version};
 use pailfs_vfs::{FileRecord, GroupKind, GroupPart, Role, SnapshotDirectory, SnapshotSet};
 use tokio::time::timeout;
 
@@ -79,18 +81,53 @@ pub(crate) fn open_snapshot(server: &Server, session: &Session) -> Result<Option
     // Unlike `get_latest` alone, this checks the lease.
     let directory =
         snapshots.get_snapshot(snapshots.get_latest().version).map_err(convert_error)?;
+    insert_snapshot(session, directory).map(Some)
+}
+
+pub(crate) async fn reopen_snapshot(
+    server: &Server,
+    session: &Session,
+    version: u64,
+    source: &SnapshotSource,
+) -> Result<SnapshotInfo> {
+    let snapshots = server.get_snapshots()?;
+    let directory = snapshots.reopen_snapshot(Version(version), &source.manifest, source.lease_id);
+    insert_snapshot(session, directory.await.map_err(convert_error)?)
+}
+
+/// Returns the manifest version and the lease id of `snapshot`.
+fn identify_source(snapshot: &Snapshot) -> (u64, u64) {
+    (snapshot.get_manifest().version.0, snapshot.get_lease_id().unwrap_or_default())
+}
+
+fn describe_source(snapshot: &Snapshot) -> SnapshotSource {
+    let (manifest_version, lease_id) = identify_source(snapshot);
+    SnapshotSource { manifest: snapshot.encode_manifest(), manifest_version, lease_id }
+}
+
+pub(crate) fn refresh_source(
+    session: &Session,
+    handle: u64,
+    known_source: (u64, u64),
+) -> Result<Option<SnapshotSource>> {
+    let snapshot = session.get_snapshot(handle)?.get_snapshot().map_err(convert_error)?;
+    Ok((identify_source(&snapshot) != known_source).then(|| describe_source(&snapshot)))
+}
+
+fn insert_snapshot(session: &Session, directory: Arc<SnapshotDirectory>) -> Result<SnapshotInfo> {
     let snapshot = directory.get_snapshot().map_err(convert_error)?;
     let manifest = snapshot.get_manifest();
     // A writer that has opened and not synced yet is not the author of these files.
     let author =
         manifest.previous_writers.iter().find(|writer| writer.last_version >= directory.version);
-    Ok(Some(SnapshotInfo {
+    Ok(SnapshotInfo {
         volume_id: manifest.volume_id.0,
         version: directory.version.0,
         writer_id: author.map_or(manifest.writer_id, |writer| writer.writer_id).0,
         files: directory.namespace.files.iter().map(describe_file).collect(),
+        source: describe_source(&snapshot),
         handle: session.insert_handle(Handle::Snapshot(directory)),
-    }))
+    })
 }
 
 pub(crate) fn find_file(snapshot: &SnapshotDirectory, file_id: u64) -> Result<&FileRecord> {

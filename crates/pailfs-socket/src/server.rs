@@ -1,6 +1,6 @@
 //! The listener, its sessions, and when it ends.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::SocketAddr;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use pailfs_client::protocol::PROTOCOL_VERSION;
+use pailfs_client::protocol::{PROTOCOL_VERSION, ReaderReport};
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_engine::Volume;
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
@@ -31,7 +31,7 @@ pub type OpenWriter = Box<
         + Send
         + Sync,
 >;
-type RenderStatus = Box<dyn Fn(&Role, usize) -> String + Send + Sync>;
+type RenderStatus = Box<dyn Fn(&Role, &Server) -> String + Send + Sync>;
 
 /// What a server serves.
 pub struct ServerConfig {
@@ -46,7 +46,7 @@ pub struct ServerConfig {
     pub open_writer: Option<OpenWriter>,
     /// Whether the writer belongs to a mount, and so stays open when its client ends.
     pub is_writer_borrowed: bool,
-    /// Returns the status as JSON, given the role and the number of open handles.
+    /// Returns the status as JSON, given the role and the server.
     pub render_status: RenderStatus,
 }
 
@@ -100,11 +100,19 @@ impl Server {
         self.sessions.borrow().values().map(|session| session.count_handles()).sum()
     }
 
+    /// Returns the report of each attached reader, by the id of its session.
+    pub fn list_readers(&self) -> BTreeMap<u64, ReaderReport> {
+        let (sessions, now) = (self.sessions.borrow(), self.config.volume.get_time());
+        let find_report =
+            |session: &Arc<Session>| Some((session.id, session.get_reader_report(now)?));
+        sessions.values().filter_map(find_report).collect()
+    }
+
     pub(crate) fn render_status(&self) -> Result<String> {
         let role = self
             .get_role()
             .ok_or_else(|| describe_invalid_request("the volume is not open yet"))?;
-        Ok((self.config.render_status)(&role, self.count_open_handles()))
+        Ok((self.config.render_status)(&role, self))
     }
 
     pub(crate) fn get_snapshots(&self) -> Result<Arc<SnapshotSet>> {

@@ -3,8 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use pailfs_client::Result;
+use pailfs_client::protocol::ReaderReport;
 use pailfs_vfs::{SnapshotDirectory, WritableFile};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +26,8 @@ pub(crate) struct Session {
     pub shutdown: CancellationToken,
     handles: Mutex<HashMap<u64, Handle>>,
     next_handle: AtomicU64,
+    /// The last report of the session's reader, and when it arrived.
+    reader_report: Mutex<Option<(ReaderReport, Duration)>>,
 }
 
 impl Session {
@@ -33,7 +37,23 @@ impl Session {
             shutdown: CancellationToken::new(),
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
+            reader_report: Mutex::default(),
         }
+    }
+
+    pub fn set_reader_report(&self, report: ReaderReport, now: Duration) {
+        *self.reader_report.lock() = Some((report, now));
+    }
+
+    /// Returns the last report with its age added, since a blocked reader sends no further one.
+    pub fn get_reader_report(&self, now: Duration) -> Option<ReaderReport> {
+        let (report, received_at) = self.reader_report.lock().clone()?;
+        let add_age = |seconds: f64| seconds + now.saturating_sub(received_at).as_secs_f64();
+        Some(ReaderReport {
+            staleness_seconds: report.staleness_seconds.map(add_age),
+            oldest_transaction_seconds: report.oldest_transaction_seconds.map(add_age),
+            ..report
+        })
     }
 
     pub fn count_handles(&self) -> usize {

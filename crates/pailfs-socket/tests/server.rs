@@ -48,7 +48,7 @@ impl Daemon {
             role: Some(Role::Writer(directory.clone())),
             open_writer: None,
             is_writer_borrowed: false,
-            render_status: Box::new(|_, handle_count| format!("{handle_count} handles")),
+            render_status: Box::new(|_, server| format!("{} handles", server.count_open_handles())),
         });
         let listener = bind_socket(&address.name).expect("the name is random");
         runtime.spawn(server.clone().accept_connections(listener));

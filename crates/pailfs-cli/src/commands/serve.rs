@@ -127,14 +127,15 @@ impl Daemon {
         let role = role.with_context(|| format!("cannot open {url}"))?;
         let (status_volume, status_url) = (volume.clone(), url.to_string());
         let shared_cache = startup.shared_cache.clone();
-        let collect_status = move |role: &Role, handle_count| {
+        let collect_status = move |role: &Role, server: &Server| {
             MountStatus::collect(
                 &status_volume,
                 role,
-                handle_count,
+                server.count_open_handles(),
                 &status_url,
                 shared_cache.as_deref(),
             )
+            .add_readers(server.list_readers())
         };
         let collect_metrics = collect_status.clone();
         let server = Server::new(ServerConfig {
@@ -145,12 +146,12 @@ impl Daemon {
                 .writer
                 .then(|| defer_writer(&volume, &arguments, url.to_string())),
             is_writer_borrowed: false,
-            render_status: Box::new(move |role, count| format_json(&collect_status(role, count))),
+            render_status: Box::new(move |role, server| format_json(&collect_status(role, server))),
         });
         if let Some(listener) = startup.metrics_listener.take() {
             let server = server.clone();
             metrics::start_server(listener, move || {
-                Some(collect_metrics(&server.get_role()?, server.count_open_handles()))
+                Some(collect_metrics(&server.get_role()?, &server))
             });
         }
         tracing::info!(%url, socket = address.name, writer = arguments.writer, "serving");

@@ -1,5 +1,6 @@
 //! The status of a mount as Prometheus metric families.
 
+use pailfs_client::protocol::ReaderReport;
 use pailfs_vfs::PeerStatus;
 use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
 
@@ -9,6 +10,7 @@ use crate::status::{MountState, MountStatus};
 pub fn encode_status(status: &MountStatus) -> Result<String> {
     let families = Families { registry: Registry::new(), status };
     families.add_mount_gauges()?;
+    families.add_reader_gauges()?;
     families.add_volume_gauges()?;
     families.add_counters()?;
     status.peers.iter().try_for_each(|peers| families.add_peer_metrics(peers))?;
@@ -104,6 +106,11 @@ impl Families<'_> {
                 status.oldest_open_snapshot_age_seconds,
             ),
             (
+                "last_commit_age_seconds",
+                "Time since the latest version was first seen",
+                status.last_commit_age_seconds,
+            ),
+            (
                 "unsynced_bytes",
                 "Written bytes that no sync has published",
                 status.unsynced_bytes.map(|byte_count| byte_count as f64),
@@ -112,6 +119,33 @@ impl Families<'_> {
             value.map_or(Ok(()), |value| self.add_gauge(name, help, value))?;
         }
         self.add_gauge("open_files", "Open data files", status.open_files as f64)
+    }
+
+    fn add_reader_gauges(&self) -> Result<()> {
+        let add_gauge = |name, help, get_value: fn(&ReaderReport) -> Option<f64>| {
+            let samples = (self.status.readers.iter())
+                .filter_map(|(session, reader)| Some((session, get_value(reader)?)));
+            self.add_labeled_gauge(name, help, "session", samples)
+        };
+        add_gauge(
+            "reader_staleness_seconds",
+            "Staleness of the version that queries get",
+            |reader| reader.staleness_seconds,
+        )?;
+        add_gauge(
+            "reader_failed_advances",
+            "Advances that have failed since the attach",
+            |reader| Some(reader.failure_count as f64),
+        )?;
+        add_gauge("reader_replicas", "Open replicas", |reader| Some(reader.replica_count as f64))?;
+        add_gauge(
+            "reader_revoked_replicas",
+            "Replicas revoked at the limit since the attach",
+            |reader| Some(reader.revocation_count as f64),
+        )?;
+        add_gauge("reader_oldest_transaction_seconds", "Age of the oldest transaction", |reader| {
+            reader.oldest_transaction_seconds
+        })
     }
 
     fn add_volume_gauges(&self) -> Result<()> {

@@ -80,6 +80,8 @@ fn render_health(status: &MountStatus) -> Response {
         "state": status.state,
         "error": status.error,
         "staleness_seconds": status.staleness_seconds,
+        "last_commit_age_seconds": status.last_commit_age_seconds,
+        "readers": status.readers,
         "disk_cache_error": disk_cache_error.map(|error| &error.message),
     });
     (status_code, Json(body)).into_response()

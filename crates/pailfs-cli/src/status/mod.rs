@@ -1,11 +1,13 @@
 //! The state of a volume and of a mount, for `pailfs status` and `status.json`.
 
 mod display;
+mod readers;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use pailfs_client::protocol::ReaderReport;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Version, Volume};
 use pailfs_store::StoreMetrics;
@@ -132,6 +134,11 @@ pub struct MountStatus {
     pub lease_remaining_seconds: Option<f64>,
     /// The staleness of the oldest snapshot that has an open file. `None` if there is none.
     pub oldest_open_snapshot_age_seconds: Option<f64>,
+    /// The time since a reader first saw its latest version. `None` for a writer.
+    pub last_commit_age_seconds: Option<f64>,
+    /// The readers that are attached to a daemon, by session.
+    #[serde(default)]
+    pub readers: BTreeMap<String, ReaderReport>,
     pub last_read_error: Option<String>,
     pub open_files: usize,
     /// What a writer has accepted and not yet published. `None` for a reader.
@@ -232,6 +239,8 @@ impl MountStatus {
             staleness_seconds,
             lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),
             oldest_open_snapshot_age_seconds: oldest_open.map(|open| open.age.as_secs_f64()),
+            last_commit_age_seconds: snapshots.map(|set| set.get_latest_age().as_secs_f64()),
+            readers: BTreeMap::new(),
             last_read_error: task_errors.remove("read").map(|error| error.message),
             open_files,
             unsynced_bytes: match role {

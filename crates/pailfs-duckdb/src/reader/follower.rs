@@ -21,7 +21,7 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a request that waits for a replica asks the daemon whether an outage has begun.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A waiting request fails after this many failed advances, since one can be a daemon's restart.
-const MAX_FAILURE_COUNT: u64 = 2;
+pub(super) const MAX_FAILURE_COUNT: u64 = 2;
 /// In an outage, the time that a running advance gets to reach a request's `min_version`.
 const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// DuckDB's binder recurses, so the background thread gets the stack of a main thread.
@@ -51,6 +51,8 @@ pub(super) struct State {
     pub is_poll_requested: bool,
     /// The error of the last round of the background thread.
     pub last_error: Option<Error>,
+    /// The number of rounds that have failed since the last successful one.
+    pub consecutive_failure_count: u64,
     pub is_stopped: bool,
 }
 
@@ -96,7 +98,7 @@ impl Follower {
     /// Connects to the daemon, and chooses the database. Opens no replica yet.
     pub fn connect(options: AttachOptions, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
         let arrived_at = read_clock();
-        let source = Source::connect(options.command.clone(), check_interrupt)?;
+        let source = Arc::new(Source::connect(options.command.clone(), check_interrupt)?);
         // A daemon that has just started has polled already.
         let max_staleness = read_clock() - arrived_at;
         let report = source.request_freshness(&Request::Poll { min_version: 0, max_staleness })?;
@@ -108,7 +110,7 @@ impl Follower {
         Ok(Arc::new(Self {
             options,
             database,
-            source: Arc::new(source),
+            source,
             state: Mutex::new(state),
             state_changed: Condvar::new(),
             host_lock: ReentrantMutex::new(()),

@@ -19,6 +19,7 @@ mod freshness;
 mod replica_files;
 mod replica_limit;
 mod replica_set;
+mod report;
 mod source;
 mod worker;
 

@@ -109,7 +109,7 @@ impl ReplicaFiles {
     }
 
     /// Moves to the daemon's latest snapshot, if that has the blocks of the replica's version.
-    /// This lets running queries survive a restart of the daemon. Returns whether it moved.
+    /// This lets running queries survive the end of their lease. Returns whether it moved.
     fn recover_snapshot(&self) -> Result<bool> {
         let State { version, position, is_replaying, .. } = self.state.lock().clone();
         let Some(source) = self.source.as_ref().filter(|_| !is_replaying) else { return Ok(false) };

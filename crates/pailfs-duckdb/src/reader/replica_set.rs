@@ -66,6 +66,20 @@ impl ReplicaSet {
         self.current.iter_mut().chain(&mut self.standbys).find(|replica| predicate(replica))
     }
 
+    /// Returns the snapshot of `version`, if a replica or a hold retains it.
+    pub fn find_snapshot(&self, version: u64) -> Option<Arc<Snapshot>> {
+        (self.current.iter().chain(&self.standbys))
+            .filter(|replica| replica.version == version)
+            .find_map(|replica| replica.files.get_exact_snapshot())
+            .or_else(|| self.held_versions.get(&version)?.snapshot.clone())
+    }
+
+    /// Returns when the oldest open transaction has begun.
+    pub fn find_oldest_pin(&self) -> Option<Duration> {
+        let replicas = self.current.iter().chain(&self.standbys);
+        replicas.filter_map(|replica| replica.pin_times.first().copied()).min()
+    }
+
     pub fn replace_current(&mut self, replica: Option<Replica>, now: Duration) {
         let previous = std::mem::replace(&mut self.current, replica);
         self.standbys.extend(previous.map(|replica| Replica { last_used_at: now, ..replica }));

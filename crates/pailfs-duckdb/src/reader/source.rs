@@ -85,12 +85,14 @@ impl Source {
         Ok(self.get_session())
     }
 
-    /// Retains the latest snapshot of the last session's daemon.
-    pub fn open_snapshot(&self) -> Result<Arc<Snapshot>> {
+    /// Retains the latest snapshot of the last session's daemon. Later daemons reopen it.
+    pub fn open_snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>> {
         let snapshot = self.get_session().open_snapshot()?;
         let snapshot = snapshot
             .ok_or_else(|| Error::new(ErrorKind::DaemonFailed, "the daemon is not a reader's"))?;
         self.check_identity(snapshot.get_info().volume_id, snapshot.get_info().version)?;
+        let source = self.clone();
+        snapshot.enable_reopening(Box::new(move || source.reconnect()));
         Ok(snapshot)
     }
 

@@ -65,6 +65,9 @@ impl Worker {
         let follower = self.follower.clone();
         let is_idle = self.wait_while_idle();
         let wait_result = if is_idle { Ok(()) } else { self.wait_for_change() };
+        if wait_result.is_ok() {
+            follower.refresh_newest_snapshot();
+        }
         let host_guard = follower.host_lock.lock();
         if follower.state.lock().is_stopped || !self.host.retain_instance() {
             return false;
@@ -76,6 +79,7 @@ impl Worker {
         self.record_result(&result);
         self.host.release_instance();
         drop(host_guard);
+        follower.send_report();
         if result.is_err() {
             let mut state = follower.state.lock();
             let should_wait = |state: &mut State| state.waiter_count == 0 && !state.is_stopped;
@@ -127,6 +131,8 @@ impl Worker {
     fn record_result(&mut self, result: &Result<()>) {
         let mut state = self.follower.state.lock();
         state.status.failure_count += u64::from(result.is_err());
+        state.consecutive_failure_count =
+            if result.is_ok() { 0 } else { state.consecutive_failure_count + 1 };
         state.last_error = result.clone().err();
         drop(state);
         self.follower.state_changed.notify_all();

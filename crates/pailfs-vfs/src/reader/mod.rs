@@ -9,6 +9,7 @@
 //!   again afterwards, if a poll under a new lease confirms it.
 
 mod directory;
+mod reopen;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -62,6 +63,8 @@ pub struct SnapshotSet {
     reader: Reader,
     /// Never empty. The last entry is the latest snapshot.
     retained: Mutex<BTreeMap<Version, Retained>>,
+    /// Held while a snapshot is reopened, so that each gets one lease.
+    reopening: tokio::sync::Mutex<()>,
     prefetcher: Arc<Prefetcher>,
     shutdown: DropGuard,
 }
@@ -69,6 +72,7 @@ pub struct SnapshotSet {
 struct Retained {
     /// Each open file holds a further reference.
     directory: Arc<SnapshotDirectory>,
+    adopted_at: Duration,
     confirmed_at: Duration,
     superseded_at: Option<Duration>,
     last_used_at: Option<Duration>,
@@ -105,6 +109,7 @@ impl SnapshotSet {
             volume: volume.clone(),
             reader,
             retained: Mutex::default(),
+            reopening: tokio::sync::Mutex::default(),
             prefetcher: Arc::new(prefetcher),
             shutdown: CancellationToken::new().drop_guard(),
         });
@@ -163,6 +168,7 @@ impl SnapshotSet {
                 }
                 let entry = Retained {
                     directory: directory.clone(),
+                    adopted_at: self.volume.get_time(),
                     confirmed_at,
                     superseded_at: None,
                     last_used_at: None,
@@ -268,6 +274,12 @@ impl SnapshotSet {
                 .and_then(|latest| latest.directory.get_lease_remaining())
                 .map(|remaining| remaining.as_secs_f64()),
         }
+    }
+
+    /// Returns the time since this process first saw the latest version.
+    pub fn get_latest_age(&self) -> Duration {
+        let adopted_at = self.retained.lock().values().next_back().map(|latest| latest.adopted_at);
+        self.volume.get_time().saturating_sub(adopted_at.unwrap_or_default())
     }
 
     /// Returns the oldest snapshot that has an open file. Never waits.

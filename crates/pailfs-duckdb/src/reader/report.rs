@@ -1,0 +1,41 @@
+//! What the background thread exchanges with the daemon besides versions.
+
+use pailfs_client::protocol::{ReaderReport, Request};
+use pailfs_client::read_clock;
+
+use super::Follower;
+use super::follower::MAX_FAILURE_COUNT;
+
+impl Follower {
+    /// Tells the daemon what queries get, for its status and its health check.
+    pub(super) fn send_report(&self) {
+        let (state, now) = (self.state.lock(), read_clock());
+        let current = state.replicas.current.as_ref().filter(|_| !self.source.is_named_snapshot());
+        let is_failing = state.consecutive_failure_count >= MAX_FAILURE_COUNT;
+        let report = ReaderReport {
+            pid: std::process::id(),
+            version: state.status.version,
+            staleness_seconds: current
+                .map(|current| state.freshness.get_staleness(current.version, now).as_secs_f64()),
+            failure_count: state.status.failure_count,
+            error: state.last_error.as_ref().filter(|_| is_failing).map(ToString::to_string),
+            replica_count: state.replicas.count_replicas(),
+            revocation_count: state.status.revocation_count,
+            oldest_transaction_seconds: (state.replicas.find_oldest_pin())
+                .map(|pinned_at| (now - pinned_at).as_secs_f64()),
+        };
+        drop(state);
+        // A daemon that has exited has no status, and the next one gets a later report.
+        self.source.get_session().call_daemon(&Request::ReportReader(report)).unwrap_or(());
+    }
+
+    /// Keeps the newest snapshot ready to be reopened, and reopens it if its daemon has exited.
+    /// Older snapshots do not change, and are reopened by their next read.
+    pub(super) fn refresh_newest_snapshot(&self) {
+        let state = self.state.lock();
+        let snapshot = state.replicas.find_snapshot(state.status.version);
+        drop(state);
+        // A query that reads the snapshot gets the same error.
+        snapshot.map_or(Ok(()), |snapshot| snapshot.refresh_source()).unwrap_or(());
+    }
+}

@@ -1,0 +1,110 @@
+//! Reopening a snapshot that a dead process's lease still protects.
+//!
+//! The new process writes a lease of its own on that version, and **then** checks the old lease: it
+//! must exist, cover the version, and be well within its lifetime on the store's clock. A collector
+//! that has missed the new lease has started before it was written, and so honours the old one.
+//!
+//! The new lease is an object of its own. Lowering the reader's lease would be unsafe, since a
+//! delayed renewal could raise it again.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::format::{Envelope, Manifest};
+use crate::lease::{Lease, LeaseHolder, format_lease_key};
+use crate::snapshot::WeakSnapshot;
+use crate::{Error, LeaseInfo, Result, Snapshot, Version, Volume};
+
+/// The leases of a reader's reopened snapshots.
+#[derive(Default)]
+pub(crate) struct ReopenedLeases(Mutex<Vec<Arc<Lease>>>);
+
+impl Snapshot {
+    /// Returns the id of the reader's lease that protects the snapshot.
+    pub fn get_lease_id(&self) -> Option<u64> {
+        self.get_lease_term().map(|term| term.id)
+    }
+
+    /// Returns the manifest, for [`crate::Reader::reopen_snapshot`].
+    pub fn encode_manifest(&self) -> Bytes {
+        self.get_manifest().encode()
+    }
+}
+
+/// Whether `old` protected `version` when `new` was written.
+fn is_covered(old: &LeaseInfo, new: &LeaseInfo, version: Version) -> bool {
+    let age = new.renewed_at.duration_since(old.renewed_at).unwrap_or_default();
+    // The margin is the one that the old lease's holder had.
+    old.record.as_ref().is_ok_and(|record| record.version <= version)
+        && age < old.get_lifetime() * 7 / 8
+}
+
+impl ReopenedLeases {
+    pub async fn reopen_snapshot(
+        self: &Arc<Self>,
+        volume: &Arc<Volume>,
+        shutdown: &CancellationToken,
+        encoded_manifest: &[u8],
+        old_lease_id: u64,
+    ) -> Result<Snapshot> {
+        let manifest = Manifest::decode("a client's manifest", encoded_manifest)?;
+        let (manifest, pins) = (volume.accept_manifest(manifest)?, Arc::default());
+        let unprotected = Snapshot::new(volume, manifest.clone(), &pins);
+        let lease = Arc::new(Lease::new(volume, &pins, LeaseHolder::Reader));
+        // If this call is cancelled, the lease is released with the reader.
+        self.0.lock().push(lease.clone());
+        let protect = async {
+            lease.acquire(&volume.store).await?;
+            let term = lease.get_full_term().ok_or(Error::LeaseExpired)?;
+            let read_lease = |id| volume.read_lease(format_lease_key(id));
+            match try_join(read_lease(old_lease_id), read_lease(term.id)).await? {
+                (Some(old), Some(new)) if is_covered(&old, &new, manifest.version) => Ok(term),
+                _ => Err(Error::LeaseExpired),
+            }
+        };
+        let term = match protect.await {
+            Ok(term) => term,
+            Err(error) => {
+                self.release_lease(&lease).await;
+                return Err(error);
+            }
+        };
+        let snapshot = Snapshot::new_with_lease(volume, manifest, &pins, Some(term));
+        drop(unprotected);
+        let renewal = self.clone().renew_while_used(volume.clone(), lease, snapshot.downgrade());
+        volume.spawn_task(shutdown, renewal);
+        Ok(snapshot)
+    }
+
+    async fn renew_while_used(
+        self: Arc<Self>,
+        volume: Arc<Volume>,
+        lease: Arc<Lease>,
+        snapshot: WeakSnapshot,
+    ) {
+        loop {
+            sleep(volume.options.get_lease_renewal_interval()).await;
+            // The reference keeps the version pinned during the renewal.
+            match snapshot.upgrade() {
+                Some(snapshot) if snapshot.check_lease().is_ok() => lease.renew().await,
+                _ => return self.release_lease(&lease).await,
+            }
+        }
+    }
+
+    async fn release_lease(&self, lease: &Arc<Lease>) {
+        lease.release().await;
+        self.0.lock().retain(|other| !Arc::ptr_eq(other, lease));
+    }
+
+    /// Deletes all leases, whose renewals must have been cancelled.
+    pub async fn release_all(&self) {
+        let leases = std::mem::take(&mut *self.0.lock());
+        join_all(leases.iter().map(|lease| lease.release())).await;
+    }
+}
