@@ -1,0 +1,46 @@
+# Long queries beside dashboards
+
+## The problem
+
+Four faults of release `2460cd4`, each reproduced with default settings:
+
+- Eight cursors on eight versions: five waited for 19 to 31 s. From four replicas on, a cursor's replica was reused for any other version, and the
+  lowest awaited version was always opened first, one in each round of half a second.
+- Three long transactions stopped a reader whose limit was four replicas. Every new request failed, and the transactions that caused it did not.
+- A killed daemon ended each query whose version had been followed by a checkpoint.
+- `/health` stayed 200 while every request failed.
+
+## The replica limit
+
+The oldest long transaction is now revoked. The options below were compared by reading DuckDB's source, and not by measurement.
+
+| Option | Outcome |
+|---|---|
+| `ClientContext::Interrupt` | The error says only "Interrupted", and an idle transaction never sees it |
+| Fail the replica's reads | A query on cached blocks runs on, and keeps the memory |
+| Throw in `OnTaskStart` and in `GetCatalogVersion` | Chosen. A pipeline calls the first between batches, and each bind calls the second |
+
+`ROLLBACK` runs as a task too, so only a statement that began before the revocation fails in `OnTaskStart`. An idle transaction without changes is replaced by an
+empty, aborted one, which frees the replica. One with changes is left: DuckDB turns the `COMMIT` of an aborted transaction into a silent rollback.
+
+Revoking at once would cancel 3 s dashboards under fast commits, where waiting costs only staleness. So a transaction must be 5 s old.
+
+## A killed daemon
+
+The client keeps each snapshot's manifest and lease id. The next daemon writes a lease on that version, and then checks the old lease.
+
+- Lowering the daemon's own lease is unsafe: the protocol relies on a delayed renewal protecting more, never less. Each reopened version gets its own lease object.
+- The manifest of the open is not enough. The latest snapshot is rebased when the writer moves chunks, and the lease then rises above that manifest.
+  Pinning the first manifest would let a paused client stop collection, so the client asks for a changed manifest in each round.
+- Reopening all versions at once would delay the next advance by two round trips for each. Only the newest is reopened eagerly.
+
+The cost is one copy of the manifest, with up to 1 MiB of inline objects, for each commit and reader.
+
+## One slow connection
+
+A response at 10 kB/s stalled a query for 27 s. It marked the link as saturated by itself, and it always made progress, so it was never duplicated. A plain duplicate
+would not help: it starts behind, and is cancelled as the trailing request. A probe exempts it for 2 s. It needs an underused link, so a really slow link is left alone.
+
+## Timeouts
+
+`max_execution_time` applies to a reader's waits only. A cancelled write or sync ends a writer, and DuckDB does not time out a commit either.
