@@ -80,7 +80,8 @@ def test_daemon_is_killed_in_a_replay(store, attach, key_writer):
         kill_process(get_status(reader)["daemon"]["pid"])
         assert fetch_row(reader, COUNT_KEYS) == (KEY_COUNT, KEY_COUNT)
     check_recovery(reader, key_writer, key_count)
-    assert get_status(reader)["reader"]["failure_count"] > 0
+    # The replay has continued on the next daemon.
+    assert get_status(reader)["reader"]["failure_count"] == 0
 
 
 @pytest.mark.parametrize("memory_limit", ["6MB", "8MB"])

@@ -58,9 +58,12 @@ impl SnapshotHandle {
 }
 
 impl Session {
-    /// Sends [`Request::Poll`] or [`Request::WaitForChange`].
-    pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
-        let sent_at = read_clock();
+    /// Sends [`Request::Poll`] or [`Request::WaitForChange`]. `sent_at` is the caller's time.
+    pub fn request_freshness(
+        &self,
+        request: &Request,
+        sent_at: Duration,
+    ) -> Result<FreshnessReport> {
         let freshness: Freshness = self.call_daemon(request)?;
         Ok(FreshnessReport { measured_at: sent_at + freshness.elapsed, freshness })
     }

@@ -183,7 +183,7 @@ mod tests {
     /// duration in whole seconds, and the number of requests.
     async fn download_body(rates: [u64; 2]) -> (u64, usize) {
         let (executor, request_count) =
-            (Executor::new(Arc::new(SystemPlatform)), AtomicUsize::new(0));
+            (Executor::new(Arc::new(SystemPlatform::default())), AtomicUsize::new(0));
         let call = Call {
             priority: &Priority::Foreground.into(),
             policy: RetryPolicy::FAIL_FAST,

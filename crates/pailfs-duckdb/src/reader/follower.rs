@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_client::protocol::Request;
-use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, read_clock};
+use pailfs_client::{Error, ErrorKind, InterruptCheck, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard, ReentrantMutex};
 use serde::Serialize;
 
 use super::ReplicaHost;
+use super::clock::{read_clock, wait_for_notification};
 use super::freshness::{FRESHNESS_BOUND, FreshnessLog, Requirements};
 use super::replica_set::{HeldVersion, Replica, ReplicaSet, remove_time};
 use super::source::Source;
@@ -267,7 +268,7 @@ impl Follower {
 
     fn wait_for_worker(&self, state: &mut MutexGuard<'_, State>) {
         state.waiter_count += 1;
-        self.state_changed.wait_for(state, CHECK_INTERVAL);
+        wait_for_notification(&self.state_changed, state, CHECK_INTERVAL);
         state.waiter_count -= 1;
         state.last_request_at = read_clock();
     }

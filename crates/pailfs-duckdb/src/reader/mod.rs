@@ -14,6 +14,7 @@
 //! - The current version never decreases.
 //! - A request that the current replica satisfies does not access the daemon.
 
+mod clock;
 mod follower;
 mod freshness;
 mod replica_files;
@@ -21,6 +22,8 @@ mod replica_limit;
 mod replica_set;
 mod report;
 mod source;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::sync::Arc;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pailfs_client::{Error, ErrorKind, read_clock};
+use pailfs_client::{Error, ErrorKind};
 
+use super::clock::{read_clock, wait_for_notification};
 use super::follower::CHECK_INTERVAL;
 use super::replica_set::Replica;
 use super::{Follower, ReplicaHost};
@@ -73,7 +74,7 @@ impl<'a> ReplicaLimit<'a> {
                 self.reclaim_standby().or_else(|| self.revoke_standby(blocked_since))
             else {
                 let mut state = self.follower.state.lock();
-                self.follower.state_changed.wait_for(&mut state, CHECK_INTERVAL);
+                wait_for_notification(&self.follower.state_changed, &mut state, CHECK_INTERVAL);
                 return false;
             };
             self.host.close_replica(replica.id);

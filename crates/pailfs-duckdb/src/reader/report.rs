@@ -1,9 +1,9 @@
 //! What the background thread exchanges with the daemon besides versions.
 
 use pailfs_client::protocol::{ReaderReport, Request};
-use pailfs_client::read_clock;
 
 use super::Follower;
+use super::clock::read_clock;
 use super::follower::MAX_FAILURE_COUNT;
 
 impl Follower {

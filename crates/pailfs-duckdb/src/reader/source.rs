@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 use pailfs_client::protocol::Request;
 use pailfs_client::{
     DaemonCommand, DaemonRole, Error, ErrorKind, FreshnessReport, InterruptCheck, Result, Session,
-    Snapshot, read_clock,
+    Snapshot,
 };
 use parking_lot::Mutex;
 
+use super::clock::read_clock;
 use super::follower::CHECK_INTERVAL;
 
 /// For a call whose daemon exits before it answers.
@@ -62,7 +63,8 @@ impl Source {
 
     /// Sends [`Request::Poll`] or [`Request::WaitForChange`], to a new daemon if necessary.
     pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
-        let report = self.call_daemon(|session| session.request_freshness(request))?;
+        let report =
+            self.call_daemon(|session| session.request_freshness(request, read_clock()))?;
         self.check_identity(report.freshness.volume_id, report.freshness.version)?;
         Ok(report)
     }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_client::protocol::Request;
-use pailfs_client::{Error, ErrorKind, Result, Snapshot, read_clock};
+use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 
+use super::clock::{read_clock, wait_for_notification, wait_while};
 use super::follower::State;
 use super::replica_limit::ReplicaLimit;
 use super::replica_set::Replica;
@@ -61,7 +62,7 @@ impl Worker {
     }
 
     /// Waits for something to do, and does it. Returns false once the reader has stopped.
-    fn run_round(&mut self) -> bool {
+    pub fn run_round(&mut self) -> bool {
         let follower = self.follower.clone();
         let is_idle = self.wait_while_idle();
         let wait_result = if is_idle { Ok(()) } else { self.wait_for_change() };
@@ -83,7 +84,7 @@ impl Worker {
         if result.is_err() {
             let mut state = follower.state.lock();
             let should_wait = |state: &mut State| state.waiter_count == 0 && !state.is_stopped;
-            follower.state_changed.wait_while_for(&mut state, should_wait, ROUND_INTERVAL);
+            wait_while(&follower.state_changed, &mut state, should_wait, ROUND_INTERVAL);
         }
         true
     }
@@ -102,7 +103,7 @@ impl Worker {
         if is_idle(&mut state) {
             state.replicas.replace_current(None, read_clock());
         }
-        follower.state_changed.wait_while_for(&mut state, is_idle, ROUND_INTERVAL).timed_out()
+        wait_while(&follower.state_changed, &mut state, is_idle, ROUND_INTERVAL)
     }
 
     fn wait_for_change(&self) -> Result<()> {
@@ -210,7 +211,7 @@ impl Worker {
             if standby.is_some() || remaining.is_zero() || is_open_faster || state.is_stopped {
                 return standby;
             }
-            self.follower.state_changed.wait_for(&mut state, remaining);
+            wait_for_notification(&self.follower.state_changed, &mut state, remaining);
         }
     }
 
