@@ -83,15 +83,8 @@ impl Attempt<'_> {
             match reply {
                 Ok((_, Err(error))) if !error.is_definite() && requests.count_in_flight() > 0 => {}
                 Ok((index, result)) => {
-                    if result.is_ok() && self.call.has_exact_size {
-                        requests.get_transfer(index).record_completion();
-                    }
-                    if result.is_ok()
-                        && self.progress.is_data
-                        && index > 0
-                        && requests.is_stalled(0)
-                    {
-                        self.limiter.record_useful_hedge();
+                    if result.is_ok() {
+                        self.record_success(&requests, index);
                     }
                     return Outcome { reply: Some(result), was_paused };
                 }
@@ -106,11 +99,7 @@ impl Attempt<'_> {
                 (max_offset, advanced_at) = (self.progress.max_offset.load(Relaxed), now);
             }
             let link_state = self.progress.direction.window.get_link_state();
-            if probed_at.is_none()
-                && now - requests.last_sent_at >= PROBE_DURATION
-                && self.needs_probe(requests.get_transfer(0))
-                && self.try_hedge(requests.count_in_flight())
-            {
+            if probed_at.is_none() && self.try_probe(&requests) {
                 requests.add_request(Transfer::new(self.progress, true), start_request);
                 probed_at = Some(now);
             }
@@ -136,11 +125,27 @@ impl Attempt<'_> {
         }
     }
 
-    fn needs_probe(&self, transfer: &Transfer) -> bool {
+    fn record_success<T>(
+        &self,
+        requests: &Requests<impl Future<Output = (usize, T)>>,
+        index: usize,
+    ) {
+        if self.call.has_exact_size {
+            requests.get_transfer(index).record_completion();
+        }
+        if self.progress.is_data && index > 0 && requests.is_stalled(0) {
+            self.limiter.record_useful_hedge();
+        }
+    }
+
+    /// Takes a probe from the hedge budget, if the first of `requests` needs one.
+    fn try_probe<T>(&self, requests: &Requests<impl Future<Output = (usize, T)>>) -> bool {
         self.progress.is_data
             && !self.progress.is_write
-            && transfer.needs_longer_than(PROBE_DURATION * 2)
+            && requests.last_sent_at.elapsed() >= PROBE_DURATION
+            && requests.get_transfer(0).needs_longer_than(PROBE_DURATION * 2)
             && self.progress.direction.window.is_underused()
+            && self.try_hedge(requests.count_in_flight())
     }
 
     fn compute_hedge_time(
