@@ -172,6 +172,10 @@ fn describe_imminent_release(snapshot: OpenSnapshot, lease_duration: Duration) -
     })
 }
 
+fn find_fencing_epoch(error: &Error) -> Option<Epoch> {
+    if let Error::Fenced(epoch) = error { Some(*epoch) } else { None }
+}
+
 fn find_task_failure(volume: &Volume, task_name: &str) -> Option<String> {
     let error = volume.get_task_errors().remove(task_name)?;
     (!error.recovered).then_some(error.message)
@@ -232,10 +236,7 @@ impl MountStatus {
             pid: std::process::id(),
             state,
             error: message,
-            fenced_by_epoch: match error {
-                Some(Error::Fenced(epoch)) => Some(epoch),
-                _ => None,
-            },
+            fenced_by_epoch: error.as_ref().and_then(find_fencing_epoch),
             staleness_seconds,
             lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),
             oldest_open_snapshot_age_seconds: oldest_open.map(|open| open.age.as_secs_f64()),
