@@ -89,8 +89,6 @@ def count_metadata_bytes(connection):
             "DELETE FROM items WHERE id BETWEEN 100000 AND 200000 AND id % 9 > 0; CHECKPOINT",
         ],
         [
-            # With an index, stock DuckDB appends to the last checkpointed row group.
-            "CREATE INDEX by_id ON items (id); CHECKPOINT",
             f"INSERT INTO items (id, position) VALUES (-1, {OUTLIER}), (-2, -5)",
             f"INSERT INTO items {build_rows(ROW_COUNT, ROW_COUNT + 9_000)}",
         ],
@@ -108,6 +106,19 @@ def test_answers_follow_replays_and_checkpoints(attach, items_writer, changes):
     compare_answers(reader, items_writer)
     for change in [*changes, "CHECKPOINT"]:
         compare_answers(reader, items_writer.execute(change))
+
+
+def test_append_to_an_indexed_table_of_an_old_format_is_found(attach):
+    """Stock DuckDB appends to the last checkpointed row group of such a table."""
+    clause = f"(WRITER, ROW_GROUP_SIZE {ROW_GROUP_ROWS}, STORAGE_VERSION 'v1.4.0')"
+    writer = attach("writer", clause=clause).execute(f"""
+        CREATE TABLE items AS {build_rows(0, 20_000)}; CREATE INDEX by_id ON items (id); CHECKPOINT
+    """)
+    reader = attach("reader")
+    assert find_ids(reader, 19_000) == [19_000]
+    writer.execute("INSERT INTO items (id, position) VALUES (-1, 5)")
+    wait_for_writer(reader, writer)
+    assert find_ids(reader, 5) == [5, -1]
 
 
 def test_filter_loads_no_metadata_of_other_zones(attach):
