@@ -13,6 +13,7 @@ readers is their median, with their range.
 
 import contextlib
 import dataclasses
+import math
 import os
 import shutil
 from contextlib import AbstractContextManager
@@ -30,7 +31,7 @@ from benchmarks.synthetic_shipments import Shipments, prepare_shipments_database
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS
 from testkit.memory import read_peak_rss
 from zinfandel.connections import EXTENSION_PREFIX
-from zinfandel.history import read_clock
+from zinfandel.history import read_clock, select_successes
 from zinfandel.process import WorkloadProcess
 
 _SMALL_ROW_GROUP_COUNT = 32
@@ -104,13 +105,15 @@ class _Run:
         interval_seconds = _COMMIT_INTERVAL_SECONDS * min(max(context.options.time_scale, 0.2), 1)
         arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={_CYCLE_LENGTH}"]
         with contextlib.ExitStack() as stack:
+            identity = (context, self._shipments, f"{self._size}-writer", "write")
+            writer = stack.enter_context(run_worker(*identity, self._url, *arguments))
+            # A new writer makes running readers discard their zone maps. That is not measured.
+            wait_for_first(writer, "commit")
             readers = {
                 reader: stack.enter_context(self._run_reader(reader, "warm")) for reader in _READERS
             }
             for process in readers.values():
                 wait_for_first(process, "query")
-            identity = (context, self._shipments, f"{self._size}-writer", "write")
-            writer = stack.enter_context(run_worker(*identity, self._url, *arguments))
             window = self._measure_advances(writer, readers)
             self._report.parameters[f"load_average_{self._size}"] = round(os.getloadavg()[0])
             for process in (writer, *readers.values()):
@@ -163,7 +166,10 @@ class _Run:
 
         # Both replicas open in the first half of a cycle, so the second half has only replays.
         half_length = _CYCLE_LENGTH // 2
-        boundaries = [half_length + cycle * _CYCLE_LENGTH for cycle in range(_CYCLE_COUNT + 1)]
+        commit_count = len(select_successes(writer.read_records(), "commit"))
+        first_cycle = math.ceil(commit_count / _CYCLE_LENGTH)
+        cycles = range(first_cycle, first_cycle + _CYCLE_COUNT + 1)
+        boundaries = [half_length + cycle * _CYCLE_LENGTH for cycle in cycles]
         numbers = [*boundaries, *(number + half_length - 1 for number in boundaries[:-1])]
         times, samples = zip(*map(sample_after_commit, sorted(numbers)), strict=True)
         for reader, process in readers.items():
