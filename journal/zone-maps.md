@@ -1,0 +1,88 @@
+# Zone maps
+
+## Problem
+
+With the metadata of 2 TB (160,000 row groups), DuckDB visits every row group for each query: 205-225 ms for a
+request on recent rows, on an open local file too. A reader also paid for all of them at each checkpoint, because a new
+replica prefetched all metadata (735 MiB) and loaded each filtered column of every row group.
+
+The old benchmark had 160,000 row groups of 2,048 rows, with one segment in each column, and so hid most of the cost.
+`database-shape` now clones row groups of the default size. It has no index, because clones cannot have real keys.
+
+## Design
+
+`pailfs_duckdb::zones` has the terms and the invariants. The scan remains DuckDB's: it gets a lazily loaded tree of row
+groups instead of the table's. The prefetch walks that same tree.
+
+- **The size follows the table:** about 2 row groups in a zone at 4 to 128 row groups, and 64 from 131,072. A
+  prototype had a fixed size and a switch for tests. Now every test with four row groups runs the product's own path.
+  The size comes from the stored row count, because a reader does not know the writer's `ROW_GROUP_SIZE`.
+- **At most 64 regions,** whatever the size. They are also the partitions that DuckDB's optimizer sees. A fixed 64
+  zones in a region would leave a medium table with a few partitions.
+- **A top-N expands a priority queue** of regions, zones and row groups by their bounds, which gives DuckDB's own order
+  lazily. The prototype sorted each level by itself, which is right only for an ordered column.
+- **Keys** are 128-bit hashes of a column's type and metadata pointers in a zone. They are carried only if the writer
+  and the file are the same, the iteration is the next, and exactly one of the two database headers has changed.
+- **Statistics are read on the query's thread.** The prototype used eight threads (0.7 s instead of 1.9 s for the first
+  use of a column), but a cancellation does not reach the reads of such threads.
+- **Deletes are compressed after each replayed commit,** and not after each replay, which bounds a long replay too.
+
+## Measurements
+
+`database-shape --time-scale 0.3`, one run each, at a load average of 60-90 on 32 cores. Each reader gets 10 requests a
+second, and each local database 2. Every answer was checked.
+
+| 160,000 row groups | Open local database | Without zones | With zones | Roughly ordered: local; with zones |
+|---|---|---|---|---|
+| Request p50 | 205 ms | 10 s | 8.9 ms | 250; 49 ms |
+| Request p99 | 621 ms | 12 s | 26 ms | 883; 174 ms |
+| Background CPU per cycle | | 10.2 s | 0.73 s | 2.3 s |
+| Peak RSS | 1,865 MiB | 5,204 MiB | 572 MiB | 1,951; 1,310 MiB |
+| Staleness, max | | 12.6 s | 1.2 s | 7.8 s |
+| First answer, empty cache | | 4.9 s | 3.1 s | |
+
+With 32 row groups, the p50 was 1.11 times that of the local database without zones, and 1.11 and 1.18 times in two runs
+with them. Three full scans took 0.97-1.09 times the CPU time of a local file, against 1.06-1.09.
+
+**A new writer is the slow case.** At first the benchmark started its writer after the readers, which therefore discarded
+their zones and read two columns again. In a second run that overlapped the measured period: staleness was 10 s, and the
+p99 738 ms. The benchmark now starts the writer first, and a takeover keeps that cost.
+
+Without zones, a reader cannot serve that rate, so its latency is that of a growing queue. A cycle is 12 commits and
+a checkpoint. The parts were measured separately only in the prototype: no prefetch alone saves a writer 0.8 GiB and a
+reader nothing, the faster list alone gains little, and compression takes 2,000 deleted rows from 1,019 to 32 MiB.
+
+**A roughly ordered column is the weak case.** One cloned segment in 1,000 has a date in the far future, so its whole
+zone matches every filter on recent rows, and the scan loads and checks all of that zone's row groups.
+
+## The warm-up
+
+The old warm-up copied every loaded column from the current replica, so one full scan stayed in memory for as long as
+any query used the column. Now a replica loads only the filtered columns of the zones that a scan has entered in the
+last 10 minutes. Everything else is freed with its replica, at the next checkpoint.
+
+Commits wait for a warm-up, so it loads at most 8,192 columns of row groups at a time, and leaves the rest to the next
+round or to a query. That limit was added for the 7.8 s of staleness above, which was probably a wrong guess: in the
+next run's history, the only long delay followed the new writer. The limit's own effect was not measured.
+
+## What each rule prevents
+
+Each rule was removed in turn.
+
+| Removed | Fails |
+|---|---|
+| Replayed updates widen a zone | `test_zones.py`, and the differential test with `zone_series` |
+| Replayed deletes end exact counts and bounds | `test_zones.py` |
+| Only the next checkpoint gets the keys | `test_skipped_checkpoints_can_reuse_metadata_pointers` |
+| Only the same writer's adjacent header does | `test_restore_can_repeat_checkpoint_numbers_and_pointers` |
+| The last row group is in no zone | No SQL test by itself, because `append_mode` already keeps appends out of it. Without both, `test_append_to_an_indexed_table_of_an_old_format_is_found` |
+
+The differential test's quick set passed with zones that covered only their first row group: its tables were too small.
+`zone_series` fails with those.
+
+## Not built
+
+- **Keeping zones across a skipped checkpoint.** It needs the daemon's hashes of the blocks that each zone's metadata
+  is in. Such a reader now reads the used columns again in its warm-up, for about 2 s of CPU each.
+- **Unloading columns from a live replica.** It matters only if checkpoints are rare and commits are not, and it would
+  also drop the cached blocks of a report that runs again.
