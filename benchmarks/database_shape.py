@@ -102,7 +102,7 @@ class _Run:
         shutil.rmtree(context.get_cache_directory("loader"))
         self._measure_first_answer()
         context.preload_cache(self._url, self._source.name, f"{self._size}-warm")
-        interval_seconds = _COMMIT_INTERVAL_SECONDS * min(max(context.options.time_scale, 0.2), 1)
+        interval_seconds = _COMMIT_INTERVAL_SECONDS * min(max(context.options.time_scale, 0.05), 1)
         arguments = [f"--interval={interval_seconds}", f"--checkpoint-every={_CYCLE_LENGTH}"]
         with contextlib.ExitStack() as stack:
             identity = (context, self._shipments, f"{self._size}-writer", "write")
