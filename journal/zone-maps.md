@@ -46,7 +46,9 @@ with them. Three full scans took 0.97-1.09 times the CPU time of a local file, a
 
 **A new writer is the slow case.** At first the benchmark started its writer after the readers, which therefore discarded
 their zones and read two columns again. In a second run that overlapped the measured period: staleness was 10 s, and the
-p99 738 ms. The benchmark now starts the writer first, and a takeover keeps that cost.
+p99 738 ms. The benchmark now starts the writer first, and a takeover keeps that cost. A third run then gave a p50 of
+13 ms, a p99 of 38 ms (local: 1,409), 16 ms of CPU for a commit, 0.8 s for a checkpoint, and a staleness of 1.6 s. With the
+roughly ordered column it gave 113 ms, 683 ms (local: 1,461), 20 ms, 1.6 s and 2.3 s.
 
 Without zones, a reader cannot serve that rate, so its latency is that of a growing queue. A cycle is 12 commits and
 a checkpoint. The parts were measured separately only in the prototype: no prefetch alone saves a writer 0.8 GiB and a
