@@ -17,6 +17,7 @@ import duckdb
 
 from benchmarks import (
     cache_miss,
+    cold_lookup,
     cold_start,
     commands,
     commit,
@@ -48,6 +49,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "load": load.measure_load,
     "scan": scan.measure_scan,
     "cold-start": cold_start.measure_cold_start,
+    "cold-lookup": cold_lookup.measure_cold_lookup,
     "wal-size": wal_size.measure_wal_size,
     "transfer": transfer.measure_transfer,
     "transfer-memory": transfer.measure_transfer_memory,

@@ -28,7 +28,7 @@ LDFLAGS ?= -s
 unexport CXXFLAGS LDFLAGS
 COMPILE := $(CXX) -std=c++17 -DNDEBUG -fPIC -fvisibility=hidden -ffunction-sections -fdata-sections $(CXXFLAGS)
 INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/include \
-	-isystem $(DUCKDB)/third_party/fmt/include
+	-isystem $(DUCKDB)/third_party/fmt/include -isystem $(DUCKDB)/third_party/utf8proc/include
 LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*/*.cpp))

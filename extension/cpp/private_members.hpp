@@ -14,11 +14,14 @@
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/storage/table/array_column_data.hpp"
 #include "duckdb/storage/table/index_entry.hpp"
+#include "duckdb/storage/table/list_column_data.hpp"
 #include "duckdb/storage/table/row_group.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
+#include "duckdb/storage/table/struct_column_data.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/local_storage.hpp"
@@ -116,13 +119,40 @@ inline ParallelTableScanState &GetParallelScanState(GlobalTableFunctionState &ta
 	return reinterpret_cast<Layout &>(table_scan_state).state;
 }
 
+// tuning/row_blocks.cpp
+PAILFS_EXPOSE_MEMBER(StructFields, StructColumnData, sub_columns, vector<shared_ptr<ColumnData>>)
+PAILFS_EXPOSE_MEMBER(StructValidity, StructColumnData, validity, shared_ptr<ValidityColumnData>)
+PAILFS_EXPOSE_MEMBER(ListChild, ListColumnData, child_column, shared_ptr<ColumnData>)
+PAILFS_EXPOSE_MEMBER(ListValidity, ListColumnData, validity, shared_ptr<ValidityColumnData>)
+PAILFS_EXPOSE_MEMBER(ArrayChild, ArrayColumnData, child_column, shared_ptr<ColumnData>)
+PAILFS_EXPOSE_MEMBER(ArrayValidity, ArrayColumnData, validity, shared_ptr<ValidityColumnData>)
+
+// tuning/lookup_prefetch.cpp: the first members of DuckIndexScanState and its base, which only table_scan.cpp declares.
+// The compiler cannot check this layout.
+struct IndexScanLayout : GlobalTableFunctionState {
+	static constexpr const char *TYPE_NAME = "N6duckdb18DuckIndexScanStateE";
+
+	idx_t max_threads;
+	idx_t total_row_groups_to_scan;
+	vector<idx_t> projection_ids;
+	vector<LogicalType> scanned_types;
+	atomic<idx_t> next_batch_index;
+	ArenaAllocator arena;
+	row_t *row_ids;
+	idx_t row_id_count;
+	vector<StorageIndex> column_ids;
+};
+
+// tuning/checkpoint_prefetch.cpp
+PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)
+
 // tuning/delta_index.cpp, which writes all four
 PAILFS_EXPOSE_MEMBER(OwnedIndex, IndexEntry, owned_index, unique_ptr<Index>)
 PAILFS_EXPOSE_MEMBER(Deltas, IndexEntry, deltas, IndexDeltas)
 PAILFS_EXPOSE_MEMBER(ScannedDelta, IndexDeltas, deleted_rows_in_use, unique_ptr<BoundIndex>)
 PAILFS_EXPOSE_MEMBER(UnboundStorageInfo, UnboundIndex, storage_info, IndexStorageInfo)
 
-// tuning/stored_indexes.cpp, which writes the last two
+// tuning/stored_indexes.cpp, which writes the last two, and index_descent.cpp and resident_blocks.cpp
 PAILFS_EXPOSE_MEMBER(EntryLock, IndexEntry, lock, StorageLock)
 PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)
 PAILFS_EXPOSE_MEMBER(StoredBlock, FixedSizeBuffer, block_pointer, BlockPointer)
@@ -130,3 +160,9 @@ PAILFS_EXPOSE_MEMBER(PinnedBuffer, FixedSizeBuffer, buffer_handle, BufferHandle)
 PAILFS_EXPOSE_MEMBER(SourceBlock, FixedSizeBuffer, block_handle, shared_ptr<BlockHandle>)
 
 } // namespace pailfs
+
+namespace duckdb {
+// tuning/index_descent.cpp: table_scan.cpp defines this function, and no header declares it.
+vector<unique_ptr<Expression>> ExtractFilterExpressions(const ColumnDefinition &col, const TableFilter &filter,
+                                                        idx_t storage_idx);
+} // namespace duckdb

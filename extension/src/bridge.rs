@@ -9,9 +9,13 @@ use pailfs_duckdb::index_policy::{is_index_large, list_order_samples, should_unl
 use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
 use crate::commits::{CheckpointWait, Permit, is_allowed_in_wal};
-use crate::files::{Directory, OpenFile, ScanWindow};
+use crate::files::{Directory, OpenFile, ScanWindow, get_max_leaf_node_count};
 use crate::interrupts::{
     SigintDeferral, count_sigints, defer_sigints, deliver_deferred_sigint, install_sigint_observer,
+};
+use crate::prefetch::{
+    LookupUsage, ResidentBlocks, RewrittenBlocks, create_lookup_usage, create_resident_blocks,
+    create_rewritten_blocks, find_merges,
 };
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::writer::{Writer, connect_writer};
@@ -54,6 +58,7 @@ pub(crate) mod ffi {
         fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
         fn ReplayWal(&self, id: u64) -> Result<u64>;
         fn WarmUpReplica(&self, id: u64, reference_id: u64, warm_up: &WarmUp) -> Result<()>;
+        fn SendResidentBlocks(&self, id: u64) -> Result<()>;
         fn CloseReplica(&self, id: u64);
         fn GetMetadataBytes(&self, id: u64) -> Result<u64>;
         fn GetMemoryLimit(&self) -> u64;
@@ -104,6 +109,10 @@ pub(crate) mod ffi {
         fn remove_file(self: &Directory, suffix: &str) -> Result<bool>;
         fn rename_file(self: &Directory, suffix: &str, new_suffix: &str) -> Result<()>;
 
+        /// See [`pailfs_duckdb::lookup_prefetch`].
+        fn prefetch_lookup(self: &Directory, offsets: &[u64]);
+        fn get_max_leaf_node_count() -> u64;
+
         /// See [`pailfs_duckdb::ScanWindow`].
         type ScanWindow;
         fn create_scan_window(
@@ -131,6 +140,75 @@ pub(crate) mod ffi {
     }
 
     impl Box<OpenFile> {}
+
+    /// The rows of a row group, without and with its deleted ones.
+    struct RowCounts {
+        live_count: u64,
+        total_count: u64,
+    }
+
+    /// The row groups `start..end`, which a checkpoint merges.
+    struct Merge {
+        start: usize,
+        end: usize,
+    }
+
+    /// See [`pailfs_duckdb::reader::UsedTable`].
+    struct UsedTable {
+        name: String,
+        indexes: Vec<String>,
+        columns: Vec<u64>,
+    }
+
+    extern "Rust" {
+        /// See [`pailfs_duckdb::writer::find_merges`].
+        fn find_merges(
+            row_groups: &[RowCounts],
+            row_group_size: u64,
+            can_move_rows: bool,
+            max_merged_count: u64,
+        ) -> Vec<Merge>;
+
+        /// See [`pailfs_duckdb::writer::RewrittenBlocks`].
+        type RewrittenBlocks;
+        fn create_rewritten_blocks(directory: &Directory, block_bytes: u64)
+        -> Box<RewrittenBlocks>;
+        fn add_column(self: &mut RewrittenBlocks, offsets: &[u64]);
+        fn finish_row_group(self: &mut RewrittenBlocks);
+
+        /// See [`pailfs_duckdb::reader::LookupUsage`].
+        type LookupUsage;
+        fn create_lookup_usage() -> Box<LookupUsage>;
+        fn record_lookup(self: &LookupUsage, table: &str, index: &str, columns: &[u64]);
+        fn postpone_table(self: &LookupUsage, table: &str);
+
+        /// See [`pailfs_duckdb::reader::ResidentBlocks`].
+        type ResidentBlocks;
+        fn create_resident_blocks() -> Box<ResidentBlocks>;
+        fn start_round(
+            self: &mut ResidentBlocks,
+            usage: &LookupUsage,
+            checkpoint: u64,
+        ) -> Vec<UsedTable>;
+        fn is_round_over(self: &mut ResidentBlocks) -> bool;
+        fn start_table(self: &mut ResidentBlocks, table: &UsedTable, row_group_count: u64) -> bool;
+        fn add_index(self: &mut ResidentBlocks, name: &str, blocks: &[u32]);
+        fn start_column(self: &mut ResidentBlocks, position: u64);
+        fn reuse_row_group(self: &mut ResidentBlocks, first_row: u64, pointer: u64) -> bool;
+        fn add_row_group(
+            self: &mut ResidentBlocks,
+            first_row: u64,
+            pointer: u64,
+            rows: &[u32],
+            elements: &[u32],
+        );
+        fn finish_column(self: &mut ResidentBlocks);
+        fn send_table(
+            self: &mut ResidentBlocks,
+            directory: &Directory,
+            block_bytes: u64,
+        ) -> Result<()>;
+    }
 
     extern "Rust" {
         type Reader;

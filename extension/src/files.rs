@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pailfs_client::Result;
-use pailfs_duckdb::{DatabaseFiles, File, FileCursor, ScanKind};
+use pailfs_duckdb::{DatabaseFiles, File, FileCursor, ScanKind, lookup_prefetch};
 
 use crate::contain_panic;
 
@@ -15,6 +15,10 @@ pub(crate) struct OpenFile {
 }
 
 pub(crate) struct ScanWindow(pailfs_duckdb::ScanWindow);
+
+pub(crate) fn get_max_leaf_node_count() -> u64 {
+    lookup_prefetch::MAX_LEAF_NODE_COUNT
+}
 
 impl Directory {
     pub fn open_file(&self, suffix: &str, may_create: bool) -> Result<*mut OpenFile> {
@@ -36,6 +40,10 @@ impl Directory {
             (false, false) => ScanKind::Streamed,
         };
         Box::new(ScanWindow(pailfs_duckdb::ScanWindow::new(self.0.clone(), block_bytes, kind)))
+    }
+
+    pub fn prefetch_lookup(&self, offsets: &[u64]) {
+        lookup_prefetch::announce_blocks(&*self.0, offsets);
     }
 
     pub fn remove_file(&self, suffix: &str) -> Result<bool> {

@@ -4,6 +4,7 @@ mod bridge;
 mod commits;
 mod files;
 mod interrupts;
+mod prefetch;
 mod reader;
 mod writer;
 mod zones;

@@ -155,6 +155,11 @@ impl reader::ReplicaHost for Host {
         self.0.WarmUpReplica(id, reference_id, &WarmUp(should_stop)).unwrap_or(());
     }
 
+    fn send_resident_blocks(&self, id: u64) {
+        // After a failure, lookups download their own blocks until the next attempt.
+        self.0.SendResidentBlocks(id).unwrap_or(());
+    }
+
     fn close_replica(&self, id: u64) {
         self.0.CloseReplica(id);
     }

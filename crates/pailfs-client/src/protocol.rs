@@ -167,6 +167,14 @@ pub enum Request {
         /// The first byte of each block, in the order of the scan.
         offsets: Vec<u64>,
     },
+    /// Starts to download blocks that an index lookup is about to read, at the priority of a read.
+    /// Never waits for the store.
+    PrefetchLookup {
+        /// The database file.
+        file: ScannedFile,
+        /// The first byte of each block, in the order of the reads.
+        offsets: Vec<u64>,
+    },
     /// Lists blocks that the daemon should preload and keep, if their whole group fits its cache.
     /// Never waits for the store. Returns whether to send the group's next blocks, as a `bool`.
     RetainBlocks {

@@ -183,6 +183,14 @@ impl Snapshot {
         })
     }
 
+    /// Sends [`Request::PrefetchLookup`] for `file`.
+    pub fn prefetch_lookup(&self, file: &FileInfo, offsets: &[u64]) -> Result<()> {
+        self.call_daemon(|handle| {
+            let file = ScannedFile::Snapshot { handle: handle.number, file_id: file.id };
+            handle.session.call_daemon(&Request::PrefetchLookup { file, offsets: offsets.to_vec() })
+        })
+    }
+
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
     pub fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
         self.call_daemon(|handle| {

@@ -36,6 +36,12 @@ pub trait DatabaseFiles: Send + Sync {
         None
     }
 
+    /// Starts to download the database file's blocks at `_offsets`, which an index lookup is about
+    /// to read. The default prefetches nothing.
+    fn prefetch_lookup(&self, _offsets: &[u64]) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns whether the file existed.
     fn remove_file(&self, _suffix: &str) -> Result<bool> {
         report_read_only()

@@ -8,6 +8,7 @@ pub mod database_size;
 pub mod file_names;
 mod files;
 pub mod index_policy;
+pub mod lookup_prefetch;
 pub mod reader;
 mod scan_window;
 mod secret;

@@ -202,6 +202,9 @@ async fn run_request(
             let range = (position as usize, total_count as usize);
             reader::retain_blocks(session, handle, file_id, group, range, &offsets).into()
         }
+        Request::PrefetchLookup { file, offsets } => {
+            prefetch_lookup(server, session, &file, &offsets).into()
+        }
         Request::Read { handle, file_id, offset, length } => Reply::with_payload(
             read_file(server, session, handle, file_id, offset, length as usize).await,
         ),
@@ -247,6 +250,22 @@ fn prefetch_scan(
             snapshot.prefetch_scan(file, id, offsets).map_err(convert_error)
         }
         ScannedFile::Writable { name } => writer::prefetch_scan(server, name, id, offsets),
+    }
+}
+
+fn prefetch_lookup(
+    server: &Server,
+    session: &Session,
+    file: &ScannedFile,
+    offsets: &[u64],
+) -> Result<()> {
+    match file {
+        ScannedFile::Snapshot { handle, file_id } => {
+            let snapshot = session.get_snapshot(*handle)?;
+            let file = reader::find_file(&snapshot, *file_id)?;
+            snapshot.prefetch_lookup(file, offsets).map_err(convert_error)
+        }
+        ScannedFile::Writable { name } => writer::prefetch_lookup(server, name, offsets),
     }
 }
 

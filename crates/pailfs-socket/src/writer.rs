@@ -165,3 +165,9 @@ pub(crate) fn prefetch_scan(
     file.map_err(convert_error)?.prefetch_scan(id, offsets);
     Ok(())
 }
+
+pub(crate) fn prefetch_lookup(server: &Server, name: &str, offsets: &[u64]) -> Result<()> {
+    let directory = server.get_directory()?;
+    let file = directory.find_file(name).and_then(|record| directory.open_file(record.id));
+    file.map(|file| file.prefetch_lookup(offsets)).map_err(convert_error)
+}

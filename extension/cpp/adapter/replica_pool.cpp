@@ -153,6 +153,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 	}
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.cache = is_trial ? nullptr : zone_cache;
 	GetReplayManager(*replica.database).uses_delta_indexes = !is_trial;
+	replica.database->GetCatalog().Cast<ReplicaCatalog>().resident_set = resident_set;
 	auto replayed_bytes = RunReplay(replica, [&] {
 		replica.database->Initialize(context);
 		replica.database->FinalizeLoad(context);
@@ -186,6 +187,10 @@ uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const {
 	auto &replica = GetReplica(id);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
+}
+
+void ReplicaPool::SendResidentBlocks(uint64_t id) const {
+	resident_set->SendBlocks(*GetReplica(id).database);
 }
 
 void ReplicaPool::CloseReplica(uint64_t id) const {

@@ -5,6 +5,7 @@
 #include "adapter/file_system.hpp"
 #include "adapter/revocation.hpp"
 #include "tuning/replica_zones.hpp"
+#include "tuning/resident_blocks.hpp"
 #include "workarounds/replay_catalog.hpp"
 
 #include <map>
@@ -25,6 +26,7 @@ public:
 	atomic<idx_t> state_id {0};
 	ReplicaZones zones;
 	std::shared_ptr<Revocation> revocation = std::make_shared<Revocation>();
+	std::shared_ptr<ResidentSet> resident_set;
 };
 
 class ReplicaPool : public ReplicaHost {
@@ -41,6 +43,7 @@ public:
 	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
 	uint64_t ReplayWal(uint64_t id) const override;
 	void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const override;
+	void SendResidentBlocks(uint64_t id) const override;
 	void CloseReplica(uint64_t id) const override;
 	uint64_t GetMetadataBytes(uint64_t id) const override;
 	uint64_t GetMemoryLimit() const override;
@@ -79,6 +82,7 @@ private:
 	bool is_trial;
 	AccessMode access_mode = AccessMode::READ_ONLY;
 	std::shared_ptr<rust::Box<ZoneCache>> zone_cache = std::make_shared<rust::Box<ZoneCache>>(create_zone_cache());
+	std::shared_ptr<ResidentSet> resident_set = std::make_shared<ResidentSet>();
 	mutable CatalogOids catalog_oids;
 	// Guards the members below. Only the background thread adds or removes a replica.
 	mutable mutex lock;

@@ -4,6 +4,7 @@
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
+#include "tuning/lookup_prefetch.hpp"
 #include "tuning/scan_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
 #include "workarounds/scan_pruning.hpp"
@@ -30,6 +31,7 @@ bool VisitScans(LogicalOperator &plan) {
 
 void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
 	VisitScans(*plan);
+	MarkChangedColumns(*plan);
 	AddScanPrefetch(*plan);
 }
 

@@ -14,12 +14,12 @@
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
+#include "tuning/lookup_prefetch.hpp"
+#include "tuning/missing_blocks.hpp"
 #include "tuning/zone_scan.hpp"
 
 namespace pailfs {
 namespace {
-
-constexpr idx_t FIRST_BLOCK_OFFSET = 3 * Storage::FILE_HEADER_SIZE;
 
 // Visits the row groups in the order of a scan, with its filters, and reads no data.
 class RowGroupCursor {
@@ -77,14 +77,11 @@ public:
 			}
 		}
 		state.ReleasePins();
-		vector<uint64_t> offsets;
+		MissingBlocks blocks;
 		for (auto &block : prefetch.blocks) {
-			if (block->BlockId() < MAXIMUM_BLOCK && block->GetMemory().GetState() != BlockState::BLOCK_LOADED) {
-				offsets.push_back(FIRST_BLOCK_OFFSET +
-				                  NumericCast<idx_t>(block->BlockId()) * block->GetBlockAllocSize());
-			}
+			blocks.AddBlock(block);
 		}
-		return offsets;
+		return blocks.ListOffsets();
 	}
 
 private:
@@ -97,7 +94,8 @@ private:
 // Wraps the state of DuckDB's scan. A scan that never waits for a block does no further work.
 struct PrefetchingScan : GlobalTableFunctionState {
 	PrefetchingScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
-	    : zones(context, input), columns(input.column_indexes), filters(input.filters), is_drained(is_drained) {
+	    : lookup(context, input), zones(context, input), columns(input.column_indexes), filters(input.filters),
+	      is_drained(is_drained) {
 	}
 
 	idx_t MaxThreads() const override {
@@ -136,6 +134,7 @@ struct PrefetchingScan : GlobalTableFunctionState {
 		scan_window.send_blocks();
 	}
 
+	const LookupPrefetch lookup;
 	ZoneScan zones;
 	const vector<ColumnIndex> columns;
 	const optional_ptr<TableFilterSet> filters;
@@ -158,6 +157,7 @@ unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, Tab
 
 void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
 	auto &scan = input.global_state->Cast<PrefetchingScan>();
+	scan.lookup.PrefetchRows(context, *scan.zones.stock_state);
 	input.global_state = scan.zones.stock_state.get();
 	GetStockScan().function(context, input, output);
 	input.global_state = &scan;

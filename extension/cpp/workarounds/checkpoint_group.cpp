@@ -6,6 +6,7 @@
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+#include "tuning/checkpoint_prefetch.hpp"
 
 namespace pailfs {
 namespace {
@@ -160,6 +161,7 @@ ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_require
 	}
 	try {
 		CheckpointScope scope;
+		PrefetchCheckpoint(database, options);
 		storage.CreateCheckpoint(context, options);
 		// DuckDB returns silently if the instance is invalidated, or an index cannot be bound.
 		if (block_manager.GetCheckpointIteration() != iteration) {

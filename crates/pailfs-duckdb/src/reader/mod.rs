@@ -15,12 +15,15 @@
 //! - A request that the current replica satisfies does not access the daemon.
 
 mod clock;
+mod column_blocks;
 mod follower;
 mod freshness;
+mod lookup_usage;
 mod replica_files;
 mod replica_limit;
 mod replica_set;
 mod report;
+mod resident_blocks;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -30,8 +33,10 @@ use std::sync::Arc;
 
 pub use follower::{Follower, Hold, Pin, ReaderStatus};
 pub use freshness::Requirements;
+pub use lookup_usage::{LookupUsage, UsedTable};
 use pailfs_client::{Error, Result};
 pub use replica_files::ReplicaFiles;
+pub use resident_blocks::ResidentBlocks;
 
 /// The calls of DuckDB's internal API that the background thread needs.
 pub trait ReplicaHost: Send + Sync {
@@ -60,6 +65,9 @@ pub trait ReplicaHost: Send + Sync {
 
     /// Loads what recent queries have loaded in the replica `reference_id`, until `should_stop`.
     fn warm_up_replica(&self, id: u64, reference_id: u64, should_stop: &dyn Fn() -> bool);
+
+    /// Sends the daemon the blocks of the replica `id` that belong to the resident set, if they are due.
+    fn send_resident_blocks(&self, _id: u64) {}
 
     /// Destroys the replica, if it exists.
     fn close_replica(&self, id: u64);

@@ -164,6 +164,11 @@ impl DatabaseFiles for ReplicaFiles {
         let (snapshot, file) = self.find_file("")?;
         file.map_or(Ok(()), |file| snapshot.prefetch_scan(&file, scan_id, offsets))
     }
+
+    fn prefetch_lookup(&self, offsets: &[u64]) -> Result<()> {
+        let (snapshot, file) = self.find_file("")?;
+        file.map_or(Ok(()), |file| snapshot.prefetch_lookup(&file, offsets))
+    }
 }
 
 /// A file of whichever snapshot the replica has: a bulk commit adds blocks to the database file.

@@ -161,7 +161,16 @@ impl Worker {
         let result = if should_advance { self.advance_current() } else { Ok(()) };
         self.open_held_version();
         result?;
-        if is_outage { Ok(()) } else { self.prepare_standby() }
+        if is_outage {
+            return Ok(());
+        }
+        self.prepare_standby()?;
+        let current_id =
+            self.follower.state.lock().replicas.current.as_ref().map(|current| current.id);
+        if let Some(id) = current_id {
+            self.host.send_resident_blocks(id);
+        }
+        Ok(())
     }
 
     fn advance_current(&mut self) -> Result<()> {

@@ -10,7 +10,9 @@
 mod checkpoint_gate;
 mod checkpoint_wait;
 mod confirmation;
+mod merge_plan;
 mod registry;
+mod rewritten_blocks;
 mod verified_files;
 mod wal_allowlist;
 
@@ -22,7 +24,9 @@ use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableF
 pub use self::checkpoint_gate::{CheckpointGate, Permit};
 pub use self::checkpoint_wait::{Blocker, CheckpointReason, CheckpointWait};
 use self::confirmation::Confirmation;
+pub use self::merge_plan::find_merges;
 use self::registry::Registration;
+pub use self::rewritten_blocks::RewrittenBlocks;
 pub use self::verified_files::{OpenReplica, VerifiedFiles};
 pub use self::wal_allowlist::{EntryDescription, EntryKind, is_allowed_in_wal};
 use crate::AttachOptions;
@@ -141,6 +145,11 @@ impl DatabaseFiles for Writer {
             scan_id,
             offsets: offsets.to_vec(),
         })
+    }
+
+    fn prefetch_lookup(&self, offsets: &[u64]) -> Result<()> {
+        let file = ScannedFile::Writable { name: self.format_name("")? };
+        self.session.call_daemon(&Request::PrefetchLookup { file, offsets: offsets.to_vec() })
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {

@@ -49,6 +49,10 @@ impl DatabaseFiles for VerifiedFiles {
         self.files.prefetch_scan(scan_id, offsets)
     }
 
+    fn prefetch_lookup(&self, offsets: &[u64]) -> Result<()> {
+        self.files.prefetch_lookup(offsets)
+    }
+
     fn remove_file(&self, suffix: &str) -> Result<bool> {
         self.files.remove_file(suffix)
     }

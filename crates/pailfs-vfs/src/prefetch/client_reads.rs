@@ -47,7 +47,7 @@ impl Prefetcher {
         let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
         tracing::trace!(?access, ?client, ?class, "READ");
         self.confirm_hints(snapshot, *file, &access, class);
-        // A scan names its own blocks, and a guess would add those of other columns.
+        // A scan or a lookup names its own blocks, and a guess would add those of other columns.
         if !is_announced {
             self.guess_next_reads(snapshot, *file, &access, client, class.admission);
         }
@@ -57,7 +57,7 @@ impl Prefetcher {
         }
     }
 
-    /// Also returns whether a scan has announced the read.
+    /// Also returns whether a scan or a lookup has announced the read.
     fn classify_read(
         &self,
         snapshot: &Snapshot,
@@ -67,6 +67,11 @@ impl Prefetcher {
     ) -> (ReadClass, bool) {
         let default_class = Priority::Foreground.into();
         match client {
+            Client::Session(_)
+                if self.shared.state.lock().lookup_chunks.record_read(file.id, indexes.clone()) =>
+            {
+                (default_class, true)
+            }
             Client::Session(id) => {
                 let class = self.update_scan(snapshot, *file, |scans, now| {
                     scans.record_read(id, file.id, indexes, now)

@@ -6,6 +6,7 @@
 mod client_reads;
 mod download;
 mod hints;
+mod lookup;
 mod miss_rate;
 mod read_ahead;
 mod read_around;
@@ -21,6 +22,7 @@ pub use client_reads::Client;
 use download::{Downloader, find_candidates};
 use futures::future::{try_join, try_join3};
 pub use hints::{ChunkList, PrefetchHints};
+use lookup::LookupChunks;
 use miss_rate::MissRates;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::format::Manifest;
@@ -65,6 +67,7 @@ struct State {
     read_ahead: ReadAhead,
     read_around: ReadAround,
     scans: Scans,
+    lookup_chunks: LookupChunks,
     miss_rates: MissRates,
     resident_set: ResidentSet,
 }

@@ -85,6 +85,13 @@ impl SnapshotDirectory {
         Ok(self.prefetcher.retain_chunks(&self.get_snapshot()?, *file, part))
     }
 
+    /// Starts to download the blocks of `file` at `offsets`, which an index lookup will read.
+    pub fn prefetch_lookup(&self, file: &FileRecord, offsets: &[u64]) -> Result<()> {
+        let indexes = offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
+        self.prefetcher.prefetch_lookup(&self.get_snapshot()?, *file, indexes);
+        Ok(())
+    }
+
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
     /// Only the last chunk is read: the index has the hashes of the others.
     pub async fn digest_prefix(&self, file: &FileRecord, length: u64) -> Result<u128> {

@@ -95,14 +95,25 @@ impl WritableFile {
 
     /// Starts to download the blocks at `offsets`, which the scan `id` will read.
     pub fn prefetch_scan(&self, id: ScanId, offsets: &[u64]) {
-        let (record, indexes): (_, Vec<u64>) = self.with_state(|file| {
+        let (record, indexes) = self.find_published_chunks(offsets);
+        let snapshot = self.directory.writer.get_snapshot();
+        self.directory.prefetcher.prefetch_scan(&snapshot, record, id, &indexes);
+    }
+
+    /// Starts to download the blocks at `offsets`, which an index lookup will read.
+    pub fn prefetch_lookup(&self, offsets: &[u64]) {
+        let (record, indexes) = self.find_published_chunks(offsets);
+        let snapshot = self.directory.writer.get_snapshot();
+        self.directory.prefetcher.prefetch_lookup(&snapshot, record, indexes);
+    }
+
+    fn find_published_chunks(&self, offsets: &[u64]) -> (FileRecord, Vec<u64>) {
+        self.with_state(|file| {
             let indexes = offsets.iter().map(|&offset| file.record.grid.find_index(offset));
             let is_published =
                 |&index: &u64| matches!(file.locate_chunk(index), ChunkSource::Published);
             (file.record, indexes.filter(is_published).collect())
-        });
-        let snapshot = self.directory.writer.get_snapshot();
-        self.directory.prefetcher.prefetch_scan(&snapshot, record, id, &indexes);
+        })
     }
 
     async fn read_sources(

@@ -1,0 +1,60 @@
+#include "tuning/missing_blocks.hpp"
+
+#include "adapter/file_system.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
+
+namespace pailfs {
+
+uint64_t GetFileOffset(BlockManager &block_manager, block_id_t block_id) {
+	return 3 * Storage::FILE_HEADER_SIZE + NumericCast<idx_t>(block_id) * block_manager.GetBlockAllocSize();
+}
+
+bool MissingBlocks::AddBlock(const shared_ptr<BlockHandle> &block) {
+	if (!block || block->BlockId() >= MAXIMUM_BLOCK || block->GetMemory().GetState() == BlockState::BLOCK_LOADED) {
+		return false;
+	}
+	blocks.push_back(block);
+	return true;
+}
+
+bool MissingBlocks::AddDependency(const shared_ptr<BlockHandle> &block) {
+	if (!AddBlock(block)) {
+		return false;
+	}
+	dependencies.push_back(block);
+	return true;
+}
+
+vector<uint64_t> MissingBlocks::ListOffsets() const {
+	vector<uint64_t> offsets;
+	offsets.reserve(blocks.size());
+	for (auto &block : blocks) {
+		offsets.push_back(GetFileOffset(block->GetBlockManager(), block->BlockId()));
+	}
+	return offsets;
+}
+
+void MissingBlocks::PrefetchInRounds(ClientContext &context, AttachedDatabase &database,
+                                     const std::function<void(MissingBlocks &)> &list_blocks) {
+	// No block is loaded twice, so the rounds end even if DuckDB evicts each block at once.
+	unordered_set<block_id_t> loaded_ids;
+	for (bool has_progress = true; has_progress;) {
+		MissingBlocks missing;
+		list_blocks(missing);
+		if (missing.blocks.empty()) {
+			return;
+		}
+		auto offsets = missing.ListOffsets();
+		(*GetDirectory(database))->prefetch_lookup({offsets.data(), offsets.size()});
+		has_progress = false;
+		for (auto &block : missing.dependencies) {
+			if (loaded_ids.insert(block->BlockId()).second) {
+				context.InterruptCheck();
+				BufferManager::GetBufferManager(database).Pin(context, block);
+				has_progress = true;
+			}
+		}
+	}
+}
+
+} // namespace pailfs

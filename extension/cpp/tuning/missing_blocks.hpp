@@ -1,0 +1,32 @@
+// A list of stored blocks that are not in DuckDB's memory.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/storage/block_manager.hpp"
+#include "duckdb/storage/buffer/block_handle.hpp"
+
+namespace pailfs {
+
+uint64_t GetFileOffset(BlockManager &block_manager, block_id_t block_id);
+
+// It holds the handles, and DuckDB does not reuse a freed block while its handle exists. So the blocks can be loaded
+// after every lock has been released.
+class MissingBlocks {
+public:
+	// Adds `block` if it is stored and not loaded, and returns whether it is.
+	bool AddBlock(const shared_ptr<BlockHandle> &block);
+	// The same for a block whose content says which further blocks are needed.
+	bool AddDependency(const shared_ptr<BlockHandle> &block);
+	vector<uint64_t> ListOffsets() const;
+
+	// Calls `list_blocks`, has the daemon download all of its blocks at once, and loads its dependencies. Repeats that
+	// until there is no new dependency.
+	static void PrefetchInRounds(ClientContext &context, AttachedDatabase &database,
+	                             const std::function<void(MissingBlocks &)> &list_blocks);
+
+private:
+	vector<shared_ptr<BlockHandle>> blocks;
+	vector<shared_ptr<BlockHandle>> dependencies;
+};
+
+} // namespace pailfs
