@@ -196,9 +196,13 @@ def test_lookups_are_right_while_the_index_changes_and_is_checkpointed(attach_co
     ("change", "max_block_count"),
     [
         # The update itself reads one of the four blocks that `b` has in each row group.
-        ("UPDATE items SET b = 0 WHERE rowid % 122_880 = 5", 4 * 5),
+        (f"UPDATE items SET b = 0 WHERE id IN ({SPREAD_KEYS})", 4 * 5),
         # The first two row groups, of about 45 blocks each, fit into one.
-        ("DELETE FROM items WHERE rowid < 245_760 AND rowid % 122_880 >= 50_000", 2 * 55),
+        (
+            """DROP INDEX items_id; DROP INDEX items_owner;
+            DELETE FROM items WHERE rowid < 245_760 AND rowid % 122_880 >= 50_000""",
+            2 * 55,
+        ),
     ],
     ids=["update", "merge"],
 )
@@ -206,7 +210,7 @@ def test_checkpoint_reads_the_blocks_that_it_rewrites_at_once(
     store, attach_cold, change, max_block_count
 ):
     writer = attach_cold(writer=True, config={"threads": 1})
-    writer.execute("DROP INDEX items_id; DROP INDEX items_owner; SET checkpoint_threshold = '1GB'")
+    writer.execute("SET checkpoint_threshold = '1GB'")
     writer.execute(change)
     store.reset_counters()
     with pause_statement(store, writer, "CHECKPOINT", 4) as future:
