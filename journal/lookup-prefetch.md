@@ -56,3 +56,7 @@ averages of 36 and 78; a local file takes 1.7 s).
 
 The index reads of a range, of an expression index, of an insert's constraint check, of a deleted row's other indexes,
 and of a merge that moves indexed rows; one field of a `VARIANT`; and a batch's blocks beyond the first 1,024.
+
+A join can add a filter on a second column to a scan by key. DuckDB then uses no index, and scans the table: 117 MB for
+three keys. Such joins made the p99 of `cache-miss`'s first wide schema 2.2 s; Zinfandel's was 165 ms in the same run
+(60 s, load average 113).
