@@ -22,7 +22,7 @@ public:
 	virtual void RevokeReplica(uint64_t id, rust::Str message) const = 0;
 	virtual uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const = 0;
 	virtual uint64_t ReplayWal(uint64_t id) const = 0;
-	virtual void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const = 0;
+	virtual void WarmUpReplica(uint64_t id, const WarmUp &warm_up) const = 0;
 	virtual void SendResidentBlocks(uint64_t id) const = 0;
 	virtual void CloseReplica(uint64_t id) const = 0;
 	virtual uint64_t GetMetadataBytes(uint64_t id) const = 0;

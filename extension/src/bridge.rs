@@ -57,7 +57,7 @@ pub(crate) mod ffi {
         fn RevokeReplica(&self, id: u64, message: &str) -> Result<()>;
         fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
         fn ReplayWal(&self, id: u64) -> Result<u64>;
-        fn WarmUpReplica(&self, id: u64, reference_id: u64, warm_up: &WarmUp) -> Result<()>;
+        fn WarmUpReplica(&self, id: u64, warm_up: &WarmUp) -> Result<()>;
         fn SendResidentBlocks(&self, id: u64) -> Result<()>;
         fn CloseReplica(&self, id: u64);
         fn GetMetadataBytes(&self, id: u64) -> Result<u64>;

@@ -150,9 +150,9 @@ impl reader::ReplicaHost for Host {
         run_replay(|| self.0.ReplayWal(id))
     }
 
-    fn warm_up_replica(&self, id: u64, reference_id: u64, should_stop: &dyn Fn() -> bool) {
+    fn warm_up_replica(&self, id: u64, should_stop: &dyn Fn() -> bool) {
         // A failure concerns only the queries that read the same columns, and they report it.
-        self.0.WarmUpReplica(id, reference_id, &WarmUp(should_stop)).unwrap_or(());
+        self.0.WarmUpReplica(id, &WarmUp(should_stop)).unwrap_or(());
     }
 
     fn send_resident_blocks(&self, id: u64) {

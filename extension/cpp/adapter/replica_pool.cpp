@@ -184,7 +184,7 @@ uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 	return RunReplay(replica, [&] { WriteAheadLog::Replay(QueryContext(), storage, storage.GetWALPath()); });
 }
 
-void ReplicaPool::WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const {
+void ReplicaPool::WarmUpReplica(uint64_t id, const WarmUp &warm_up) const {
 	auto &replica = GetReplica(id);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
 }

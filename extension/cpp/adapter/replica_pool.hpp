@@ -42,7 +42,7 @@ public:
 	void RevokeReplica(uint64_t id, rust::Str message) const override;
 	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
 	uint64_t ReplayWal(uint64_t id) const override;
-	void WarmUpReplica(uint64_t id, uint64_t reference_id, const WarmUp &warm_up) const override;
+	void WarmUpReplica(uint64_t id, const WarmUp &warm_up) const override;
 	void SendResidentBlocks(uint64_t id) const override;
 	void CloseReplica(uint64_t id) const override;
 	uint64_t GetMetadataBytes(uint64_t id) const override;

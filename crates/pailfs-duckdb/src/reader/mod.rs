@@ -63,8 +63,8 @@ pub trait ReplicaHost: Send + Sync {
     /// Replays the WAL of the replica's files. Returns the replayed bytes.
     fn replay_wal(&self, id: u64) -> Result<u64>;
 
-    /// Loads what recent queries have loaded in the replica `reference_id`, until `should_stop`.
-    fn warm_up_replica(&self, id: u64, reference_id: u64, should_stop: &dyn Fn() -> bool);
+    /// Loads what recent queries have used into the replica `id`, until `should_stop`.
+    fn warm_up_replica(&self, id: u64, should_stop: &dyn Fn() -> bool);
 
     /// Sends the daemon the blocks of the replica `id` that belong to the resident set, if they are due.
     fn send_resident_blocks(&self, _id: u64) {}

@@ -288,15 +288,14 @@ impl Worker {
     }
 
     fn warm_up_replica(&self, id: u64) {
-        let reference_id =
-            self.follower.state.lock().replicas.current.as_ref().map(|current| current.id);
+        let has_current = self.follower.state.lock().replicas.current.is_some();
         let deadline = read_clock() + WARM_UP_TIMEOUT;
         let should_stop = || {
             let state = self.follower.state.lock();
             state.waiter_count > 0 || state.is_stopped || read_clock() > deadline
         };
-        if let Some(reference_id) = reference_id {
-            self.host.warm_up_replica(id, reference_id, &should_stop);
+        if has_current {
+            self.host.warm_up_replica(id, &should_stop);
         }
     }
 

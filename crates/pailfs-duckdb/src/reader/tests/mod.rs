@@ -230,7 +230,7 @@ impl ReplicaHost for Host {
         panic!("replica {id} has no WAL")
     }
 
-    fn warm_up_replica(&self, _: u64, _: u64, _: &dyn Fn() -> bool) {}
+    fn warm_up_replica(&self, _: u64, _: &dyn Fn() -> bool) {}
 
     fn close_replica(&self, id: u64) {
         let simulation = get_simulation();
