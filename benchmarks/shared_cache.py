@@ -1,8 +1,8 @@
 """The requests of `cache-miss`, on one of 60 daemons that share their caches.
 
-Each daemon has 7% of the database, and all run on this machine, so a peer is a loopback away. One
+Each daemon has 7% of the database, and all run on one host, so peers connect over loopback. One
 of them gets the requests. A daemon without peers, whose cache has the whole database, gets the
-same requests at the same time: it is the floor for this machine and its load.
+same requests at the same time: it is the baseline for that host and its load.
 
 After a phase with all peers, the peer that has served most is killed at the start of a second
 phase, and the next one is stopped with SIGSTOP at the start of a third.

@@ -170,7 +170,7 @@ read each second the same at both scales, changes nothing at the default scale, 
 
 ## The third list of promises
 
-The list was drawn up again from the brief, the README and `docs/`, before it was compared with
+The list was drawn up again from the requirements, the README and `docs/`, before it was compared with
 `docs/promises.md` and the tests. These promises had no test under the workload:
 
 | Promise | Test |
@@ -232,7 +232,7 @@ and on MinIO.
 
 ## The fourth list of promises
 
-The list was drawn up from the brief, the README and `docs/`, without reading the implementation, and then
+The list was drawn up from the requirements, the README and `docs/`, without reading the implementation, and then
 compared with `docs/promises.md` and the tests. It has 50 promises. Those in bold had no test under the
 workload, and now have one. Files are in `tests/faults/`, without the prefix `test_`.
 
@@ -297,7 +297,7 @@ directory sync, a reader that never becomes idle, and `cursor().execute` in plac
 promise 19 lowers two constants of the package, whose names it takes from the end-to-end tests, because a real
 wait of over 15 s needs a WAL of 400 MiB. Its requests waited for up to 15.4 s, and none was stale.
 
-**Errors in the new tests.** Two failed before their first fault, because their helper module was not on
+**Errors in the new tests.** Two failed before their first fault, because their support module was not on
 `PYTHONPATH`. The first version of the shared mount test passed, but kept a request blocked with a
 `memory_limit` of 32 MiB, and its control failed with DuckDB's `OutOfMemoryException` instead of an I/O error.
 It now reads a column that no earlier request has read, and requires that this request is blocked.
@@ -328,7 +328,7 @@ rows overlapped on 32 cores, at a load average of up to 53. No test failed, and 
 
 ## The fifth list of promises
 
-The list was drawn up from the brief, the README and `docs/`, without reading the implementation, and then
+The list was drawn up from the requirements, the README and `docs/`, without reading the implementation, and then
 compared with the fourth. It counts statements about data, freshness, fencing, access and resources. Argument
 syntax, output formats and size limits are left to `tests/e2e/`.
 

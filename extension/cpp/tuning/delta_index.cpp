@@ -64,7 +64,8 @@ void DeltaIndex::BuildStoredIndex(IndexEntry &entry) {
 	index_type = TYPE_NAME;
 }
 
-// The binder reads the constraint type, but a key that was deleted and inserted again has several row ids here.
+// Inserts without a uniqueness check, since deleted keys stay in the delta and can be inserted again.
+// `index_constraint_type` is restored afterwards, because the binder reads it.
 ErrorData DeltaIndex::Insert(IndexLock &lock, DataChunk &chunk, Vector &row_ids, IndexAppendInfo &info) {
 	auto constraint_type = std::exchange(index_constraint_type, IndexConstraintType::NONE);
 	auto error = ART::Insert(lock, chunk, row_ids, info);

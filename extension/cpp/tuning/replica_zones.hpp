@@ -12,7 +12,7 @@ class ReplicaZones {
 public:
 	// Does nothing unless `database` is a reader's replica. To be called before its first replayed commit.
 	static void LoadTables(AttachedDatabase &database);
-	// Returns null unless `table` is a replica's, and has zones. An ALTER that changes its columns ends them.
+	// Returns null unless `table` is in a replica and has zones. It has none after a replayed change of its columns.
 	static optional_ptr<const TableZones> FindZones(TableCatalogEntry &table);
 
 	// Loads what recent queries have needed in any replica. After an error, the queries load it, and report it.

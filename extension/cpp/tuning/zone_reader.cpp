@@ -72,7 +72,7 @@ SharedStatistics ZoneReader::ReadStored(uint64_t first, uint64_t end, size_t col
 	return CatchError<SharedStatistics>(nullptr, [&] {
 		std::shared_ptr<MergedStatistics> merged;
 		for (auto index = first; index < end; index++) {
-			// The loaded column can have updates that another replica does not.
+			// Replicas share the result, so read the stored metadata: a loaded column can have replayed updates.
 			stream.SeekPointer(GetNode(index).GetNode().GetColumnStartPointers()[column]);
 			auto data = ColumnData::Deserialize(collection.GetBlockManager(), collection.GetTableInfo(), column, stream,
 			                                    collection.GetTypes()[column]);

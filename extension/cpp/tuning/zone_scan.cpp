@@ -70,8 +70,8 @@ private:
 	vector<Filter> filters;
 };
 
-// A lazily loaded tree, which replaces the first of its pending regions, zones and row groups by its parts until that
-// is a row group. It evaluates the filters only then, because that of a top-N becomes stricter during the scan.
+// A lazily loaded segment tree. `pending` is a queue of regions, zones and row groups, whose first entry is expanded
+// until it is a row group. Filters are evaluated at each expansion, because a top-N filter tightens during the scan.
 class PrunedTree : public RowGroupSegmentTree {
 public:
 	PrunedTree(ClientContext &context, const TableZones &zones, TableFunctionInitInput &input,

@@ -32,7 +32,8 @@ bool HasRowsAfterSnapshot(DuckTransaction &transaction, DataTable &table) {
 bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter) {
 	auto is_of_table =
 	    alter.type == AlterType::SET_COLUMN_COMMENT || alter.GetCatalogType() == CatalogType::TABLE_ENTRY;
-	// A RENAME usually reaches the WAL. After an earlier schema change, a wait would prolong that one's conflicts.
+	// A RENAME usually commits through the WAL, and needs no checkpoint. If `transaction` has already changed the
+	// catalog, other transactions conflict with it for as long as it waits.
 	return is_of_table && !HasAlterType(alter, AlterTableType::RENAME_TABLE) &&
 	       transaction.catalog_version < TRANSACTION_ID_START;
 }

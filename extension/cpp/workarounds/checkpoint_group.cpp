@@ -85,7 +85,8 @@ unique_ptr<StorageLockKey> CheckpointGroup::TryLockExclusively(StorageLockKey &s
 	lock_guard<mutex> guard(GetTransactionLock(manager));
 	vector<reference<unique_ptr<StorageLockKey>>> keys;
 	for (auto &finished : GetFinishedTransactions(manager)) {
-		// A destructive commit must be cleaned up before the checkpoint, which the end of the members does.
+		// A committed UPDATE or DROP TABLE keeps its key until its cleanup, which must precede the checkpoint.
+		// With `members`, their commits run that cleanup first.
 		if (GetCheckpointKey(*finished) && (!members.empty() || finished->commit_id > last_destructive_commit)) {
 			keys.push_back(GetCheckpointKey(*finished));
 		}

@@ -47,7 +47,7 @@ struct WriteScope {
 	DatabaseInstance &instance;
 	const Writer &writer;
 	std::optional<InvalidationMask> mask;
-	// The first one.
+	// The message of the first I/O error in this scope.
 	string file_error;
 	bool has_started_sync = false;
 	bool has_read_failed_before_sync = false;

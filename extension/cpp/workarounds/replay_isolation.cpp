@@ -37,8 +37,8 @@ bool IsConflict(ExceptionType type) {
 	       type == ExceptionType::DEPENDENCY || type == ExceptionType::CATALOG || type == ExceptionType::INTERRUPT;
 }
 
-// Nothing tells who has invalidated the instance. So a statement that fails in a way that can invalidate it takes over
-// any invalidation that has occurred while it ran.
+// DuckDB does not record which statement has invalidated the instance. So if a statement fails with an error type
+// that can invalidate it, any invalidation during that statement is attributed to the host, and takes effect.
 struct InvalidationObserver : ClientContextState {
 	void QueryBegin(ClientContext &context) override {
 		initial_withdrawal_count = InstanceState::Get(*context.db).withdrawal_count;

@@ -44,7 +44,7 @@ public:
 
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
-	// Set at first, and by each replayed schema change.
+	// Whether CatalogOids::AssignOids must run: true after the load, and after each replayed schema change.
 	bool has_new_catalog_entries = true;
 	// Set for a reader's replica. A writer's trial must fail if the writer's recovery would. See delta_index.hpp.
 	bool uses_delta_indexes = false;

@@ -7,7 +7,7 @@
 namespace pailfs {
 namespace {
 
-// Long enough for another thread's attempt. A thread that waits for its checkpoint looks for an interrupt in between.
+// How long a thread waits for `leader_lock` before it checks for an interrupt. It exceeds a typical failed attempt.
 constexpr auto LEADER_LOCK_TIMEOUT = std::chrono::milliseconds(20);
 
 } // namespace

@@ -28,7 +28,7 @@ impl TableShape {
         self.row_group_count >= MIN_ROW_GROUP_COUNT
     }
 
-    /// Returns the row ids of a zone. It is a power of two, so that most checkpoints keep it.
+    /// Returns the number of row ids in a zone: a power of two, so that few checkpoints change it.
     pub(super) fn count_zone_rows(&self) -> u64 {
         let row_group_count = self.row_group_count as f64;
         let (min_size, max_size) = ZONE_SIZE_RANGE;

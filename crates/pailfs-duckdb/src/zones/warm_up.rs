@@ -6,12 +6,12 @@ use std::time::Duration;
 use super::table::Cell;
 use super::{StatisticsSource, TableZones};
 
-/// The columns of row groups that one warm-up loads, in about 0.1 s. Commits wait for it.
+/// The limit of (row group, column) pairs in one warm-up, which delays an advance by about 0.1 s.
 const MAX_LOAD_COUNT: u64 = 8_192;
 
 #[derive(Default)]
 pub(super) struct WarmUpProgress {
-    /// That of the usage which has been loaded completely.
+    /// The `TableUsage::generation` whose statistics and columns have all been loaded.
     generation: u64,
     /// The zones that have the column loaded in each row group.
     loaded_cells: HashSet<Cell>,
