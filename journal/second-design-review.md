@@ -59,4 +59,4 @@ For zone maps, prefetch and each of DuckDB's faults, the description names the d
 
 ## What was mended
 
-The comments, the unused function and parameter, and the names without a noun. The rest is open.
+Defect 1 (without a test), the comments, the unused function and parameter, and the names without a noun. The rest is open.

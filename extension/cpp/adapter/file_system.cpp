@@ -1,5 +1,6 @@
 #include "adapter/file_system.hpp"
 
+#include "adapter/replica_pool.hpp"
 #include "duckdb/common/file_system.hpp"
 #include "duckdb/common/random_engine.hpp"
 #include "duckdb/storage/storage_manager.hpp"
@@ -188,6 +189,10 @@ bool HasPailfsStorage(AttachedDatabase &database) {
 }
 
 std::shared_ptr<rust::Box<Directory>> GetDirectory(AttachedDatabase &database) {
+	// A revoked replica loses its directory while its query can still be running.
+	if (auto replica = ReplicaPool::FindReplicaCatalog(database)) {
+		replica->revocation->ThrowIfRevoked();
+	}
 	auto &registry = *InstanceState::Get(database.GetDatabase()).registry;
 	return ResolvePath(registry, database.GetStorageManager().GetDBPath()).directory;
 }

@@ -66,7 +66,8 @@ public:
 		auto &meta_transaction = MetaTransaction::Get(context);
 		auto proxy = db.shared_from_this();
 		meta_transaction.UseDatabase(proxy);
-		// Unmaps the proxy's name, so that it resolves to `replica`. The transaction still holds a reference to the proxy.
+		// Unmaps the proxy's name, so that it resolves to `replica`. The transaction still holds a reference to the
+		// proxy.
 		meta_transaction.DetachDatabase(db);
 		meta_transaction.UseDatabase(replica);
 		return *transaction.release();

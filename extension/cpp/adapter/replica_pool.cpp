@@ -88,7 +88,7 @@ void ReplicaPool::FailStalledResults(uint64_t id, uint64_t pin_count, rust::Str 
 
 void ReplicaPool::RevokeReplica(uint64_t id, rust::Str message) const {
 	auto &database = *GetReplica(id).database;
-	database.GetCatalog().Cast<ReplicaCatalog>().revocation->Revoke(database, string(message));
+	database.GetCatalog().Cast<ReplicaCatalog>().revocation->RevokeTransactions(database, string(message));
 }
 
 ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {

@@ -17,7 +17,7 @@ public:
 	using ReplayCatalog::ReplayCatalog;
 	// A prepared statement is bound again unless this is unchanged, so no plan outlives its replica or its version.
 	optional_idx GetCatalogVersion(ClientContext &) override {
-		revocation->Check();
+		revocation->ThrowIfRevoked();
 		return state_id.load();
 	}
 	optional_ptr<CatalogEntry> CreateSchema(CatalogTransaction transaction, CreateSchemaInfo &info) override;

@@ -21,7 +21,7 @@ public:
 		lock_guard<mutex> guard(lock);
 		for (auto &revocation : revocations) {
 			if (!has_begun_after_revocation) {
-				revocation->Check();
+				revocation->ThrowIfRevoked();
 			}
 		}
 	}
@@ -59,13 +59,13 @@ bool HasIdleReadOnlyTransaction(ClientContext &context, AttachedDatabase &replic
 
 } // namespace
 
-void Revocation::Check() const {
+void Revocation::ThrowIfRevoked() const {
 	if (is_revoked) {
 		throw IOException(error_message);
 	}
 }
 
-void Revocation::Revoke(AttachedDatabase &replica, const string &message) {
+void Revocation::RevokeTransactions(AttachedDatabase &replica, const string &message) {
 	error_message = message;
 	is_revoked = true;
 	for (auto &context : ConnectionManager::Get(replica.GetDatabase()).GetConnectionList()) {
@@ -88,7 +88,7 @@ void ObserveRevocation(ClientContext &context, std::shared_ptr<Revocation> revoc
 	auto &state = RevocationState::Get(context);
 	lock_guard<mutex> guard(state.lock);
 	for (auto &earlier_revocation : state.revocations) {
-		earlier_revocation->Check();
+		earlier_revocation->ThrowIfRevoked();
 	}
 	state.revocations.push_back(std::move(revocation));
 }

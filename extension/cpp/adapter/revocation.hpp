@@ -11,11 +11,11 @@ public:
 	bool IsSet() const {
 		return is_revoked;
 	}
-	// Throws the error that `Revoke` was given, if it has been called.
-	void Check() const;
+	// Throws the error that `RevokeTransactions` was given, if it has been called.
+	void ThrowIfRevoked() const;
 	// From now on, the running and later queries on `replica` fail with `message`. Idle transactions
 	// without changes are rolled back at once, so that they do not keep the replica's memory.
-	void Revoke(AttachedDatabase &replica, const string &message);
+	void RevokeTransactions(AttachedDatabase &replica, const string &message);
 
 private:
 	// Written before `is_revoked` is set.

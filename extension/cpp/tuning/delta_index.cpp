@@ -15,7 +15,7 @@ constexpr const char *INCOMPLETE_TYPE_NAME = "PAILFS_DELTA";
 vector<shared_ptr<IndexEntry>> ListPlainArts(DataTableInfo &table) {
 	vector<shared_ptr<IndexEntry>> entries;
 	for (auto entry : table.GetIndexes().IndexEntries()) {
-		if (entry->GetIndexType() == ART::TYPE_NAME && !DeltaIndex::Find(*entry)) {
+		if (entry->GetIndexType() == ART::TYPE_NAME && !DeltaIndex::FindDelta(*entry)) {
 			entries.push_back(entry);
 		}
 	}
@@ -34,7 +34,7 @@ std::optional<IndexStorageInfo> TakeStorageInfo(IndexEntry &entry) {
 bool HasOnlyDeltas(TableIndexList &indexes) {
 	bool has_only_deltas = true;
 	for (auto entry : indexes.IndexEntries()) {
-		has_only_deltas = has_only_deltas && DeltaIndex::Find(*entry);
+		has_only_deltas = has_only_deltas && DeltaIndex::FindDelta(*entry);
 	}
 	return has_only_deltas;
 }
@@ -50,7 +50,7 @@ DeltaIndex::DeltaIndex(const ART &definition, std::optional<IndexStorageInfo> st
 	}
 }
 
-optional_ptr<DeltaIndex> DeltaIndex::Find(IndexEntry &entry) {
+optional_ptr<DeltaIndex> DeltaIndex::FindDelta(IndexEntry &entry) {
 	return dynamic_cast<DeltaIndex *>(GetOwnedIndex(entry).get());
 }
 

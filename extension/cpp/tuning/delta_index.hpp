@@ -24,7 +24,7 @@ public:
 	DeltaIndex(const ART &definition, std::optional<IndexStorageInfo> stored_info);
 
 	// Returns the index of `entry` if it is a delta. Requires the entry's lock, or that no query can reach it.
-	static optional_ptr<DeltaIndex> Find(IndexEntry &entry);
+	static optional_ptr<DeltaIndex> FindDelta(IndexEntry &entry);
 	// Builds the stored index of `entry`, which reads no block. Requires the entry's exclusive lock.
 	void BuildStoredIndex(IndexEntry &entry);
 

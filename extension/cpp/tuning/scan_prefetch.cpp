@@ -47,7 +47,7 @@ public:
 	}
 
 	// Returns the next row group that has rows, or null. It has the batch index that `order` then has.
-	optional_ptr<SegmentNode<RowGroup>> Advance() {
+	optional_ptr<SegmentNode<RowGroup>> GetNextRowGroup() {
 		while (auto node = order.current_row_group) {
 			order.AssignRowGroup(order.GetNextRowGroup(*order.row_groups, *node));
 			if (node->GetNode().count > 0) {
@@ -122,7 +122,7 @@ struct PrefetchingScan : GlobalTableFunctionState {
 			cursor = make_uniq<RowGroupCursor>(context, bind_data, columns, filters, zones);
 		}
 		while (scan_window.has_capacity(cursor->GetBatchIndex())) {
-			auto node = cursor->Advance();
+			auto node = cursor->GetNextRowGroup();
 			if (!node) {
 				break;
 			}

@@ -30,7 +30,7 @@ vector<shared_ptr<IndexEntry>> ListDeltasOnColumn(DataTable &table, idx_t column
 	vector<shared_ptr<IndexEntry>> entries;
 	for (auto entry : table.GetDataTableInfo()->GetIndexes().IndexEntries()) {
 		auto entry_lock = GetEntryLock(*entry).GetSharedLock();
-		auto delta = DeltaIndex::Find(*entry);
+		auto delta = DeltaIndex::FindDelta(*entry);
 		if (delta && delta->UnboundExpressionCount() == 1 && delta->GetColumnIds() == vector<column_t> {column}) {
 			entries.push_back(entry);
 		}
@@ -63,7 +63,7 @@ idx_t CountBuffers(const IndexStorageInfo &info) {
 // Builds the stored index of `entry`, unless it is large and the table's statistics can replace it.
 void BuildIndexIfNeeded(DataTable &table, IndexEntry &entry) {
 	auto entry_lock = GetEntryLock(entry).GetSharedLock();
-	auto &delta = *DeltaIndex::Find(entry);
+	auto &delta = *DeltaIndex::FindDelta(entry);
 	if (!delta.stored_info || delta.has_ordered_key) {
 		return;
 	}

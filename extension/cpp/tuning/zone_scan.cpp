@@ -224,27 +224,4 @@ ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input) {
 	scan.AssignRowGroup(row_groups->GetRootSegment());
 }
 
-optional_idx CountMatchingRows(ClientContext &context, TableFunctionInitInput &input) {
-	auto &table = input.bind_data->Cast<TableScanBindData>().table;
-	auto zones = ReplicaZones::FindZones(table);
-	if (!zones) {
-		return {};
-	}
-	ZoneReader reader(*zones, *table.GetStorage().GetRowGroupCollection());
-	ZoneFilters filters(context, reader, input);
-	auto row_count = reader.collection.GetTotalRows();
-	for (auto id = zones->get_first_region(); id < zones->get_end_region(); id++) {
-		auto region = zones->get_span(id);
-		if (!filters.CanMatch(id, region)) {
-			row_count -= region.row_count;
-			continue;
-		}
-		for (auto zone_id = region.first_zone; zone_id < region.end_zone; zone_id++) {
-			auto zone = zones->get_span(zone_id);
-			row_count -= filters.CanMatch(zone_id, zone) ? 0 : zone.row_count;
-		}
-	}
-	return row_count;
-}
-
 } // namespace pailfs

@@ -20,7 +20,4 @@ struct ZoneScan {
 	shared_ptr<RowGroupSegmentTree> row_groups;
 };
 
-// Returns the number of rows that a table scan with the filters of `input` would visit, if its table has zones.
-optional_idx CountMatchingRows(ClientContext &context, TableFunctionInitInput &input);
-
 } // namespace pailfs

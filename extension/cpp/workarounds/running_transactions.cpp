@@ -25,7 +25,7 @@ uint64_t CountMicrosecondsSince(Clock::time_point time) {
 
 } // namespace
 
-void RunningTransactions::Add(ClientContext &context, DuckTransaction &transaction) {
+void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction &transaction) {
 	auto activity = context.registered_state->GetOrCreate<ActivityState>("pailfs_activity");
 	auto now = Clock::now();
 	activity->active_at = now;
@@ -39,7 +39,7 @@ RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTrans
 	auto entry = transactions.records.find(transaction.GetTransactionId());
 	// An index session's transaction has the id of the one that creates the index.
 	if (entry != transactions.records.end() && entry->second.transaction == &transaction) {
-		entry->second.Refresh();
+		entry->second.CopyTransactionState();
 		entry->second.transaction = nullptr;
 		id = entry->first;
 	}
@@ -54,7 +54,7 @@ RunningTransactions::Ending::~Ending() {
 	}
 }
 
-void RunningTransactions::Record::Refresh() {
+void RunningTransactions::Record::CopyTransactionState() {
 	if (transaction) {
 		bound = transaction->view.visibility_bound;
 		// The transaction can take a key at any time, so only DuckDB's lock finally decides.
@@ -68,7 +68,7 @@ rust::Vec<Blocker> RunningTransactions::FindBlockers(const std::set<transaction_
 	rust::Vec<Blocker> blockers;
 	lock_guard<mutex> guard(lock);
 	for (auto &[id, record] : records) {
-		record.Refresh();
+		record.CopyTransactionState();
 		if (ignored_ids.count(id) == 0 && (record.has_checkpoint_key || destructive_commit >= record.bound)) {
 			blockers.push_back(DescribeBlocker(record));
 		}

@@ -36,7 +36,7 @@ public:
 	explicit RunningTransactions(const Writer &writer) : writer(writer) {
 	}
 
-	void Add(ClientContext &context, DuckTransaction &transaction);
+	void AddTransaction(ClientContext &context, DuckTransaction &transaction);
 
 	// Returns the transactions outside `ignored_ids` that have a key of the checkpoint lock, or cannot see the commit
 	// `destructive_commit`, whose old data the checkpoint would destroy.
@@ -49,7 +49,7 @@ public:
 private:
 	struct Record {
 		// Copies the fields below `transaction`, unless it is ending.
-		void Refresh();
+		void CopyTransactionState();
 
 		// Valid while `transaction` is set, since a connection ends its transaction before it is destroyed.
 		ClientContext &context;

@@ -41,7 +41,7 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	auto &transaction = ReplayManager::StartTransaction(context).Cast<DuckTransaction>();
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
 	transaction.SetIsCheckpointTransaction();
-	running_transactions.Add(context, transaction);
+	running_transactions.AddTransaction(context, transaction);
 	return transaction;
 }
 
