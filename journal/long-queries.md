@@ -44,3 +44,10 @@ would not help: it starts behind, and is cancelled as the trailing request. A pr
 ## Timeouts
 
 `max_execution_time` applies to a reader's waits only. A cancelled write or sync ends a writer, and DuckDB does not time out a commit either.
+
+## A new result looked idle
+
+With eight cursors on three replicas, one run of `test_cursors_on_different_versions_all_answer` cancelled a `count(*)`. Its
+client was between `execute` and `fetchone`, and at the limit any result without a running fetch counted as idle. A result is now
+cancelled only if every pin of its replica is 2 s old. Measuring the idle time instead would have delayed each advance at the
+limit by that time, because the measurement starts at the first attempt.

@@ -14,6 +14,8 @@ const REPLICA_LIMIT_RANGE: (u64, u64) = (4, 64);
 const MIN_REPLICA_BYTES: u64 = 8 << 20;
 /// At the limit, an advance waits for a transaction until that is this old, and then revokes it.
 const LONG_TRANSACTION_DURATION: Duration = Duration::from_secs(5);
+/// A younger result can look idle only because its client is between `execute` and its first fetch.
+const MIN_IDLE_RESULT_AGE: Duration = Duration::from_secs(2);
 
 pub(super) struct ReplicaLimit<'a> {
     follower: &'a Follower,
@@ -52,7 +54,8 @@ impl<'a> ReplicaLimit<'a> {
 
     /// Takes the oldest standby that only unfinished results pin.
     fn reclaim_from_idle_results(&self) -> Option<Replica> {
-        let candidates = self.follower.state.lock().replicas.list_reusable_standbys();
+        let pinned_before = read_clock().saturating_sub(MIN_IDLE_RESULT_AGE);
+        let candidates = self.follower.state.lock().replicas.list_reusable_standbys(pinned_before);
         let cause = format!(
             "open results and transactions used all {} replicas (max_replicas), and this one had \
              the oldest snapshot",

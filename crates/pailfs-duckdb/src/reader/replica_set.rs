@@ -175,9 +175,11 @@ impl ReplicaSet {
     }
 
     /// Returns the id and pin count of each standby that only its pins keep, oldest version first.
-    pub fn list_reusable_standbys(&self) -> Vec<(u64, usize)> {
+    /// Omits those with a pin that is newer than `pinned_before`.
+    pub fn list_reusable_standbys(&self, pinned_before: Duration) -> Vec<(u64, usize)> {
         let mut standbys: Vec<_> =
             self.standbys.iter().filter(|replica| self.is_reusable(replica)).collect();
+        standbys.retain(|replica| replica.pin_times.iter().all(|&time| time <= pinned_before));
         standbys.sort_by_key(|replica| replica.version);
         standbys.iter().map(|replica| (replica.id, replica.pin_times.len())).collect()
     }
