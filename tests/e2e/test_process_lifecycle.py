@@ -59,7 +59,7 @@ def test_reader_opens_while_the_previous_mount_exits(writer, start_python, delay
 
 @pytest.mark.parametrize("has_checkpointed", [False, True])
 def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpointed):
-    """An open cursor continues if the new daemon has the blocks of its snapshot, or else fails."""
+    """An open cursor continues on its own snapshot, which the new daemon reopens."""
     writer.execute("INSERT INTO items FROM range(1, 500_000)").checkpoint()
     readers = [open_reader(), open_reader()]
     pid = get_mount_pid(readers[0])
@@ -72,11 +72,8 @@ def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpoint
     query, expected = "SELECT sum(id) FROM items", [(sum(range(500_000)),)]
     for reader in readers:
         assert reader.execute(query).fetchall() == expected
-    if has_checkpointed:
-        with pytest.raises(duckdb.IOException, match=r"daemon process has exited"):
-            cursor.execute(query).fetchall()
-    else:
-        assert cursor.execute(query).fetchall() == expected
+    assert cursor.execute(query).fetchall() == expected
+    assert cursor.execute("SHOW TABLES").fetchall() == [("items",)]
     writer.execute("INSERT INTO items VALUES (-1)")
     assert [count_rows(reader, min_version=writer.version) for reader in readers] == [500_001] * 2
     assert get_mount_pid(readers[0]) == get_mount_pid(readers[1]) != pid
