@@ -67,3 +67,12 @@ One seed ended with a SIGSEGV in the process of the readers and the local file, 
 table with an index on `list_sort`, after a takeover had closed the index's creator. In stock DuckDB that index still uses the creator's
 context: a short script fails at once on a local file, and passes on a volume. The local file's replaced connections now stay open.
 The cause is inferred, since the seed's statements on a local file alone did not crash.
+
+## Open: a commit that fails to delete from an index
+
+With all steps at `0b14c6f`, seed 11 ended its writer with `Failed to delete all rows from index. Only deleted 0 out of 1
+rows`. The failing commit had run `DELETE`, `ADD COLUMN` and `CREATE INDEX` on a table with a primary key and a generated column.
+One other thread deleted a single row of that table, and a third changed two column types and renamed it. A guess is that the cleanup of the
+single delete met the new index, which never had that row. No serial order of the first two transactions reproduces it, on a volume or on a local
+file (16 orders, with and without the generated column). Local files have shown the same error under random concurrent DDL. Whether the volume
+was intact afterwards was not checked, because the test stops at the refusal.
