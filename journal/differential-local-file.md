@@ -74,5 +74,6 @@ With all steps at `0b14c6f`, seed 11 ended its writer with `Failed to delete all
 rows`. The failing commit had run `DELETE`, `ADD COLUMN` and `CREATE INDEX` on a table with a primary key and a generated column.
 One other thread deleted a single row of that table, and a third changed two column types and renamed it. A guess is that the cleanup of the
 single delete met the new index, which never had that row. No serial order of the first two transactions reproduces it, on a volume or on a local
-file (16 orders, with and without the generated column). Local files have shown the same error under random concurrent DDL. Whether the volume
-was intact afterwards was not checked, because the test stops at the refusal.
+file (16 orders, with and without the generated column). Three threads that repeat those transactions with random pauses invalidated stock DuckDB on a local file within
+35 s, with the same error and the key of the single delete. A volume survived 204 rounds. So the fault is DuckDB's, and has no workaround yet. Whether the
+volume is intact afterwards was not checked, because the test stops at the refusal.
