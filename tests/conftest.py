@@ -11,7 +11,7 @@ pytest.register_assert_rewrite("faults")
 
 
 @pytest.fixture(autouse=True)
-def isolate_environment(monkeypatch, tmp_path):
+def isolate_environment(request, monkeypatch, tmp_path):
     """Replaces the user's AWS configuration and cache directory, so traffic stays on loopback."""
     for name in list(os.environ):
         if name.startswith("AWS_"):
@@ -26,12 +26,15 @@ def isolate_environment(monkeypatch, tmp_path):
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
         "XDG_CACHE_HOME": str(tmp_path / "default-cache"),
     }
+    if request.node.get_closest_marker("emulator_only"):
+        environment["PAILFS_TEST_STORE"] = "emulator"
     for name, value in environment.items():
         monkeypatch.setenv(name, value)
 
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "requires(*programs): skips unless they are installed")
+    config.addinivalue_line("markers", "emulator_only: needs a control that MinIO lacks")
 
 
 def pytest_runtest_setup(item):

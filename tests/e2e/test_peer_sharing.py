@@ -115,6 +115,7 @@ def test_joining_takes_one_listing_for_each_member(store, start_peer):
         assert store.count_requests(client=f"peer-{index}", operation="ListObjects") == 1
 
 
+@pytest.mark.emulator_only
 def test_collection_and_verification_ignore_the_records(store, url, start_peer):
     start_peer("peer")
     records = wait_until(lambda: store.list_objects("volume/peers/"))

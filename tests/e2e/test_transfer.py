@@ -161,6 +161,7 @@ def test_import_fences_a_running_writer_only_with_the_flag(url, source, start_mo
 
 
 @pytest.mark.parametrize("options", [[], ["--lease-duration=3s"]], ids=["default", "short"])
+@pytest.mark.emulator_only
 def test_import_fences_no_writer_after_a_clock_step(store, url, source, start_mount, options):
     start_mount("writer", writer=True, options=options)
     wait_until(lambda: get_status(url)["leases"])
@@ -170,6 +171,7 @@ def test_import_fences_no_writer_after_a_clock_step(store, url, source, start_mo
     assert get_status(url)["epoch"] == 1
 
 
+@pytest.mark.emulator_only
 def test_import_accepts_a_lease_that_has_stayed_overdue(store, url, source, start_mount):
     mount = start_mount("writer", writer=True)
     wait_until(lambda: get_status(url)["leases"])
