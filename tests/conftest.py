@@ -37,6 +37,21 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "emulator_only: needs a control that MinIO lacks")
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Moves each test with its own timeout, which takes minutes, to the start of a worker's range.
+
+    `--dist worksteal` gives each worker a contiguous range, and never steals its last two tests.
+    """
+    worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
+    long_tests = [item for item in items if item.get_closest_marker("timeout")]
+    test_count = len(items)
+    items[:] = [item for item in items if item not in long_tests]
+    for worker_index in range(worker_count):
+        start = worker_index * test_count // worker_count
+        items[start:start] = long_tests[worker_index::worker_count]
+
+
 def pytest_runtest_setup(item):
     programs = [program for marker in item.iter_markers("requires") for program in marker.args]
     if os.environ.get("PAILFS_TEST_STORE") == "minio":
