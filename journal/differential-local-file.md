@@ -77,3 +77,5 @@ single delete met the new index, which never had that row. No serial order of th
 file (16 orders, with and without the generated column). Three threads that repeat those transactions with random pauses invalidated stock DuckDB on a local file within
 35 s, with the same error and the key of the single delete. A volume survived 204 rounds. So the fault is DuckDB's, and has no workaround yet. Whether the
 volume is intact afterwards was not checked, because the test stops at the refusal.
+
+The other 14 of seeds 1 to 15 passed at that commit, with 1,122,853 answers. Two of them ended early, when stock DuckDB failed on the local file.

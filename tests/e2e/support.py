@@ -64,6 +64,22 @@ def find_mount_processes(directory):
     return pids
 
 
+def find_daemons(cache_directory):
+    """Returns the ids of the processes that serve sockets from `cache_directory`.
+
+    Each attach briefly runs another `pailfs serve`, which finds the daemon and never opens the log.
+    """
+    pids = []
+    for pid in find_mount_processes(cache_directory):
+        with suppress(OSError):
+            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    if descriptor.readlink().name == "daemon.log":
+                        pids.append(pid)
+                        break
+    return pids
+
+
 def read_bucket(store):
     return {key: store.get_object(key) for key in store.list_objects()}
 

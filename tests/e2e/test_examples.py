@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from e2e.commands import get_status, run_program, start_program
-from e2e.support import find_mount_processes, wait_until
+from e2e.support import find_daemons, find_mount_processes, wait_until
 from testkit.mount import REPOSITORY_ROOT
 from testkit.store_processes import HTTP_OPENER
 
@@ -82,7 +82,7 @@ def test_dashboard_under_gunicorn(store, url, shipments_writer, cleanup, tmp_pat
                 assert totals["weights"] == {"Oslo": 4.0 * shipment_count}
     with pytest.raises(urllib.error.HTTPError, match="503"):
         get_totals(shipments_writer.version + 1000)
-    assert len(find_mount_processes(tmp_path / "server")) == 1
+    assert len(find_daemons(tmp_path / "server")) == 1
 
     server.terminate()
     assert server.wait(60) == 0

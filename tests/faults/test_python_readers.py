@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pailfs
-from e2e.support import count_open_snapshots, find_mount_processes, get_mount_pid, wait_until
+from e2e.support import count_open_snapshots, find_daemons, get_mount_pid, wait_until
 from faults.cluster import TESTS_DIRECTORY, build_import_environment
 from promises.checks import FRESHNESS_SECONDS
 from zinfandel.history import select_successes
@@ -66,10 +66,10 @@ def test_readers_of_a_shared_mount_outlive_its_creator_and_the_mount(cluster, mo
     with ThreadPoolExecutor(2) as pool, ExitStack() as stack:
         stack.callback(stop_event.set)
         future = pool.submit(client.run_requests, stop_event)
-        [pid] = find_mount_processes(cache_directory)
+        [pid] = find_daemons(cache_directory)
         creator.process.kill()
         cluster.wait_for_progress(ingest, readers)
-        assert find_mount_processes(cache_directory) == [pid]
+        assert find_daemons(cache_directory) == [pid]
 
         with cluster.record_fault("killed", "second", "forked"):
             os.kill(pid, signal.SIGSTOP)
@@ -80,7 +80,7 @@ def test_readers_of_a_shared_mount_outlive_its_creator_and_the_mount(cluster, mo
             os.kill(pid, signal.SIGKILL)
             cluster.wait_for_progress(ingest, readers)
         cluster.wait_for_progress(ingest, readers)
-        assert len(find_mount_processes(cache_directory)) == 1
+        assert len(find_daemons(cache_directory)) == 1
     future.result()
     blocked_future.result()
     assert was_blocked

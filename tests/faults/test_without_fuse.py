@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from e2e.support import find_mount_processes
+from e2e.support import find_daemons
 from faults.cluster import CONCURRENT_WORKLOAD, SMALL_WORKLOAD, STEADY_INGEST, Ingest
 from faults.test_mixed_faults import SEEDS, FaultInjector
 from promises import checks
@@ -23,7 +23,7 @@ HIDE_FUSE = ("unshare", "--mount", "sh", "-ec", 'mount --bind /dev/null /dev/fus
 
 
 def find_daemon(cluster, name):
-    [pid] = find_mount_processes(cluster.directory / f"{name}.cache")
+    [pid] = find_daemons(cluster.directory / f"{name}.cache")
     assert Path(f"/proc/{pid}/root/dev/fuse").stat().st_rdev == Path(os.devnull).stat().st_rdev
     return pid
 
