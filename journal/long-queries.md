@@ -51,3 +51,14 @@ With eight cursors on three replicas, one run of `test_cursors_on_different_vers
 client was between `execute` and `fetchone`, and at the limit any result without a running fetch counted as idle. A result is now
 cancelled only if every pin of its replica is 2 s old. Measuring the idle time instead would have delayed each advance at the
 limit by that time, because the measurement starts at the first attempt.
+
+## Overlapping short transactions at the limit
+
+Connections that hold one version can overlap their transactions, so that its replica always has a new one. The reader used to revoke such a replica after 5 s
+at the limit, whatever the age of its transactions. Now the standby with the oldest transaction is drained: new transactions on its version wait, and then get a
+reopened replica. A transaction that is still open after 5 s is a long one. Draining every standby would free a slot no sooner, and delay more connections.
+
+## SIGTERM
+
+A daemon used to delete its lease on SIGTERM. Open transactions then failed, and a delayed DELETE could land after the next daemon had checked the lease.
+Now a daemon with a client leaves its lease to expire. The cost is 40 minutes of retained objects, so the daemon first waits a second for clients that got the same signal.

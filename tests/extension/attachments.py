@@ -58,8 +58,8 @@ def wait_for_writer(reader, writer):
     fetch_row(reader, f"SELECT pailfs_wait_for_version('db', {version})")
 
 
-def kill_process(pid):
-    os.kill(pid, signal.SIGKILL)
+def kill_process(pid, signal_number=signal.SIGKILL):
+    os.kill(pid, signal_number)
     wait_until(lambda: not is_running(pid))
 
 

@@ -1,6 +1,5 @@
 """Long queries, transactions and cursors beside new requests, at limits and across failures."""
 
-import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,8 @@ import pytest
 from e2e.commands import run_successfully
 from e2e.support import count_rows, wait_until
 from extension.attachments import (
+    CREATE_KEYS,
+    add_rules_for_stored_blocks,
     create_attach_function,  # noqa: F401
     fetch_row,
     get_status,
@@ -18,7 +19,6 @@ from extension.attachments import (
     pause_daemon,
     wait_for_writer,
 )
-from zinfandel.process import is_running
 
 INSERT_ITEM = "INSERT INTO items SELECT count(*) FROM items"
 ENDLESS_QUERY = "SELECT sum(hash(range, id) % 2) FROM range(1_000_000_000_000), db.items"
@@ -77,6 +77,21 @@ def test_replica_limit_fails_the_oldest_running_query(attach, sql_writer):
     assert (count_rows(reader), count_rows(transaction)) == (4, 2)
 
 
+def test_revoked_lookup_reports_the_revocation_from_its_prefetch(store, attach, sql_writer):
+    sql_writer.execute(CREATE_KEYS)
+    reader = attach("reader", max_replicas=2)
+    cursor = reader.cursor().execute("USE db; BEGIN; FROM items")
+    with ThreadPoolExecutor() as pool:
+        with add_rules_for_stored_blocks(store, "pause", "reader") as count_blocked_reads:
+            future = pool.submit(fetch_row, cursor, "SELECT value FROM keys WHERE id = hash(7)")
+            wait_until(count_blocked_reads)
+            for _ in range(2):
+                commit_item(reader, sql_writer)
+            assert get_status(reader)["reader"]["revocation_count"] == 1
+        with pytest.raises(duckdb.IOException, match="snapshot expired: open queries"):
+            future.result(timeout=60)
+
+
 @pytest.mark.parametrize("max_replicas", [3, 16])
 def test_cursors_on_different_versions_all_answer(attach, sql_writer, max_replicas):
     reader = attach("reader", max_replicas=max_replicas)
@@ -115,7 +130,10 @@ def list_leases(store):
     return {key for key in store.list_objects() if "/leases/" in key}
 
 
-def test_old_versions_survive_killed_daemons_and_collection(store, url, attach, sql_writer):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=["kill", "term"])
+def test_old_versions_survive_ended_daemons_and_collection(
+    store, url, attach, sql_writer, signal_number
+):
     create_large_tables(sql_writer, ["first", "second"])
     reader = attach("reader", mount_options="--cache-size=0")
     connections = [reader.cursor().execute("USE db; BEGIN; FROM items")]
@@ -129,7 +147,8 @@ def test_old_versions_survive_killed_daemons_and_collection(store, url, attach, 
     successor.close()
     for name in ("first", "second"):
         old_leases = list_leases(store)
-        kill_process(get_status(reader)["daemon"]["pid"])
+        kill_process(get_status(reader)["daemon"]["pid"], signal_number)
+        assert old_leases <= list_leases(store)
         for row_count, connection in enumerate(connections, 1):
             assert count_intact_rows(connection, name) == 200_000
             assert count_rows(connection) == row_count
@@ -138,15 +157,16 @@ def test_old_versions_survive_killed_daemons_and_collection(store, url, attach, 
         run_successfully("gc", url)
 
 
-def test_old_version_expires_if_its_daemon_has_released_the_lease(attach, sql_writer):
+def test_old_version_expires_if_its_lease_is_gone(store, attach, sql_writer):
     create_large_tables(sql_writer, ["first"])
+    other_leases = list_leases(store)
     reader = attach("reader", mount_options="--cache-size=0")
     transaction = reader.cursor().execute("USE db; BEGIN; FROM items")
     sql_writer.execute("DROP TABLE first; CHECKPOINT")
     wait_for_writer(reader, sql_writer)
-    pid = get_status(reader)["daemon"]["pid"]
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not is_running(pid))
+    reader_leases = list_leases(store) - other_leases
+    kill_process(get_status(reader)["daemon"]["pid"])
+    delete_leases(store, reader_leases)
     with pytest.raises(duckdb.IOException, match="snapshot expired: the daemon has exited"):
         count_intact_rows(transaction, "first")
     assert count_rows(reader) == 1

@@ -275,16 +275,21 @@ impl Reader {
         reopened_leases.reopen_snapshot(volume, shutdown, encoded_manifest, lease_id).await
     }
 
+    /// Stops polls and renewals. The leases protect the snapshots until they expire.
+    pub fn stop_polling(&self) {
+        self.0.shutdown.cancel();
+    }
+
     /// Stops polling and releases the lease. Snapshots are unprotected afterwards.
     pub async fn close(&self) {
-        self.0.shutdown.cancel();
+        self.stop_polling();
         join(self.0.lease.release(), self.0.reopened_leases.release_all()).await;
     }
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        self.0.shutdown.cancel();
+        self.stop_polling();
     }
 }
 

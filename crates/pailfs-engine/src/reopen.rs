@@ -3,6 +3,7 @@
 //! The new process writes a lease of its own on that version, and **then** checks the old lease: it
 //! must exist, cover the version, and be well within its lifetime on the store's clock. A collector
 //! that has missed the new lease has started before it was written, and so honours the old one.
+//! No DELETE of the old lease can be in flight: a daemon releases its leases only if it has no client.
 //!
 //! The new lease is an object of its own. Lowering the reader's lease would be unsafe, since a
 //! delayed renewal could raise it again.

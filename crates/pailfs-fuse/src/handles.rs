@@ -133,7 +133,7 @@ impl Mount {
                 Handle::Control(file, (self.config.render_status)(self).into())
             }
             (Node::Control(file @ ControlFile::Freshness), Role::Reader(snapshots)) => {
-                snapshots.get_reader().map(pailfs_engine::Reader::record_activity);
+                snapshots.get_reader().record_activity();
                 // The client may open the version that it reads here.
                 snapshots.get_latest();
                 Handle::Control(

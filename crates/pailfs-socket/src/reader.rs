@@ -18,7 +18,7 @@ const CHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Adopts the newest known version within `max_staleness`, unless the store is unreachable.
 async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Result<u64> {
-    snapshots.get_reader().map(pailfs_engine::Reader::record_activity);
+    snapshots.get_reader().record_activity();
     match snapshots.wait_for_snapshot(max_staleness).await.map_err(convert_error) {
         Err(Error { kind: ErrorKind::SnapshotExpired, message }) => {
             Err(Error::new(ErrorKind::StaleSnapshot, message))
@@ -46,11 +46,10 @@ fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Durati
 
 pub(crate) async fn wait_for_change(server: &Server, version: u64) -> Result<Freshness> {
     let (arrived_at, snapshots) = (server.config.volume.get_time(), server.get_snapshots()?);
-    let mut heads = snapshots.get_reader().map(pailfs_engine::Reader::subscribe);
+    let mut heads = snapshots.get_reader().subscribe();
     let wait = async {
         // Also returns after a poll that only confirms `version`, which lowers its staleness.
         if adopt_latest(&snapshots, Duration::MAX).await? == version
-            && let Some(heads) = &mut heads
             && heads.changed().await.is_ok()
         {
             adopt_latest(&snapshots, Duration::MAX).await?;

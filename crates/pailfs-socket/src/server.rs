@@ -135,7 +135,7 @@ impl Server {
         loop {
             let accepted = listener.accept().await;
             let error =
-                self.get_snapshots().ok().and_then(|set| set.get_reader()?.get_manifest_error());
+                self.get_snapshots().ok().and_then(|set| set.get_reader().get_manifest_error());
             if matches!(error, Some(pailfs_engine::Error::VolumeReplaced(_))) {
                 return;
             }
@@ -240,9 +240,16 @@ impl Server {
     }
 
     /// Releases the lease. Publishes nothing: a client that was killed can be inside a commit.
+    ///
+    /// A reader's daemon that still has a client leaves its leases to expire, as if it was killed.
+    /// They protect the client's snapshots until the next daemon has reopened them.
     pub async fn close_role(&self) {
         let _guard = self.role_change.lock().await;
-        if let Some(role) = self.role.send_replace(None)
+        if let (Ok(snapshots), None) = (self.get_snapshots(), &self.config.open_writer)
+            && !self.stop_if_unused()
+        {
+            snapshots.get_reader().stop_polling();
+        } else if let Some(role) = self.role.send_replace(None)
             && !(self.config.is_writer_borrowed && matches!(role, Role::Writer(_)))
         {
             role.close().await;

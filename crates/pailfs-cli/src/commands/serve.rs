@@ -29,6 +29,9 @@ use crate::{daemon, metrics};
 
 /// How long the last client's close waits for the release of the lease, which writes no local file.
 const LEASE_RELEASE_WAIT: Duration = Duration::from_secs(1);
+/// A supervisor signals a reader's daemon together with its clients. If they exit within this time,
+/// the daemon can release its lease.
+const CLIENT_EXIT_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 #[command(args_override_self = true, disable_help_flag = true)]
@@ -172,12 +175,18 @@ impl Daemon {
             // The sessions of a replaced volume keep getting its error.
             std::future::pending::<()>().await;
         };
+        let wait_for_termination = async {
+            startup.signals.wait_for_signal().await;
+            if matches!(server.get_role(), Some(Role::Reader(_))) {
+                tokio::time::sleep(CLIENT_EXIT_WAIT).await;
+            }
+        };
         tokio::select! {
             biased;
             // The starting client was interrupted or killed.
             () = std::future::ready(()), if !is_client_waiting => {}
             () = server.wait_until_unused() => {}
-            () = startup.signals.wait_for_signal() => {}
+            () = wait_for_termination => {}
             () = accept_connections => {}
         }
         let stop_local_writes = async {

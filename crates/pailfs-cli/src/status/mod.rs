@@ -195,7 +195,7 @@ impl MountStatus {
                 ("writer", writer.get_snapshot(), writer.check_failure().err(), None)
             }
             Role::Reader(snapshots) => {
-                let error = snapshots.get_reader().and_then(|reader| reader.get_manifest_error());
+                let error = snapshots.get_reader().get_manifest_error();
                 ("reader", snapshots.get_latest_snapshot(), error, Some(snapshots))
             }
         };
@@ -204,7 +204,7 @@ impl MountStatus {
         let staleness_seconds =
             freshness.as_ref().and_then(|f| f.staleness_seconds.values().next_back().copied());
         let oldest_open = snapshots.and_then(|snapshots| snapshots.find_oldest_open_snapshot());
-        let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader()?.get_lease_error());
+        let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader().get_lease_error());
         let lease_duration = volume.get_options().lease_duration;
         let degradation = (lease_error.as_ref().map(ToString::to_string))
             .or_else(|| find_task_failure(volume, pailfs_fuse::RECOVERY_TASK_NAME))

@@ -81,7 +81,7 @@ pub struct ReaderStatus {
 /// Keeps a replica from changing, for one transaction.
 pub struct Pin {
     follower: Arc<Follower>,
-    pinned_at: Duration,
+    pub(super) pinned_at: Duration,
     /// The replica.
     pub replica_id: u64,
     /// Its version.
@@ -337,9 +337,7 @@ impl Hold {
             self.update_held_version(&mut state, |held| held.last_queried_at = Some(arrived_at));
         }
         loop {
-            if let Some(replica) =
-                state.replicas.find_replica(|replica| replica.version == self.version)
-            {
+            if let Some(replica) = state.replicas.find_pinnable_replica(self.version) {
                 replica.last_used_at = arrived_at;
                 return Ok(follower.pin_replica(replica));
             }

@@ -13,7 +13,7 @@ use super::{Follower, ReplicaHost};
 const REPLICA_LIMIT_RANGE: (u64, u64) = (4, 64);
 const MIN_REPLICA_BYTES: u64 = 8 << 20;
 /// At the limit, an advance waits for a transaction until that is this old, and then revokes it.
-const LONG_TRANSACTION_DURATION: Duration = Duration::from_secs(5);
+pub(super) const LONG_TRANSACTION_DURATION: Duration = Duration::from_secs(5);
 /// A younger result can look idle only because its client is between `execute` and its first fetch.
 const MIN_IDLE_RESULT_AGE: Duration = Duration::from_secs(2);
 
@@ -68,15 +68,14 @@ impl<'a> ReplicaLimit<'a> {
     }
 
     /// Closes replicas until one more is within the limit, and returns true. Returns false after a
-    /// short wait if only short transactions are left. Those are revoked too if they have overlapped
-    /// for a long transaction's duration since `blocked_since`.
-    pub fn free_slot(&self, blocked_since: Duration) -> bool {
+    /// short wait if every standby has a short transaction. One of them is then drained, so that
+    /// overlapping short transactions cannot keep the limit reached.
+    pub fn free_slot(&self) -> bool {
         while self.is_reached() {
             // The limit falls as the replicas grow, so several can be in excess.
-            let Some(replica) =
-                self.reclaim_standby().or_else(|| self.revoke_standby(blocked_since))
-            else {
+            let Some(replica) = self.reclaim_standby().or_else(|| self.revoke_standby()) else {
                 let mut state = self.follower.state.lock();
+                state.replicas.drain_longest_pinned_standby();
                 wait_for_notification(&self.follower.state_changed, &mut state, CHECK_INTERVAL);
                 return false;
             };
@@ -85,11 +84,9 @@ impl<'a> ReplicaLimit<'a> {
         true
     }
 
-    fn revoke_standby(&self, blocked_since: Duration) -> Option<Replica> {
+    fn revoke_standby(&self) -> Option<Replica> {
         let (mut state, now) = (self.follower.state.lock(), read_clock());
-        let is_overdue = now >= blocked_since + LONG_TRANSACTION_DURATION;
-        let pinned_before =
-            if is_overdue { now } else { now.saturating_sub(LONG_TRANSACTION_DURATION) };
+        let pinned_before = now.saturating_sub(LONG_TRANSACTION_DURATION);
         let replica = state.replicas.take_longest_pinned_standby(pinned_before)?;
         state.status.revocation_count += 1;
         drop(state);

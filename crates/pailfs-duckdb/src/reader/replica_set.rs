@@ -55,6 +55,8 @@ pub(super) struct ReplicaSet {
     pub current: Option<Replica>,
     pub standbys: Vec<Replica>,
     pub held_versions: BTreeMap<u64, HeldVersion>,
+    /// The standby that gets no further pin, because the replica limit blocks an advance or an open.
+    pub draining_id: Option<u64>,
 }
 
 impl ReplicaSet {
@@ -64,6 +66,12 @@ impl ReplicaSet {
 
     pub fn find_replica(&mut self, predicate: impl Fn(&Replica) -> bool) -> Option<&mut Replica> {
         self.current.iter_mut().chain(&mut self.standbys).find(|replica| predicate(replica))
+    }
+
+    /// Returns a replica of `version` that a new transaction may pin.
+    pub fn find_pinnable_replica(&mut self, version: u64) -> Option<&mut Replica> {
+        let draining_id = self.draining_id;
+        self.find_replica(|replica| replica.version == version && Some(replica.id) != draining_id)
     }
 
     /// Returns the snapshot of `version`, if a replica or a hold retains it.
@@ -108,7 +116,10 @@ impl ReplicaSet {
     /// Whether a hold has the version of `replica`, and can open it again when it needs it.
     fn can_reopen(&self, replica: &Replica) -> bool {
         let held = self.held_versions.get(&replica.version);
-        held.is_some_and(|held| held.snapshot.is_some() && held.waiter_times.is_empty())
+        let is_draining = self.draining_id == Some(replica.id);
+        held.is_some_and(|held| {
+            held.snapshot.is_some() && (held.waiter_times.is_empty() || is_draining)
+        })
     }
 
     fn is_reusable(&self, replica: &Replica) -> bool {
@@ -130,6 +141,7 @@ impl ReplicaSet {
     }
 
     fn take_standby(&mut self, id: u64) -> Option<Replica> {
+        self.draining_id.take_if(|draining_id| *draining_id == id);
         self.standbys.extract_if(.., |replica| replica.id == id).next()
     }
 
@@ -161,6 +173,15 @@ impl ReplicaSet {
             .iter()
             .filter(|replica| replica.pin_times.last().is_some_and(|&time| time <= pinned_before));
         self.take_standby(candidates.min_by_key(|replica| replica.pin_times[0])?.id)
+    }
+
+    /// Drains the standby with the oldest pin, unless one is draining already.
+    pub fn drain_longest_pinned_standby(&mut self) {
+        let drainable = (self.standbys.iter())
+            .filter(|replica| !replica.pin_times.is_empty() && self.is_reusable(replica));
+        let oldest_id =
+            drainable.min_by_key(|replica| replica.pin_times[0]).map(|replica| replica.id);
+        self.draining_id = self.draining_id.or(oldest_id);
     }
 
     /// Returns the held version without a replica whose transaction has waited longest.
@@ -210,6 +231,6 @@ impl ReplicaSet {
             self.is_free(replica) && Some(replica.id) != next_id && !is_spare(replica)
         });
         let ids: Vec<u64> = unneeded.map(|replica| replica.id).collect();
-        self.standbys.extract_if(.., |replica| ids.contains(&replica.id)).collect()
+        ids.into_iter().filter_map(|id| self.take_standby(id)).collect()
     }
 }

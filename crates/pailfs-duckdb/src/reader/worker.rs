@@ -32,8 +32,8 @@ pub(super) struct Worker {
     /// Whether commits are arriving through the WAL, so that a second replica pays.
     needs_standby: bool,
     is_last_advance_incremental: bool,
-    /// Since when the replica limit has prevented every advance.
-    blocked_since: Option<Duration>,
+    /// Whether the replica limit has prevented an advance or an open in this round.
+    is_blocked: bool,
     next_warning_at: Duration,
 }
 
@@ -47,7 +47,7 @@ impl Worker {
             checkpoint: None,
             needs_standby: false,
             is_last_advance_incremental: false,
-            blocked_since: None,
+            is_blocked: false,
             next_warning_at: Duration::ZERO,
         }
     }
@@ -76,6 +76,9 @@ impl Worker {
         self.host.release_complete_results();
         let result =
             wait_result.and_then(|()| if is_idle { Ok(()) } else { self.update_replicas() });
+        if !std::mem::take(&mut self.is_blocked) {
+            follower.state.lock().replicas.draining_id = None;
+        }
         self.release_unneeded(is_idle);
         self.record_result(&result);
         self.host.release_instance();
@@ -153,11 +156,7 @@ impl Worker {
             state.replicas.current.as_ref().is_none_or(|current| {
                 current.version != state.freshness.latest_version && !is_outage
             });
-        let is_version_awaited = state.replicas.find_awaited_version().is_some();
         drop(state);
-        if !should_advance && !is_version_awaited {
-            self.blocked_since = None;
-        }
         let result = if should_advance { self.advance_current() } else { Ok(()) };
         self.open_held_version();
         result?;
@@ -235,16 +234,15 @@ impl Worker {
         if let Some(mut replica) = standby.or_else(|| limit.reclaim_standby()) {
             let result = self.replay_commits(&mut replica, snapshot);
             if result == Ok(true) {
-                self.blocked_since = None;
                 return Ok(Some(replica));
             }
             self.host.close_replica(replica.id);
             result?;
         }
-        if !limit.free_slot(*self.blocked_since.get_or_insert_with(read_clock)) {
+        if !limit.free_slot() {
+            self.is_blocked = true;
             return Ok(None);
         }
-        self.blocked_since = None;
         self.open_replica(snapshot).map(Some)
     }
 

@@ -121,9 +121,9 @@ impl SnapshotSet {
         Ok(set)
     }
 
-    /// Returns the engine's reader. Every set has one.
-    pub fn get_reader(&self) -> Option<&Reader> {
-        Some(&self.reader)
+    /// Returns the engine's reader.
+    pub fn get_reader(&self) -> &Reader {
+        &self.reader
     }
 
     async fn follow_head(set: Weak<Self>) {

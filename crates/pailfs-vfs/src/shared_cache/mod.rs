@@ -73,7 +73,7 @@ fn find_current_snapshot(role: &Role) -> Option<Snapshot> {
             let writer = directory.get_writer();
             writer.check_failure().is_ok().then(|| writer.get_snapshot())
         }
-        Role::Reader(snapshots) => match snapshots.get_reader()?.get_manifest_error() {
+        Role::Reader(snapshots) => match snapshots.get_reader().get_manifest_error() {
             Some(Error::VolumeReplaced(_)) => None,
             _ => Some(snapshots.get_latest_snapshot()),
         },

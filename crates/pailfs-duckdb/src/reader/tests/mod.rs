@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::daemon::{DATABASE, Daemon};
+use super::replica_limit::LONG_TRANSACTION_DURATION;
 use super::worker::Worker;
 use super::{Follower, Hold, Pin, ReplicaFiles, ReplicaHost};
 use crate::AttachOptions;
@@ -206,6 +207,10 @@ impl ReplicaHost for Host {
     fn revoke_replica(&self, id: u64, _: &Error) {
         let simulation = get_simulation();
         assert_eq!(simulation.replicas.borrow().len(), MAX_REPLICAS);
+        for pin in simulation.transactions.borrow().iter().filter(|pin| pin.replica_id == id) {
+            let age = read_clock() - pin.pinned_at;
+            assert!(age >= LONG_TRANSACTION_DURATION, "a transaction was revoked after {age:?}");
+        }
         simulation.revoked_ids.borrow_mut().insert(id);
     }
 
@@ -280,4 +285,31 @@ fn long_transactions_at_the_replica_limit_fail_no_new_request() {
 #[test]
 fn transactions_below_the_replica_limit_are_never_revoked() {
     assert_eq!(run_seeds(2, MAX_REPLICAS - 2).1, 0);
+}
+
+#[test]
+fn overlapping_short_transactions_at_the_replica_limit_are_not_revoked() {
+    let (simulation, follower) = Simulation::start(0, 0);
+    let (ends_at, mut holds) = (read_clock() + RUN_DURATION, Vec::<Hold>::new());
+    // A wait is cancelled, so that the transactions on the other versions continue to overlap.
+    let pin_without_waiting = |hold: &Hold| {
+        simulation.is_request_in_open.set(true);
+        let pin = hold.pin_replica().ok();
+        simulation.is_request_in_open.set(false);
+        pin
+    };
+    while read_clock() < ends_at {
+        let newest = simulation.pin_newest().unwrap();
+        if holds.len() < MAX_REPLICAS && holds.iter().all(|hold| hold.version != newest.version) {
+            holds.push(follower.hold_version(newest.version).unwrap());
+        }
+        drop(newest);
+        let pins = holds.iter().filter_map(pin_without_waiting).collect();
+        simulation.transactions.replace(pins);
+        assert!(simulation.run_round());
+    }
+    assert_eq!(holds.len(), MAX_REPLICAS);
+    assert!(simulation.revoked_ids.borrow().is_empty());
+    follower.stop();
+    SIMULATION.set(None);
 }
