@@ -1,39 +1,34 @@
-//! The destination of requests that pass the fault layer: the local store or an upstream server.
+//! The destination of requests that pass the fault layer: the local store, an upstream server
+//! or the shards of a router.
 
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use http::header::{CONNECTION, IF_MATCH, IF_NONE_MATCH};
-use http::uri::Authority;
-use http::{HeaderValue, Method, Request, Response, Uri};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
+use http::{HeaderValue, Method, Request, Response};
 use s3s::Body;
 use s3s::service::S3Service;
 
 use crate::options::Options;
+use crate::router::Router;
 use crate::store::{Store, build_s3_service};
+use crate::upstream::Upstream;
 
 /// Executes S3 requests.
 pub enum Backend {
     Local { store: Arc<Store>, service: S3Service },
-    Upstream { authority: Authority, client: Box<Client<HttpConnector, Body>> },
+    Upstream(Box<Upstream>),
+    Router(Router),
 }
 
 impl Backend {
-    /// Opens the data directories, or prepares the client for `--upstream`.
+    /// Opens the data directories, or prepares the clients for `--upstream` or `--shard`.
     pub fn open(options: &Options) -> anyhow::Result<Self> {
         if let Some(url) = &options.upstream {
-            ensure!(
-                url.scheme_str() == Some("http") && url.path() == "/",
-                "--upstream must have the form http://HOST:PORT, got {url}"
-            );
-            let authority = url.authority().context("--upstream has no host")?.clone();
-            let mut connector = HttpConnector::new();
-            connector.set_nodelay(true);
-            let client = Box::new(Client::builder(TokioExecutor::new()).build(connector));
-            return Ok(Self::Upstream { authority, client });
+            return Ok(Self::Upstream(Box::new(Upstream::new("--upstream", url)?)));
+        }
+        if !options.shards.is_empty() {
+            return Ok(Self::Router(Router::new(&options.shards)?));
         }
         let store = Arc::new(Store::open(&options.data_directories)?);
         store.set_condition_mode(options.conditions);
@@ -48,7 +43,7 @@ impl Backend {
     pub fn get_store(&self) -> anyhow::Result<&Store> {
         match self {
             Self::Local { store, .. } => Ok(store),
-            Self::Upstream { .. } => bail!("this command is not available with --upstream"),
+            _ => bail!("this command is not available with --upstream"),
         }
     }
 
@@ -65,18 +60,13 @@ impl Backend {
                 response.headers_mut().insert(http::header::DATE, date.try_into()?);
                 Ok(response)
             }
-            Self::Upstream { authority, client } => {
-                // The Host header is signed, so it keeps the value that the client sent.
-                let path = request.uri().path_and_query().context("request has no path")?.clone();
-                let uri = Uri::builder().scheme("http").authority(authority.clone());
-                *request.uri_mut() = uri.path_and_query(path).build()?;
+            Self::Router(router) => router.route_request(request).await,
+            Self::Upstream(upstream) => {
                 // MinIO closes the connection after a 412. Reusing it would fail another request.
                 if is_conditional_write(&request) {
                     request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                let mut response = client.request(request).await?;
-                response.headers_mut().remove(CONNECTION);
-                Ok(response.map(Body::from))
+                upstream.send_request(request).await
             }
         }
     }

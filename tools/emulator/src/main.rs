@@ -2,7 +2,8 @@
 //!
 //! A request passes through `server` (sockets), `faults` (latency, throttling and rules) and
 //! `backend`, which is either the on-disk `store` or a proxy to another S3 server. `control`
-//! changes the faults and reads the `counters` at run time.
+//! changes the faults and reads the `counters` at run time. A `router` has none of these: it
+//! forwards each request to other emulators.
 
 mod backend;
 mod control;
@@ -10,8 +11,10 @@ mod counters;
 mod faults;
 mod options;
 mod request;
+mod router;
 mod server;
 mod store;
+mod upstream;
 
 use std::sync::Arc;
 

@@ -19,7 +19,7 @@ pub struct Options {
     pub listen: SocketAddr,
 
     /// Directory for objects. Repeat the option to distribute objects over several directories.
-    #[arg(long = "data-dir", value_name = "DIRECTORY", required_unless_present = "upstream")]
+    #[arg(long = "data-dir", value_name = "DIRECTORY", required_unless_present_any = ["upstream", "shards"])]
     pub data_directories: Vec<PathBuf>,
 
     /// Bucket to create at startup if it does not exist. Repeatable.
@@ -33,6 +33,16 @@ pub struct Options {
         conflicts_with_all = ["data_directories", "buckets", "conditions"]
     )]
     pub upstream: Option<Uri>,
+
+    /// Route each key to one of these emulators, whose options and faults apply. Repeatable.
+    #[arg(
+        long = "shard",
+        value_name = "URL",
+        conflicts_with_all = [
+            "data_directories", "buckets", "conditions", "upstream", "rules", "NetworkSettings"
+        ]
+    )]
+    pub shards: Vec<Uri>,
 
     /// Access key id. `KEY-NAME` is accepted too, and identifies the client NAME.
     #[arg(long, env = "PAILFS_EMULATOR_ACCESS_KEY", default_value = "emulator")]

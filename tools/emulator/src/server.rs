@@ -22,6 +22,7 @@ use crate::faults::network::Network;
 use crate::faults::rules::Rules;
 use crate::faults::{self, ConnectionReset};
 use crate::request::{RequestSummary, get_access_key, parse_client_name};
+use crate::router::BYPASS_HEADER;
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -114,10 +115,13 @@ impl Emulator {
         identity: &ListenerIdentity,
     ) -> Result<Response<Body>, ConnectionReset> {
         let request = request.map(Body::from);
+        if matches!(self.backend, Backend::Router(_)) {
+            return Ok(self.backend.execute_request(request).await?);
+        }
         if request.uri().path() == control::CONTROL_PATH {
             return Ok(control::handle_request(self, request).await);
         }
-        if identity.bypass {
+        if identity.bypass || request.headers().contains_key(BYPASS_HEADER) {
             return Ok(self.backend.execute_request(request).await?);
         }
         let client = identity

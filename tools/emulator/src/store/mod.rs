@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 pub use self::api::build_s3_service;
-use self::disk::{Disk, ObjectMetadata, hash_key};
+pub use self::disk::hash_key;
+use self::disk::{Disk, ObjectMetadata};
 
 const KEY_LOCK_COUNT: usize = 4096;
 /// The time between the check and the write in [`ConditionMode::NonAtomic`].

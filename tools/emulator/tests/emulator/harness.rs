@@ -48,6 +48,12 @@ impl Server {
         Self::spawn(build_command(&[]).args(["--latency-ms=0", "--upstream", &self.endpoint]))
     }
 
+    /// Starts a router in front of `shards`.
+    pub fn start_router(shards: &[Self]) -> Self {
+        let arguments = shards.iter().map(|shard| format!("--shard={}", shard.endpoint));
+        Self::spawn(build_command(&[]).args(arguments))
+    }
+
     pub fn spawn(command: &mut Command) -> Self {
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let stdout = BufReader::new(process.stdout.take().unwrap());

@@ -6,5 +6,6 @@ mod conditions;
 mod harness;
 mod network;
 mod objects;
+mod router;
 mod rules;
 mod startup;
