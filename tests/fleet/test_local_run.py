@@ -22,10 +22,17 @@ SMALL_RUN_FLAGS = [
     "--maintenance-interval=3",
     "--takeover-timeout=6",
     "--baseline-seconds=3",
-    "--load-seconds=24",
-    "--fault-seconds=3",
+    "--warm-up-seconds=0",
+    "--peer-address=127.0.0.1:0",
     "--scan-seconds=25",
 ]
+SCHEDULE = """step = [
+    {action = "throttling", delay_seconds = 4.8, duration_seconds = 3},
+    {action = "large checkpoint", delay_seconds = 3.6},
+    {action = "store pause", delay_seconds = 3.6, duration_seconds = 3},
+    {action = "writer freeze", delay_seconds = 3.6, duration_seconds = 3},
+    {action = "end", delay_seconds = 8.4},
+]"""
 
 
 def load_recording(records, directory):
@@ -43,7 +50,9 @@ def shift_clock(record, seconds):
 def test_small_fleet_keeps_the_promises_through_the_fault_schedule(tmp_path):
     output_directory, scratch_directory = tmp_path / "output", tmp_path / "scratch"
     command = [sys.executable, "-m", "fleet", "local", f"--output-dir={output_directory}"]
-    command += [f"--data-dir={scratch_directory}", f"--cache-dir={scratch_directory}"]
+    command += [f"--data-dir={scratch_directory}"] * 2 + [f"--cache-dir={scratch_directory}"]
+    (tmp_path / "schedule.toml").write_text(SCHEDULE)
+    command += [f"--schedule={tmp_path / 'schedule.toml'}"]
 
     result = subprocess.run([*command, *SMALL_RUN_FLAGS], capture_output=True, text=True)
 

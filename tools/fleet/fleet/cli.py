@@ -1,4 +1,4 @@
-"""The command line: `python -m fleet local|store|load|writer|readers|mark|report`."""
+"""The command line: `python -m fleet COMMAND`."""
 
 import argparse
 import re
@@ -6,10 +6,12 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from fleet import store_role, writer_role
+from fleet import faults, sampling, writer_role
 from fleet.client import Machine, create_stop_event
 from fleet.reader_role import ReaderLoad, run_reader_role
-from fleet.recorder import Address
+from fleet.recorder import Address, open_history
+from fleet.recorder_role import run_recorder
+from testkit.store_control import StoreControl
 from zinfandel.workload import Workload
 
 Command = Callable[[argparse.Namespace], int | None]
@@ -32,9 +34,10 @@ def _parse_size(text: str) -> int:
 # Flag: type, default (None if required) and description.
 _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--name": (str, None, "name of this machine in the records"),
-    "--store": (_parse_address, None, "HOST:PORT of the emulator"),
+    "--store": (_parse_address, None, "HOST:PORT of the emulator, or of this machine's router"),
     "--recorder": (_parse_address, None, "HOST:PORT of the recorder"),
-    "--recorder-port": (int, None, "port of the recorder"),
+    "--schedule": (Path, None, "TOML file of the faults"),
+    "--peer-address": (str, "", "HOST:PORT at which a reader's mount shares its cache"),
     "--output-dir": (Path, None, "directory of the history, the report and the plot"),
     "--cache-dir": (Path, None, "directory for caches"),
     "--cache-size": (_parse_size, "2GiB", "disk cache of a reader's mount"),
@@ -45,7 +48,7 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--threads": (int, 4, "DuckDB threads of a reader"),
     "--async-threads": (int, 32, "DuckDB async_threads of a reader"),
     "--duckdb-memory": (_parse_size, "1GiB", "DuckDB memory_limit of a reader"),
-    "--read-rate": (int, 5500, "reads a second that the store serves"),
+    "--read-rate": (int, 5500, "reads a second that each shard of the store serves"),
     "--database-size": (_parse_size, None, "size of the database, such as 100GB"),
     "--batch-size": (int, 1000, "shipments in each commit"),
     "--document-bytes": (int, 1024, "incompressible bytes in each shipment"),
@@ -61,16 +64,16 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--scan-seconds": (float, 1200.0, "seconds of waiting within a long query"),
     "--idle-seconds": (float, 0.0, "seconds for which reader mounts outlast the requests"),
     "--baseline-seconds": (float, 300.0, "seconds of ingest before the readers start"),
-    "--load-seconds": (float, 1800.0, "seconds of ingest with readers, between the faults"),
     "--since": (float, 0.0, "Unix time; ignore the clients that started earlier"),
-    "--fault-seconds": (float, 40.0, "duration of each fault"),
+    "--warm-up-seconds": (float, 300.0, "seconds after the cold start that count separately"),
 }
 _MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
 _WRITER = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-interval"]
-_SCHEDULE = ["--mounts", "--baseline-seconds", "--load-seconds", "--fault-seconds"]
+_SCHEDULE = ["--mounts", "--baseline-seconds", "--schedule"]
 LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes", "--rewrite-blocks"]
 WRITER_FLAGS = [*_WRITER, "--commit-interval", "--rewrite-interval", "--takeover-timeout"]
 READER_FLAGS = [
+    "--peer-address",
     "--cache-size",
     "--scan-cache-size",
     "--memory-limit",
@@ -98,33 +101,38 @@ def _build_parser() -> argparse.ArgumentParser:
             )
         return command
 
-    counts, output = ["--readers", "--scanners"], ["--output-dir", "--read-rate"]
-    local_flags = [*output, "--cache-dir", *counts, *_SCHEDULE]
-    for command in (
-        add_command("local", _run_local, local_flags + LOAD_FLAGS + WRITER_FLAGS + READER_FLAGS),
-        add_command("store", _run_store, ["--store", "--recorder-port", *output]),
-    ):
-        command.add_argument(
-            "--data-dir", type=Path, action="append", required=True, help="of the store; repeatable"
-        )
+    counts, output = ["--readers", "--scanners"], ["--output-dir", "--warm-up-seconds"]
+    local_flags = [*output, "--read-rate", "--cache-dir", *counts, *_SCHEDULE]
+    add_command(
+        "local", _run_local, local_flags + LOAD_FLAGS + WRITER_FLAGS + READER_FLAGS
+    ).add_argument(
+        "--data-dir", type=Path, action="append", required=True, help="of one shard; repeatable"
+    )
+    add_command("record", _run_record, ["--name", "--store", "--recorder", "--output-dir"])
+    add_command("sample", _run_sample, ["--name", "--recorder"])
     add_command("load", _run_load, _MACHINE + LOAD_FLAGS)
     add_command("writer", _run_writer, _MACHINE + WRITER_FLAGS).add_argument(
         "--standby-for", metavar="NAME", help="open only when the writer NAME falls silent"
     )
     add_command("readers", _run_readers, _MACHINE + counts + READER_FLAGS)
+    add_command("inject", _run_inject, ["--store", "--recorder", "--schedule"])
     add = add_command("mark", _run_mark, ["--recorder"]).add_argument
     add("boundary", choices=["start", "end"])
     add("label", help="unique name of the fault")
     add("machines", nargs="*", help="name patterns of the machines whose readers it affects")
     add("--unreachable", action="store_true", help="those machines cannot reach the store")
-    add_command("report", _run_report, ["--output-dir", "--since"])
+    add_command("report", _run_report, [*output, "--since"])
     return parser
+
+
+def _build_control(arguments: argparse.Namespace) -> StoreControl:
+    return StoreControl("http://{}:{}".format(*arguments.store))
 
 
 def _build_machine(
     arguments: argparse.Namespace, mount_options: tuple[str, ...], settings: dict[str, str]
 ) -> Machine:
-    endpoint = "http://{}:{}".format(*arguments.store)
+    endpoint = _build_control(arguments).endpoint
     return Machine(
         arguments.name, endpoint, arguments.recorder, arguments.cache_dir, mount_options, settings
     )
@@ -140,17 +148,22 @@ def _build_writer_machine(arguments: argparse.Namespace) -> Machine:
     )
 
 
-def _run_store(arguments: argparse.Namespace) -> None:
-    """Run the emulator and the recorder until SIGTERM."""
-    stop_event = create_stop_event()
-    with store_role.run_store(
-        arguments.store,
-        arguments.recorder_port,
-        arguments.data_dir,
-        arguments.output_dir,
-        arguments.read_rate,
-    ):
+def _run_record(arguments: argparse.Namespace) -> None:
+    """Run the recorder, and sample the store, until SIGTERM."""
+    stop_event, control = create_stop_event(), _build_control(arguments)
+    with run_recorder(arguments.name, arguments.recorder, control, arguments.output_dir):
         stop_event.wait()
+
+
+def _run_sample(arguments: argparse.Namespace) -> None:
+    """Sample the machine of a shard until SIGTERM."""
+    stop_event = create_stop_event()
+    sampling.start_sampler(
+        open_history(arguments.recorder, arguments.name),
+        "machine_sample",
+        lambda: sampling.generate_machine_samples(arguments.name, arguments.recorder),
+    )
+    stop_event.wait()
 
 
 def _run_load(arguments: argparse.Namespace) -> None:
@@ -177,6 +190,7 @@ def _run_readers(arguments: argparse.Namespace) -> None:
     mount_options = (
         f"--cache-size={cache_size}",
         f"--memory-limit={arguments.memory_limit}",
+        *([f"--peer-address={arguments.peer_address}"] if arguments.peer_address else []),
     )
     settings = {
         "threads": str(arguments.threads),
@@ -193,14 +207,20 @@ def _run_readers(arguments: argparse.Namespace) -> None:
     run_reader_role(_build_machine(arguments, mount_options, settings), load)
 
 
+def _run_inject(arguments: argparse.Namespace) -> None:
+    """Run a schedule of faults, on the writer's machine."""
+    steps = faults.load_schedule(arguments.schedule)
+    faults.Injector(_build_control(arguments), arguments.recorder).run_schedule(steps)
+
+
 def _run_mark(arguments: argparse.Namespace) -> None:
     """Record the start or the end of a fault that another tool injects."""
     if arguments.boundary == "start":
-        store_role.mark_fault_start(
+        faults.mark_fault_start(
             arguments.recorder, arguments.label, arguments.machines, arguments.unreachable
         )
     else:
-        store_role.mark_fault_end(arguments.recorder, arguments.label)
+        faults.mark_fault_end(arguments.recorder, arguments.label)
 
 
 def _run_report(arguments: argparse.Namespace) -> int:
@@ -208,7 +228,9 @@ def _run_report(arguments: argparse.Namespace) -> int:
     # Imported here so that writers and readers do not load the oracle and matplotlib.
     from fleet.report import write_report
 
-    return 0 if write_report(arguments.output_dir, arguments.since) else 1
+    return (
+        0 if write_report(arguments.output_dir, arguments.since, arguments.warm_up_seconds) else 1
+    )
 
 
 def _run_local(arguments: argparse.Namespace) -> int:

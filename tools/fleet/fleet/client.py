@@ -14,6 +14,8 @@ from zinfandel.history import HistoryWriter, Record
 
 BUCKET = "fleet"
 VOLUME_PREFIX = "zinfandel"
+# The name of each machine that holds a shard of the store starts with this.
+STORE_MACHINE_PREFIX = "store"
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-"""Starts every role on one machine, and injects a schedule of faults."""
+"""Starts every role on one machine, and runs a schedule of faults."""
 
 import argparse
 import contextlib
@@ -8,38 +8,46 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from fleet.client import BUCKET, STORE_MACHINE_PREFIX
+from fleet.faults import STANDBY_MACHINE, TIMEOUT_SECONDS, WRITER_MACHINE, Injector, load_schedule
 from fleet.recorder import HISTORY_FILE_NAME
-from fleet.store_role import RunningStore, mark_fault_end, mark_fault_start, run_store
-from fleet.writer_role import BLOCK_BYTES
-from zinfandel.history import HistoryFollower, Record, select_successes
+from fleet.recorder_role import run_recorder
+from testkit.store_control import StoreControl
+from testkit.store_processes import start_emulator, stop_process
+from zinfandel.history import read_histories, select_successes
 from zinfandel.process import wait_for_mount_exit
 
 Process = subprocess.Popen[bytes]
 
-_THROTTLED_SHARE = 0.5
-_POLL_SECONDS = 0.05
-_TIMEOUT_SECONDS = 600.0
 _READER_MACHINE_CPU_COUNT = 4
 
 
 class _LocalFleet:
-    """The role processes of one run. `stack` ends them."""
+    """The processes of one run, with one shard of the store in each data directory.
 
-    def __init__(
-        self, stack: contextlib.ExitStack, store: RunningStore, arguments: argparse.Namespace
-    ) -> None:
+    `stack` ends them.
+    """
+
+    def __init__(self, stack: contextlib.ExitStack, arguments: argparse.Namespace) -> None:
         self._stack = stack
-        self._store = store
         self._output_directory: Path = arguments.output_dir
-        self._fault_seconds: float = arguments.fault_seconds
-        self._rewrite_bytes: int = arguments.rewrite_blocks * BLOCK_BYTES
-        self._cache_directory = _create_temporary_directory(stack, arguments.cache_dir)
-        self._follower = HistoryFollower(self._output_directory / HISTORY_FILE_NAME)
-        self._records: list[Record] = []
+        shard_flags = [f"--bucket={BUCKET}", f"--read-rate={arguments.read_rate}"]
+        shards = [
+            self._start_emulator(*shard_flags, f"--data-dir={self._create_directory(parent)}")
+            for parent in arguments.data_dir
+        ]
+        self._control = StoreControl(self._start_emulator(*(f"--shard={url}" for url in shards)))
+        self._recorder = stack.enter_context(
+            run_recorder(
+                STORE_MACHINE_PREFIX, ("127.0.0.1", 0), self._control, self._output_directory
+            )
+        )
+        self.injector = Injector(self._control, self._recorder)
+        self._cache_directory = self._create_directory(arguments.cache_dir)
         stack.callback(self._wait_for_mount_exits)
 
     def start_role(
@@ -48,8 +56,8 @@ class _LocalFleet:
         """Start `python -m fleet COMMAND` as the machine `name`, with the log `NAME.log`."""
         arguments = [
             f"--name={name}",
-            f"--store={urlsplit(self._store.control.endpoint).netloc}",
-            "--recorder={}:{}".format(*self._store.recorder),
+            f"--store={urlsplit(self._control.endpoint).netloc}",
+            "--recorder={}:{}".format(*self._recorder),
             f"--cache-dir={self._cache_directory / name}",
         ]
         with (self._output_directory / f"{name}.log").open("w") as log:
@@ -64,69 +72,19 @@ class _LocalFleet:
         self._stack.callback(_kill_process_group, process)
         return process
 
-    def wait_for_record(self, machine: str, record_type: str, process: Process) -> Record:
-        """Return the first successful record of `record_type` from `process`, on `machine`."""
+    def _start_emulator(self, *flags: str) -> str:
+        process, endpoint = start_emulator(flags)
+        self._stack.callback(stop_process, process)
+        return endpoint
 
-        def find_records() -> list[Record]:
-            records = select_successes(self._read_records(), record_type)
-            return [record for record in records if record["process"].startswith(f"{machine}.")]
-
-        _wait_until(lambda: bool(find_records()), process, f"{record_type!r} of {machine}")
-        return find_records()[0]
-
-    def throttle_store(self) -> None:
-        """Answer `_THROTTLED_SHARE` of all requests with 503."""
-        with (
-            self._mark_fault("throttling"),
-            self._store.control.add_rule("error", status=503, probability=_THROTTLED_SHARE),
-        ):
-            time.sleep(self._fault_seconds)
-
-    def pause_store(self) -> None:
-        """Hold every request."""
-        with self._mark_fault("store pause", True), self._store.control.add_rule("pause"):
-            time.sleep(self._fault_seconds)
-
-    def rewrite_blocks(self, writer: Process) -> None:
-        """Run the large checkpoint."""
-        self._read_records()
-        self._records = [record for record in self._records if record["type"] != "rewrite"]
-        writer.send_signal(signal.SIGUSR1)
-        self.wait_for_record("writer", "rewrite", writer)
-
-    def freeze_writer(self, writer: Process, standby: Process) -> None:
-        """Stop the writer's mount in a large checkpoint, and resume it after the takeover."""
-        mount_pid = self.wait_for_record("writer", "open", writer)["mount_pid"]
-        threshold = self._count_uploaded_bytes() + self._rewrite_bytes / 8
-        writer.send_signal(signal.SIGUSR1)
-        _wait_until(lambda: self._count_uploaded_bytes() > threshold, writer, "the checkpoint")
-        with self._mark_fault("writer freeze"):
-            os.kill(mount_pid, signal.SIGSTOP)
-            try:
-                time.sleep(self._fault_seconds)
-                self.wait_for_record("standby", "open", standby)
-            finally:
-                os.kill(mount_pid, signal.SIGCONT)
-        if writer.wait(_TIMEOUT_SECONDS) == 0:
-            raise RuntimeError("the fenced writer exited without an error")
-
-    @contextlib.contextmanager
-    def _mark_fault(self, label: str, is_unreachable: bool = False) -> Iterator[None]:
-        print(f"Injecting: {label}", file=sys.stderr)
-        mark_fault_start(self._store.recorder, label, ["*"], is_unreachable)
-        yield
-        mark_fault_end(self._store.recorder, label)
-
-    def _count_uploaded_bytes(self) -> int:
-        return sum(row.request_bytes for row in self._store.control.get_counters(client="writer"))
-
-    def _read_records(self) -> list[Record]:
-        records = self._follower.read_new_records()
-        self._records += [record for record in records if record["type"] in ("open", "rewrite")]
-        return self._records
+    def _create_directory(self, parent: Path) -> Path:
+        parent.mkdir(parents=True, exist_ok=True)
+        directory = tempfile.TemporaryDirectory(prefix="fleet-", dir=parent)
+        return Path(self._stack.enter_context(directory))
 
     def _wait_for_mount_exits(self) -> None:
-        for record in select_successes(self._read_records(), "open"):
+        records = read_histories([self._output_directory / HISTORY_FILE_NAME])
+        for record in select_successes(records, "open"):
             wait_for_mount_exit(record["mount_pid"])
 
 
@@ -139,21 +97,20 @@ def run_locally(
     """Run the command `local`. Only the history and the logs remain afterwards."""
     if not 0 < arguments.mounts <= arguments.readers - arguments.scanners:
         raise ValueError("--mounts must be positive, and at most --readers minus --scanners")
+    if (history_path := arguments.output_dir / HISTORY_FILE_NAME).exists():
+        raise FileExistsError(f"{history_path} is the history of another store")
+    steps = load_schedule(arguments.schedule)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
-        directories = [_create_temporary_directory(stack, path) for path in arguments.data_dir]
-        store = stack.enter_context(
-            run_store(("127.0.0.1", 0), 0, directories, arguments.output_dir, arguments.read_rate)
-        )
-        fleet = _LocalFleet(stack, store, arguments)
+        fleet = _LocalFleet(stack, arguments)
         print("Loading the database", file=sys.stderr)
         _check_exit(fleet.start_role("load", "loader", *load_flags), None)
-        writer = fleet.start_role("writer", "writer", *writer_flags)
-        standby = fleet.start_role("writer", "standby", *writer_flags, "--standby-for=writer")
-        fleet.wait_for_record("writer", "open", writer)
+        writer = fleet.start_role("writer", WRITER_MACHINE, *writer_flags)
+        fleet.injector.wait_for_record(WRITER_MACHINE, "open")
+        standby = fleet.start_role("writer", STANDBY_MACHINE, *writer_flags, "--standby-for=writer")
         # The commits with and without readers are comparable only if both follow this checkpoint.
         time.sleep(arguments.baseline_seconds / 2)
-        fleet.rewrite_blocks(writer)
+        fleet.injector.rewrite_blocks()
         time.sleep(arguments.baseline_seconds / 2)
         print("Starting the readers", file=sys.stderr)
         readers = [
@@ -167,18 +124,14 @@ def run_locally(
             )
             for index in range(arguments.mounts)
         ]
-        # Each step follows its share of `load_seconds` without a fault.
-        schedule: list[tuple[float, Callable[[], None]]] = [
-            (0.2, fleet.throttle_store),
-            (0.15, lambda: fleet.rewrite_blocks(writer)),
-            (0.15, fleet.pause_store),
-            (0.15, lambda: fleet.freeze_writer(writer, standby)),
-            (0.35, lambda: _stop_processes(readers, _TIMEOUT_SECONDS + arguments.idle_seconds)),
-        ]
-        for share, run_step in schedule:
-            time.sleep(share * arguments.load_seconds)
-            run_step()
-        _stop_processes([standby], _TIMEOUT_SECONDS)
+        fleet.injector.run_schedule(steps)
+        _stop_processes(readers, TIMEOUT_SECONDS + arguments.idle_seconds)
+        if all(step.action != "writer freeze" for step in steps):
+            _stop_processes([writer], TIMEOUT_SECONDS)
+            fleet.injector.wait_for_record(STANDBY_MACHINE, "open")
+        elif writer.wait(TIMEOUT_SECONDS) == 0:
+            raise RuntimeError("the fenced writer exited without an error")
+        _stop_processes([standby], TIMEOUT_SECONDS)
 
 
 def _build_reader_wrapper(position: float) -> list[str]:
@@ -191,19 +144,6 @@ def _build_reader_wrapper(position: float) -> list[str]:
     first_index = int(position * len(cpus))
     selected = (cpus * 2)[first_index : first_index + _READER_MACHINE_CPU_COUNT]
     return ["nice", "taskset", "--cpu-list", ",".join(map(str, selected))]
-
-
-def _create_temporary_directory(stack: contextlib.ExitStack, parent: Path) -> Path:
-    parent.mkdir(parents=True, exist_ok=True)
-    return Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fleet-", dir=parent)))
-
-
-def _wait_until(is_met: Callable[[], bool], process: Process, description: str) -> None:
-    deadline = time.monotonic() + _TIMEOUT_SECONDS
-    while not is_met():
-        if process.poll() is not None or time.monotonic() > deadline:
-            raise RuntimeError(f"waiting for {description} failed: exit status {process.poll()}")
-        time.sleep(_POLL_SECONDS)
 
 
 def _stop_processes(processes: list[Process], timeout_seconds: float) -> None:

@@ -8,9 +8,9 @@ from pathlib import Path
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
+from fleet.client import STORE_MACHINE_PREFIX
 from fleet.figures import GIGABYTE, MEBIBYTE, get_duration, list_writer_samples
 from fleet.recording import Recording
-from fleet.store_role import STORE_MACHINE
 from zinfandel.history import Record
 from zinfandel.summary import compute_percentile
 
@@ -113,6 +113,10 @@ def _draw_series(recording: Recording, panels: list[_Panel]) -> None:
     ):
         memory.draw_percentiles(samples, lambda item: item["rss_bytes"] / MEBIBYTE, series)
     machines = select_recent(recording.list_records("machine_sample"))
-    for is_store, label in ((False, "clients, p50"), (True, "store")):
-        samples = [item for item in machines if (item["machine"] == STORE_MACHINE) == is_store]
+    for is_store, label in ((False, "clients, p50"), (True, "store, p50")):
+        samples = [
+            item
+            for item in machines
+            if item["machine"].startswith(STORE_MACHINE_PREFIX) == is_store
+        ]
         cpu.draw_percentiles(samples, lambda item: item["cpu_share"] * 100, {label: 50})

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import pailfs
 from fleet.client import Machine, ObservedHistory, create_stop_event
-from fleet.sampling import start_client_samplers
+from fleet.sampling import start_machine_samplers, start_process_sampler
 from zinfandel.reader import ReaderOptions, run_reader
 
 # Enough that a request never queues behind others that wait for the store.
@@ -65,8 +65,9 @@ def _run_reader_process(machine: Machine, load: ReaderLoad, index: int) -> None:
         )
         settings = machine.settings | {"async_threads": str(_SCANNER_ASYNC_THREAD_COUNT)}
         machine = dataclasses.replace(machine, settings=settings)
+    start_process_sampler(history)
     if index == 0:
-        start_client_samplers(machine, history)
+        start_machine_samplers(machine, history)
     target = machine.prepare_target("reader")
     run_reader(target, options, history, stop_event)
     if index == 0 and load.idle_seconds:

@@ -1,29 +1,32 @@
 """A TCP server that appends the records of all processes to one file, and its clients.
 
 Records leave a machine as they are written, so they survive its loss. A client sends JSON lines.
-The line `?MACHINE` instead asks for the recorder's time and for the age of the last mount sample
-of `MACHINE`.
+The line `?MACHINE` instead asks for the recorder's time and for the newest successful record of
+each of `_TRACKED_TYPES` from `MACHINE`.
 """
 
 import json
-import math
+import os
 import socket
 import socketserver
 import threading
 import uuid
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from zinfandel.history import HistoryWriter, read_clock
+from zinfandel.history import HistoryWriter, Record, read_clock
 
 Address = tuple[str, int]
 
 HISTORY_FILE_NAME = "history.jsonl"
 _CLOCK_PROBE_COUNT = 20
+_TRACKED_TYPES = ("clock", "open", "rewrite", "mark_end", "mount_sample")
+_TRACKED_PREFIXES = tuple(f'{{"type": "{name}"'.encode() for name in _TRACKED_TYPES)
 
 
 class Recorder(socketserver.ThreadingTCPServer):
-    """Serves on `address`. The records of one connection keep their order in `history_path`."""
+    """Serves on `address`. Appends to `history_path`, in the order of each connection."""
 
     allow_reuse_address = True
     daemon_threads = True
@@ -31,21 +34,22 @@ class Recorder(socketserver.ThreadingTCPServer):
 
     def __init__(self, address: Address, history_path: Path) -> None:
         super().__init__(address, _ConnectionHandler)
-        self._stream = history_path.open("xb", buffering=0)
+        self._stream = history_path.open("ab", buffering=0)
         self._lock = threading.Lock()
-        self._sample_times: dict[str, float] = {}
+        self._newest_records: dict[str, dict[str, Record]] = defaultdict(dict)
 
     def append_line(self, line: bytes) -> None:
         """Store one record."""
-        if line.startswith(b'{"type": "mount_sample"'):
-            self._sample_times[json.loads(line)["machine"]] = read_clock()
         with self._lock:
             self._stream.write(line)
+            if line.startswith(_TRACKED_PREFIXES) and not (record := json.loads(line)).get("error"):
+                machine = record["process"].rpartition(".")[0]
+                self._newest_records[machine][record["type"]] = record
 
-    def build_status(self, machine: str) -> dict[str, float]:
-        """Return the time, and the sample age of `machine`, which is NaN before its first one."""
-        now = read_clock()
-        return {"time": now, "sample_age": now - self._sample_times.get(machine, math.nan)}
+    def build_status(self, machine: str) -> dict[str, Any]:
+        """Return the `time`, and the newest `records` of `machine` by type."""
+        with self._lock:
+            return {"time": read_clock(), "records": dict(self._newest_records[machine])}
 
 
 class _ConnectionHandler(socketserver.StreamRequestHandler):
@@ -97,6 +101,7 @@ def open_history(address: Address, machine: str) -> HistoryWriter:
         "clock",
         processes=[process_name],
         machine=machine,
+        pid=os.getpid(),
         offset_seconds=offset,
         uncertainty_seconds=round_trip / 2,
         started_at=read_clock(),

@@ -56,12 +56,12 @@ class Recording:
             for commit in select_successes(self._writes, "commit")
             if self.machines[commit["process"]] == loader
         ]
-        store = next(record["process"] for record in records if record["type"] == "store_sample")
+        stores = {record["process"] for record in records if record["type"] == "store_sample"}
         self._records: dict[str, list[Record]] = defaultdict(list)
         for record in records:
             clock = clocks[record["process"]]
             if clock["machine"] != loader and (
-                clock["started_at"] >= since or record["process"] == store
+                clock["started_at"] >= since or record["process"] in stores
             ):
                 self._records[record["type"]].append(record)
         self.faults = self._build_faults()

@@ -4,13 +4,14 @@ import json
 import math
 from pathlib import Path
 
-from fleet.figures import Figure, compute_figures
+from fleet import latency_figures, resource_figures
+from fleet.figures import Figure
 from fleet.plot import draw_timeline
 from fleet.recorder import HISTORY_FILE_NAME
 from fleet.recording import Recording
 
 
-def write_report(output_directory: Path, since: float) -> bool:
+def write_report(output_directory: Path, since: float, warm_up_seconds: float) -> bool:
     """Write and print the report. Returns whether there is no violation and no reader error."""
     recording = Recording(output_directory / HISTORY_FILE_NAME, since)
     violations, errors = recording.find_violations(), recording.list_reader_errors()
@@ -18,7 +19,16 @@ def write_report(output_directory: Path, since: float) -> bool:
     figures = [
         Figure("Promise violations", len(violations), limit=0),
         Figure("Reader errors", len(errors), limit=0),
-        *compute_figures(recording),
+        *latency_figures.describe_scale(recording),
+        *latency_figures.describe_requests(recording, warm_up_seconds),
+        *latency_figures.describe_faults(recording),
+        *latency_figures.describe_commits(recording),
+        *latency_figures.describe_cold_start(recording),
+        *resource_figures.describe_store_requests(recording, warm_up_seconds),
+        *resource_figures.describe_bucket(recording),
+        *resource_figures.describe_growth(recording),
+        *resource_figures.describe_reader_usage(recording),
+        *resource_figures.describe_machines(recording),
     ]
     lines = ["| Measure | Value | At most | |", "|---|---|---|---|", *map(_format_row, figures)]
     print(*lines, sep="\n")

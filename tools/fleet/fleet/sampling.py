@@ -5,7 +5,8 @@
 | `store_sample` | `object_count`, `stored_bytes`, `counters` (the emulator's rows) |
 | `mount_sample` | `machine`, the `_STATUS_FIELDS` of `pailfs status`, and the mount's usage |
 | `client_sample` | The usage of the process that runs DuckDB |
-| `machine_sample` | `machine`, `core_count`, `cpu_share`, `available_bytes`, `round_trip_seconds` |
+| `machine_sample` | `machine`, `core_count`, `cpu_share`, `steal_share`, `available_bytes` |
+| | and `round_trip_seconds`, to the recorder |
 
 The usage of a process is `rss_bytes`, `private_bytes`, `descriptor_count`, `thread_count` and
 `cpu_seconds`.
@@ -36,6 +37,7 @@ _STATUS_FIELDS = (
     "live_bytes",
     "retired_bytes",
     "cache",
+    "peers",
     "store",
     "task_errors",
 )
@@ -62,9 +64,13 @@ def start_sampler(
     return stop_sampler
 
 
-def start_client_samplers(machine: Machine, history: ObservedHistory) -> None:
-    """Sample `machine` and this process, and the mount once `history` has an `open` record."""
+def start_process_sampler(history: HistoryWriter) -> None:
+    """Sample the usage of this process."""
     start_sampler(history, "client_sample", lambda: map(_read_usage, itertools.repeat(os.getpid())))
+
+
+def start_machine_samplers(machine: Machine, history: ObservedHistory) -> None:
+    """Sample `machine`, and its mount once `history` has an `open` record."""
     start_sampler(
         history, "machine_sample", lambda: generate_machine_samples(machine.name, machine.recorder)
     )
@@ -85,19 +91,20 @@ def generate_store_samples(control: StoreControl) -> Iterator[Record]:
 def generate_machine_samples(machine: str, recorder: Address) -> Iterator[Record]:
     """Yield the CPU use since the previous sample, and the round-trip time to the recorder."""
     client = RecorderClient(recorder)
-    previous_idle = previous_total = 0
+    previous_idle = previous_steal = previous_total = 0
     while True:
         ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-        idle, total = ticks[3] + ticks[4], sum(ticks)
+        idle, steal, total = ticks[3] + ticks[4], ticks[7], sum(ticks)
         [available] = re.findall(r"MemAvailable:\s*(\d+) kB", Path("/proc/meminfo").read_text())
         yield {
             "machine": machine,
             "core_count": os.cpu_count(),
             "cpu_share": 1 - (idle - previous_idle) / (total - previous_total),
+            "steal_share": (steal - previous_steal) / (total - previous_total),
             "available_bytes": int(available) * 1024,
             "round_trip_seconds": client.probe_clock()[0],
         }
-        previous_idle, previous_total = idle, total
+        previous_idle, previous_steal, previous_total = idle, steal, total
 
 
 def _generate_mount_samples(machine: str, pid: int) -> Iterator[Record]:

@@ -7,7 +7,7 @@ import signal
 
 from fleet.client import Machine, ObservedHistory, create_signal_event, create_stop_event
 from fleet.recorder import RecorderClient
-from fleet.sampling import start_client_samplers
+from fleet.sampling import start_machine_samplers, start_process_sampler
 from zinfandel.history import HistoryWriter
 from zinfandel.workload import WORD_BYTES, Workload
 from zinfandel.writer import Writer, WriterOptions, run_writer
@@ -28,7 +28,8 @@ def load_database(
     Its table `rewritten` has `rewrite_block_count` incompressible blocks.
     """
     history = ObservedHistory(machine.open_history())
-    start_client_samplers(machine, history)
+    start_process_sampler(history)
+    start_machine_samplers(machine, history)
     writer = Writer(machine.prepare_target("loader"), WriterOptions(workload), history)
     shipment_bytes = database_bytes - rewrite_block_count * BLOCK_BYTES
     row_count = shipment_bytes // (workload.document_bytes + _ROW_OVERHEAD_BYTES)
@@ -57,11 +58,18 @@ def run_writer_role(
     rewrite_event = create_signal_event(signal.SIGUSR1)
     if primary_name is not None:
         client = RecorderClient(machine.recorder)
-        while not client.query_status(primary_name)["sample_age"] > takeover_timeout_seconds:
+
+        def get_sample_age() -> float:
+            status = client.query_status(primary_name)
+            sample = status["records"].get("mount_sample", {"started_at": status["time"]})
+            return float(status["time"] - sample["started_at"])
+
+        while get_sample_age() <= takeover_timeout_seconds:
             if stop_event.wait(_STANDBY_POLL_SECONDS):
                 return
     history = ObservedHistory(machine.open_history())
-    start_client_samplers(machine, history)
+    start_process_sampler(history)
+    start_machine_samplers(machine, history)
 
     def rewrite_if_requested(writer: Writer) -> None:
         is_due = rewrite_interval_commits and writer.commit_number % rewrite_interval_commits == 0
