@@ -53,3 +53,12 @@ Each figure is one run, at a load average of 76 to 92 from other work, so the fl
   clients polls only every 10 s.
 
 Not tried: compressing chunks for the network, and any run between machines.
+
+## Clients that are not members
+
+A review found two ways in which they delayed members. Both have a test that fails on the earlier code.
+
+- The accept loop waited while 256 connections were unauthenticated, so idle ones blocked it for 3 s at a time. A new connection now
+  replaces the oldest one of the source address that has the most.
+- After 256 failed lookups of unknown certificates, a new member was refused until the next refresh, 5 minutes later. Such a refusal now
+  causes an early refresh, at most once in 5 s. It does not renew the 256 lookups, so a flood costs one PUT and one LIST in 5 s.

@@ -2,7 +2,9 @@
 
 import itertools
 import shutil
+import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -160,6 +162,34 @@ def test_only_a_member_gets_a_reply(store, served_chunk, start_mock):
     assert header.startswith(b"HTTP/1.1 200")
     assert len(body) == BLOCK_BYTES
     assert body in CONTENT
+
+
+def test_idle_connections_do_not_delay_a_member(served_chunk, cleanup):
+    daemon, member, request = served_chunk
+    address = get_peer_status(daemon)["address"]
+    host, port = address.split(":")
+    idle = []
+    # In steps that fit the kernel's backlog, up to the daemon's limit of 256.
+    for _ in range(4):
+        idle += [socket.create_connection((host, int(port))) for _ in range(64)]
+        assert exchange_bytes(address, request, member.files).startswith(b"HTTP/1.1 200")
+    for connection in idle:
+        cleanup.enter_context(connection)
+    # The last request replaced the oldest connection, and did not wait for the others' timeout.
+    with pytest.raises(BlockingIOError):
+        idle[1].recv(1, socket.MSG_DONTWAIT)
+    assert idle[0].recv(1) == b""
+
+
+def test_unknown_certificates_do_not_keep_a_new_member_out(store, start_peer, start_mock):
+    daemon, stranger = start_peer("daemon"), start_mock()
+    wait_for_preload([daemon], SHARED_BYTES)
+    address = get_peer_status(daemon)["address"]
+    with ThreadPoolExecutor(32) as pool:
+        replies = pool.map(lambda _: exchange_bytes(address, b"", stranger.files), range(300))
+        assert set(replies) == {b""}
+    wait_for_members([daemon, start_peer("later")], 2)
+    assert store.count_requests(client="daemon", status=404, key_contains="peers") <= 256
 
 
 def test_a_malformed_or_oversized_request_is_refused(served_chunk):

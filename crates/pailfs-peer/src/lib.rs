@@ -9,6 +9,7 @@
 //!   returned only after the caller has verified it.
 //! - No request is sent to, or read from, a certificate whose fingerprint is not in the bucket.
 
+mod admission;
 mod fetch;
 mod group;
 mod member;

@@ -3,7 +3,8 @@
 //! A member writes its record, then lists the others and probes each. A member that is probed by an
 //! unknown certificate reads that record, and probes back. Of two members that join at once, at
 //! least one lists the other, so a join needs no further listing. The periodic refresh, one PUT and
-//! one LIST, only removes records and repairs what an outage has missed.
+//! one LIST, only removes records and repairs what an outage has missed. Once clients without a
+//! record have used up the reads, an unknown certificate causes an early refresh instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use pailfs_store::{Result, Store};
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::PeerGroup;
 use crate::group::spawn_task;
@@ -22,7 +24,7 @@ use crate::tls::Fingerprint;
 
 /// The delay after a failed refresh, which doubles up to the refresh interval.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Bounds the store requests that clients without a record can cause between two refreshes.
+/// Bounds the store requests that clients without a record can cause between periodic refreshes.
 const MAX_FAILED_LOOKUP_COUNT: u32 = 256;
 /// A larger object is not a record.
 const MAX_RECORD_BYTES: u64 = 4096;
@@ -34,11 +36,18 @@ pub(crate) struct Records {
     prefix: String,
     /// The lookups since the last refresh that are running, or have found no record.
     failed_lookup_count: AtomicU32,
+    refresh_request: Notify,
 }
 
 impl Records {
     pub fn new(store: Store, name: &GroupName, own_record: MemberRecord) -> Self {
-        Self { own_record, store, prefix: name.format_prefix(), failed_lookup_count: 0.into() }
+        Self {
+            own_record,
+            store,
+            prefix: name.format_prefix(),
+            failed_lookup_count: 0.into(),
+            refresh_request: Notify::new(),
+        }
     }
 
     fn format_key(&self, fingerprint: Fingerprint) -> String {
@@ -56,9 +65,24 @@ impl PeerGroup {
         loop {
             let outcome = self.refresh_members().await;
             report_refresh(&outcome);
-            sleep(if outcome.is_ok() { interval } else { retry_delay.min(interval) }).await;
-            retry_delay =
-                if outcome.is_ok() { MIN_RETRY_DELAY } else { interval.min(retry_delay * 2) };
+            if outcome.is_ok() {
+                retry_delay = MIN_RETRY_DELAY;
+                self.wait_for_next_refresh(interval).await;
+            } else {
+                sleep(retry_delay.min(interval)).await;
+                retry_delay = interval.min(retry_delay * 2);
+            }
+        }
+    }
+
+    /// Waits for `interval`, or until an early refresh is requested and a probe interval has passed.
+    async fn wait_for_next_refresh(&self, interval: Duration) {
+        let early_refresh = async {
+            sleep(self.probe_interval).await;
+            self.records.refresh_request.notified().await;
+        };
+        if timeout(interval, early_refresh).await.is_err() {
+            self.records.failed_lookup_count.store(0, Relaxed);
         }
     }
 
@@ -75,7 +99,6 @@ impl PeerGroup {
                 write_times.insert(fingerprint, object.modified_at);
             }
         }
-        records.failed_lookup_count.store(0, Relaxed);
         // The record that was just written gives the store's time, so no local clock matters.
         let store_time = write_times.remove(&own_fingerprint);
         known
@@ -120,6 +143,7 @@ impl PeerGroup {
         let count = &self.records.failed_lookup_count;
         count
             .fetch_update(Relaxed, Relaxed, |n| (n < MAX_FAILED_LOOKUP_COUNT).then_some(n + 1))
+            .inspect_err(|_| self.records.refresh_request.notify_one())
             .ok()?;
         let member = self.find_member(fingerprint).await.ok()??;
         count.update(Relaxed, Relaxed, |n| n.saturating_sub(1));

@@ -14,12 +14,13 @@ use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_util::sync::CancellationToken;
 
 use crate::PeerGroup;
+use crate::admission::PendingConnections;
 use crate::group::spawn_task;
 use crate::member::{IDLE_TIMEOUT, Member};
 use crate::protocol::Request;
@@ -27,8 +28,6 @@ use crate::tls::Fingerprint;
 
 /// How long a client has to prove that it is a member.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Further connections wait in the kernel's backlog.
-const MAX_UNAUTHENTICATED_COUNT: usize = 256;
 /// The limit of a request's header. It is the smallest that hyper accepts.
 const MAX_HEADER_BYTES: usize = 8192;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,11 +47,12 @@ fn create_refusal(status: StatusCode) -> Response<Full<Bytes>> {
 impl PeerGroup {
     pub(crate) async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
         let acceptor = TlsAcceptor::from(Arc::new(self.identity.build_server_config()));
-        let permits = Arc::new(Semaphore::new(MAX_UNAUTHENTICATED_COUNT));
-        while let Ok(permit) = permits.clone().acquire_owned().await {
+        let mut pending = PendingConnections::default();
+        loop {
             match listener.accept().await {
-                Ok((stream, _)) => {
-                    let task = self.clone().serve_connection(acceptor.clone(), stream, permit);
+                Ok((stream, source)) => {
+                    let token = pending.add_connection(source.ip());
+                    let task = self.clone().serve_connection(acceptor.clone(), stream, token);
                     spawn_task(&self.shutdown, task);
                 }
                 Err(error) => {
@@ -67,11 +67,12 @@ impl PeerGroup {
         self: Arc<Self>,
         acceptor: TlsAcceptor,
         stream: TcpStream,
-        permit: OwnedSemaphorePermit,
+        admission_token: CancellationToken,
     ) {
-        let admission = timeout(AUTHENTICATION_TIMEOUT, self.admit_client(acceptor, stream)).await;
-        drop(permit);
-        let Ok(Some((stream, member))) = admission else {
+        let admission = timeout(AUTHENTICATION_TIMEOUT, self.admit_client(acceptor, stream));
+        let admission = admission_token.run_until_cancelled(admission).await;
+        admission_token.cancel();
+        let Some(Ok(Some((stream, member)))) = admission else {
             self.counters.refused_connections.fetch_add(1, Relaxed);
             return;
         };
