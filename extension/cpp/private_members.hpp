@@ -41,6 +41,19 @@
 	};                                                                                                                 \
 	template struct NAME##Access<&CLASS::MEMBER>;                                                                      \
 	}
+// Defines `Get<NAME>()`, which returns a pointer to a private method.
+#define PAILFS_EXPOSE_METHOD(NAME, METHOD, ...)                                                                        \
+	namespace {                                                                                                        \
+	using NAME = __VA_ARGS__;                                                                                          \
+	[[maybe_unused]] NAME Get##NAME();                                                                                 \
+	template <NAME POINTER>                                                                                            \
+	struct NAME##Access {                                                                                              \
+		friend NAME Get##NAME() {                                                                                      \
+			return POINTER;                                                                                            \
+		}                                                                                                              \
+	};                                                                                                                 \
+	template struct NAME##Access<&METHOD>;                                                                             \
+	}
 // NOLINTEND(bugprone-macro-parentheses)
 
 namespace pailfs {
@@ -59,18 +72,12 @@ PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_ch
 // workarounds/catalog_changes.cpp, and workarounds/sequence_values.cpp, which writes `sequence_usage`
 PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
                      reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
-namespace {
-// PAILFS_EXPOSE_MEMBER for a private method.
-using DependencyCheck = void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &);
-[[maybe_unused]] DependencyCheck GetDependencyCheck();
-template <DependencyCheck POINTER>
-struct DependencyCheckAccess {
-	friend DependencyCheck GetDependencyCheck() {
-		return POINTER;
-	}
-};
-template struct DependencyCheckAccess<&DependencyManager::VerifyCommitDrop>;
-} // namespace
+PAILFS_EXPOSE_METHOD(DependencyCheck, DependencyManager::VerifyCommitDrop,
+                     void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &))
+
+// workarounds/index_builds.cpp, which also uses TransactionLock, FinishedTransactions, EntryLock and Deltas, and writes
+// ScannedDelta
+PAILFS_EXPOSE_METHOD(QueuedCleanup, DuckTransactionManager::CleanupTransactions, void (DuckTransactionManager::*)())
 
 // adapter/revocation.cpp, and workarounds/idle_results.cpp, which writes `task`
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
@@ -165,4 +172,8 @@ namespace duckdb {
 // tuning/index_descent.cpp: table_scan.cpp defines this function, and no header declares it.
 vector<unique_ptr<Expression>> ExtractFilterExpressions(const ColumnDefinition &col, const TableFilter &filter,
                                                         idx_t storage_idx);
+// workarounds/index_builds.cpp: likewise. It initializes a scan that uses no index.
+struct TableScanBindData;
+unique_ptr<GlobalTableFunctionState> DuckTableScanInitGlobal(ClientContext &context, TableFunctionInitInput &input,
+                                                             DataTable &storage, const TableScanBindData &bind_data);
 } // namespace duckdb

@@ -223,19 +223,15 @@ def test_open_transaction_reads_a_dropped_column_after_checkpoints(attach):
 
 
 @pytest.mark.parametrize(
-    ("first", "second", "error"),
-    [
-        ("ALTER TABLE items RENAME TO renamed", "CREATE INDEX by_id ON items (id)", "renaming"),
-        ("INSERT INTO items VALUES (nextval('ids'), 0)", "DROP SEQUENCE ids", None),
-        ("INSERT INTO items VALUES (nextval('ids'), 0)", "CREATE OR REPLACE SEQUENCE ids", None),
-    ],
-    ids=["index_on_renamed_table", "drop_of_used_sequence", "replacement_of_used_sequence"],
+    "change",
+    ["DROP SEQUENCE ids", "CREATE OR REPLACE SEQUENCE ids"],
+    ids=["drop_of_used_sequence", "replacement_of_used_sequence"],
 )
-def test_schema_change_commits_after_its_blocker(writer, attach, executor, first, second, error):
-    run_statement(writer, f"BEGIN; {first}")
-    future = start_blocked_statement(executor, open_cursor(writer), second)
+def test_schema_change_commits_after_its_blocker(writer, attach, executor, change):
+    run_statement(writer, "BEGIN; INSERT INTO items VALUES (nextval('ids'), 0)")
+    future = start_blocked_statement(executor, open_cursor(writer), change)
     run_statement(writer, "COMMIT")
-    assert error in str(future.exception()) if error else future.result() == []
+    assert future.result() == []
     query = "SELECT table_name, estimated_size, index_count FROM duckdb_tables() ORDER BY ALL"
     assert run_statement(attach("next", writer=True), query) == run_statement(
         attach("reader"), query
@@ -245,14 +241,18 @@ def test_schema_change_commits_after_its_blocker(writer, attach, executor, first
 @pytest.mark.parametrize(
     ("first", "second", "error"),
     [
-        ("CREATE INDEX by_id ON items (id)", "ALTER TABLE items RENAME id TO key", "altered table"),
+        (
+            "CREATE TRIGGER on_delete AFTER DELETE ON items DELETE FROM state",
+            "ALTER TABLE items RENAME id TO key",
+            "altered table",
+        ),
         (
             "DROP SEQUENCE ids",
             "CREATE MACRO one() AS 1; SELECT nextval('ids')",
             "advanced sequence",
         ),
     ],
-    ids=["alter_of_indexed_table", "use_of_dropped_sequence"],
+    ids=["alter_of_table_with_trigger", "use_of_dropped_sequence"],
 )
 def test_conflict_fails_only_the_later_commit_of_a_group(
     writer, attach, executor, first, second, error

@@ -6,13 +6,14 @@ from extension.writer_process import StatementError
 
 SCHEMA = """
     CREATE TABLE items (id BIGINT, label VARCHAR NOT NULL); CREATE SEQUENCE ids;
-    INSERT INTO items VALUES (10, 'a'), (11, 'b')
+    CREATE TABLE deletes (id BIGINT); INSERT INTO items VALUES (10, 'a'), (11, 'b')
 """
 QUERIES = [
     "SELECT sql FROM duckdb_tables()",
     "SELECT start_value, last_value FROM duckdb_sequences()",
 ]
 CREATE_INDEX = "CREATE INDEX items_id ON items (id)"
+CREATE_TRIGGER = "CREATE TRIGGER on_delete AFTER DELETE ON items INSERT INTO deletes VALUES (1)"
 USE_SEQUENCE = "INSERT INTO items VALUES (nextval('ids'), 'next')"
 INSERT = "INSERT INTO items VALUES (12, 'c')"
 ROWS = [["10", "a"], ["11", "b"], ["12", "c"]]
@@ -29,10 +30,11 @@ def oracle(start_oracle):
     return start_oracle(SCHEMA, QUERIES)
 
 
-@pytest.mark.parametrize("change", ["ALTER label DROP NOT NULL", "RENAME label TO name"])
-def test_alter_fails_if_its_table_was_indexed(oracle, change):
-    oracle.writer.run_statement(f"BEGIN; ALTER TABLE items {change}")
-    oracle.writer.start_blocked_statement(CREATE_INDEX, "other")
+@pytest.mark.parametrize("change", ["ALTER label DROP NOT NULL", "RENAME TO renamed"])
+def test_alter_fails_if_its_table_got_a_trigger(oracle, change):
+    """The macro puts the commit into the same checkpoint as the trigger, and after it."""
+    oracle.writer.run_statement(f"BEGIN; CREATE MACRO one() AS 1; ALTER TABLE items {change}")
+    oracle.writer.start_blocked_statement(CREATE_TRIGGER, "other")
     with pytest.raises(StatementError, match='altered table "items"'):
         oracle.writer.run_statement("COMMIT")
     oracle.writer.finish_statement()
@@ -40,16 +42,14 @@ def test_alter_fails_if_its_table_was_indexed(oracle, change):
         oracle.writer.run_statement("INSERT INTO items VALUES (13, NULL)")
     oracle.run_steps([INSERT])
     assert oracle.expected['FROM "items"'] == ROWS
-    assert oracle.expected["indexes"] == [["items", "items_id"]]
     oracle.check_takeover()
 
 
-def test_index_fails_if_its_table_was_renamed(oracle):
+def test_index_fails_if_its_table_is_being_renamed(oracle):
     oracle.writer.run_statement(f"BEGIN; {INSERT}; ALTER TABLE items RENAME TO renamed")
-    oracle.writer.start_blocked_statement(CREATE_INDEX, "other")
+    with pytest.raises(StatementError, match='conflict on table "items"'):
+        oracle.writer.run_statement(CREATE_INDEX, "other")
     oracle.writer.run_statement("COMMIT")
-    with pytest.raises(StatementError, match='created index "items_id"'):
-        oracle.writer.finish_statement()
     oracle.check_reader()
     assert (oracle.expected['FROM "renamed"'], oracle.expected["indexes"]) == (ROWS, [])
     oracle.check_takeover()

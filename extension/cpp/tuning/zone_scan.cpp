@@ -7,6 +7,7 @@
 #include "private_members.hpp"
 #include "tuning/replica_zones.hpp"
 #include "tuning/zone_reader.hpp"
+#include "workarounds/index_builds.hpp"
 
 #include <queue>
 
@@ -200,7 +201,7 @@ const TableFunction &GetStockScan() {
 ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input) {
 	auto zones = FindUsableZones(input);
 	if (!zones) {
-		stock_state = GetStockScan().init_global(context, input);
+		stock_state = IndexBuilds::InitializeScan(context, input);
 		return;
 	}
 	// With an order, DuckDB would load its column in every row group.

@@ -3,8 +3,7 @@
 #include "adapter/undo_entries.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/dependency/dependency_entry.hpp"
-#include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
-#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/sequence_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_set.hpp"
@@ -81,7 +80,7 @@ bool HasCommittedDrop(CatalogEntry &entry) {
 	return false;
 }
 
-// The WAL would have the ALTER after an index that prohibits it. DuckDB makes this check only for a DROP.
+// A new dependent entry would refer to the table's old name or columns. DuckDB makes this check only for a DROP.
 void CheckAlteredTable(DuckTransaction &transaction, CatalogEntry &table) {
 	auto &catalog = table.ParentCatalog();
 	CatalogTransaction latest(catalog.GetDatabase(), MAX_TRANSACTION_ID, VisibilityBound::AllCommitted());
@@ -92,21 +91,8 @@ void CheckAlteredTable(DuckTransaction &transaction, CatalogEntry &table) {
 			throw;
 		}
 		throw TransactionException("pailfs: this transaction has altered table \"%s\", on which another has created a "
-		                           "dependent entry such as an index; repeat it",
+		                           "dependent entry such as a trigger; repeat it",
 		                           table.name.GetIdentifierName());
-	}
-}
-
-// The WAL would have the table's name from another transaction's uncommitted RENAME.
-void CheckIndexedTable(DuckTransaction &transaction, DuckIndexEntry &index) {
-	CatalogTransaction own_view(index.ParentCatalog().GetDatabase(), transaction.GetTransactionId(),
-	                            transaction.view.visibility_bound);
-	auto table = index.schema.GetEntry(own_view, CatalogType::TABLE_ENTRY, index.GetTableName());
-	if (!table || table->type != CatalogType::TABLE_ENTRY ||
-	    table->Cast<TableCatalogEntry>().GetStorage().GetDataTableInfo().get() != &index.GetDataTableInfo()) {
-		throw TransactionException(
-		    "pailfs: this transaction has created index \"%s\", whose table another is renaming; repeat it",
-		    index.name.GetIdentifierName());
 	}
 }
 
@@ -121,7 +107,7 @@ void CheckUpdatedColumns(DuckTransaction &transaction) {
 	});
 	for (auto [table, column_index] : columns) {
 		// An ALTER can have moved the columns. DuckDB fails the commit if it is another transaction's.
-		if (!table->HasParent() &&
+		if (table->GetStorage().IsMainTable() &&
 		    table->GetStorage().GetDataTableInfo()->GetIndexes().GetIndexedColumns().count(column_index) > 0) {
 			throw TransactionException("pailfs: this transaction has updated a column of table \"%s\" while another "
 			                           "transaction created an index on it; repeat it",
@@ -164,11 +150,8 @@ void CheckCatalogConflicts(DuckTransaction &transaction, bool has_catalog_change
 		return;
 	}
 	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
-		auto &new_entry = old_entry.Parent();
-		if (old_entry.type == CatalogType::TABLE_ENTRY && new_entry.type == CatalogType::TABLE_ENTRY) {
+		if (old_entry.type == CatalogType::TABLE_ENTRY && !old_entry.Parent().deleted) {
 			CheckAlteredTable(transaction, old_entry);
-		} else if (new_entry.type == CatalogType::INDEX_ENTRY && !new_entry.HasParent()) {
-			CheckIndexedTable(transaction, new_entry.Cast<DuckIndexEntry>());
 		}
 	});
 }

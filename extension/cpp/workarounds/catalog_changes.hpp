@@ -2,7 +2,6 @@
 // `pailfs_duckdb::writer::is_allowed_in_wal` has the list.
 //
 // Reproduction: journal/duckdb-faults/replay_evaluates_volatile_expression.py
-// Reproduction: journal/duckdb-faults/replay_fails_on_concurrent_index.py
 // Reproduction: journal/duckdb-faults/replay_fails_on_dropped_sequence.py
 // Reproduction: journal/duckdb-faults/replay_fails_on_owned_sequence.py
 // Reproduction: journal/duckdb-faults/replay_ignores_search_path.py

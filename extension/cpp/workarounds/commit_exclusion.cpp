@@ -2,6 +2,7 @@
 
 #include "adapter/cancellation.hpp"
 #include "adapter/writer_catalog.hpp"
+#include "duckdb/execution/operator/schema/physical_create_index.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
@@ -10,6 +11,8 @@
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "workarounds/alter_preparation.hpp"
+#include "workarounds/index_build_scan.hpp"
+#include "workarounds/table_definitions.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
@@ -28,20 +31,26 @@ public:
 		return *context.registered_state->GetOrCreate<ExclusionState>("pailfs_commit_exclusion");
 	}
 
-	// `alter` is null for a CREATE INDEX.
-	void BeginSchemaChange(ClientContext &context, optional_ptr<const AlterInfo> alter) {
+	// `alter` is null for a CREATE INDEX, and `indexed_table` for a statement that builds no index.
+	void BeginSchemaChange(ClientContext &context, optional_ptr<const AlterInfo> alter,
+	                       optional_ptr<DuckTableEntry> indexed_table) {
 		auto catalog = FindModifiedWriter(context);
 		if (!catalog) {
 			return;
 		}
 		auto &transaction = DuckTransaction::Get(context, *catalog);
+		auto &manager = static_cast<WriterManager &>(transaction.manager);
 		if (alter && !alter_wait && ShouldWaitForBlockers(transaction, *alter)) {
-			auto &manager = static_cast<WriterManager &>(transaction.manager);
 			alter_wait = manager.WaitBeforeAlter(transaction, HasGeneratedUpdate(context, *alter));
 		}
 		LockCommits(context);
 		if (alter) {
 			PrepareSnapshot(context, transaction, *alter);
+			CheckDefinitionIsNewest(context, *alter);
+		}
+		if (indexed_table) {
+			CheckTableIsNewest(*indexed_table);
+			manager.index_builds.BeginBuild(transaction, *indexed_table);
 		}
 	}
 
@@ -88,8 +97,12 @@ struct PhysicalCommitExclusion : PhysicalOperator {
 	}
 	void BuildPipelines(Pipeline &current, MetaPipeline &meta_pipeline) override {
 		auto &context = current.GetClientContext();
-		ExclusionState::Get(context).BeginSchemaChange(context, alter.get());
-		children[0].get().BuildPipelines(current, meta_pipeline);
+		auto &change = children[0].get();
+		// A CREATE INDEX IF NOT EXISTS can have another operator.
+		auto is_build = change.type == PhysicalOperatorType::CREATE_INDEX;
+		auto indexed_table = is_build ? &change.Cast<PhysicalCreateIndex>().table : nullptr;
+		ExclusionState::Get(context).BeginSchemaChange(context, alter.get(), indexed_table);
+		change.BuildPipelines(current, meta_pipeline);
 	}
 
 	unique_ptr<AlterInfo> alter;
@@ -125,6 +138,9 @@ void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan) {
 		ExcludeCommits(context, plan->children[0]);
 	} else if (plan->type == LogicalOperatorType::LOGICAL_ALTER ||
 	           plan->type == LogicalOperatorType::LOGICAL_CREATE_INDEX) {
+		if (plan->type == LogicalOperatorType::LOGICAL_CREATE_INDEX) {
+			ScanLastCommit(plan->children[0]->Cast<LogicalGet>());
+		}
 		auto exclusion = make_uniq<LogicalCommitExclusion>();
 		exclusion->children.push_back(std::move(plan));
 		plan = std::move(exclusion);

@@ -10,6 +10,7 @@
 // Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
 #pragma once
 
+#include "workarounds/index_builds.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_conflicts.hpp"
 #include "workarounds/shared_checkpoints.hpp"
@@ -31,6 +32,8 @@ public:
 	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
 		return checkpoints.WaitBeforeAlter(transaction, is_destructive);
 	}
+
+	IndexBuilds index_builds;
 
 protected:
 	void OnCommitCheckpointDecision(const CheckpointDecision &decision, DuckTransaction &transaction) override;

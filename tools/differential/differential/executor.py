@@ -4,6 +4,7 @@ Each statement is appended to the log before it runs, so the log survives a cras
 """
 
 import itertools
+import re
 from contextlib import ExitStack
 from pathlib import Path
 from random import Random
@@ -29,6 +30,7 @@ _WRITER_ALIASES = ("db", "successor", "db")
 _BLOCKED_STATEMENT_SECONDS = 0.3
 # Otherwise they stay idle, and the statement is refused after 10 s.
 _ROLLBACK_PROBABILITY = 0.998
+_INDEX_BUILD = re.compile(r"CREATE +(UNIQUE )?INDEX|ALTER TABLE \S+ ADD (PRIMARY KEY|UNIQUE)")
 
 
 class Executor:
@@ -49,6 +51,9 @@ class Executor:
         self.readers: Readers | None = None
         self.tables: list[Table] = []
         self.open_transactions: set[int] = set()
+        self._version: int | None = None
+        # The connections whose transaction began before that version, the writer's latest.
+        self._outdated_connections: set[int] = set()
         # Whether every statement so far has the same result in another process.
         self.is_repeatable = True
         self.writer_answer_count = 0
@@ -70,15 +75,21 @@ class Executor:
     ) -> Rows | None:
         """Return the rows, or None if the writer has correctly refused `statement`."""
         has_other_transactions = bool(self.open_transactions - {connection})
-        is_in_transaction = connection in self.open_transactions
+        has_missed_commit = connection in self._outdated_connections
         outcome, rolled_back_connections = self._run_on_writer(connection, statement)
         refusal = outcome if isinstance(outcome, Refusal) else None
         # The writer ran the statement before or after these rollbacks, which only remove conflicts.
         if not refusal:
             self._roll_back_locally(rolled_back_connections)
+        if not refusal and is_mirrored and _INDEX_BUILD.match(statement):
+            if has_missed_commit:
+                # The local file would build the index from this transaction's snapshot.
+                self._roll_back(connection)
+                return None
+            self._roll_back_before_local_build(connection)
         if refusal and (
             (has_other_transactions and is_blocked_by_transaction(refusal))
-            or (is_in_transaction and is_conflict_missed_locally(refusal))
+            or is_conflict_missed_locally(refusal, has_missed_commit, has_other_transactions)
             or is_index_on_temporary_macro(refusal)
         ):
             self._roll_back_locally([connection])
@@ -93,8 +104,7 @@ class Executor:
         if isinstance(outcome, Refusal):
             self._roll_back_locally(rolled_back_connections)
             # Most errors abort the transaction, which would then refuse every statement.
-            self._roll_back_on_writer(connection)
-            self._roll_back_locally([connection])
+            self._roll_back(connection)
             return None
         if connection not in self.open_transactions:
             self.check_commit()
@@ -112,6 +122,7 @@ class Executor:
         if connection in self.open_transactions:
             self.open_transactions.remove(connection)
             self.execute_statement(connection, statement)
+            self._outdated_connections.discard(connection)
 
     def check_commit(self, is_single_commit: bool = True) -> None:
         """Compare the writer with the local file, and the readers with the writer."""
@@ -126,6 +137,7 @@ class Executor:
         self.log.write("-- SIGKILL of the writer\n")
         self._writer_cleanup.close()
         self.open_transactions.clear()
+        self._outdated_connections.clear()
 
     def start_successor(self, answers: Answers, restored_events: list[Event] | None = None) -> None:
         """Open a writer that must return `answers`. `restored_events` rewinds the local file."""
@@ -157,7 +169,17 @@ class Executor:
             self.log.write(f"-- refused: {outcome.message}\n")
         return outcome, rolled_back_connections
 
+    def _roll_back_before_local_build(self, creator: int) -> None:
+        """End the other transactions, beside which the local file builds a wrong index, or none."""
+        for connection in sorted(self.open_transactions - {creator}):
+            self._roll_back(connection)
+
+    def _roll_back(self, connection: int) -> None:
+        self._roll_back_on_writer(connection)
+        self._roll_back_locally([connection])
+
     def _roll_back_on_writer(self, connection: int) -> None:
+        self._outdated_connections.discard(connection)
         if connection in self.open_transactions:
             self.open_transactions.remove(connection)
             self.log.write(f"/* connection {connection} */ ROLLBACK;\n")
@@ -183,6 +205,9 @@ class Executor:
     def _record_answers(self, answers: Answers, is_single_commit: bool) -> None:
         version = self.writer.call_method("read_version")
         self.log.write(f"-- version {version}\n")
+        if version != self._version:
+            self._version = version
+            self._outdated_connections |= self.open_transactions
         self.oracle.record_answers(version, answers, is_single_commit)
         if self.readers:
             self.readers.check_latest_version()

@@ -10,7 +10,10 @@ from differential.tables import TEMPORARY_MACRO_NAME
 # A commit needs a checkpoint, which an idle transaction blocks.
 _IDLE_TRANSACTION = re.compile(r"\bidle\b")
 _BLOCKED_CHECKPOINT = "Cannot CHECKPOINT: there are other write transactions active"
-_MISSED_CONFLICT = re.compile("would not get the default of|one of the changes would be lost")
+_MISSED_ROW_CONFLICT = re.compile("would not get the default of|one of the changes would be lost")
+_MISSED_SCHEMA_CONFLICT = re.compile(
+    "has changed its definition|another transaction created an index"
+)
 _CONFLICT = re.compile(
     r"[Cc]onflict|another transaction|has been altered|[Cc]onstraint violat|outstanding updates"
     r"|uncommitted|[Dd]epende"
@@ -37,9 +40,16 @@ def is_index_on_temporary_macro(refusal: Refusal) -> bool:
     return "keys of index" in refusal.message and TEMPORARY_MACRO_NAME in refusal.message
 
 
-def is_conflict_missed_locally(refusal: Refusal) -> bool:
-    """Whether the writer refused a transaction that loses a newer commit's data on a local file."""
-    return bool(_MISSED_CONFLICT.search(refusal.message))
+def is_conflict_missed_locally(
+    refusal: Refusal, has_missed_commit: bool, has_other_transactions: bool
+) -> bool:
+    """Whether the writer refused a transaction that a local file commits, with a wrong result.
+
+    `has_missed_commit` says whether another connection has committed since that transaction began.
+    """
+    if _MISSED_SCHEMA_CONFLICT.search(refusal.message):
+        return has_missed_commit or has_other_transactions
+    return has_missed_commit and bool(_MISSED_ROW_CONFLICT.search(refusal.message))
 
 
 def is_possible_locally(refusal: Refusal) -> bool:

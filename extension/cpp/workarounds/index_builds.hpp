@@ -1,0 +1,40 @@
+// Starts the history of a table's indexes anew at each index build: no earlier snapshot or commit uses them again.
+//
+// All versions of a table share one list of indexes, which has no versions itself. So DuckDB looks up rows of an old
+// snapshot or an old definition in a new index, and removes rows from it that were deleted before it existed.
+//
+// Invariants:
+// - A new index has exactly the rows of the last commit, and those that its own transaction has deleted since.
+// - A scan uses an index only if its transaction sees the table's newest definition, and every commit before the
+//   table's last build.
+// - No cleanup of a commit before that build changes an index of the table.
+//
+// Reproduction: journal/duckdb-faults/cleanup_fails_on_new_index.py
+// Reproduction: journal/duckdb-faults/new_index_ignores_snapshots.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/function/table_function.hpp"
+#include "duckdb/storage/storage_lock.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+
+#include <map>
+
+namespace pailfs {
+
+class IndexBuilds {
+public:
+	// Precedes the build of an index on `table` by `creator`. No commit may be in progress until that build has ended.
+	void BeginBuild(DuckTransaction &creator, DuckTableEntry &table);
+	// Initializes DuckDB's table scan, as an index scan only if the second invariant allows that.
+	static unique_ptr<GlobalTableFunctionState> InitializeScan(ClientContext &context, TableFunctionInitInput &input);
+
+private:
+	// A scan holds it shared while it reads the indexes.
+	StorageLock lock;
+	// The last commit before each table's last build, as long as a snapshot can precede that commit.
+	std::map<DataTableInfo *, transaction_t> preceding_commits;
+};
+
+} // namespace pailfs

@@ -1,0 +1,27 @@
+// Lets a transaction change a table's definition only if it sees the newest one.
+//
+// DuckDB detects two overlapping ALTERs only after the second has marked the table's storage as replaced, which then
+// refuses every change. It does not compare an ALTER with a CREATE INDEX at all, so a saved index can name a column
+// that its table no longer has. Here the later statement fails before it executes. Indexes do not conflict with each
+// other.
+//
+// Reproduction: journal/duckdb-faults/failed_alter_disables_table.py
+// Reproduction: journal/duckdb-faults/index_names_renamed_column.py
+// Reproduction: journal/duckdb-faults/replay_fails_on_concurrent_index.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
+#include "duckdb/parser/parsed_data/alter_info.hpp"
+
+namespace pailfs {
+
+// The caller of either function holds the exclusive commit permit until its statement has executed.
+
+// Throws if another transaction has altered or dropped `table`, the version that the caller's transaction sees.
+void CheckTableIsNewest(TableCatalogEntry &table);
+
+// The same for the table that `alter` names, if any. Also throws if that table has an index that `context` cannot see.
+void CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter);
+
+} // namespace pailfs
