@@ -1,7 +1,7 @@
 """Dead connections, and what a pause of the mount or an old outage says about the store."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -87,3 +87,14 @@ def test_sync_timeout_names_the_error_of_the_write_and_not_of_a_poll(store, star
         write_file(writer.latest / "x.duckdb", generate_database_bytes(16))
     [line] = [line for line in writer.read_log().splitlines() if "the writer has failed" in line]
     assert "HTTP 403" in line
+
+
+def test_writer_opens_although_only_the_manifest_is_blocked_for_a_while(store, open_writer):
+    """MinIO blocks a key while a frozen writer's conditional PUT has not sent its body."""
+    with ThreadPoolExecutor() as pool:
+        with store.add_rule("pause", method="GET", key_contains="manifest") as rule:
+            opening = pool.submit(open_writer)
+            rule.wait_until_triggered()
+            # An open that fails fast ends after 6 s.
+            assert not wait([opening], timeout=8).done
+        assert opening.result().execute("CREATE TABLE t AS SELECT 1").fetchall() == [(1,)]

@@ -163,7 +163,10 @@ impl Volume {
 
     /// Reads the newest manifest. Without a lease, the objects that it refers to can be deleted.
     pub async fn read_manifest(&self) -> Result<(Manifest, ETag)> {
-        self.decode_manifest(self.store.get(MANIFEST_KEY).await?)
+        self.decode_manifest(match self.id.get() {
+            Some(_) => self.store.get(MANIFEST_KEY).await?,
+            None => self.store.get_first_object(MANIFEST_KEY).await?,
+        })
     }
 
     /// Reads the newest manifest through `store`, or returns `None` if it still has `etag`.

@@ -1,13 +1,14 @@
-//! Questions that only a write can answer: whether conditions are atomic, and the store's time.
+//! Requests that test the store: whether its conditions are atomic, its time, and whether it is up.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
-use crate::{Condition, ETag, Object, Result, Store, StoreError};
+use crate::{Condition, ETag, Object, Result, RetryPolicy, Store, StoreError};
 
 /// Holds short-lived objects only. One that outlives its process can be deleted.
 pub const PROBE_PREFIX: &str = "probes/";
@@ -16,6 +17,10 @@ const KEY_COUNT: usize = 3;
 const RACER_COUNT: usize = 8;
 /// Some stores check the condition and then receive the body, so a larger body widens the race.
 const RACER_BODY_BYTES: usize = 16 << 10;
+/// After this time without a reply, [`Store::get_first_object`] tests another key.
+const BLOCKED_READ_DELAY: Duration = Duration::from_secs(2);
+/// MinIO blocks the reads of a key for 30 s if a client stops in the middle of a conditional PUT.
+const BLOCKED_READ_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The deletes of probe objects, which no result waits for.
 #[derive(Default)]
@@ -47,6 +52,24 @@ impl Store {
         self.probe_deletes.tasks.close();
         self.probe_deletes.tasks.wait().await;
         self.probe_deletes.last_error.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Like [`Self::get`], for a process's first request. It fails fast if the store answers no
+    /// request, and waits if only `key` is blocked.
+    pub async fn get_first_object(&self, key: &str) -> Result<Option<Object>> {
+        let policy = RetryPolicy::persist_for(BLOCKED_READ_TIMEOUT);
+        let store =
+            self.with_deferred_retry_policy(RetryPolicy { retry_rejections: false, ..policy });
+        let read_other_key = async {
+            sleep(BLOCKED_READ_DELAY).await;
+            self.get(&self.generate_probe_key()).await
+        };
+        let mut read = std::pin::pin!(store.get(key));
+        tokio::select! {
+            biased;
+            result = &mut read => result,
+            _ = read_other_key => read.await,
+        }
     }
 
     /// Returns a time that the store's clock showed at or before the end of this call.
