@@ -13,6 +13,7 @@ from e2e.peer_support import (
     BLOCK_BYTES,
     BLOCK_COUNT,
     CONTENT,
+    HEADER_BYTES,
     NO_CACHE,
     SHARED_BYTES,
     check_content,
@@ -162,6 +163,24 @@ def test_only_a_member_gets_a_reply(store, served_chunk, start_mock):
     assert header.startswith(b"HTTP/1.1 200")
     assert len(body) == BLOCK_BYTES
     assert body in CONTENT
+
+
+def test_a_compressible_chunk_is_sent_compressed(store, writer_mount, start_peer, start_mock):
+    content = bytes(byte % 4 for byte in CONTENT[: 8 << 20])
+    write_file(writer_mount.latest / "data", content)
+    member = start_mock()
+    member.write_record(store)
+    daemon = start_peer("daemon")
+    wait_for_preload([daemon], len(content) - HEADER_BYTES)
+    path = wait_until(lambda: member.chunk_paths)[0]
+    request = f"GET {path} HTTP/1.1\r\nConnection: close\r\n\r\n".encode()
+    reply = exchange_bytes(get_peer_status(daemon)["address"], request, member.files)
+    assert reply.startswith(b"HTTP/1.1 200")
+    assert len(reply) < BLOCK_BYTES / 2
+    client = start_peer("client", *NO_CACHE)
+    wait_for_members([client], 3)
+    check_content(client, content)
+    assert get_peer_status(client)["hits"] > 0
 
 
 def test_idle_connections_do_not_delay_a_member(served_chunk, cleanup):

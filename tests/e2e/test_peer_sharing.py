@@ -5,6 +5,7 @@ import random
 from contextlib import suppress
 from pathlib import Path
 
+import duckdb
 import pytest
 
 from e2e.commands import run_successfully
@@ -62,6 +63,26 @@ def test_owners_preload_two_copies_and_follow_changes(store, writer_mount, start
     assert get_metric(client, "pailfs_peer_hits_total") >= status["hits"]
     assert get_metric(client, "pailfs_peer_members") == 5
     assert "5 members in group default" in run_successfully("status", client.mountpoint)
+
+
+def test_only_the_owners_download_a_new_checkpoint(open_writer, start_mount):
+    writer = open_writer()
+    owners = [start_mount(f"owner-{index}", options=[PEER_OPTION]) for index in range(3)]
+    client = start_mount("client", options=[PEER_OPTION, *NO_CACHE])
+    wait_for_members([*owners, client], 4)
+
+    def is_read_from_owners(number):
+        before = get_peer_status(client)
+        rows = f"SELECT range, hash(range, {number}) AS value FROM range(300000)"
+        writer.execute(f"CREATE TABLE items_{number} AS {rows}; CHECKPOINT")
+        [path] = (client.mountpoint / "refresh").glob("*.duckdb")
+        with duckdb.connect(path, read_only=True) as reader:
+            assert reader.sql(f"FROM items_{number} EXCEPT {rows}").fetchall() == []
+        after = get_peer_status(client)
+        return after["misses"] == before["misses"] and after["hits"] > before["hits"] + 5
+
+    # On a busy machine, the wait for the owners can reach its timeout.
+    assert any(is_read_from_owners(number) for number in range(5))
 
 
 def test_a_wal_is_neither_preloaded_nor_requested_from_peers(writer_mount, start_peer):

@@ -54,7 +54,6 @@ impl PeerArguments {
             listener,
             is_owner: volume.count_retainable_chunks(Retention::PeerShare) > 0,
             refresh_interval: volume.get_options().lease_duration / REFRESHES_PER_LEASE_DURATION,
-            read_value: SharedCache::create_value_reader(volume),
         };
         Ok(Some(SharedCache::new(volume, config)))
     }

@@ -10,13 +10,21 @@ use pailfs_store::SharedPriority;
 
 use crate::fetch::group_into_requests;
 use crate::format::{ChunkRef, ContentHash};
-use crate::{ChunkKey, Result, Volume};
+use crate::{ChunkKey, ReadClass, Result, Snapshot, Volume};
 
-/// A chunk to fetch. It has no key while it is unpublished, and no peer can have it then.
+/// A chunk to fetch. Without a key, no peer is asked for it.
 pub(crate) type RequestedChunk = (Option<ChunkKey>, ChunkRef);
 
 /// The caches of other processes.
 pub trait PeerSource: Send + Sync {
+    /// Waits while the peers are still downloading any of `keys`, because they are new in `snapshot`.
+    /// Must end within a short timeout.
+    fn wait_for_owners<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        keys: &'a [ChunkKey],
+    ) -> BoxFuture<'a, ()>;
+
     /// Returns the content of `chunk` after verifying it against `chunk.hash`, or `None`. Must end
     /// within a short timeout.
     fn fetch_chunk<'a>(
@@ -25,6 +33,25 @@ pub trait PeerSource: Send + Sync {
         chunk: &'a ChunkRef,
         priority: &'a SharedPriority,
     ) -> BoxFuture<'a, Option<Bytes>>;
+}
+
+impl Snapshot {
+    /// Returns the content of `chunks`, which the caller has not found in the cache.
+    pub(crate) async fn fetch_chunks(
+        &self,
+        chunks: &[RequestedChunk],
+        class: ReadClass,
+    ) -> Result<Vec<Bytes>> {
+        let volume = self.get_volume();
+        if let Some(source) = volume.peer_source.get() {
+            let keys: Vec<ChunkKey> = chunks.iter().filter_map(|(key, _)| *key).collect();
+            // Before the downloads start, since they hold buffers, and other reads join them.
+            if !keys.is_empty() {
+                source.wait_for_owners(self, &keys).await;
+            }
+        }
+        volume.fetch_chunks(chunks, class).await
+    }
 }
 
 impl Volume {

@@ -159,7 +159,7 @@ impl Snapshot {
         if !missing_chunks.is_empty() {
             let _waiting = volume.waiting_reads.clone();
             let (latencies, started_at) = (volume.get_read_latencies(), Instant::now());
-            let fetched = volume.fetch_chunks(&missing_chunks, class).await?;
+            let fetched = self.fetch_chunks(&missing_chunks, class).await?;
             if class.priority == Priority::Scan {
                 &latencies.remote_scan
             } else {
@@ -179,7 +179,21 @@ impl Snapshot {
         keys: &[ChunkKey],
         class: impl Into<ReadClass>,
     ) -> Result<()> {
-        let (volume, class) = (self.get_volume(), class.into());
+        self.cache_chunks(keys, class.into(), true).await
+    }
+
+    /// Like [`Self::prefetch_chunks`], but neither asks nor waits for peers.
+    pub async fn prefetch_from_store(&self, keys: &[ChunkKey], priority: Priority) -> Result<()> {
+        self.cache_chunks(keys, priority.into(), false).await
+    }
+
+    async fn cache_chunks(
+        &self,
+        keys: &[ChunkKey],
+        class: ReadClass,
+        uses_peers: bool,
+    ) -> Result<()> {
+        let volume = self.get_volume();
         let mut missing_chunks = Vec::new();
         for (&key, chunk) in keys.iter().zip(self.find_chunks(keys, class.priority).await?) {
             let Some(chunk) = chunk else { continue };
@@ -190,10 +204,10 @@ impl Snapshot {
                 Some(content) => {
                     volume.cache.insert_on_disk(chunk.hash, content?, class.admission).await
                 }
-                None => missing_chunks.push((Some(key), chunk)),
+                None => missing_chunks.push((uses_peers.then_some(key), chunk)),
             }
         }
-        volume.fetch_chunks(&missing_chunks, class).await.map(drop)
+        self.fetch_chunks(&missing_chunks, class).await.map(drop)
     }
 
     /// Loads the tables of the chunk index, newest first, as far as the cache holds them. An index

@@ -1,4 +1,4 @@
-//! Asking the owners of a run for a value.
+//! Asking the owners of a run for a value, and all owners for a preload.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,19 +6,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use pailfs_store::{Priority, SharedPriority};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::PeerGroup;
 use crate::member::Member;
-use crate::protocol::{Request, ValueHash};
+use crate::protocol::Request;
 
 /// The second owner is asked too if no reply of the first has begun after this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// An owner that has not sent the whole value after this time has failed.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// Both times are this much longer while no client waits for the value. All members prefetch a new
+/// version's values at once, and a busy owner must neither get its requests twice nor count as failed.
+const BACKGROUND_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// An owner's preload takes about three round trips to the store.
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// This many values of 256 KiB arrive within the timeout on a link of 100 MB/s.
 const MAX_REQUEST_COUNT: usize = 64;
 /// How many of those can belong to scans, and how many can have background priority.
@@ -41,15 +47,43 @@ impl Default for RequestLimits {
     }
 }
 
+/// Runs `task`, and returns `None` if it exceeds `duration` and the grace period of `priority`.
+async fn run_with_timeout<T>(
+    priority: &SharedPriority,
+    duration: Duration,
+    task: impl Future<Output = T>,
+) -> Option<T> {
+    let expiry = async {
+        priority.run_while_at(Priority::Background, sleep(BACKGROUND_GRACE_PERIOD)).await;
+        sleep(duration).await;
+    };
+    tokio::select! {
+        biased;
+        output = task => Some(output),
+        () = expiry => None,
+    }
+}
+
 impl PeerGroup {
-    /// Returns the value with `hash` and `length` from an owner of the run `run_id`, if one delivers
-    /// bytes that `is_intact` accepts.
+    /// Asks every owner, this member included, to preload its share of `version`, and waits for
+    /// them up to a timeout. A late reply is no failure, since the store can be the cause.
+    pub async fn preload_version(&self, version: u64) {
+        let ask_owner = async |owner: Arc<Member>| {
+            owner.send_request(Request::Preload(version), 0, &AtomicBool::new(false)).await.ok()
+        };
+        let others = join_all(self.list_reachable_members().into_iter().map(ask_owner));
+        let own = self.cache.preload_version(version, self.get_ownership());
+        drop(timeout(PRELOAD_TIMEOUT, join(others, own)).await);
+    }
+
+    /// Sends `request` to the owners of the run `run_id`, until `decode` verifies a reply, which has
+    /// at most `max_length` bytes. Returns the result of `decode`.
     pub async fn fetch_value(
         self: &Arc<Self>,
         run_id: u128,
-        (hash, length): (ValueHash, usize),
+        (request, max_length): (Request, usize),
         priority: &SharedPriority,
-        is_intact: impl Fn(&[u8]) -> bool + Copy + Send + Sync + 'static,
+        decode: impl Fn(&[u8]) -> Option<Bytes> + Copy + Send + Sync + 'static,
     ) -> Option<Bytes> {
         let RequestLimits { all, scan, background } = &self.limits;
         let _background_permit =
@@ -58,16 +92,26 @@ impl PeerGroup {
         let _permit = all.acquire().await;
         let mut requests = FuturesUnordered::new();
         let mut value = None;
-        for owner in self.list_reachable_owners(run_id) {
+        let mut owners = self.list_reachable_owners(run_id);
+        // Spreads the prefetches of one value over both copies.
+        if priority.get_current() == Priority::Background && self.identity.fingerprint.is_odd() {
+            owners.reverse();
+        }
+        for owner in owners {
             let has_replied = Arc::new(AtomicBool::new(false));
-            let request =
-                self.clone().ask_owner(owner, (hash, length), is_intact, has_replied.clone());
+            let reply = self.clone().ask_owner(
+                owner,
+                (request, max_length),
+                priority.clone(),
+                decode,
+                has_replied.clone(),
+            );
             // A task of its own, so that a hung owner reaches its timeout after another has replied.
-            requests.push(tokio::spawn(request));
-            let result = match timeout(HEDGE_DELAY, requests.next()).await {
-                Ok(result) => result,
-                Err(_) if has_replied.load(Relaxed) => requests.next().await,
-                Err(_) => None,
+            requests.push(tokio::spawn(reply));
+            let result = match run_with_timeout(priority, HEDGE_DELAY, requests.next()).await {
+                Some(result) => result,
+                None if has_replied.load(Relaxed) => requests.next().await,
+                None => None,
             };
             value = result.and_then(|result| result.ok()?);
             if value.is_some() {
@@ -87,20 +131,20 @@ impl PeerGroup {
     async fn ask_owner(
         self: Arc<Self>,
         owner: Arc<Member>,
-        (hash, length): (ValueHash, usize),
-        is_intact: impl Fn(&[u8]) -> bool,
+        (request, max_length): (Request, usize),
+        priority: SharedPriority,
+        decode: impl Fn(&[u8]) -> Option<Bytes>,
         has_replied: Arc<AtomicBool>,
     ) -> Option<Bytes> {
-        let reply = owner.send_request(Request::GetValue(hash), length, &has_replied);
-        let error = match timeout(REQUEST_TIMEOUT, reply).await {
-            Ok(Ok(None)) => return None,
-            Ok(Ok(Some(value))) if is_intact(&value) => {
-                owner.record_success();
-                return Some(value);
-            }
-            Ok(Ok(Some(_))) => "the reply does not match its content hash".into(),
-            Ok(Err(error)) => error,
-            Err(elapsed) => elapsed.into(),
+        let reply = owner.send_request(request, max_length, &has_replied);
+        let error = match run_with_timeout(&priority, REQUEST_TIMEOUT, reply).await {
+            Some(Ok(None)) => return None,
+            Some(Ok(Some(body))) => match decode(&body) {
+                None => "the reply does not match its content hash".into(),
+                value => return value.inspect(|_| owner.record_success()),
+            },
+            Some(Err(error)) => error,
+            None => "the request has timed out".into(),
         };
         owner.record_failure(&error);
         self.counters.failed_requests.fetch_add(1, Relaxed);

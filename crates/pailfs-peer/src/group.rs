@@ -31,8 +31,14 @@ const REFRESHES_PER_LIFETIME: u32 = 3;
 /// A record that is not deleted within this time expires instead.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns the cached value with a hash, without waiting for the store.
-pub type ReadValue = Box<dyn Fn(ValueHash) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+/// The cache that a member serves.
+pub trait LocalCache: Send + Sync {
+    /// Returns the cached value with `hash`, without waiting for the store.
+    fn read_value(&self, hash: ValueHash, may_compress: bool) -> BoxFuture<'_, Option<Bytes>>;
+
+    /// Downloads the values that are new in `version`, and that `ownership` assigns to this member.
+    fn preload_version(&self, version: u64, ownership: Arc<Ownership>) -> BoxFuture<'_, ()>;
+}
 
 /// How a process takes part in a group.
 pub struct GroupConfig {
@@ -49,8 +55,6 @@ pub struct GroupConfig {
     pub is_owner: bool,
     /// How often the member rewrites its record and lists the others.
     pub refresh_interval: Duration,
-    /// Serves the requests of other members.
-    pub read_value: ReadValue,
 }
 
 /// What a member knows about its group. The counters start with the process.
@@ -100,7 +104,7 @@ pub struct PeerGroup {
     pub(crate) records: Records,
     pub(crate) members: Mutex<Members>,
     pub(crate) probe_interval: Duration,
-    pub(crate) read_value: ReadValue,
+    pub(crate) cache: Arc<dyn LocalCache>,
     pub(crate) limits: RequestLimits,
     pub(crate) counters: Counters,
     pub(crate) shutdown: CancellationToken,
@@ -112,10 +116,10 @@ impl PeerGroup {
     /// each attempt to write this member's record and to read the others.
     pub fn join_group(
         config: GroupConfig,
+        cache: Arc<dyn LocalCache>,
         report_refresh: impl Fn(&Result<(), StoreError>) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let GroupConfig { store, name, address, listener, is_owner, refresh_interval, read_value } =
-            config;
+        let GroupConfig { store, name, address, listener, is_owner, refresh_interval } = config;
         let lifetime_seconds =
             (refresh_interval * REFRESHES_PER_LIFETIME).as_secs_f64().ceil() as u32;
         let own_record = MemberRecord { address, is_owner, lifetime_seconds };
@@ -125,7 +129,7 @@ impl PeerGroup {
             members: Mutex::default(),
             probe_interval: (refresh_interval / PROBES_PER_REFRESH)
                 .clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
-            read_value,
+            cache,
             limits: RequestLimits::default(),
             counters: Counters::default(),
             shutdown: CancellationToken::new(),
@@ -175,6 +179,17 @@ impl PeerGroup {
         let members = self.members.lock();
         let owners = ranked.filter_map(|address| members.present.get(&address));
         owners.filter(|owner| owner.is_reachable()).take(COPY_COUNT).cloned().collect()
+    }
+
+    /// Returns the other members that keep a share and get requests.
+    pub(crate) fn list_reachable_members(&self) -> Vec<Arc<Member>> {
+        let members = self.members.lock();
+        members
+            .present
+            .values()
+            .filter(|m| m.record.is_owner && m.is_reachable())
+            .cloned()
+            .collect()
     }
 
     /// Assigns the runs to the members that are present now.

@@ -20,5 +20,5 @@ pub mod record;
 mod server;
 mod tls;
 
-pub use group::{GroupConfig, GroupStatus, PeerGroup, ReadValue};
+pub use group::{GroupConfig, GroupStatus, LocalCache, PeerGroup};
 pub use ownership::{COPY_COUNT, Ownership};

@@ -104,13 +104,7 @@ impl Member {
         has_replied.store(true, Relaxed);
         match response.status() {
             StatusCode::OK => {
-                // A copy, since a cached slice of the connection's buffer would retain all of it.
-                let mut value = Vec::with_capacity(max_length);
-                let mut body = Limited::new(response.into_body(), max_length);
-                while let Some(frame) = body.frame().await {
-                    value.extend_from_slice(&frame?.into_data().unwrap_or_default());
-                }
-                Ok(Some(value.into()))
+                Ok(Some(Limited::new(response.into_body(), max_length).collect().await?.to_bytes()))
             }
             StatusCode::NOT_FOUND => Ok(None),
             status => Err(format!("the reply has the status {status}").into()),

@@ -23,7 +23,7 @@ use crate::PeerGroup;
 use crate::admission::PendingConnections;
 use crate::group::spawn_task;
 use crate::member::{IDLE_TIMEOUT, Member};
-use crate::protocol::Request;
+use crate::protocol::{Request, ValueHash};
 use crate::tls::Fingerprint;
 
 /// How long a client has to prove that it is a member.
@@ -109,13 +109,20 @@ impl PeerGroup {
         {
             None => create_refusal(StatusCode::BAD_REQUEST),
             Some(Request::Probe) => create_reply(StatusCode::OK, Bytes::new()),
-            Some(Request::GetValue(hash)) => match (self.read_value)(hash).await {
-                None => create_reply(StatusCode::NOT_FOUND, Bytes::new()),
-                Some(value) => {
-                    self.counters.served_values.fetch_add(1, Relaxed);
-                    create_reply(StatusCode::OK, value)
-                }
-            },
+            Some(Request::GetValue(hash)) => self.serve_value(hash, false).await,
+            Some(Request::GetCompressedValue(hash)) => self.serve_value(hash, true).await,
+            Some(Request::Preload(version)) => {
+                self.cache.preload_version(version, self.get_ownership()).await;
+                create_reply(StatusCode::OK, Bytes::new())
+            }
         }
+    }
+
+    async fn serve_value(&self, hash: ValueHash, may_compress: bool) -> Response<Full<Bytes>> {
+        let Some(value) = self.cache.read_value(hash, may_compress).await else {
+            return create_reply(StatusCode::NOT_FOUND, Bytes::new());
+        };
+        self.counters.served_values.fetch_add(1, Relaxed);
+        create_reply(StatusCode::OK, value)
     }
 }

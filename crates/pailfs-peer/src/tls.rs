@@ -28,6 +28,11 @@ impl Fingerprint {
     pub fn compute(certificate: &CertificateDer<'_>) -> Self {
         Self(Sha256::digest(certificate).into())
     }
+
+    /// Divides the members into two halves.
+    pub fn is_odd(self) -> bool {
+        self.0[0] % 2 == 1
+    }
 }
 
 impl fmt::Display for Fingerprint {

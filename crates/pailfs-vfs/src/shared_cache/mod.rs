@@ -4,22 +4,22 @@
 //! object, so its download is one or two requests, and compaction does not change its owners.
 //! Write-ahead logs and file headers are not shared: every reader needs them as soon as they exist.
 
+mod owner;
 mod share;
+mod source;
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
+use owner::Owner;
 use pailfs_duckdb::file_names::is_wal_name;
-use pailfs_engine::format::{ChunkRef, ContentHash, VolumeId};
-use pailfs_engine::{ChunkKey, Error, FileId, PeerSource, SharedPriority, Snapshot, Volume};
-use pailfs_peer::{GroupConfig, GroupStatus, PeerGroup, ReadValue};
+use pailfs_engine::{ChunkKey, Error, Snapshot, Volume};
+use pailfs_peer::{GroupConfig, GroupStatus, PeerGroup};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use share::Share;
 pub use share::ShareStatus;
+use source::Source;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -45,25 +45,26 @@ pub struct SharedCache {
     volume: Arc<Volume>,
     /// Taken by the join.
     config: Mutex<Option<GroupConfig>>,
+    owner: Arc<Owner>,
     source: OnceLock<Arc<Source>>,
     share_status: Mutex<ShareStatus>,
     shutdown: CancellationToken,
-}
-
-struct Source {
-    group: Arc<PeerGroup>,
-    volume_id: VolumeId,
-    /// The files of the latest snapshot that have owners.
-    file_ids: Mutex<BTreeSet<FileId>>,
 }
 
 fn get_run_id(key: ChunkKey) -> u128 {
     u128::from(key.file_id.0) << 64 | u128::from(key.index / RUN_CHUNK_COUNT)
 }
 
-fn list_shared_files(snapshot: &Snapshot) -> pailfs_engine::Result<Vec<FileRecord>> {
-    let files = Namespace::decode(snapshot.get_manifest())?.files.into_iter();
-    Ok(files.filter(|(name, _)| !is_wal_name(name)).map(|(_, file)| file).collect())
+fn list_shared_files(namespace: &Namespace) -> Vec<FileRecord> {
+    namespace.files.iter().filter(|(name, _)| !is_wal_name(name)).map(|(_, &file)| file).collect()
+}
+
+/// Returns the chunks that the last checkpoint of each file in `namespace` has written.
+fn list_checkpoint_keys(namespace: &Namespace) -> impl Iterator<Item = ChunkKey> {
+    namespace.hints.iter().flat_map(|(&file_id, hints)| {
+        let indexes = hints.written.list_indexes().filter(|&index| index > 0);
+        indexes.map(move |index| ChunkKey { file_id, index })
+    })
 }
 
 /// Returns the latest snapshot of `role`, or `None` if it has permanently stopped advancing.
@@ -80,40 +81,13 @@ fn find_current_snapshot(role: &Role) -> Option<Snapshot> {
     }
 }
 
-impl PeerSource for Source {
-    fn fetch_chunk<'a>(
-        &'a self,
-        key: ChunkKey,
-        chunk: &'a ChunkRef,
-        priority: &'a SharedPriority,
-    ) -> BoxFuture<'a, Option<Bytes>> {
-        let (volume_id, hash) = (self.volume_id, chunk.hash);
-        let is_intact = move |content: &[u8]| ContentHash::compute(volume_id, content) == hash;
-        Box::pin(async move {
-            if key.index == 0 || !self.file_ids.lock().contains(&key.file_id) {
-                return None;
-            }
-            let value = (hash.0, chunk.length as usize);
-            self.group.fetch_value(get_run_id(key), value, priority, is_intact).await
-        })
-    }
-}
-
 impl SharedCache {
-    /// Returns the [`GroupConfig::read_value`] that serves the cache of `volume`.
-    pub fn create_value_reader(volume: &Arc<Volume>) -> ReadValue {
-        let volume = volume.clone();
-        Box::new(move |hash| {
-            let volume = volume.clone();
-            Box::pin(async move { volume.read_for_peer(ContentHash(hash)).await })
-        })
-    }
-
     /// Sends no request until [`SharedCache::start_sharing`].
     pub fn new(volume: &Arc<Volume>, config: GroupConfig) -> Arc<Self> {
         Arc::new(Self {
             volume: volume.clone(),
             config: Mutex::new(Some(config)),
+            owner: Arc::new(Owner::new(volume)),
             source: OnceLock::new(),
             share_status: Mutex::default(),
             shutdown: CancellationToken::new(),
@@ -131,7 +105,9 @@ impl SharedCache {
         self.volume.spawn_task(&self.shutdown, async move {
             let mut share = Share::default();
             loop {
-                let has_more_work = match get_role().as_ref().map(find_current_snapshot) {
+                let role = get_role();
+                cache.owner.set_role(role.clone());
+                let has_more_work = match role.as_ref().map(find_current_snapshot) {
                     None => false,
                     Some(None) => return cache.leave_group().await,
                     Some(Some(snapshot)) => {
@@ -151,11 +127,10 @@ impl SharedCache {
         self.source.get_or_init(|| {
             let config = self.config.lock().take().expect("the group is joined once");
             let volume = self.volume.clone();
-            let group = PeerGroup::join_group(config, move |outcome| {
+            let group = PeerGroup::join_group(config, self.owner.clone(), move |outcome| {
                 volume.record_outcome("peer_membership", outcome);
             });
-            let volume_id = snapshot.get_manifest().volume_id;
-            let source = Arc::new(Source { group, volume_id, file_ids: Mutex::default() });
+            let source = Arc::new(Source::new(group, snapshot.get_manifest().volume_id));
             self.volume.set_peer_source(source.clone());
             source
         })
@@ -167,8 +142,8 @@ impl SharedCache {
         share: &mut Share,
         snapshot: &Snapshot,
     ) -> pailfs_engine::Result<bool> {
-        let (source, files) = (self.join_once(snapshot), list_shared_files(snapshot)?);
-        *source.file_ids.lock() = files.iter().map(|file| file.id).collect();
+        let source = self.join_once(snapshot);
+        let files = list_shared_files(&Namespace::decode(snapshot.get_manifest())?);
         snapshot.check_lease()?;
         share.update_selection(snapshot, files, source.group.get_ownership()).await?;
         *self.share_status.lock() = share.get_status();
@@ -188,6 +163,7 @@ impl SharedCache {
     }
 
     async fn leave_group(&self) {
+        self.owner.set_role(None);
         if let Some(source) = self.source.get() {
             source.group.leave_group().await;
         }

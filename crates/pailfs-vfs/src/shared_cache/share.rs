@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::format::MAX_CHUNK_BYTES;
-use pailfs_engine::{ChunkKey, Priority, Result, Retention, Snapshot};
+use pailfs_engine::{ChunkKey, Priority, Result, Retention, Snapshot, Volume};
 use pailfs_peer::{COPY_COUNT, Ownership};
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,12 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
     (copies.into_iter().flatten().take(inputs.max_chunk_count).collect(), share_bytes)
 }
 
+/// Returns how many chunks an owner preloads at once.
+pub(super) fn count_batch_chunks(volume: &Volume) -> usize {
+    let batch_bytes = volume.get_options().memory_limit / BATCH_MEMORY_DIVISOR;
+    (batch_bytes / u64::from(MAX_CHUNK_BYTES)).max(RUN_CHUNK_COUNT) as usize
+}
+
 fn list_keys(chunks: &[OwnedChunk]) -> Vec<ChunkKey> {
     chunks.iter().map(|&(key, _)| key).collect()
 }
@@ -140,10 +146,8 @@ impl Share {
         if self.pending.is_empty() || volume.is_disk_cache_failing() {
             return Ok(false);
         }
-        let batch_bytes = volume.get_options().memory_limit / BATCH_MEMORY_DIVISOR;
-        let batch_size = (batch_bytes / u64::from(MAX_CHUNK_BYTES)).max(RUN_CHUNK_COUNT);
         let batch: Vec<OwnedChunk> =
-            self.pending.iter().take(batch_size as usize).copied().collect();
+            self.pending.iter().take(count_batch_chunks(volume)).copied().collect();
         let outcome = snapshot.prefetch_chunks(&list_keys(&batch), Priority::Background).await;
         self.pending.drain(..batch.len());
         if outcome.is_ok() {

@@ -1,0 +1,81 @@
+//! What this daemon does for its peers: it serves its cache, and preloads its share of a new
+//! checkpoint as soon as any member has seen it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pailfs_engine::format::{ContentHash, compress_chunk};
+use pailfs_engine::{ChunkKey, Priority, Result, Retention, Version, Volume};
+use pailfs_peer::protocol::ValueHash;
+use pailfs_peer::{LocalCache, Ownership};
+use parking_lot::Mutex;
+
+use super::share::count_batch_chunks;
+use super::{find_current_snapshot, get_run_id, list_checkpoint_keys};
+use crate::{Namespace, Role};
+
+pub(super) struct Owner {
+    volume: Arc<Volume>,
+    role: Mutex<Option<Role>>,
+    /// Locked during a preload, so that the requests of all members share one poll.
+    preloaded_version: tokio::sync::Mutex<Version>,
+}
+
+impl Owner {
+    pub fn new(volume: &Arc<Volume>) -> Self {
+        Self {
+            volume: volume.clone(),
+            role: Mutex::default(),
+            preloaded_version: Default::default(),
+        }
+    }
+
+    pub fn set_role(&self, role: Option<Role>) {
+        *self.role.lock() = role;
+    }
+
+    /// Downloads the owned chunks of the last checkpoint of `version`, or of a later one.
+    async fn preload_checkpoint(&self, version: Version, ownership: &Ownership) -> Result<()> {
+        let mut preloaded_version = self.preloaded_version.lock().await;
+        let role = self.role.lock().clone().filter(|_| *preloaded_version < version);
+        let Some(mut snapshot) = role.as_ref().and_then(find_current_snapshot) else {
+            return Ok(());
+        };
+        if let Some(Role::Reader(snapshots)) = &role {
+            let reader = snapshots.get_reader();
+            // The head can be newer than the latest snapshot.
+            snapshot = reader.get_head().snapshot;
+            if snapshot.get_manifest().sync_version < version {
+                snapshot = reader.wait_for_head(Duration::ZERO).await?.snapshot;
+            }
+        }
+        let keys: Vec<ChunkKey> =
+            list_checkpoint_keys(&Namespace::decode(snapshot.get_manifest())?)
+                .filter(|&key| ownership.find_own_copy(get_run_id(key)).is_some())
+                .take(self.volume.count_retainable_chunks(Retention::PeerShare))
+                .collect();
+        for batch in keys.chunks(count_batch_chunks(&self.volume)) {
+            snapshot.prefetch_from_store(batch, Priority::Background).await?;
+        }
+        *preloaded_version = version;
+        Ok(())
+    }
+}
+
+impl LocalCache for Owner {
+    fn read_value(&self, hash: ValueHash, may_compress: bool) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async move {
+            let content = self.volume.read_for_peer(ContentHash(hash)).await?;
+            Some(if may_compress { compress_chunk(&content) } else { content })
+        })
+    }
+
+    fn preload_version(&self, version: u64, ownership: Arc<Ownership>) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let outcome = self.preload_checkpoint(Version(version), &ownership).await;
+            self.volume.record_outcome("peer_preload", &outcome);
+        })
+    }
+}

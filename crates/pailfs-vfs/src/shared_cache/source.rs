@@ -1,0 +1,111 @@
+//! Reads chunks from their owners.
+//!
+//! The first miss under a new checkpoint asks all owners to preload it, and reads of its chunks wait
+//! for them. Opening a checkpoint reads its new metadata, so a reader switches to it only once the
+//! owners have its blocks, and each block is downloaded by its owners alone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use pailfs_engine::format::{ChunkRef, VolumeId, decode_chunk};
+use pailfs_engine::{ChunkKey, FileId, PeerSource, SharedPriority, Snapshot, Version};
+use pailfs_peer::PeerGroup;
+use pailfs_peer::protocol::Request;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::{get_run_id, list_checkpoint_keys, list_shared_files};
+use crate::Namespace;
+
+/// A chunk is requested in compressed form if the bucket has it in at most this fraction of its size.
+const MIN_COMPRESSION_RATIO: u32 = 2;
+
+pub(super) struct Source {
+    pub group: Arc<PeerGroup>,
+    volume_id: VolumeId,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The newest version that has had a miss.
+    version: Version,
+    /// Its files that have owners.
+    file_ids: BTreeSet<FileId>,
+    /// The chunks that its last checkpoint wrote, and the first version that had that checkpoint.
+    checkpoint_keys: BTreeSet<ChunkKey>,
+    checkpoint_version: Version,
+    /// Cancelled when the wait for the owners of `checkpoint_keys` has ended.
+    preload_end: CancellationToken,
+}
+
+impl Source {
+    pub fn new(group: Arc<PeerGroup>, volume_id: VolumeId) -> Self {
+        Self { group, volume_id, state: Mutex::default() }
+    }
+
+    /// Starts the preload of the checkpoint of `snapshot`, if it is new. Returns the end of the
+    /// preload if it has any of `keys`.
+    fn find_preload(&self, snapshot: &Snapshot, keys: &[ChunkKey]) -> Option<CancellationToken> {
+        let (mut state, version) = (self.state.lock(), snapshot.get_manifest().sync_version);
+        if version > state.version {
+            let namespace = Namespace::decode(snapshot.get_manifest()).ok()?;
+            state.version = version;
+            state.file_ids = list_shared_files(&namespace).iter().map(|file| file.id).collect();
+            let checkpoint_keys = list_checkpoint_keys(&namespace).collect();
+            if checkpoint_keys != state.checkpoint_keys {
+                (state.checkpoint_keys, state.checkpoint_version) = (checkpoint_keys, version);
+                state.preload_end = CancellationToken::new();
+                let (group, end_guard) =
+                    (self.group.clone(), state.preload_end.clone().drop_guard());
+                tokio::spawn(async move {
+                    tracing::debug!(%version, "asking the owners to preload a checkpoint");
+                    group.preload_version(version.0).await;
+                    tracing::debug!(%version, "the wait for the owners has ended");
+                    drop(end_guard);
+                });
+            }
+        }
+        let has_new_key = version >= state.checkpoint_version
+            && keys.iter().any(|key| state.checkpoint_keys.contains(key));
+        has_new_key.then(|| state.preload_end.clone())
+    }
+}
+
+impl PeerSource for Source {
+    fn wait_for_owners<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        keys: &'a [ChunkKey],
+    ) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            if let Some(preload_end) = self.find_preload(snapshot, keys) {
+                preload_end.cancelled().await;
+            }
+        })
+    }
+
+    fn fetch_chunk<'a>(
+        &'a self,
+        key: ChunkKey,
+        &chunk: &'a ChunkRef,
+        priority: &'a SharedPriority,
+    ) -> BoxFuture<'a, Option<Bytes>> {
+        let volume_id = self.volume_id;
+        let decode = move |body: &[u8]| decode_chunk(volume_id, &chunk, Some(body)).ok();
+        let request = if chunk.location.length <= chunk.length / MIN_COMPRESSION_RATIO {
+            Request::GetCompressedValue(chunk.hash.0)
+        } else {
+            Request::GetValue(chunk.hash.0)
+        };
+        Box::pin(async move {
+            if key.index == 0 || !self.state.lock().file_ids.contains(&key.file_id) {
+                return None;
+            }
+            let request = (request, chunk.length as usize);
+            self.group.fetch_value(get_run_id(key), request, priority, decode).await
+        })
+    }
+}
