@@ -74,7 +74,10 @@ impl Prefetcher {
             }
             Client::Session(id) => {
                 let class = self.update_scan(snapshot, *file, |scans, now| {
-                    scans.record_read(id, file.id, indexes, now)
+                    let (chunk, min_count) =
+                        ((file.id, indexes.start), count_window_chunks(&self.volume));
+                    (scans.record_read(id, file.id, indexes, now))
+                        .or_else(|| scans.record_reread(id, chunk, min_count, now))
                 });
                 (class.unwrap_or(default_class), class.is_some())
             }

@@ -11,6 +11,7 @@ mod miss_rate;
 mod read_ahead;
 mod read_around;
 mod recorder;
+mod reread;
 mod resident;
 mod scan;
 mod selection;

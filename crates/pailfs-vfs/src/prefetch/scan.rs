@@ -14,6 +14,7 @@ use pailfs_engine::{
 
 use super::Prefetcher;
 use super::download::{BATCH_CHUNK_COUNT, list_keys};
+use super::reread::Rereads;
 use crate::FileRecord;
 
 /// 256 MiB, which fills a link of 10 Gbit/s at a latency of 200 ms.
@@ -58,12 +59,24 @@ struct Scan {
     announced_count: u64,
     /// Where the window starts.
     read_position: u64,
+    rereads: Rereads,
+    /// The position of the last read, if it was the chunk's second, until the window moves.
+    reread_position: Option<u64>,
     used_at: Duration,
 }
 
 impl Scan {
+    /// Whether the scan is running, and has announced more than `chunk_count` chunks.
+    fn is_long(&self, chunk_count: u64, now: Duration) -> bool {
+        self.announced_count > chunk_count && now.saturating_sub(self.used_at) < ACTIVITY_TIMEOUT
+    }
+
     /// Returns the chunks to download now, for a window of `window_count` chunks.
     fn advance_window(&mut self, window_count: u64) -> Vec<u64> {
+        if let Some(position) = self.reread_position.take() {
+            // Each of DuckDB's threads has such a window.
+            return self.rereads.advance_window(position, window_count / 2);
+        }
         let started_count = self.announced_count - self.queue.len() as u64;
         let free_count = (self.read_position + window_count).saturating_sub(started_count);
         // Refilling in steps lets adjacent blocks share a request.
@@ -100,6 +113,8 @@ impl Scans {
             queue: VecDeque::new(),
             announced_count: 0,
             read_position: 0,
+            rereads: Rereads::default(),
+            reread_position: None,
             used_at: now,
         });
         if scan.unread.len().max(scan.queue.len()) > MAX_UNREAD_COUNT {
@@ -129,7 +144,9 @@ impl Scans {
         let scans = self.0.range_mut((session_id, 0)..=(session_id, u64::MAX)).rev();
         let mut owner_id = None;
         for (&id, scan) in scans.filter(|(_, scan)| scan.file_id == file_id) {
-            for position in indexes.clone().filter_map(|index| scan.unread.remove(&index)) {
+            for index in indexes.clone() {
+                let Some(position) = scan.unread.remove(&index) else { continue };
+                scan.rereads.record_first_read(index, position);
                 let max_position = scan.read_position + MAX_ADVANCE_PER_READ;
                 scan.read_position = (position + 1).clamp(scan.read_position, max_position);
                 (scan.used_at, owner_id) = (now, Some(id));
@@ -141,12 +158,27 @@ impl Scans {
         owner_id
     }
 
+    /// Notes a read of the chunk `index` that no scan has announced. Returns the running scan of
+    /// `session_id` that has read it before, if that has more than `min_count` chunks.
+    pub fn record_reread(
+        &mut self,
+        session_id: u64,
+        (file_id, index): (FileId, u64),
+        min_count: u64,
+        now: Duration,
+    ) -> Option<ScanId> {
+        let scans = self.0.range_mut((session_id, 0)..=(session_id, u64::MAX)).rev();
+        let mut scans =
+            scans.filter(|(_, scan)| scan.file_id == file_id && scan.is_long(min_count, now));
+        scans.find_map(|(&id, scan)| {
+            (scan.reread_position, scan.used_at) = (Some(scan.rereads.find_position(index)?), now);
+            Some(id)
+        })
+    }
+
     /// Moves the window of the scan `id`. The scans that exceed `total_count` chunks share that many.
     pub fn advance_scan(&mut self, id: ScanId, total_count: u64, now: Duration) -> ScanProgress {
-        let is_sharing = |scan: &&Scan| {
-            scan.announced_count > total_count
-                && now.saturating_sub(scan.used_at) < ACTIVITY_TIMEOUT
-        };
+        let is_sharing = |scan: &&Scan| scan.is_long(total_count, now);
         let is_long = self.0.get(&id).iter().any(is_sharing);
         let sharing_count = if is_long { self.0.values().filter(is_sharing).count() } else { 1 };
         let window_count = (total_count / sharing_count as u64).min(MAX_WINDOW_CHUNK_COUNT);
@@ -225,6 +257,26 @@ mod tests {
             assert!(((index + 75).min(1000)..=index + 101).contains(&(downloads.len() as u64)));
         }
         assert_eq!(downloads, Vec::from_iter(0..1000));
+    }
+
+    #[test]
+    fn second_reads_belong_to_a_long_scan_and_have_a_window_of_their_own() {
+        let mut scans = Scans::default();
+        announce_range(&mut scans, (1, 1), 0..1000);
+        (0..400).for_each(|index| drop(read_chunk(&mut scans, 1, index)));
+        let mut reread_chunk = |session_id, index, now| {
+            let id = scans.record_reread(session_id, (FILE_ID, index), WINDOW_COUNT, now)?;
+            Some(scans.advance_scan(id, WINDOW_COUNT, now).download_indexes)
+        };
+        let mut downloads = Vec::new();
+        for index in 100..400 {
+            downloads.extend(reread_chunk(1, index, Duration::ZERO).unwrap());
+            assert!(((index + 37).min(399)..=index + 50).contains(downloads.last().unwrap()));
+        }
+        assert_eq!(downloads, Vec::from_iter(101..400));
+        assert_eq!(reread_chunk(1, 5000, Duration::ZERO), None);
+        assert_eq!(reread_chunk(2, 50, Duration::ZERO), None);
+        assert_eq!(reread_chunk(1, 50, ACTIVITY_TIMEOUT), None);
     }
 
     #[test]
