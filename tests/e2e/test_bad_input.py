@@ -148,8 +148,10 @@ def test_new_volume_on_a_prefix_with_other_data(store, expect_refusal):
 def test_newer_format_version(store, volume, expect_refusal, role):
     manifest = bytearray(store.get_object("volume/manifest"))
     manifest[len(b"pailfsMF")] += 1
+    # With the checksum of a known version, the new version number would be damage.
+    manifest[-1] ^= 1
     store.put_object("volume/manifest", bytes(manifest))
-    expect_refusal("format version 2", *role)
+    expect_refusal("format version 3, which this pailfs cannot read", *role)
 
 
 @ROLES

@@ -26,7 +26,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use commands::{
     export, extension_path, gc, import, install_extension, mount, restore, serve, snapshot,
-    unmount, verify,
+    unmount, upgrade, verify,
 };
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
@@ -67,6 +67,8 @@ enum Command {
     Snapshot(snapshot::Command),
     /// Publish the files of a named snapshot as the newest version
     Restore(restore::Arguments),
+    /// Convert a volume to the newest storage format, which older releases cannot open
+    Upgrade(upgrade::Arguments),
     /// Print the path of the DuckDB extension, for LOAD or INSTALL
     ExtensionPath,
     /// Put the DuckDB extension where DuckDB finds it by name; repeat after each upgrade
@@ -91,6 +93,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Serve(arguments) => serve::run_serve(arguments).await,
         Command::ExtensionPath => extension_path::print_extension_path(),
         Command::InstallExtension(arguments) => install_extension::run_install(arguments),
+        Command::Upgrade(arguments) => upgrade::run_upgrade(arguments).await,
         Command::Gc(arguments) => gc::run_gc(arguments).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
     }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::cache_sweep::LiveRoots;
-use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table, VolumeId};
+use crate::format::{ContentHash, HashSeed, MAX_CHUNK_BYTES, ObjectId, Table};
 use crate::retention::RetainedChunks;
 use crate::{Admission, DiskCache, Options, Snapshot};
 
@@ -166,7 +166,7 @@ impl ChunkCache {
     /// Counts the read. A transient one has no effect on eviction.
     pub async fn get(
         &self,
-        volume_id: VolumeId,
+        seed: HashSeed,
         hash: ContentHash,
         admission: Admission,
     ) -> Option<Bytes> {
@@ -180,7 +180,7 @@ impl ChunkCache {
             self.latencies.memory.record_duration(started_at.elapsed());
             return content;
         }
-        let content = self.get_from_disk(volume_id, hash).await;
+        let content = self.get_from_disk(seed, hash).await;
         if let Some(content) = content.as_ref().filter(|_| is_kept) {
             self.insert_in_memory(hash, content.clone());
         }
@@ -192,9 +192,9 @@ impl ChunkCache {
     }
 
     /// Like `get`, but neither counts the read nor adds the chunk to the memory cache.
-    pub async fn peek(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
+    pub async fn peek(&self, seed: HashSeed, hash: ContentHash) -> Option<Bytes> {
         match self.memory.peek(&hash) {
-            None => self.get_from_disk(volume_id, hash).await,
+            None => self.get_from_disk(seed, hash).await,
             content => content,
         }
     }
@@ -204,9 +204,9 @@ impl ChunkCache {
         timeout(DISK_TIMEOUT, self.disk.as_ref()?.peek(to_disk_key(key))).await.ok()?
     }
 
-    async fn get_from_disk(&self, volume_id: VolumeId, hash: ContentHash) -> Option<Bytes> {
+    async fn get_from_disk(&self, seed: HashSeed, hash: ContentHash) -> Option<Bytes> {
         let (disk, content) = (self.disk.as_ref()?, self.read_unverified(hash).await?);
-        if ContentHash::compute(volume_id, &content) != hash {
+        if ContentHash::compute(seed, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
             disk.remove(to_disk_key(hash));
             return None;

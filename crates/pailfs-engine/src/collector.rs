@@ -24,7 +24,7 @@ use pailfs_store::{ObjectInfo, PROBE_PREFIX};
 use serde::Serialize;
 
 use crate::catalog::Catalog;
-use crate::format::{ObjectId, ObjectRecord};
+use crate::format::{FeatureRole, ObjectId, ObjectRecord};
 use crate::keys::is_random_key;
 use crate::lease_expiry::LeaseExpiry;
 use crate::rollback::ManifestOrigin;
@@ -112,6 +112,7 @@ impl Volume {
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
         let (manifest, _) = self.read_manifest().await?;
+        manifest.check_features(FeatureRole::Collector)?;
         manifest.check_descent(basis.origin)?;
         manifest.check_references(&leases, &snapshots)?;
 
@@ -125,7 +126,7 @@ impl Volume {
                 continue;
             }
             let record = lease.record?;
-            if record.is_single_version() {
+            if record.is_single_version {
                 protection.named_versions.insert(record.version);
             } else if !(basis.is_writer && record.writer_epoch == Some(epoch)) {
                 protection.oldest_version = protection.oldest_version.min(record.version);
@@ -159,7 +160,7 @@ impl Volume {
     /// Runs one round without fencing anyone. With `dry_run`, only reports what it would delete.
     pub async fn collect_garbage(&self, dry_run: bool) -> Result<CollectionReport> {
         // The clock probe must not write to a prefix that holds no volume.
-        self.read_manifest().await?;
+        self.read_manifest().await?.0.check_features(FeatureRole::Collector)?;
         let report = self.run_standalone_round(dry_run).await;
         let deleted = self.store.wait_for_probe_deletes().await;
         report.and_then(|report| Ok(deleted.map(|()| report)?))

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use pailfs_store::StoreError;
 
-use crate::format::FORMAT_VERSION;
 use crate::{Epoch, Version};
 
 /// The result of an engine operation.
@@ -69,15 +68,28 @@ pub enum Error {
     )]
     NestedVolume(String),
     /// An object was written by a newer release.
-    #[error(
-        "{key} has format version {found}, and this pailfs reads only {FORMAT_VERSION}; upgrade pailfs"
-    )]
+    #[error("{key} has format version {found}, which this pailfs cannot read; upgrade pailfs")]
     UnsupportedFormat {
         /// The object's key.
         key: String,
         /// The object's format version.
         found: u32,
     },
+    /// A newer release has added a feature to the volume's required ones.
+    #[error(
+        "this pailfs cannot {operation} the volume without the feature {name:?}; upgrade pailfs"
+    )]
+    UnsupportedFeature {
+        /// The name of the feature.
+        name: String,
+        /// What requires it.
+        operation: &'static str,
+    },
+    /// The processes with these descriptions would stop working in the newest format.
+    #[error(
+        "processes of an older release still use the volume; restart them with this release, or delete the leases of those that have ended:\n{}", .0.join("\n")
+    )]
+    OlderProcesses(Vec<String>),
     /// Stored bytes are not what was written, or an object is missing.
     #[error("object {key} is damaged: {cause}")]
     Corrupt {

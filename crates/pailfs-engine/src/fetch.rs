@@ -11,7 +11,7 @@ use pailfs_store::{Priority, SharedPriority};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::format::{ChunkRef, ContentHash, Location, ObjectId, decode_chunk};
+use crate::format::{ChunkRef, ContentHash, Location, ObjectId};
 use crate::peer_source::RequestedChunk;
 use crate::{ChunkKey, Result, Volume};
 
@@ -118,7 +118,7 @@ impl Volume {
         let reply = self.read_object(first.object_id, start..last.get_range().end, priority).await;
         let decode = |chunk: &ChunkRef| {
             let stored = chunk.location.slice_from(reply.as_ref().map_err(Clone::clone)?, start);
-            decode_chunk(self.get_id(), chunk, stored.as_deref())
+            self.decode_chunk(chunk, stored.as_deref())
         };
         chunks.iter().map(decode).collect()
     }

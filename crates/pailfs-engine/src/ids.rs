@@ -37,6 +37,10 @@ define_number! {
     VolumeId, "{:016x}"
 }
 define_number! {
+    /// Seeds the hashes of a volume's chunks and tables. A copy of a volume has the same one.
+    HashSeed, "{:016x}"
+}
+define_number! {
     /// Drawn at random when a writer opens. Only this proves ownership: two writers can both
     /// try the same epoch.
     WriterId, "{:016x}"

@@ -33,10 +33,6 @@ const CONCURRENT_LEASE_READS: usize = 32;
 /// How long a release waits for the first PUT of a lease, which its DELETE must follow.
 const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Ends the `host` of a lease that protects only its own version. A collector that does not know
-/// the suffix protects every later version too.
-const SINGLE_VERSION_SUFFIX: &str = " (named snapshot)";
-
 /// What a lease is held for.
 #[derive(Clone, Copy)]
 pub(crate) enum LeaseHolder {
@@ -179,16 +175,17 @@ impl Lease {
         let sent_at = self.volume.get_time();
         let renewed_term = self.get_valid_term();
         let id = renewed_term.as_ref().map_or_else(|| self.volume.generate_random(), |t| t.id);
-        let (writer_epoch, host_suffix) = match self.holder {
-            LeaseHolder::Writer(epoch) => (Some(epoch), ""),
-            LeaseHolder::Reader => (None, ""),
-            LeaseHolder::NamedSnapshot => (None, SINGLE_VERSION_SUFFIX),
-        };
         let record = LeaseRecord {
+            format: self.volume.get_format(),
             version: self.pins.get_oldest_version(),
             duration: self.volume.options.lease_duration,
-            writer_epoch,
-            host: format!("{}{host_suffix}", self.volume.host),
+            writer_epoch: match self.holder {
+                LeaseHolder::Writer(epoch) => Some(epoch),
+                _ => None,
+            },
+            host: self.volume.host.clone(),
+            is_single_version: matches!(self.holder, LeaseHolder::NamedSnapshot),
+            supports_format_2: true,
         };
         let renewed_etag = renewed_term.as_ref().and(last_etag.clone());
         *last_etag = Some(put_lease(store, id, record.encode(), renewed_etag).await?);
@@ -216,13 +213,6 @@ impl Lease {
         let Some(term) = self.current.lock().take() else { return };
         let outcome = self.volume.store.delete(&[format_lease_key(term.id)]).await;
         self.volume.record_outcome("lease", &outcome);
-    }
-}
-
-impl LeaseRecord {
-    /// Whether the holder uses only `version`, and no later one.
-    pub(crate) fn is_single_version(&self) -> bool {
-        self.host.ends_with(SINGLE_VERSION_SUFFIX)
     }
 }
 

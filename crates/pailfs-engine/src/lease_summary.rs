@@ -36,7 +36,7 @@ impl LeaseInfo {
     pub fn summarize(&self, time: SystemTime, epoch: Epoch) -> LeaseSummary {
         let record = self.record.as_ref().ok();
         LeaseSummary {
-            host: record.map(|record| record.host.clone()),
+            host: record.map(LeaseRecord::describe_holder),
             version: record.map(|record| record.version),
             is_writer: record.is_some_and(|record| record.writer_epoch.is_some()),
             age_seconds: time.duration_since(self.renewed_at).unwrap_or_default().as_secs(),
@@ -52,7 +52,7 @@ impl Volume {
         let known = self.known_leases.lock();
         let now = self.get_time();
         let own = known.own.iter().map(|(record, sent_at)| LeaseSummary {
-            host: Some(record.host.clone()),
+            host: Some(record.describe_holder()),
             version: Some(record.version),
             is_writer: record.writer_epoch.is_some(),
             age_seconds: (now - *sent_at).as_secs(),

@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{Condition, ETag, Object, PutOutcome, Store};
 
 use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
-use crate::format::{Envelope, Manifest, NamedSnapshotRecord};
+use crate::format::{Envelope, FeatureRole, Format, Manifest, NamedSnapshotRecord};
 use crate::keys::SNAPSHOT_PREFIX;
 use crate::rollback::ManifestOrigin;
 use crate::{Error, Reader, Result, Version, Volume};
@@ -87,7 +87,8 @@ fn is_foreign_object(body: &[u8]) -> bool {
 impl Volume {
     /// Names the newest version, and returns the version of its last sync.
     pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
-        let (reader, condition) = join(Reader::open(self), self.check_name_unused(name)).await;
+        let open = Reader::open_if(self, |manifest| manifest.check_features(FeatureRole::Writer));
+        let (reader, condition) = join(open, self.check_name_unused(name)).await;
         let reader = reader?;
         let snapshot = reader.get_head().snapshot;
         let manifest = snapshot.get_manifest();
@@ -124,7 +125,7 @@ impl Volume {
     pub async fn delete_named_snapshot(&self, name: &SnapshotName) -> Result<()> {
         let (manifest, object) =
             join(self.read_manifest(), self.store.get(&name.format_key())).await;
-        manifest?;
+        manifest?.0.check_features(FeatureRole::Writer)?;
         let object = object?.ok_or_else(|| name.report_missing())?;
         if let Ok(NamedSnapshotRecord { state: Deleted, .. }) =
             Envelope::decode(&name.format_key(), &object.body)
@@ -155,12 +156,13 @@ impl Volume {
 
     /// Returns each named snapshot, or why it cannot be decoded, sorted by name.
     pub(crate) async fn read_named_snapshots(&self) -> Result<Vec<Result<NamedSnapshotInfo>>> {
-        let tombstone_size =
-            NamedSnapshotRecord { nonce: [0; 8], state: Deleted }.encode().len() as u64;
+        let tombstone_sizes = [Format::V1, Format::V2].map(|format| {
+            NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted }.encode().len() as u64
+        });
         let mut names: Vec<SnapshotName> = Vec::new();
         for object in self.store.list(SNAPSHOT_PREFIX).await? {
             let name = object.key.strip_prefix(SNAPSHOT_PREFIX).and_then(|name| name.parse().ok());
-            names.extend(name.filter(|_| object.size != tombstone_size));
+            names.extend(name.filter(|_| !tombstone_sizes.contains(&object.size)));
         }
         names.sort();
         let read_snapshot = async |name: SnapshotName| {
@@ -200,7 +202,8 @@ impl Volume {
         state: NamedSnapshotState,
         condition: Condition,
     ) -> Result<ETag> {
-        let record = NamedSnapshotRecord { nonce: self.generate_random().to_le_bytes(), state };
+        let nonce = self.generate_random().to_le_bytes();
+        let record = NamedSnapshotRecord { format: self.get_format(), nonce, state };
         match self.store.put_if(&name.format_key(), record.encode(), condition).await? {
             PutOutcome::Applied(etag) => Ok(etag),
             PutOutcome::Superseded(_) => Err(Error::InvalidArgument(format!(

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::format::{Format, HashSeed};
+
 /// Engine settings. No value can lose data; the sizes are settable so that tests can reach every
 /// code path with little data.
 #[derive(Debug, Clone)]
@@ -27,6 +29,10 @@ pub struct Options {
     pub max_inline_entries: usize,
     /// The number of entries in a full table.
     pub table_entry_count: usize,
+    /// The format of a volume that a writer creates.
+    pub new_volume_format: Format,
+    /// The hash seed of such a volume, instead of a random one. Format 1 cannot store it.
+    pub new_volume_hash_seed: Option<HashSeed>,
 }
 
 impl Default for Options {
@@ -42,6 +48,8 @@ impl Default for Options {
             max_inline_bytes: 1 << 20,
             max_inline_entries: 256,
             table_entry_count: 32 << 10,
+            new_volume_format: Format::default(),
+            new_volume_hash_seed: None,
         }
     }
 }

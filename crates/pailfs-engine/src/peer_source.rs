@@ -63,7 +63,7 @@ impl Volume {
     /// Returns the verified content with `hash` if it is cached, for a peer. The read does not count
     /// in the metrics, and does not add the chunk to the memory cache.
     pub async fn read_for_peer(&self, hash: ContentHash) -> Option<Bytes> {
-        self.cache.peek(self.get_id(), hash).await
+        self.cache.peek(self.get_hash_seed(), hash).await
     }
 
     /// Whether the last write to the disk cache has failed.

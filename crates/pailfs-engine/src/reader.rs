@@ -391,7 +391,11 @@ impl Poller {
             head.confirmed_at = head.confirmed_at.max(sent_at);
             let current = head.snapshot.get_manifest();
             let (manifest, etag) = match reply {
-                Some((manifest, etag)) if manifest.version >= current.version => (manifest, etag),
+                Some((manifest, etag))
+                    if manifest.get_sequence_key() >= current.get_sequence_key() =>
+                {
+                    (manifest, etag)
+                }
                 // The unchanged manifest has been confirmed under a new lease.
                 None if head.etag == known.etag && !head.has_lease_term(&term) => {
                     (current.clone(), known.etag)

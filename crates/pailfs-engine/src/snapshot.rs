@@ -10,7 +10,7 @@ use pailfs_store::Priority;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::format::{ChunkRef, Manifest, decode_chunk};
+use crate::format::{ChunkRef, Manifest};
 use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
 use crate::{ChunkKey, Error, ReadClass, Result, Version, Volume};
@@ -146,7 +146,7 @@ impl Snapshot {
         for (position, chunk) in chunks.into_iter().enumerate() {
             let Some(chunk) = chunk else { continue };
             if let Some(content) =
-                volume.cache.get(volume.get_id(), chunk.hash, class.admission).await
+                volume.cache.get(volume.get_hash_seed(), chunk.hash, class.admission).await
             {
                 contents[position] = content;
             } else if let Some(content) = self.read_inline_chunk(&chunk) {
@@ -238,7 +238,7 @@ impl Snapshot {
         let PinnedManifest { volume, manifest, .. } = &*self.0;
         let object = manifest.inline_objects.get(&chunk.location.object_id)?;
         let stored = chunk.location.slice_from(object, 0);
-        let content = decode_chunk(manifest.volume_id, chunk, stored.as_deref());
+        let content = volume.decode_chunk(chunk, stored.as_deref());
         Some(content.inspect(|content| volume.cache.insert_in_memory(chunk.hash, content.clone())))
     }
 }

@@ -13,7 +13,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cache::{ChunkCache, TableCache, create_memory_cache};
 use crate::fetch::Downloads;
-use crate::format::{ContentHash, Envelope, Manifest, ObjectId, VolumeId};
+use crate::format::{
+    ChunkRef, ContentHash, Envelope, Format, HashSeed, Manifest, ObjectId, VolumeId, decode_chunk,
+};
 use crate::keys::MANIFEST_KEY;
 use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
@@ -39,7 +41,9 @@ pub struct Volume {
     pub(crate) known_leases: Mutex<KnownLeases>,
     pub(crate) lease_observations: Mutex<LeaseObservations>,
     /// Set by the first manifest that is accepted.
-    id: OnceLock<VolumeId>,
+    identity: OnceLock<(VolumeId, HashSeed)>,
+    /// The highest format of the accepted manifests.
+    format: Mutex<Format>,
 }
 
 impl Volume {
@@ -61,7 +65,8 @@ impl Volume {
             task_errors: Mutex::default(),
             known_leases: Mutex::default(),
             lease_observations: Mutex::default(),
-            id: OnceLock::new(),
+            identity: OnceLock::new(),
+            format: Mutex::new(Format::V1),
             store,
             options,
             host,
@@ -140,21 +145,44 @@ impl Volume {
         self.store.with_priority(priority).with_retry_policy(policy)
     }
 
+    fn get_identity(&self) -> (VolumeId, HashSeed) {
+        *self.identity.get().expect("a manifest is read before any other object")
+    }
+
     pub(crate) fn get_id(&self) -> VolumeId {
-        *self.id.get().expect("a manifest is read before any other object")
+        self.get_identity().0
+    }
+
+    /// Returns the seed of the volume's content hashes. A manifest must have been read.
+    pub fn get_hash_seed(&self) -> HashSeed {
+        self.get_identity().1
+    }
+
+    /// Returns the format in which new records are written. It can lag behind an upgrade, which is
+    /// safe: a volume of format 2 may hold records of format 1.
+    pub fn get_format(&self) -> Format {
+        *self.format.lock()
+    }
+
+    /// Calls [`decode_chunk`] for a chunk of this volume.
+    pub(crate) fn decode_chunk(&self, chunk: &ChunkRef, stored: Option<&[u8]>) -> Result<Bytes> {
+        decode_chunk(self.get_id(), self.get_hash_seed(), chunk, stored)
     }
 
     /// Binds this connection to the volume that `manifest` belongs to, or checks that it is.
     pub(crate) fn accept_manifest(&self, manifest: Manifest) -> Result<Manifest> {
-        if *self.id.get_or_init(|| manifest.volume_id) != manifest.volume_id {
+        let identity = (manifest.volume_id, manifest.hash_seed);
+        if *self.identity.get_or_init(|| identity) != identity {
             return Err(Error::VolumeReplaced("its manifest has another volume id".into()));
         }
+        let mut format = self.format.lock();
+        *format = manifest.get_format().max(*format);
         Ok(manifest)
     }
 
     /// Decodes the manifest in `object`, where `None` stands for a missing one.
     pub(crate) fn decode_manifest(&self, object: Option<Object>) -> Result<(Manifest, ETag)> {
-        let object = object.ok_or_else(|| match self.id.get() {
+        let object = object.ok_or_else(|| match self.identity.get() {
             Some(_) => Error::VolumeReplaced("its manifest is missing".into()),
             None => Error::VolumeNotFound,
         })?;
@@ -163,7 +191,7 @@ impl Volume {
 
     /// Reads the newest manifest. Without a lease, the objects that it refers to can be deleted.
     pub async fn read_manifest(&self) -> Result<(Manifest, ETag)> {
-        self.decode_manifest(match self.id.get() {
+        self.decode_manifest(match self.identity.get() {
             Some(_) => self.store.get(MANIFEST_KEY).await?,
             None => self.store.get_first_object(MANIFEST_KEY).await?,
         })

@@ -128,9 +128,8 @@ impl Mount {
     }
 
     pub(crate) fn get_attributes(&self, number: INodeNo, node: Node) -> FuseResult<FileAttr> {
-        let describe = |file: FileRecord| {
-            (file.size, UNIX_EPOCH + Duration::from_secs(file.modified_at.into()))
-        };
+        let describe =
+            |file: FileRecord| (file.size, UNIX_EPOCH + Duration::from_nanos(file.modified_at));
         let (size, time) = match (node, self.get_role()) {
             (Node::SnapshotFile(_, file), _) => describe(file),
             (Node::WriterFile(file_id), Role::Writer(directory)) => {

@@ -6,6 +6,7 @@
 mod error;
 mod grid;
 mod namespace;
+mod namespace_fields;
 mod prefetch;
 mod reader;
 mod role;

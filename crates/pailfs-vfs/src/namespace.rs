@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use pailfs_engine::format::{Manifest, decode_value, encode_value};
+use pailfs_engine::format::{Envelope, Format, Manifest, decode_value, encode_value};
 use pailfs_engine::{ChunkKey, FileId};
 use serde::{Deserialize, Serialize};
 
+use crate::namespace_fields::NamespaceFields;
 use crate::{Error, Grid, PrefetchHints, Result};
 
 /// Every manifest lists every file, so their number is limited.
@@ -18,9 +19,15 @@ pub const MAX_NAME_BYTES: usize = 255;
 pub(crate) const MAX_FILE_BYTES: u64 = 1 << 50;
 /// A stored counter below this cannot wrap.
 const MAX_COUNTER: u64 = u64::MAX / 2;
+const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+const MANIFEST_KEY: &str = "manifest";
+/// Starts a namespace of format 2. In format 1, which has no frame, these bytes would start a file
+/// name that contains a NUL.
+const FRAME_PREFIX: &[u8] = b"pailfsNS\x02\0";
 
 /// One state of a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Format1FileRecord", into = "Format1FileRecord")]
 pub struct FileRecord {
     /// Stays the same across renames. No other published file ever has it.
     pub id: FileId,
@@ -30,12 +37,31 @@ pub struct FileRecord {
     pub size: u64,
     /// How the bytes are divided into chunks.
     pub grid: Grid,
-    /// The writer's wall clock at the last change, in seconds since 1970. For display only.
-    pub modified_at: u32,
+    /// The writer's wall clock at the last change, in nanoseconds since 1970. Clients' caches
+    /// compare it, and pailfs does not.
+    pub modified_at: u64,
 }
 
-fn read_wall_clock() -> u32 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32
+/// A [`FileRecord`] in format 1, where the time is in whole seconds.
+#[derive(Serialize, Deserialize)]
+struct Format1FileRecord(FileId, u64, u64, Grid, u32);
+
+impl From<FileRecord> for Format1FileRecord {
+    fn from(FileRecord { id, revision, size, grid, modified_at }: FileRecord) -> Self {
+        Self(id, revision, size, grid, (modified_at / NANOSECONDS_PER_SECOND) as u32)
+    }
+}
+
+impl From<Format1FileRecord> for FileRecord {
+    /// Uses the revision as the microseconds, so that changes within one second have distinct times.
+    fn from(Format1FileRecord(id, revision, size, grid, seconds): Format1FileRecord) -> Self {
+        let modified_at = u64::from(seconds) * NANOSECONDS_PER_SECOND + revision % 1_000_000 * 1000;
+        Self { id, revision, size, grid, modified_at }
+    }
+}
+
+fn read_wall_clock() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
 }
 
 impl FileRecord {
@@ -69,7 +95,7 @@ impl FileRecord {
     }
 }
 
-/// All files of one version.
+/// All files of one version. Its Serde encoding is format 1, so it must skip every later field.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Namespace {
     /// The id of the next file that is created.
@@ -90,12 +116,18 @@ pub(crate) fn validate_name(name: &str) -> Result<()> {
 }
 
 impl Namespace {
-    /// Returns the files of `manifest`. A new volume has no metadata, and no files.
+    /// Returns the files of `manifest`. A new volume has no metadata, and no files. An upgraded
+    /// volume has metadata of format 1 until its next sync.
     pub fn decode(manifest: &Manifest) -> pailfs_engine::Result<Self> {
         if manifest.metadata.is_empty() {
             return Ok(Self::default());
         }
-        let namespace: Self = decode_value("manifest", &manifest.metadata)?;
+        let namespace: Self = if manifest.metadata.starts_with(FRAME_PREFIX) {
+            NamespaceFields::decode(MANIFEST_KEY, &manifest.metadata)?
+                .into_namespace(MANIFEST_KEY)?
+        } else {
+            decode_value(MANIFEST_KEY, &manifest.metadata)?
+        };
         let mut used_ids: BTreeSet<FileId> = namespace.unlinked_files.iter().copied().collect();
         let is_valid = |(name, file): (&String, &FileRecord)| {
             validate_name(name).is_ok()
@@ -106,7 +138,10 @@ impl Namespace {
                 && used_ids.insert(file.id)
         };
         if namespace.next_file_id >= MAX_COUNTER || !namespace.files.iter().all(is_valid) {
-            return Err(pailfs_engine::Error::corrupt("manifest", "it has an invalid file record"));
+            return Err(pailfs_engine::Error::corrupt(
+                MANIFEST_KEY,
+                "it has an invalid file record",
+            ));
         }
         Ok(namespace)
     }
@@ -127,7 +162,11 @@ impl Namespace {
         self.files == other.files && self.unlinked_files == other.unlinked_files
     }
 
-    pub(crate) fn encode(&self) -> Bytes {
-        encode_value(self).into()
+    /// Returns the metadata for a manifest of `format`, or of a later one.
+    pub fn encode(&self, format: Format) -> Bytes {
+        match format {
+            Format::V1 => encode_value(self).into(),
+            Format::V2 => NamespaceFields::new(self).encode(),
+        }
     }
 }

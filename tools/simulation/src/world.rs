@@ -44,7 +44,6 @@ impl Settings {
         let choose_seconds = |values: &[u64]| Duration::from_secs(random.choose_value(values));
         let options = Options {
             memory_limit: random.choose_value(&[0, 8 << 10, 64 << 10, 16 << 20]),
-            is_bulk_transfer: false,
             sync_timeout: choose_seconds(&[20, 300]),
             lease_duration: choose_seconds(&[12, 15, 21]),
             maintenance_interval: choose_seconds(&[2, 4, 6]),
@@ -53,6 +52,7 @@ impl Settings {
             max_inline_bytes: random.choose_value(&[0, 2 << 10, 16 << 10, 16 << 10]),
             max_inline_entries: random.choose_value(&[0, 2, 8, 32]),
             table_entry_count: random.choose_value(&[4, 16, 100]),
+            ..Options::default()
         };
         let max_latency = Duration::from_millis(random.choose_value(&[20, 75]));
         let max_jitter = max_latency * random.choose_value(&[1, 7, 7]) / 10;

@@ -13,4 +13,5 @@ pub mod snapshot;
 pub mod status;
 mod transfer_arguments;
 pub mod unmount;
+pub mod upgrade;
 pub mod verify;

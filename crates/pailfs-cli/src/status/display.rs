@@ -16,6 +16,7 @@ pub fn write_row(output: &mut impl Write, label: &str, value: impl Display) -> R
 impl Display for VolumeStatus {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         write_row(output, "volume", &self.url)?;
+        self.format.map_or(Ok(()), |format| write_row(output, "format", format))?;
         write_row(output, "version", self.version)?;
         write_row(
             output,

@@ -28,6 +28,8 @@ const RELEASE_WARNING_DIVISOR: u32 = 3;
 #[derive(Serialize, Deserialize)]
 pub struct VolumeStatus {
     pub url: String,
+    /// The storage format. A mount of an older release reports none.
+    pub format: Option<u32>,
     /// The version of the last sync.
     pub version: Version,
     pub manifest_version: Version,
@@ -50,6 +52,7 @@ impl VolumeStatus {
         let table_bytes: u64 = manifest.list_tables().map(|(_, size)| u64::from(size)).sum();
         Self {
             url: url.to_owned(),
+            format: Some(manifest.get_format() as u32),
             version: manifest.sync_version,
             manifest_version: manifest.version,
             epoch: manifest.epoch,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::{ObjectId, Value, VolumeId};
+use super::{HashSeed, ObjectId, Value, VolumeId};
 use crate::{Error, Result};
 
 /// The largest chunk, which is also DuckDB's largest block.
@@ -26,10 +26,10 @@ thread_local! {
 pub struct ContentHash(pub [u8; 16]);
 
 impl ContentHash {
-    /// Hashes `content`. The random volume id is the seed, so that colliding rows cannot be
-    /// prepared without access to the bucket.
-    pub fn compute(volume_id: VolumeId, content: &[u8]) -> Self {
-        Self(xxh3_128_with_seed(content, volume_id.0).to_le_bytes())
+    /// Hashes `content`. The seed is random, so that colliding rows cannot be prepared without
+    /// access to the bucket.
+    pub fn compute(seed: HashSeed, content: &[u8]) -> Self {
+        Self(xxh3_128_with_seed(content, seed.0).to_le_bytes())
     }
 }
 
@@ -81,7 +81,12 @@ pub fn compress_chunk(content: &Bytes) -> Bytes {
 
 /// Returns the verified content of `chunk` in an allocation of its own. `stored` is `None` if the
 /// object ends before the chunk does.
-pub fn decode_chunk(volume_id: VolumeId, chunk: &ChunkRef, stored: Option<&[u8]>) -> Result<Bytes> {
+pub fn decode_chunk(
+    volume_id: VolumeId,
+    seed: HashSeed,
+    chunk: &ChunkRef,
+    stored: Option<&[u8]>,
+) -> Result<Bytes> {
     let corrupt = |cause: &str| {
         let Location { object_id, offset, .. } = chunk.location;
         Error::corrupt(
@@ -98,7 +103,7 @@ pub fn decode_chunk(volume_id: VolumeId, chunk: &ChunkRef, stored: Option<&[u8]>
     } else {
         stored.to_vec()
     };
-    if content.len() != length || ContentHash::compute(volume_id, &content) != chunk.hash {
+    if content.len() != length || ContentHash::compute(seed, &content) != chunk.hash {
         return Err(corrupt("does not match its checksum"));
     }
     Ok(content.into())

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::envelope::impl_positional_envelope;
 use super::{ChunkRef, ContentHash, Envelope, Location, ObjectId};
 use crate::ChunkKey;
 
@@ -13,9 +14,7 @@ use crate::ChunkKey;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LogIndex(pub Vec<(ChunkKey, ChunkRef)>);
 
-impl Envelope for LogIndex {
-    const MAGIC: &[u8; 8] = b"pailfsLG";
-}
+impl_positional_envelope!(LogIndex, b"pailfsLG");
 
 /// A log object that still accepts chunks.
 pub struct LogBuilder {

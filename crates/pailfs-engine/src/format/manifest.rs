@@ -5,7 +5,8 @@
 //! - Every object that a manifest refers to was stored before the manifest was sent, or is
 //!   carried inline by that manifest.
 //! - No two manifests have the same bytes, since an ETag can be the MD5 of the body: each has a
-//!   new version, and rivals for one version differ in their writer id.
+//!   new version or a new revision of its settings, and rivals for one version differ in their
+//!   writer id.
 //! - Its size does not depend on the number of commits.
 
 use std::collections::BTreeMap;
@@ -13,18 +14,22 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ChunkRef, Envelope, Index, ObjectId, Value, VolumeId, WriterId};
-use crate::{ChunkKey, Epoch, Version};
+use super::manifest_fields::{decode_manifest, encode_manifest};
+use super::{
+    ChunkRef, Envelope, Format, HashSeed, Index, ObjectId, Settings, Value, VolumeId, WriterId,
+    decode_value, encode_value,
+};
+use crate::{ChunkKey, Epoch, Error, Result, Version};
 
 /// How many replaced writers can still learn whether their last write landed.
 const MAX_PREVIOUS_WRITERS: usize = 16;
 
-/// One version of a volume.
+/// One version of a volume. Its Serde encoding is format 1, so it must skip every later field.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// Distinguishes the volume from an earlier or later one under the same URL.
     pub volume_id: VolumeId,
-    /// Increases by one with each manifest.
+    /// Increases by one with each manifest, except for one that changes only `settings`.
     pub version: Version,
     /// The last version that changed chunks or metadata. Later ones only moved them.
     pub sync_version: Version,
@@ -46,6 +51,12 @@ pub struct Manifest {
     pub usage: Usage,
     /// Whole log objects that may not be stored under their own key yet.
     pub inline_objects: BTreeMap<ObjectId, Bytes>,
+    /// Equals `volume_id` in a volume that was created in format 1.
+    #[serde(skip)]
+    pub hash_seed: HashSeed,
+    /// The format, the required features and the retention.
+    #[serde(skip)]
+    pub settings: Settings,
 }
 
 /// A writer that has been replaced.
@@ -88,15 +99,19 @@ impl Value for ObjectRecord {
 }
 
 /// How much a volume stores.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize, prost::Message)]
 pub struct Usage {
     /// The number of chunks.
+    #[prost(uint64, tag = "1")]
     pub chunk_count: u64,
     /// The stored size of those chunks.
+    #[prost(uint64, tag = "2")]
     pub live_bytes: u64,
     /// The size of the log objects that are not retired.
+    #[prost(uint64, tag = "3")]
     pub log_bytes: u64,
     /// The size of the objects that are retired and not yet deleted.
+    #[prost(uint64, tag = "4")]
     pub retired_bytes: u64,
 }
 
@@ -112,19 +127,52 @@ impl Usage {
 impl Envelope for Manifest {
     const MAGIC: &[u8; 8] = b"pailfsMF";
 
-    fn validate(&self) -> Result<(), &'static str> {
-        let counters_are_valid = self.sync_version <= self.version
-            && self.epoch.0 <= self.version.0
-            && self.version.0 < u64::MAX / 2;
-        if counters_are_valid && self.chunks.is_well_formed() && self.objects.is_well_formed() {
-            Ok(())
-        } else {
-            Err("its counters or index layers are inconsistent")
-        }
+    fn encode_payload(&self) -> (Format, Vec<u8>) {
+        let payload = match self.get_format() {
+            Format::V1 => encode_value(self),
+            Format::V2 => encode_manifest(self),
+        };
+        (self.get_format(), payload)
+    }
+
+    fn decode_payload(key: &str, format: Format, payload: &[u8]) -> Result<Self> {
+        let manifest = match format {
+            Format::V1 => {
+                let mut manifest: Self = decode_value(key, payload)?;
+                manifest.complete_format_1();
+                manifest
+            }
+            Format::V2 => decode_manifest(key, payload)?,
+        };
+        manifest.validate(key)?;
+        Ok(manifest)
     }
 }
 
 impl Manifest {
+    /// Sets the fields that format 1 does not store.
+    pub(crate) fn complete_format_1(&mut self) {
+        self.hash_seed = HashSeed(self.volume_id.0);
+        self.settings = Settings::new(Format::V1);
+    }
+
+    /// Checks what the manifest's users rely on and its syntax does not ensure.
+    pub(super) fn validate(&self, key: &str) -> Result<()> {
+        let counters_are_valid = self.sync_version <= self.version
+            && self.epoch.0 <= self.version.0
+            && self.version.0.max(self.settings.revision) < u64::MAX / 2;
+        if counters_are_valid && self.chunks.is_well_formed() && self.objects.is_well_formed() {
+            Ok(())
+        } else {
+            Err(Error::corrupt(key, "its counters or index layers are inconsistent"))
+        }
+    }
+
+    /// Returns a value that orders the manifests of one volume by their publication.
+    pub fn get_sequence_key(&self) -> (Version, u64) {
+        (self.version, self.settings.revision)
+    }
+
     pub(crate) fn has_empty_indexes(&self) -> bool {
         self.chunks.layers.is_empty() && self.objects.layers.is_empty()
     }

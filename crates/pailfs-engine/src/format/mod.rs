@@ -5,19 +5,24 @@
 mod chunk;
 mod envelope;
 mod layer;
+mod lease;
 mod log;
 mod manifest;
+mod manifest_fields;
 mod named_snapshot;
 mod notices;
+mod settings;
 mod table;
 
 pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk, decode_chunk};
-pub use envelope::{Envelope, FORMAT_VERSION, decode_value, encode_value};
+pub use envelope::{Envelope, Format, TaggedRecord, decode_fields, decode_value, encode_value};
 pub use layer::{Entry, Index, Key, Layer, TableRef, Value};
+pub use lease::LeaseRecord;
 pub use log::{LogBuilder, LogIndex};
 pub use manifest::{Manifest, ObjectRecord, Usage, WriterRecord};
 pub use named_snapshot::{NamedSnapshotRecord, NamedSnapshotState};
-pub use notices::{LeaseRecord, TakeoverNotice};
+pub use notices::TakeoverNotice;
+pub use settings::{FeatureRole, Features, PreviousMinAge, Settings};
 pub use table::Table;
 
-pub use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
+pub use crate::ids::{HashSeed, ObjectId, ObjectKind, VolumeId, WriterId};

@@ -4,37 +4,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Envelope;
-use crate::{Epoch, Version};
+use super::envelope::impl_positional_envelope;
+use crate::Epoch;
 
-/// States that the holder may be using `version` and every later one.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LeaseRecord {
-    /// The oldest version in use.
-    pub version: Version,
-    /// The holder's lease duration, so that collectors need not share its settings.
-    pub duration: Duration,
-    /// Set for a writer, whose lease ends with its epoch.
-    pub writer_epoch: Option<Epoch>,
-    /// The holder's host and process, for operators.
-    pub host: String,
-}
-
-impl Envelope for LeaseRecord {
-    const MAGIC: &[u8; 8] = b"pailfsLS";
-}
-
-/// Asks a busy writer to pause its commits once, so that a new writer can win the manifest.
+/// Asks a busy writer to pause its commits once, so that another process can win the manifest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TakeoverNotice {
     /// The epoch that is asked to pause.
     pub epoch: Epoch,
     /// Makes each notice distinct.
     pub nonce: u64,
-    /// How long the new writer needs.
+    /// How long that process needs.
     pub pause: Duration,
 }
 
-impl Envelope for TakeoverNotice {
-    const MAGIC: &[u8; 8] = b"pailfsTO";
-}
+impl_positional_envelope!(TakeoverNotice, b"pailfsTO");

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Envelope, Key, Value, decode_value, encode_value};
+use super::envelope::impl_positional_envelope;
+use super::{Entry, Key, Value, decode_value, encode_value};
 use crate::{Error, Result};
 
 /// A lookup decodes one page, so pages are small.
@@ -15,9 +16,7 @@ pub struct Table {
     pages: Vec<Bytes>,
 }
 
-impl Envelope for Table {
-    const MAGIC: &[u8; 8] = b"pailfsTB";
-}
+impl_positional_envelope!(Table, b"pailfsTB");
 
 impl Table {
     /// Builds a table from `entries`, which are sorted by key.

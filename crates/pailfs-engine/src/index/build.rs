@@ -83,7 +83,7 @@ impl<'a, K: Key, V: Value> LayerBuilder<'a, K, V> {
         self.result.layer.tables.push(TableRef {
             object_id: pin.object_id,
             size: body.len() as u32,
-            hash: ContentHash::compute(self.volume.get_id(), &body),
+            hash: ContentHash::compute(self.volume.get_hash_seed(), &body),
             entry_count: entries.len() as u32,
             keys: first.0..=last.0,
         });

@@ -16,7 +16,10 @@ impl Volume {
     /// Returns the cache key of each part of `table`, since an entry holds at most a chunk.
     fn list_part_keys<K>(&self, table: &TableRef<K>) -> Vec<ContentHash> {
         let compute_key = |index: u32| {
-            ContentHash::compute(self.get_id(), &[&table.hash.0[..], &index.to_le_bytes()].concat())
+            ContentHash::compute(
+                self.get_hash_seed(),
+                &[&table.hash.0[..], &index.to_le_bytes()].concat(),
+            )
         };
         (0..table.size.div_ceil(MAX_CHUNK_BYTES)).map(compute_key).collect()
     }
@@ -28,7 +31,7 @@ impl Volume {
         for &key in &keys {
             body.extend_from_slice(&self.cache.read_unverified(key).await?);
         }
-        if ContentHash::compute(self.get_id(), &body) != table.hash {
+        if ContentHash::compute(self.get_hash_seed(), &body) != table.hash {
             tracing::warn!("discarding a damaged table of the disk cache");
             keys.into_iter().for_each(|key| disk.remove(to_disk_key(key)));
             return None;

@@ -36,7 +36,7 @@ impl Volume {
     ) -> Result<Bytes> {
         let key = table.object_id.format_key(self.get_id());
         let body = self.read_object(table.object_id, 0..u64::from(table.size), priority).await?;
-        if ContentHash::compute(self.get_id(), &body) != table.hash {
+        if ContentHash::compute(self.get_hash_seed(), &body) != table.hash {
             return Err(Error::corrupt(&key, "its checksum does not match"));
         }
         Ok(body)

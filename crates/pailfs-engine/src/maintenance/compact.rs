@@ -9,7 +9,7 @@ use pailfs_store::Priority;
 
 use super::Maintenance;
 use super::flush::Relocation;
-use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord, decode_chunk};
+use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord};
 use crate::{ChunkKey, Result, Snapshot};
 
 /// Compaction starts when log objects exceed this multiple of their live bytes. The promised bound
@@ -147,7 +147,7 @@ impl Maintenance {
         for ((key, chunk), current) in entries.into_iter().zip(current_chunks) {
             if current == Some(chunk) {
                 let stored = chunk.location.slice_from(&body, 0);
-                decode_chunk(manifest.volume_id, &chunk, stored.as_deref())?;
+                volume.decode_chunk(&chunk, stored.as_deref())?;
                 live_chunks
                     .extend(stored.map(|stored| (key, chunk, Bytes::copy_from_slice(&stored))));
             }

@@ -10,7 +10,7 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio::time::{sleep_until, timeout};
 
 use super::{LogObject, ObjectPin, WriterState};
-use crate::format::{Envelope, Manifest, ObjectId};
+use crate::format::{Envelope, FeatureRole, Manifest, ObjectId};
 use crate::keys::MANIFEST_KEY;
 use crate::{Error, Result, Snapshot, Version};
 
@@ -75,10 +75,28 @@ impl WriterState {
         drop(self.edits.send(Request::Expedite));
     }
 
+    /// Makes `manifest`, whose PUT was first sent at `sent_at`, the head.
+    fn record_publication(&self, manifest: Manifest, etag: ETag, sent_at: Duration) {
+        *self.head.lock() = (Snapshot::new(&self.volume, manifest, &self.version_pins), etag);
+        self.record_confirmation(sent_at);
+        if self.needs_flush() {
+            self.flush_needed.notify_one();
+        }
+    }
+
+    /// Makes `manifest` the head if it is the head with newer settings.
+    pub(super) fn adopt_settings(&self, manifest: Manifest, etag: ETag) {
+        let mut head = self.head.lock();
+        let (version, revision) = head.0.get_manifest().get_sequence_key();
+        if manifest.version == version && manifest.settings.revision > revision {
+            *head = (Snapshot::new(&self.volume, manifest, &self.version_pins), etag);
+        }
+    }
+
     /// Returns the error that `manifest`, read from the store, means for this writer, if any.
     pub(super) fn check_owner(&self, manifest: &Manifest) -> Result<()> {
         if manifest.writer_id == self.allocator.writer_id {
-            Ok(())
+            manifest.check_features(FeatureRole::Writer)
         } else if manifest.epoch > self.allocator.epoch {
             Err(Error::Fenced(manifest.epoch))
         } else {
@@ -147,27 +165,37 @@ pub(super) async fn run_committer(
 /// hold: the write can land just before a takeover, with its reply lost.
 async fn replace_manifest(
     state: &WriterState,
-    manifest: Manifest,
-    etag: ETag,
+    mut manifest: Manifest,
+    mut etag: ETag,
 ) -> (bool, Option<Error>) {
     let (store, sent_at) = (state.get_store(Priority::Control), state.volume.get_time());
-    let current =
-        match store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await {
+    let current = loop {
+        let outcome = store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await;
+        let current = match outcome {
             Ok(PutOutcome::Applied(etag)) => {
-                *state.head.lock() =
-                    (Snapshot::new(&state.volume, manifest, &state.version_pins), etag);
-                state.record_confirmation(sent_at);
-                if state.needs_flush() {
-                    state.flush_needed.notify_one();
-                }
+                state.record_publication(manifest, etag, sent_at);
                 return (true, None);
             }
             Ok(PutOutcome::Superseded(current)) => state.volume.decode_manifest(current),
             Err(error) => Err(error.into()),
         };
-    let current = match current {
-        Ok((current, _)) => current,
-        Err(error) => return (false, Some(error)),
+        let (current, current_etag) = match current {
+            Ok(current) => current,
+            Err(error) => return (false, Some(error)),
+        };
+        // Another process may have changed the settings, before or after this write landed.
+        let has_new_settings = current.writer_id == manifest.writer_id
+            && current.settings.revision > manifest.settings.revision;
+        if has_new_settings && current.version == manifest.version {
+            let failure = state.check_owner(&current).err();
+            state.record_publication(current, current_etag, sent_at);
+            return (true, failure);
+        }
+        let is_predecessor = has_new_settings && current.version.0 + 1 == manifest.version.0;
+        if !is_predecessor || state.check_owner(&current).is_err() {
+            break current;
+        }
+        (manifest.settings, etag) = (current.settings, current_etag);
     };
     let replaced =
         || Error::VolumeReplaced("its manifest was overwritten with an older one".into());

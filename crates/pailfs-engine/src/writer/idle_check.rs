@@ -9,13 +9,13 @@ use pailfs_store::Priority;
 use super::Writer;
 use super::takeover::read_predecessor;
 use crate::collector::RoundBasis;
-use crate::format::Manifest;
+use crate::format::{FeatureRole, Manifest};
 use crate::keys::MANIFEST_KEY;
 use crate::{Epoch, Error, LeaseInfo, Result, Volume};
 
 /// A writer stores its first lease one round trip after its first manifest. Until the manifest has
 /// this age, a missing lease therefore proves nothing.
-const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Writer {
     /// Like [`Writer::open_if`], but fails with [`Error::WriterRunning`] if the current writer has
@@ -51,6 +51,7 @@ async fn find_idle_epoch(
     let Some(object) = volume.store.get(MANIFEST_KEY).await? else { return Ok(Epoch(0)) };
     let published_at = object.modified_at;
     let (manifest, _) = volume.decode_manifest(Some(object))?;
+    manifest.check_features(FeatureRole::Writer)?;
     check_manifest(&manifest)?;
     let store_time = volume.store.read_store_time().await?;
     let manifest_age = store_time.duration_since(published_at).unwrap_or_default();

@@ -36,7 +36,10 @@ impl WriterState {
     pub(super) async fn check_ownership(&self) -> Result<()> {
         let (poll_sent_at, etag) = (self.volume.get_time(), self.head.lock().1.clone());
         let reply = self.volume.poll_manifest(&self.get_store(Priority::Control), &etag).await?;
-        reply.map_or(Ok(()), |(manifest, _)| self.check_owner(&manifest))?;
+        if let Some((manifest, etag)) = reply {
+            self.check_owner(&manifest)?;
+            self.adopt_settings(manifest, etag);
+        }
         self.record_confirmation(poll_sent_at);
         Ok(())
     }
@@ -47,7 +50,9 @@ impl WriterState {
         match &outcome {
             // Only the committer can tell whether a write in flight has landed, so this leaves the
             // result to it: the empty edit queues behind that write, and then fails.
-            Err(Error::Fenced(_)) => drop(self.publish(Edit::new(|_| {})).await),
+            Err(Error::Fenced(_) | Error::UnsupportedFeature { .. }) => {
+                drop(self.publish(Edit::new(|_| {})).await)
+            }
             Err(error @ Error::VolumeReplaced(_)) => drop(self.fail(error.clone())),
             _ => self.volume.record_outcome("poll", &outcome),
         }

@@ -1,26 +1,16 @@
 //! Opening a writer: raising the epoch in the manifest.
-//!
-//! A new writer needs two round trips to replace the manifest and the current writer one, so the
-//! new one could lose every race. After a lost race it therefore writes a notice, on which the
-//! current writer pauses once. Safety never depends on the notice.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join, try_join, try_join_all};
 use pailfs_store::{
     Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, Store, StoreError,
 };
-use tokio_util::sync::CancellationToken;
 
-use crate::format::{Envelope, Manifest, TakeoverNotice, VolumeId, WriterId};
-use crate::keys::{MANIFEST_KEY, TAKEOVER_KEY, is_random_key};
+use super::NoticeSender;
+use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
+use crate::keys::{MANIFEST_KEY, is_random_key};
 use crate::{Epoch, Error, Result, Volume};
-
-/// The pause that a notice asks for, in multiples of the new writer's last attempt. An attempt
-/// that began before the pause can fail, and the next one must fit in whole.
-const ATTEMPTS_PER_PAUSE: u32 = 3;
-const MIN_PAUSE: Duration = Duration::from_millis(500);
 
 /// Publishes a manifest that has a new epoch and a new writer id, and returns it. The first
 /// attempt replaces a result of [`read_predecessor`].
@@ -29,6 +19,10 @@ pub(super) async fn acquire_epoch(
     (mut current, mut condition): (Manifest, Condition),
     check_manifest: impl Fn(&Manifest) -> Result<()>,
 ) -> Result<(Manifest, ETag)> {
+    let check_manifest = |manifest: &Manifest| {
+        manifest.check_features(FeatureRole::Writer)?;
+        check_manifest(manifest)
+    };
     check_manifest(&current)?;
     let (probed, checked) =
         join(volume.store.probe_conditional_writes(), volume.check_rollback(&current)).await;
@@ -37,10 +31,7 @@ pub(super) async fn acquire_epoch(
 
     let store = volume.get_persistent_store(Priority::Control);
     let writer_id = WriterId(volume.generate_random());
-    let notices = CancellationToken::new();
-    let _stop_notices = notices.drop_guard_ref();
-    let started_at = tokio::time::Instant::now();
-    let mut notice_count = 0;
+    let mut notices = NoticeSender::new(volume);
     loop {
         let sent_at = volume.get_time();
         let manifest = current.create_takeover(writer_id, &volume.host);
@@ -48,13 +39,7 @@ pub(super) async fn acquire_epoch(
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
                 PutOutcome::Superseded(competing) => competing,
                 PutOutcome::Applied(etag) => {
-                    if notice_count > 0 {
-                        // A notice that stays behind names an old epoch, and is ignored.
-                        let store = volume.store.clone();
-                        let cleanup =
-                            async move { store.delete(&[TAKEOVER_KEY.into()]).await.unwrap_or(()) };
-                        volume.spawn_task(&CancellationToken::new(), cleanup);
-                    }
+                    notices.delete_notice();
                     return Ok((volume.accept_manifest(manifest)?, etag));
                 }
             };
@@ -67,21 +52,7 @@ pub(super) async fn acquire_epoch(
             competing.check_descent(current.get_origin())?;
         }
         check_manifest(&competing)?;
-        let timeout = volume.options.sync_timeout;
-        if started_at.elapsed() > timeout {
-            return Err(Error::WriteTimeout {
-                timeout,
-                cause: "the manifest keeps changing".into(),
-            });
-        }
-        let pause = ((volume.get_time() - sent_at) * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);
-        let nonce = writer_id.0.wrapping_add(notice_count);
-        let notice = TakeoverNotice { epoch: competing.epoch, nonce, pause };
-        let notice_store = volume.store.clone();
-        volume.spawn_task(&notices, async move {
-            drop(notice_store.put(TAKEOVER_KEY, notice.encode()).await)
-        });
-        notice_count += 1;
+        notices.request_pause(competing.epoch, sent_at)?;
         (current, condition) = (competing, Condition::IfMatch(etag));
     }
 }
@@ -103,10 +74,22 @@ pub(super) async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condi
             try_join(find_foreign_key(volume), try_join_all(ancestor_checks)).await?;
         if foreign_key.is_none() {
             volume.store.check_new_volume_url()?;
-            let volume_id = VolumeId(volume.generate_random());
-            return Ok((Manifest { volume_id, ..Manifest::default() }, Condition::IfAbsent));
+            return Ok((create_empty_manifest(volume), Condition::IfAbsent));
         }
     }
+}
+
+fn create_empty_manifest(volume: &Volume) -> Manifest {
+    let options = &volume.options;
+    let mut manifest = Manifest {
+        volume_id: VolumeId(volume.generate_random()),
+        hash_seed: options.new_volume_hash_seed.unwrap_or(HashSeed(volume.generate_random())),
+        ..Manifest::default()
+    };
+    if options.new_volume_format == Format::V1 {
+        manifest.complete_format_1();
+    }
+    manifest
 }
 
 /// Fails if the prefix at `url`, which contains a new volume, holds a volume itself.

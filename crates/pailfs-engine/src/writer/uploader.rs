@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 use super::log_object::EncodedChunk;
 use super::{LogObject, WriterState};
 use crate::format::{
-    ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk, decode_chunk,
+    ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk,
 };
 use crate::{Admission, ChunkKey, Error, FileId, Result, Volume};
 
@@ -37,12 +37,12 @@ impl StagedChunk {
     pub async fn read_content(&self, volume: &Arc<Volume>) -> Result<Bytes> {
         let (chunk, object) = self.wait_for_location().await;
         if let Some(content) =
-            volume.cache.get(volume.get_id(), chunk.hash, Admission::Normal).await
+            volume.cache.get(volume.get_hash_seed(), chunk.hash, Admission::Normal).await
         {
             return Ok(content);
         }
         match object.get_stored_chunk(&chunk.location) {
-            Some(stored) => decode_chunk(volume.get_id(), chunk, Some(&stored)),
+            Some(stored) => volume.decode_chunk(chunk, Some(&stored)),
             None => {
                 Ok(volume.fetch_chunks(&[(None, *chunk)], Priority::Foreground).await?.remove(0))
             }
@@ -76,7 +76,7 @@ impl ChunkSlot {
         // Not cancelled when the writer fails, since reads of the chunk wait for it.
         platform.spawn_task(Box::pin(async move {
             let volume = &uploader.state.volume;
-            let hash = ContentHash::compute(volume.get_id(), &content);
+            let hash = ContentHash::compute(volume.get_hash_seed(), &content);
             let (length, stored) = (content.len() as u32, compress_chunk(&content));
             volume.cache.protect_staged_chunk(hash, &location);
             volume.cache.insert_in_memory(hash, content.clone());

@@ -130,7 +130,7 @@ impl SharedCache {
             let group = PeerGroup::join_group(config, self.owner.clone(), move |outcome| {
                 volume.record_outcome("peer_membership", outcome);
             });
-            let source = Arc::new(Source::new(group, snapshot.get_manifest().volume_id));
+            let source = Arc::new(Source::new(group, snapshot.get_manifest()));
             self.volume.set_peer_source(source.clone());
             source
         })

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pailfs_engine::format::{ChunkRef, VolumeId, decode_chunk};
+use pailfs_engine::format::{ChunkRef, HashSeed, Manifest, VolumeId, decode_chunk};
 use pailfs_engine::{ChunkKey, FileId, PeerSource, SharedPriority, Snapshot, Version};
 use pailfs_peer::PeerGroup;
 use pailfs_peer::protocol::Request;
@@ -25,6 +25,7 @@ const MIN_COMPRESSION_RATIO: u32 = 2;
 pub(super) struct Source {
     pub group: Arc<PeerGroup>,
     volume_id: VolumeId,
+    hash_seed: HashSeed,
     state: Mutex<State>,
 }
 
@@ -42,8 +43,9 @@ struct State {
 }
 
 impl Source {
-    pub fn new(group: Arc<PeerGroup>, volume_id: VolumeId) -> Self {
-        Self { group, volume_id, state: Mutex::default() }
+    pub fn new(group: Arc<PeerGroup>, manifest: &Manifest) -> Self {
+        let Manifest { volume_id, hash_seed, .. } = *manifest;
+        Self { group, volume_id, hash_seed, state: Mutex::default() }
     }
 
     /// Starts the preload of the checkpoint of `snapshot`, if it is new. Returns the end of the
@@ -93,8 +95,8 @@ impl PeerSource for Source {
         &chunk: &'a ChunkRef,
         priority: &'a SharedPriority,
     ) -> BoxFuture<'a, Option<Bytes>> {
-        let volume_id = self.volume_id;
-        let decode = move |body: &[u8]| decode_chunk(volume_id, &chunk, Some(body)).ok();
+        let Self { volume_id, hash_seed, .. } = *self;
+        let decode = move |body: &[u8]| decode_chunk(volume_id, hash_seed, &chunk, Some(body)).ok();
         let request = if chunk.location.length <= chunk.length / MIN_COMPRESSION_RATIO {
             Request::GetCompressedValue(chunk.hash.0)
         } else {

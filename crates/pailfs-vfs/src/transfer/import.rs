@@ -97,7 +97,7 @@ impl ImportSource {
             namespace.hints.extend(hints.map(|hints| (record.id, hints)));
         }
         self.files.iter().try_for_each(SourceFile::check_unmodified)?;
-        batch.commit(namespace.encode()).await?;
+        batch.commit(namespace.encode(writer.get_snapshot().get_manifest().get_format())).await?;
         Ok(())
     }
 }

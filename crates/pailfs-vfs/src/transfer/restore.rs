@@ -87,7 +87,7 @@ impl RestoreSource {
                 .hints
                 .extend(hints.map(|hints| (file_id, recorder.update_written_hint(hints))));
         }
-        batch.commit(restored.encode()).await?;
+        batch.commit(restored.encode(current.get_manifest().get_format())).await?;
         Ok(copied_bytes)
     }
 

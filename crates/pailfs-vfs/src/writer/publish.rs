@@ -111,7 +111,6 @@ impl DirectoryState {
                 batch.truncations.insert(file_id, 0);
             }
         }
-        batch.metadata = namespace.encode();
         (batch, namespace)
     }
 }
@@ -161,13 +160,15 @@ impl WritableDirectory {
 
     async fn publish_changes(&self, published: &mut Published) -> Result<()> {
         self.writer.check_failure()?;
-        let (sync_count, trigger, (batch, namespace)) = {
+        let (sync_count, trigger, (mut batch, namespace)) = {
             let mut state = self.state.lock();
             let is_requested = state.requested_sync_count > published.completed_sync_count;
             let trigger = if is_requested { Trigger::Sync } else { Trigger::Idle };
             (state.requested_sync_count, trigger, state.start_commit(&published.namespace, trigger))
         };
         if !namespace.has_same_files(&published.namespace) {
+            batch.metadata =
+                namespace.encode(self.writer.get_snapshot().get_manifest().get_format());
             // If this future is dropped, it is unknown whether the batch was published.
             let abandoned = AbandonGuard(&self.writer);
             let result = match trigger {

@@ -1,7 +1,7 @@
 //! What must hold for any input of each decoder. The property tests and `fuzz/` share this file.
 //!
-//! Each check takes a payload, frames it with a valid checksum, and returns whether it was
-//! accepted. An accepted value must have the properties that its users rely on.
+//! Each check takes a payload, frames it in each format with a valid checksum, and returns whether
+//! it was accepted in one. An accepted value must have the properties that its users rely on.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -12,7 +12,7 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use pailfs_duckdb::database_file::{BlockLists, read_block_lists};
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Envelope, FORMAT_VERSION, Index, Key, LeaseRecord, LogIndex,
+    ChunkRef, ContentHash, Envelope, Format, HashSeed, Index, Key, LeaseRecord, LogIndex,
     MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord,
     Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
 };
@@ -24,17 +24,26 @@ const KEY: &str = "key";
 /// The smallest chunk size. A metadata slot then has 56 bytes.
 pub const BLOCK_BYTES: u64 = 4096;
 
+fn build_frame(magic: &[u8], format: Format, payload: &[u8]) -> Vec<u8> {
+    let mut frame = [magic, &(format as u32).to_le_bytes()[..], payload].concat();
+    frame.extend(xxh3_128(&frame).to_le_bytes());
+    frame
+}
+
 fn decode_payload<T: Envelope>(payload: &[u8]) -> Option<T> {
     // The input as a whole frame exercises the envelope. Almost any such input is rejected.
     T::decode(KEY, payload).ok();
-    let mut frame = [T::MAGIC, &FORMAT_VERSION.to_le_bytes()[..], payload].concat();
-    let checksum = xxh3_128(&frame);
-    frame.extend(checksum.to_le_bytes());
+    let [positional, tagged] =
+        [Format::V1, Format::V2].map(|format| decode_frame(build_frame(T::MAGIC, format, payload)));
+    tagged.or(positional)
+}
+
+fn decode_frame<T: Envelope>(mut frame: Vec<u8>) -> Option<T> {
     let value = T::decode(KEY, &frame).ok()?;
     let encoded = value.encode();
     assert_eq!(T::decode(KEY, &encoded).expect("an accepted value is valid").encode(), encoded);
 
-    let bit_index = checksum as usize % (frame.len() * 8);
+    let bit_index = xxh3_128(&frame) as usize % (frame.len() * 8);
     assert!(T::decode(KEY, &frame[..bit_index / 8]).is_err(), "accepted a truncated frame");
     frame[bit_index / 8] ^= 1 << (bit_index % 8);
     assert!(T::decode(KEY, &frame).is_err(), "accepted a frame with a flipped bit");
@@ -55,10 +64,12 @@ fn check_index<K: Key, V>(index: &Index<K, V>) {
     }
 }
 
-fn check_decoded_chunk(volume_id: VolumeId, chunk: &ChunkRef, object: &Bytes) -> bool {
+fn check_decoded_chunk(seed: HashSeed, chunk: &ChunkRef, object: &Bytes) -> bool {
     let stored = chunk.location.slice_from(object, 0);
-    let Ok(content) = decode_chunk(volume_id, chunk, stored.as_deref()) else { return false };
-    assert_eq!(ContentHash::compute(volume_id, &content), chunk.hash);
+    let Ok(content) = decode_chunk(VolumeId(0), seed, chunk, stored.as_deref()) else {
+        return false;
+    };
+    assert_eq!(ContentHash::compute(seed, &content), chunk.hash);
     assert_eq!(content.len(), chunk.length as usize);
     assert!(chunk.length <= MAX_CHUNK_BYTES);
     true
@@ -67,11 +78,11 @@ fn check_decoded_chunk(volume_id: VolumeId, chunk: &ChunkRef, object: &Bytes) ->
 fn check_decoded_manifest(manifest: &Manifest) {
     check_index(&manifest.chunks);
     check_index(&manifest.objects);
-    check_namespace(&manifest.metadata);
+    check_metadata(manifest.metadata.to_vec());
     let entries = manifest.chunks.layers.iter().flat_map(|layer| &layer.entries);
     for chunk in entries.filter_map(|entry| entry.1) {
         if let Some(object) = manifest.inline_objects.get(&chunk.location.object_id) {
-            check_decoded_chunk(manifest.volume_id, &chunk, object);
+            check_decoded_chunk(manifest.hash_seed, &chunk, object);
         }
     }
     let successor = manifest.create_takeover(WriterId(1), "host");
@@ -92,8 +103,16 @@ pub fn check_named_snapshot(payload: &[u8]) -> bool {
 }
 
 pub fn check_namespace(payload: &[u8]) -> bool {
-    let manifest = Manifest { metadata: Bytes::copy_from_slice(payload), ..Manifest::default() };
-    let Ok(namespace) = Namespace::decode(&manifest) else { return false };
+    check_metadata(payload.to_vec()) | check_metadata(build_frame(b"pailfsNS", Format::V2, payload))
+}
+
+fn decode_metadata(metadata: Bytes) -> Option<Namespace> {
+    Namespace::decode(&Manifest { metadata, ..Manifest::default() }).ok()
+}
+
+fn check_metadata(metadata: Vec<u8>) -> bool {
+    let Some(namespace) = decode_metadata(metadata.into()) else { return false };
+    assert_eq!(decode_metadata(namespace.encode(Format::V2)).as_ref(), Some(&namespace));
     assert!(namespace.next_file_id < u64::MAX, "the next file id would wrap");
     let mut file_ids = BTreeSet::new();
     for (name, file) in &namespace.files {
@@ -131,7 +150,7 @@ pub fn check_log_index(payload: &[u8]) -> bool {
     let Some(LogIndex(entries)) = decode_payload(payload) else { return false };
     let object = Bytes::copy_from_slice(payload);
     for (_, chunk) in &entries {
-        check_decoded_chunk(VolumeId(0), chunk, &object);
+        check_decoded_chunk(HashSeed(0), chunk, &object);
     }
     true
 }
@@ -142,9 +161,9 @@ pub fn check_chunk(payload: &[u8]) -> bool {
     let object = Bytes::copy_from_slice(object);
     // The same reference with the valid checksum of uncompressed content.
     let stored = chunk.location.slice_from(&object, 0).unwrap_or_default();
-    let hash = ContentHash::compute(VolumeId(0), &stored);
-    check_decoded_chunk(VolumeId(0), &ChunkRef { hash, ..chunk }, &object);
-    check_decoded_chunk(VolumeId(0), &chunk, &object)
+    let hash = ContentHash::compute(HashSeed(0), &stored);
+    check_decoded_chunk(HashSeed(0), &ChunkRef { hash, ..chunk }, &object);
+    check_decoded_chunk(HashSeed(0), &chunk, &object)
 }
 
 pub fn check_lease(payload: &[u8]) -> bool {

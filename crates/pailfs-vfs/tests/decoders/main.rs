@@ -1,20 +1,28 @@
 //! Damaged payloads with valid checksums, for every decoder of bytes from the bucket.
 
 mod checks;
+mod compatibility;
 mod samples;
 
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use samples::{encode_block_lists, encode_chain, list_samples};
+use samples::{encode_block_lists, encode_chain, list_positional_samples, list_samples};
 
 /// The Postcard encoding of `u64::MAX`. As a length, it asks for an impossible allocation.
 const MAX_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
 
 #[test]
-fn samples_are_accepted_and_their_prefixes_are_not() {
+fn samples_are_accepted() {
     for (name, check, payload) in list_samples() {
         assert!(check(&payload), "{name}");
+    }
+}
+
+/// A prefix of tagged fields can be valid. Only the frame's checksum rejects it.
+#[test]
+fn prefixes_of_positional_samples_are_rejected() {
+    for (name, check, payload) in list_positional_samples() {
         for length in 1..payload.len() {
             assert!(!check(&payload[..length]), "{name} truncated to {length} bytes");
         }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Entry, Layer, LeaseRecord, Location, LogIndex, Manifest,
-    NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind, ObjectRecord, Table, TableRef,
-    TakeoverNotice, VolumeId, WriterId, compress_chunk, encode_value,
+    ChunkRef, ContentHash, Entry, Envelope, Format, HashSeed, Layer, LeaseRecord, Location,
+    LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind,
+    ObjectRecord, Settings, Table, TableRef, TakeoverNotice, WriterId, compress_chunk,
+    encode_value,
 };
 use pailfs_engine::{ChunkKey, Epoch, FileId, Version};
-use pailfs_vfs::{FileRecord, Grid, Namespace};
+use pailfs_vfs::{FileRecord, Grid, Namespace, PrefetchHints};
 
 use super::checks;
 
@@ -30,7 +31,7 @@ pub fn build_chunk(counter: u64) -> ChunkRef {
     let object_id =
         ObjectId { epoch: Epoch(1), writer_id: WriterId(2), counter, kind: ObjectKind::Log };
     ChunkRef {
-        hash: ContentHash::compute(VolumeId(0), &content),
+        hash: ContentHash::compute(HashSeed(0), &content),
         length: content.len() as u32,
         location: Location { object_id, offset: 0, length: compress_chunk(&content).len() as u32 },
     }
@@ -42,25 +43,35 @@ fn build_entries(count: u64) -> Vec<Entry<ChunkKey, ChunkRef>> {
         .collect()
 }
 
-fn build_namespace() -> Namespace {
+pub fn build_namespace() -> Namespace {
     let build_file = |(name, id): (&str, u64)| {
         let (id, grid) = (FileId(id), Grid::default());
-        (name.to_owned(), FileRecord { id, revision: 3, size: 1 << 20, grid, modified_at: 7 })
+        (
+            name.to_owned(),
+            FileRecord { id, revision: 3, size: 1 << 20, grid, modified_at: 7_000_000_123 },
+        )
     };
     let mut namespace = Namespace { next_file_id: 4, ..Namespace::default() };
     namespace.files.extend([("a", 1), ("a.wal", 2)].map(build_file));
     namespace.unlinked_files.push(FileId(3));
+    namespace.hints.insert(FileId(1), PrefetchHints::default());
     namespace
 }
 
-fn build_manifest() -> Manifest {
+pub fn build_manifest(format: Format) -> Manifest {
     let ChunkRef { hash, location: Location { object_id, .. }, .. } = build_chunk(0);
     let tables = [0, 10, 20, 30].map(|index| {
         let keys = build_key(index)..=build_key(index + 9);
         TableRef { object_id, size: 99, hash, entry_count: 10, keys }
     });
     let mut manifest = Manifest { version: Version(9), epoch: Epoch(1), ..Manifest::default() };
-    manifest.metadata = encode_value(&build_namespace()).into();
+    manifest.settings = Settings::new(format);
+    if format == Format::V2 {
+        manifest.settings.features.writer.push("feature".into());
+        manifest.set_min_age(Duration::from_secs(60));
+        manifest.set_min_age(Duration::from_secs(30));
+    }
+    manifest.metadata = build_namespace().encode(format);
     manifest.inline_objects.insert(object_id, compress_chunk(&build_content()));
     for (entries, tables) in [(vec![], tables.to_vec()), (build_entries(3), vec![])] {
         let deleted_ranges = vec![build_key(50)..=build_key(60)];
@@ -68,7 +79,36 @@ fn build_manifest() -> Manifest {
         manifest.chunks.layers.push(Arc::new(layer));
     }
     manifest.chunks.flushed_count = 1;
-    manifest
+    manifest.create_takeover(WriterId(3), "host")
+}
+
+pub fn build_lease(format: Format) -> LeaseRecord {
+    LeaseRecord {
+        format,
+        version: Version(9),
+        duration: Duration::from_secs(60),
+        writer_epoch: Some(Epoch(1)),
+        host: "host".into(),
+        is_single_version: true,
+        supports_format_2: true,
+    }
+}
+
+/// Returns the samples of the structures whose encoding depends on the volume's format.
+pub fn list_format_samples(format: Format) -> Vec<Sample> {
+    let state = NamedSnapshotState::Confirmed(build_manifest(format));
+    let snapshot = NamedSnapshotRecord { format, nonce: [1; 8], state };
+    let metadata = build_namespace().encode(format);
+    let namespace = match format {
+        Format::V1 => &metadata[..],
+        Format::V2 => &metadata[12..metadata.len() - 16],
+    };
+    vec![
+        ("manifest", checks::check_manifest, build_manifest(format).encode_payload().1),
+        ("named_snapshot", checks::check_named_snapshot, snapshot.encode_payload().1),
+        ("namespace", checks::check_namespace, namespace.to_vec()),
+        ("lease", checks::check_lease, build_lease(format).encode_payload().1),
+    ]
 }
 
 /// Encodes a free list as DuckDB does, with one shared block.
@@ -98,27 +138,24 @@ pub fn encode_chain(content: &[u8], slots: &[u64]) -> Vec<u8> {
 }
 
 pub fn list_samples() -> Vec<Sample> {
+    [list_positional_samples(), list_format_samples(Format::V2)].concat()
+}
+
+pub fn list_positional_samples() -> Vec<Sample> {
     let record =
         ObjectRecord { size: 9, data_bytes: 5, live_bytes: 5, added: Version(1), retired: None };
     let records = [0, 1].map(|counter| (build_chunk(counter).location.object_id, Some(record)));
-    let state = NamedSnapshotState::Confirmed(build_manifest());
-    let (version, epoch, duration) = (Version(9), Epoch(1), Duration::from_secs(60));
-    let lease = LeaseRecord { version, duration, writer_epoch: Some(epoch), host: "host".into() };
-    let notice = TakeoverNotice { epoch, nonce: 5, pause: duration };
+    let notice = TakeoverNotice { epoch: Epoch(1), nonce: 5, pause: Duration::from_secs(60) };
     let chunk = [&encode_value(&build_chunk(0)), &compress_chunk(&build_content())[..]].concat();
     let log_index = LogIndex(vec![(build_key(0), build_chunk(0)), (build_key(1), build_chunk(0))]);
-    let snapshot = NamedSnapshotRecord { nonce: [1; 8], state };
     let block_lists = encode_chain(&encode_block_lists(&[3, 4, 9], &[0, 5]), &[2, 0]);
-    vec![
+    let samples: Vec<Sample> = vec![
         ("duckdb_metadata", checks::check_duckdb_metadata, block_lists),
-        ("manifest", checks::check_manifest, encode_value(&build_manifest())),
-        ("named_snapshot", checks::check_named_snapshot, encode_value(&snapshot)),
-        ("namespace", checks::check_namespace, encode_value(&build_namespace())),
         ("table", checks::check_table, encode_value(&Table::build(&build_entries(70)))),
         ("table", checks::check_table, encode_value(&Table::build(&records))),
         ("log_index", checks::check_log_index, encode_value(&log_index)),
         ("chunk", checks::check_chunk, chunk),
-        ("lease", checks::check_lease, encode_value(&lease)),
         ("takeover_notice", checks::check_takeover_notice, encode_value(&notice)),
-    ]
+    ];
+    [samples, list_format_samples(Format::V1)].concat()
 }

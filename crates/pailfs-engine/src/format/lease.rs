@@ -1,0 +1,106 @@
+//! The content of a lease.
+
+use std::time::Duration;
+
+use super::envelope::count_nanoseconds;
+use super::{Envelope, Format, decode_fields, decode_value, encode_value};
+use crate::{Epoch, Result, Version};
+
+/// Format 1 has no field for a flag, so it appends these to `host`, in this order. An older
+/// collector that ignores the second one protects every later version too.
+const FORMAT_2_SUFFIX: &str = " (reads format 2)";
+const SINGLE_VERSION_SUFFIX: &str = " (named snapshot)";
+
+/// States that the holder may be using `version` and every later one.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LeaseRecord {
+    /// The format in which the record is encoded.
+    pub format: Format,
+    /// The oldest version in use.
+    pub version: Version,
+    /// The holder's lease duration, so that collectors need not share its settings.
+    pub duration: Duration,
+    /// Set for a writer, whose lease ends with its epoch.
+    pub writer_epoch: Option<Epoch>,
+    /// The holder's host and process, for operators.
+    pub host: String,
+    /// Whether the holder uses only `version`, and no later one.
+    pub is_single_version: bool,
+    /// Whether the holder continues to work after an upgrade to format 2.
+    pub supports_format_2: bool,
+}
+
+#[derive(prost::Message)]
+struct LeaseFields {
+    #[prost(uint64, tag = "1")]
+    version: u64,
+    #[prost(uint64, tag = "2")]
+    duration_nanoseconds: u64,
+    #[prost(uint64, optional, tag = "3")]
+    writer_epoch: Option<u64>,
+    #[prost(string, tag = "4")]
+    host: String,
+    #[prost(bool, tag = "5")]
+    is_single_version: bool,
+}
+
+/// Removes `suffix` from `text`, and returns whether it was there.
+fn remove_suffix(text: &mut String, suffix: &str) -> bool {
+    let length = text.strip_suffix(suffix).map(str::len);
+    length.inspect(|&length| text.truncate(length)).is_some()
+}
+
+impl LeaseRecord {
+    /// Returns `host` as operators see it.
+    pub fn describe_holder(&self) -> String {
+        self.host.clone() + if self.is_single_version { SINGLE_VERSION_SUFFIX } else { "" }
+    }
+}
+
+impl Envelope for LeaseRecord {
+    const MAGIC: &[u8; 8] = b"pailfsLS";
+
+    fn encode_payload(&self) -> (Format, Vec<u8>) {
+        let mut host = self.host.clone();
+        let payload = match self.format {
+            Format::V1 => {
+                host.extend(self.supports_format_2.then_some(FORMAT_2_SUFFIX));
+                host.extend(self.is_single_version.then_some(SINGLE_VERSION_SUFFIX));
+                encode_value(&(self.version, self.duration, self.writer_epoch, host))
+            }
+            Format::V2 => prost::Message::encode_to_vec(&LeaseFields {
+                version: self.version.0,
+                duration_nanoseconds: count_nanoseconds(self.duration),
+                writer_epoch: self.writer_epoch.map(|epoch| epoch.0),
+                host,
+                is_single_version: self.is_single_version,
+            }),
+        };
+        (self.format, payload)
+    }
+
+    fn decode_payload(key: &str, format: Format, payload: &[u8]) -> Result<Self> {
+        if format == Format::V1 {
+            let (version, duration, writer_epoch, mut host) = decode_value(key, payload)?;
+            return Ok(Self {
+                format,
+                version,
+                duration,
+                writer_epoch,
+                is_single_version: remove_suffix(&mut host, SINGLE_VERSION_SUFFIX),
+                supports_format_2: remove_suffix(&mut host, FORMAT_2_SUFFIX),
+                host,
+            });
+        }
+        let fields: LeaseFields = decode_fields(key, payload)?;
+        Ok(Self {
+            format,
+            version: Version(fields.version),
+            duration: Duration::from_nanos(fields.duration_nanoseconds),
+            writer_epoch: fields.writer_epoch.map(Epoch),
+            host: fields.host,
+            is_single_version: fields.is_single_version,
+            supports_format_2: true,
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! The part of the manifest that a process can change without being the writer.
+
+use std::time::Duration;
+
+use super::{Format, Manifest};
+use crate::{Error, Result, Version};
+
+const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// The features that this release implements beyond format 2.
+const KNOWN_FEATURES: [&str; 0] = [];
+
+/// A volume's settings. Format 1 stores none, and has those of [`Settings::new`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Settings {
+    /// Counts the calls of [`Volume::change_settings`](crate::Volume::change_settings).
+    pub revision: u64,
+    /// The format in which the manifest, and each new record, is written.
+    pub format: Format,
+    /// What a process must implement to use the volume.
+    pub features: Features,
+    /// How long restore points are kept.
+    pub retention: Duration,
+    /// How long a superseded version is kept, for readers without a lease.
+    pub min_age: Duration,
+    /// The longer minimum ages that such readers may still rely on.
+    pub previous_min_ages: Vec<PreviousMinAge>,
+}
+
+/// A minimum age that has been lowered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PreviousMinAge {
+    /// The value before it was lowered.
+    pub min_age: Duration,
+    /// The last version to which it applies.
+    pub last_version: Version,
+}
+
+/// The names of the features that each [`FeatureRole`] must implement.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Features {
+    /// Required to read any version.
+    #[prost(string, repeated, tag = "1")]
+    pub reader: Vec<String>,
+    /// Required to delete any object.
+    #[prost(string, repeated, tag = "2")]
+    pub collector: Vec<String>,
+    /// Required to replace the manifest, or to change a named snapshot.
+    #[prost(string, repeated, tag = "3")]
+    pub writer: Vec<String>,
+}
+
+/// What a process does with a volume. Each role includes the earlier ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FeatureRole {
+    /// See [`Features::reader`].
+    Reader,
+    /// See [`Features::collector`].
+    Collector,
+    /// See [`Features::writer`].
+    Writer,
+}
+
+impl Settings {
+    /// Returns the settings of a new volume of `format`.
+    pub fn new(format: Format) -> Self {
+        Self {
+            revision: 0,
+            format,
+            features: Features::default(),
+            retention: if format == Format::V1 { Duration::ZERO } else { DEFAULT_RETENTION },
+            min_age: Duration::ZERO,
+            previous_min_ages: Vec::new(),
+        }
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self::new(Format::default())
+    }
+}
+
+impl Features {
+    pub(super) fn check_role(&self, role: FeatureRole) -> Result<()> {
+        let lists = [
+            (FeatureRole::Reader, "read", &self.reader),
+            (FeatureRole::Collector, "collect garbage in", &self.collector),
+            (FeatureRole::Writer, "write to", &self.writer),
+        ];
+        for (_, operation, names) in lists.into_iter().filter(|list| list.0 <= role) {
+            if let Some(name) = names.iter().find(|name| !KNOWN_FEATURES.contains(&name.as_str())) {
+                return Err(Error::UnsupportedFeature { name: name.clone(), operation });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Manifest {
+    /// Returns the format in which the manifest is encoded.
+    pub fn get_format(&self) -> Format {
+        self.settings.format
+    }
+
+    /// Fails if this release lacks a feature that `role` requires.
+    pub fn check_features(&self, role: FeatureRole) -> Result<()> {
+        self.settings.features.check_role(role)
+    }
+
+    /// Fails if the volume has format 1, which does not support `operation`.
+    pub fn require_format_2(&self, operation: &str) -> Result<()> {
+        match self.get_format() {
+            Format::V1 => Err(Error::InvalidArgument(format!(
+                "{operation} requires format 2, and the volume has format 1; run `pailfs upgrade URL`"
+            ))),
+            Format::V2 => Ok(()),
+        }
+    }
+
+    /// Sets the minimum age. The versions up to this one keep a longer previous value.
+    pub fn set_min_age(&mut self, min_age: Duration) {
+        let settings = &mut self.settings;
+        if min_age < settings.min_age {
+            let previous = PreviousMinAge { min_age: settings.min_age, last_version: self.version };
+            settings.previous_min_ages.retain(|older| older.min_age > previous.min_age);
+            settings.previous_min_ages.push(previous);
+        }
+        settings.min_age = min_age;
+    }
+}

@@ -1,0 +1,76 @@
+//! Converting a volume from format 1 to format 2.
+//!
+//! Every object of format 1 is valid in a volume of format 2, so the conversion is one
+//! [change of the settings](crate::settings_change), and cannot be left half done.
+//!
+//! The check of the leases protects only availability. An older process that it misses cannot
+//! decode the new manifest, so it neither advances, commits, fences nor starts to collect. Its
+//! lease stays valid, and what a round that it has started deletes was garbage before the upgrade.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tokio::time::sleep;
+
+use crate::format::{Format, Manifest, Settings};
+use crate::writer::FIRST_LEASE_TIMEOUT;
+use crate::{Epoch, Error, LeaseInfo, Result, Volume};
+
+/// Describes the holder of `lease`, unless it supports format 2 or its lease has expired.
+fn describe_older_holder(
+    lease: &LeaseInfo,
+    store_time: SystemTime,
+    epoch: Epoch,
+) -> Option<String> {
+    let summary = lease.summarize(store_time, epoch);
+    let holder = match &lease.record {
+        _ if summary.expired => return None,
+        Ok(record) if record.supports_format_2 => return None,
+        Ok(record) if summary.is_writer => format!("the writer {:?}", record.host),
+        Ok(record) => format!("the reader {:?}", record.host),
+        Err(_) => "an unknown process, whose lease is damaged".to_owned(),
+    };
+    let remaining_seconds = lease.get_lifetime().as_secs().saturating_sub(summary.age_seconds);
+    Some(format!(
+        "  {}: {holder}, renewed {} s ago, expires in {remaining_seconds} s",
+        lease.key, summary.age_seconds
+    ))
+}
+
+impl Volume {
+    /// Converts the volume to format 2, and returns its settings, or `None` if it already had that
+    /// format. Fences no one. Fails with [`Error::OlderProcesses`] while one of those holds a lease.
+    pub async fn upgrade_format(self: &Arc<Self>) -> Result<Option<Settings>> {
+        loop {
+            let (checked, _) = self.read_manifest().await?;
+            if checked.get_format() == Format::V2 {
+                return Ok(None);
+            }
+            self.check_lease_holders(checked.epoch).await?;
+            // A writer that has opened since the check can be an older one.
+            let convert = |manifest: &mut Manifest| {
+                if manifest.get_format() == Format::V1 && manifest.epoch == checked.epoch {
+                    manifest.settings = Settings::new(Format::V2);
+                }
+                Ok(())
+            };
+            let settings = self.change_settings(convert).await?.settings;
+            if settings.format == Format::V2 {
+                return Ok(Some(settings));
+            }
+        }
+    }
+
+    /// Fails if an older process holds a lease. The writer of `epoch` opened before the call.
+    async fn check_lease_holders(&self, epoch: Epoch) -> Result<()> {
+        sleep(FIRST_LEASE_TIMEOUT).await;
+        let store_time = self.store.read_store_time().await?;
+        let leases = self.read_leases().await?;
+        self.store.wait_for_probe_deletes().await?;
+        let holders: Vec<String> = leases
+            .iter()
+            .filter_map(|lease| describe_older_holder(lease, store_time, epoch))
+            .collect();
+        if holders.is_empty() { Ok(()) } else { Err(Error::OlderProcesses(holders)) }
+    }
+}
