@@ -20,12 +20,20 @@ def get_pailfs_binary() -> Path:
     return Path(os.environ.get("PAILFS_BINARY", REPOSITORY_ROOT / "target/release/pailfs"))
 
 
+def get_previous_release_binary() -> Path:
+    """Returns the binary that `scripts/install-previous-release` builds. It has only format 1."""
+    return REPOSITORY_ROOT / ".tools/pailfs-2460cd4/pailfs"
+
+
 def run_pailfs(
-    *arguments: str | Path, environment: Mapping[str, str] | None = None, timeout: float = 120.0
+    *arguments: str | Path,
+    environment: Mapping[str, str] | None = None,
+    timeout: float = 120.0,
+    binary: Path | None = None,
 ) -> subprocess.CompletedProcess[str]:
     """Runs one `pailfs` command, with `environment` added to this process's variables."""
     return subprocess.run(
-        [get_pailfs_binary(), *arguments],
+        [binary or get_pailfs_binary(), *arguments],
         env={**os.environ, **(environment or {})},
         capture_output=True,
         text=True,
@@ -62,12 +70,14 @@ class Mount:
         options: Sequence[str] = (),
         is_pid_isolated: bool = False,
         accepts_duckdb_faults: bool = True,
+        binary: Path | None = None,
     ) -> None:
         self.mountpoint = mountpoint
         self.latest = mountpoint / "latest"
         self.log_path = Path(f"{mountpoint}.log")
         self.cache_directory = cache_directory or Path(f"{mountpoint}.cache")
-        command: list[str | Path] = [get_pailfs_binary(), "mount", url, mountpoint, "--foreground"]
+        binary = binary or get_pailfs_binary()
+        command: list[str | Path] = [binary, "mount", url, mountpoint, "--foreground"]
         command += ["--cache-dir", self.cache_directory, *options]
         if writer:
             command.append("--writer")

@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from testkit.mount import REPOSITORY_ROOT
+from testkit.mount import REPOSITORY_ROOT, get_previous_release_binary
 
 
 def get_minio_binary() -> Path:
@@ -16,6 +16,8 @@ def is_installed(program: str) -> bool:
     """Returns whether the tests can run `program`."""
     if program == "faketime":
         return _find_faketime_library() is not None
+    if program == "previous-release":
+        return get_previous_release_binary().exists()
     return shutil.which(get_minio_binary() if program == "minio" else program) is not None
 
 
