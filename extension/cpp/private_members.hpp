@@ -79,6 +79,10 @@ PAILFS_EXPOSE_METHOD(DependencyCheck, DependencyManager::VerifyCommitDrop,
 // ScannedDelta
 PAILFS_EXPOSE_METHOD(QueuedCleanup, DuckTransactionManager::CleanupTransactions, void (DuckTransactionManager::*)())
 
+// workarounds/outdated_rows.cpp, which writes both
+PAILFS_EXPOSE_MEMBER(BoundKeys, BoundIndex, bound_expressions, vector<unique_ptr<Expression>>)
+PAILFS_EXPOSE_MEMBER(KeyExecutor, BoundIndex, executor, ExpressionExecutor)
+
 // adapter/revocation.cpp, and workarounds/idle_results.cpp, which writes `task`
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
 PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)

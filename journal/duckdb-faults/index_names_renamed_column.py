@@ -7,6 +7,7 @@
 # Actual:   Binder Error: Table "items" does not have a column named "label"
 #
 # Workaround: extension/cpp/workarounds/table_definitions.hpp
+# Workaround: extension/cpp/workarounds/checkpoint_verifier.hpp
 
 import tempfile
 from pathlib import Path

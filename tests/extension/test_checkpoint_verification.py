@@ -94,3 +94,19 @@ def test_unbindable_index_with_replayed_rows_refuses_only_schema_changes(attach,
     writer.execute("INSERT INTO items VALUES (1); DROP INDEX by_key; CREATE MACRO one() AS 1")
     query = f"SELECT one(), ({COUNT_EVENTS}), id FROM items"
     assert fetch_row(attach("reader"), query) == (1, 3, 1)
+
+
+def test_index_on_a_missing_column_that_the_volume_already_had_can_be_dropped(
+    url, attach, tmp_path
+):
+    """See index_names_renamed_column.py. An earlier writer can have published such an index."""
+    path = tmp_path / "db.duckdb"
+    with duckdb.connect(path) as connection, connection.cursor() as creator:
+        connection.execute("CREATE TABLE events AS SELECT range AS id, 0 AS kind FROM range(3)")
+        creator.execute("BEGIN; FROM events").fetchall()
+        connection.execute("ALTER TABLE events RENAME kind TO category")
+        creator.execute("CREATE INDEX by_kind ON events (kind); COMMIT; CHECKPOINT")
+    run_successfully("import", path, url)
+    writer = attach("writer", writer=True).execute("COMMENT ON TABLE events IS 'text'")
+    writer.execute("DROP INDEX by_kind")
+    assert fetch_row(attach("reader"), "SELECT id FROM events WHERE id = 1") == (1,)

@@ -130,3 +130,21 @@ def test_uncommitted_index_is_not_used_on_the_committed_definition(writer):
 def test_index_refuses_an_update_of_its_own_transaction(writer):
     with pytest.raises(duckdb.TransactionException, match="outstanding updates"):
         begin_transaction(writer, f"UPDATE items SET value = 9; {CREATE_INDEX}")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE items ADD COLUMN added INT; CREATE UNIQUE INDEX by_value ON items (added)",
+        "ALTER TABLE items ALTER value TYPE VARCHAR; CREATE UNIQUE INDEX by_value ON items (value)",
+    ],
+    ids=["added_column", "retyped_column"],
+)
+def test_row_change_conflicts_with_a_unique_index_on_a_new_definition(writer, attach, change):
+    migration = begin_transaction(writer, change)
+    for statement in ("INSERT INTO items VALUES (3, 'a', 3)", "DELETE FROM items WHERE id = 0"):
+        with pytest.raises(duckdb.TransactionException, match="conflict"):
+            run_statement(writer, statement)
+    run_statement(migration, "COMMIT")
+    run_statement(writer, "INSERT INTO items (id) VALUES (4)")
+    check_next_writer(attach, [0, 1, 2, 4], ["by_value"])

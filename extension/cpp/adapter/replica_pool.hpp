@@ -64,13 +64,15 @@ public:
 	// Whether the last replay included a schema change whose values another replay might not repeat.
 	mutable bool has_unreliable_wal = false;
 
-private:
+protected:
 	struct Replica {
 		std::unique_ptr<DirectoryRegistration> registration;
 		shared_ptr<AttachedDatabase> database;
 	};
 
 	Replica &GetReplica(uint64_t id) const;
+
+private:
 	template <class FUNCTION>
 	uint64_t RunReplay(Replica &replica, FUNCTION replay) const;
 

@@ -3,6 +3,7 @@
 #include "duckdb/planner/binder.hpp"
 #include "private_members.hpp"
 #include "workarounds/checkpoint_verifier.hpp"
+#include "workarounds/outdated_rows.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/writer_manager.hpp"
 
@@ -68,6 +69,9 @@ CatalogEntryLookup WriterCatalog::TryLookupEntryInternal(CatalogTransaction tran
 	if (result.entry && !result.entry->internal && !ReplayManager::GetReplayedDatabase()) {
 		ConfirmEpoch();
 		used_catalogs.insert(GetName());
+		if (result.entry->type == CatalogType::TABLE_ENTRY && transaction.context) {
+			RecordTableLookup(*transaction.context, result.entry->Cast<TableCatalogEntry>());
+		}
 	}
 	return result;
 }

@@ -7,6 +7,7 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
 #include "tuning/checkpoint_prefetch.hpp"
+#include "workarounds/foreign_key_checks.hpp"
 
 namespace pailfs {
 namespace {
@@ -131,16 +132,24 @@ ErrorData CheckpointGroup::CommitMembers(ClientContext &context) {
 // Ends the member's transaction, whatever the result.
 ErrorData CheckpointGroup::CommitMember(Member &member) {
 	ErrorData refusal;
+	std::optional<ForeignKeyCommit> key_commit;
 	try {
 		CallRust([&] { writer.check_failure(); });
 		CheckCatalogConflicts(member.transaction, true);
 		manager.CheckIndexNames(member.transaction);
+		if (ChangesForeignKeys(member.transaction)) {
+			key_commit.emplace(running_transactions, member.transaction);
+		}
 	} catch (std::exception &exception) {
 		refusal = ErrorData(exception);
 	}
 	try {
 		if (!refusal.HasError()) {
-			return manager.ReplayManager::CommitTransaction(member.context, member.transaction);
+			auto error = manager.ReplayManager::CommitTransaction(member.context, member.transaction);
+			if (key_commit && error.HasError()) {
+				key_commit->RecordFailure();
+			}
+			return error;
 		}
 		manager.ReplayManager::RollbackTransaction(member.transaction);
 		return refusal;

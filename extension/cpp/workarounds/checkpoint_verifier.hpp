@@ -1,7 +1,9 @@
 // Opens each checkpoint in a private replica before its header is written. DuckDB can write a catalog that it cannot
-// load again, and on a local file that loses the whole database.
+// load again, and on a local file that loses the whole database. An index on a missing column fails only later, in each
+// lookup, so it is checked too.
 //
 // Reproduction: journal/duckdb-faults/checkpoint_cannot_be_loaded.py
+// Reproduction: journal/duckdb-faults/index_names_renamed_column.py
 #pragma once
 
 #include "common.hpp"

@@ -2,7 +2,6 @@
 
 #include "adapter/cancellation.hpp"
 #include "adapter/writer_catalog.hpp"
-#include "duckdb/execution/operator/schema/physical_create_index.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
@@ -12,6 +11,7 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "workarounds/alter_preparation.hpp"
 #include "workarounds/index_build_scan.hpp"
+#include "workarounds/outdated_rows.hpp"
 #include "workarounds/table_definitions.hpp"
 #include "workarounds/writer_manager.hpp"
 
@@ -22,6 +22,11 @@ namespace {
 optional_ptr<WriterCatalog> FindModifiedWriter(ClientContext &context) {
 	auto database = context.ActiveTransaction().ModifiedDatabase();
 	return database ? dynamic_cast<WriterCatalog *>(&database->GetCatalog()) : nullptr;
+}
+
+// A CREATE INDEX IF NOT EXISTS has another operator if the index exists.
+optional_ptr<PhysicalCreateIndex> FindIndexBuild(PhysicalOperator &change) {
+	return change.type == PhysicalOperatorType::CREATE_INDEX ? &change.Cast<PhysicalCreateIndex>() : nullptr;
 }
 
 // Holds the exclusive commit permit until the end of the connection's statement, which precedes an autocommit.
@@ -98,10 +103,8 @@ struct PhysicalCommitExclusion : PhysicalOperator {
 	void BuildPipelines(Pipeline &current, MetaPipeline &meta_pipeline) override {
 		auto &context = current.GetClientContext();
 		auto &change = children[0].get();
-		// A CREATE INDEX IF NOT EXISTS can have another operator.
-		auto is_build = change.type == PhysicalOperatorType::CREATE_INDEX;
-		auto indexed_table = is_build ? &change.Cast<PhysicalCreateIndex>().table : nullptr;
-		ExclusionState::Get(context).BeginSchemaChange(context, alter.get(), indexed_table);
+		auto build = FindIndexBuild(change);
+		ExclusionState::Get(context).BeginSchemaChange(context, alter.get(), build ? &build->table : nullptr);
 		change.BuildPipelines(current, meta_pipeline);
 	}
 
@@ -116,7 +119,11 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 		                             : change.Cast<LogicalCreateIndex>().alter_table_info.get();
 		// The child's plan takes the original.
 		auto alter_copy = alter ? alter->Copy() : nullptr;
-		return planner.Make<PhysicalCommitExclusion>(planner.CreatePlan(change), std::move(alter_copy));
+		auto &physical_change = planner.CreatePlan(change);
+		if (auto build = FindIndexBuild(physical_change)) {
+			GuardIndexColumns(*build);
+		}
+		return planner.Make<PhysicalCommitExclusion>(physical_change, std::move(alter_copy));
 	}
 	void ResolveTypes() override {
 		types = children[0]->types;

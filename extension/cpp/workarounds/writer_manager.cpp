@@ -3,6 +3,7 @@
 #include "duckdb/main/connection.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/wal_bytes.hpp"
+#include "workarounds/foreign_key_checks.hpp"
 #include "workarounds/storage_upgrade.hpp"
 
 namespace pailfs {
@@ -80,6 +81,7 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 
 ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &transaction) {
 	std::optional<rust::Box<Permit>> permit;
+	std::optional<ForeignKeyCommit> key_commit;
 	try {
 		CallRust([&] { writer.check_failure(); });
 		row_conflicts.BeginCommit(transaction);
@@ -87,14 +89,22 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		if (auto result = TryCommitByCheckpoint(context, transaction, properties)) {
 			return *result;
 		}
-		permit = CallRust([&] { return writer.lock_commits(properties.has_catalog_changes); });
+		auto changes_keys = ChangesForeignKeys(transaction);
+		permit = CallRust([&] { return writer.lock_commits(properties.has_catalog_changes || changes_keys); });
 		CheckCatalogConflicts(transaction, properties.has_catalog_changes);
+		if (changes_keys) {
+			key_commit.emplace(running_transactions, transaction);
+		}
 	} catch (std::exception &exception) {
 		permit.reset();
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	return ReplayManager::CommitTransaction(context, transaction);
+	auto error = ReplayManager::CommitTransaction(context, transaction);
+	if (key_commit && error.HasError()) {
+		key_commit->RecordFailure();
+	}
+	return error;
 }
 
 std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,

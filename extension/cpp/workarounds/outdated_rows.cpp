@@ -1,0 +1,81 @@
+#include "workarounds/outdated_rows.hpp"
+
+#include "duckdb/execution/index/art/art.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/planner/expression/bound_case_expression.hpp"
+#include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/expression/bound_reference_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+namespace {
+
+constexpr const char *CONFLICT = "pailfs: conflict on a table: another transaction has changed its definition and "
+                                 "created an index on it since this one began; repeat this transaction";
+
+// A scalar function without arguments. It returns true if the executor's rows have every column that it reads.
+void CheckColumns(DataChunk &, ExpressionState &state, Vector &result) {
+	auto &executor = *state.root.executor;
+	auto &columns = executor.chunk->data;
+	for (auto expression : executor.expressions) {
+		ExpressionIterator::VisitExpression<BoundReferenceExpression>(*expression, [&](auto &column) {
+			if (column.Index() >= columns.size() || columns[column.Index()].GetType() != column.GetReturnType()) {
+				throw TransactionException(CONFLICT);
+			}
+		});
+	}
+	result.SetVectorType(VectorType::CONSTANT_VECTOR);
+	*ConstantVector::GetData<bool>(result) = true;
+}
+
+unique_ptr<BoundIndex> FinalizeGuardedIndex(IndexBuildFinalizeInput &input) {
+	auto index = ART::GetARTIndexType().build_finalize(input);
+	ScalarFunction function("pailfs_check_columns", vector<LogicalType>(), LogicalType::BOOLEAN, CheckColumns);
+	auto check =
+	    make_uniq<BoundFunctionExpression>(BoundScalarFunction(function), vector<unique_ptr<Expression>>(), nullptr);
+	auto &keys = GetBoundKeys(*index);
+	auto null_key = make_uniq<BoundConstantExpression>(Value(keys[0]->GetReturnType()));
+	keys[0] = make_uniq<BoundCaseExpression>(std::move(check), std::move(keys[0]), std::move(null_key));
+	auto &executor = GetKeyExecutor(*index);
+	executor.ClearExpressions();
+	for (auto &key : keys) {
+		executor.AddExpression(*key);
+	}
+	return index;
+}
+
+struct LookupState : ClientContextState {
+	void StatementEnd(ClientContext &, optional_ptr<ErrorData> error) override {
+		if (std::exchange(has_outdated_table, false) && error && error->HasError() &&
+		    error->Type() == ExceptionType::INTERNAL) {
+			*error = ErrorData(TransactionException(CONFLICT));
+		}
+	}
+
+	bool has_outdated_table = false;
+};
+
+} // namespace
+
+void GuardIndexColumns(PhysicalCreateIndex &build) {
+	if (build.info->constraint_type != IndexConstraintType::NONE && build.index_type.name == ART::TYPE_NAME) {
+		build.index_type.build_finalize = FinalizeGuardedIndex;
+	}
+}
+
+void RecordTableLookup(ClientContext &context, TableCatalogEntry &table) {
+	if (!table.HasParent()) {
+		return;
+	}
+	for (auto column : table.GetStorage().GetDataTableInfo()->GetIndexes().GetUniqueIndexColumns()) {
+		if (column >= table.GetColumns().PhysicalColumnCount()) {
+			context.registered_state->GetOrCreate<LookupState>("pailfs_lookups")->has_outdated_table = true;
+		}
+	}
+}
+
+} // namespace pailfs
