@@ -148,10 +148,10 @@ def test_concurrent_lookups_in_an_index_above_memory_limit(attach, key_writer):
     assert uses_index(reader, build_key_lookup(0))
 
 
-def test_lookup_without_the_extensions_optimizer(attach, scan_writer):
+def test_lookup_without_the_optimizer(attach, scan_writer):
     scan_writer.execute("CREATE TABLE keys (id INT PRIMARY KEY); INSERT INTO keys VALUES (1)")
     scan_writer.execute("CHECKPOINT; INSERT INTO keys VALUES (2), (3)")
-    reader = attach("reader", config={"disabled_optimizers": "extension,statistics_propagation"})
+    reader = attach("reader", config={"enable_optimizer": False})
     lookups = [f"FROM keys WHERE id = {key}" for key in (1, 2)]
     assert fetch_results(reader, lookups) == [[(1,)], [(2,)]]
 

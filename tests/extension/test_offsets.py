@@ -1,5 +1,6 @@
 """ORDER BY ... OFFSET returns the right rows, although DuckDB skips the wrong row groups for it."""
 
+import duckdb
 import pytest
 
 from extension.attachments import create_attach_function, wait_for_writer  # noqa: F401
@@ -51,3 +52,15 @@ def test_offset_returns_the_right_rows(attach, tmp_path, role):
     assert results == CASES
     [(_, plan)] = connection.execute("EXPLAIN SELECT count(*), max(id) FROM items").fetchall()
     assert "items" not in plan, "statistics must answer the aggregates without a scan"
+
+
+@pytest.mark.parametrize("role", ["reader", "writer"])
+def test_scan_is_refused_without_the_extensions_optimizer(attach, role):
+    writer = attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 1 AS id")
+    connection = writer if role == "writer" else attach("reader")
+    connection.execute("PREPARE select_items AS FROM items; SET disabled_optimizers = 'extension'")
+    for query in ("FROM items ORDER BY id OFFSET 1", "EXECUTE select_items", "EXPLAIN FROM items"):
+        with pytest.raises(duckdb.InvalidInputException, match="remove it from that setting"):
+            connection.execute(query)
+    assert connection.execute("FROM range(1)").fetchall() == [(0,)]
+    assert connection.execute("RESET disabled_optimizers; FROM items").fetchall() == [(1,)]

@@ -3,7 +3,9 @@
 #include "adapter/file_system.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
+#include "duckdb/main/settings.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
+#include "duckdb/planner/planner_extension.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/scan_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
@@ -11,6 +13,25 @@
 
 namespace pailfs {
 namespace {
+
+bool IsVolumeScan(LogicalOperator &plan) {
+	auto table = plan.type == LogicalOperatorType::LOGICAL_GET ? plan.Cast<LogicalGet>().GetTable() : nullptr;
+	return table && HasPailfsStorage(table->ParentCatalog().GetAttached());
+}
+
+bool HasVolumeScan(LogicalOperator &plan) {
+	return IsVolumeScan(plan) ||
+	       std::any_of(plan.children.begin(), plan.children.end(), [](auto &child) { return HasVolumeScan(*child); });
+}
+
+// Without the optimizer, DuckDB prunes no row group and uses no index.
+void CheckOptimizerExtensions(PlannerExtensionInput &input, BoundStatement &statement) {
+	if (DBConfig::GetConfig(input.context).IsOptimizerDisabled(OptimizerType::EXTENSION) &&
+	    Settings::Get<EnableOptimizerSetting>(input.context) && statement.plan && HasVolumeScan(*statement.plan)) {
+		throw InvalidInputException("pailfs: disabled_optimizers contains 'extension', without which DuckDB can return "
+		                            "wrong rows from a volume; remove it from that setting");
+	}
+}
 
 // Returns whether `plan` scans a table of a replica or a writer.
 bool VisitScans(LogicalOperator &plan) {
@@ -21,8 +42,7 @@ bool VisitScans(LogicalOperator &plan) {
 	if (has_scan) {
 		RestoreOffset(plan);
 	}
-	auto table = plan.type == LogicalOperatorType::LOGICAL_GET ? plan.Cast<LogicalGet>().GetTable() : nullptr;
-	if (!table || !HasPailfsStorage(table->ParentCatalog().GetAttached())) {
+	if (!IsVolumeScan(plan)) {
 		return has_scan;
 	}
 	ClearRowGroupPruning(plan.Cast<LogicalGet>());
@@ -44,6 +64,9 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 	};
 	extension.optimize_function = OptimizeScans;
 	OptimizerExtension::Register(instance.config, extension);
+	PlannerExtension check;
+	check.post_bind_function = CheckOptimizerExtensions;
+	PlannerExtension::Register(instance.config, check);
 }
 
 } // namespace pailfs
