@@ -52,6 +52,6 @@ def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
     if is_parent_saved:
         child.execute("COMMIT")
     else:
-        with pytest.raises(duckdb.TransactionException, match="foreign key.*repeat this"):
+        with pytest.raises(duckdb.TransactionException, match=r"foreign key.*repeat this"):
             child.execute("COMMIT")
     assert fetch_row(attach("reader"), COUNT_ROWS) == (int(is_parent_saved),) * 2
