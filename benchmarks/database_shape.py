@@ -35,7 +35,7 @@ from zinfandel.history import read_clock, select_successes
 from zinfandel.process import WorkloadProcess
 
 _SMALL_ROW_GROUP_COUNT = 32
-_LARGE_ROW_GROUP_COUNT = 160_000
+LARGE_ROW_GROUP_COUNT = 160_000
 _COMMIT_INTERVAL_SECONDS = 5
 _CYCLE_COUNT = 2
 # Fewer commits than fill the default `checkpoint_threshold`, so that each cycle has one checkpoint.
@@ -43,7 +43,7 @@ _CYCLE_LENGTH = 12
 _REQUEST_INTERVAL_SECONDS = 0.1
 # A local database of the large size would need several cores for the rate of the others.
 _LARGE_LOCAL_INTERVAL_SECONDS = 0.5
-_ADVANCE_THREAD_NAME = "pailfs-reader"
+ADVANCE_THREAD_NAME = "pailfs-reader"
 _LARGE_LIMITS = {
     "first answer": 5,
     "request p50": 15,
@@ -76,7 +76,7 @@ _READERS = (
 def measure_database_shape(context: Context, report: Report) -> None:
     """Requests, staleness and the cost of an advance, at 32 and at 160,000 row groups."""
     _Run(context, report, "small", _SMALL_ROW_GROUP_COUNT).measure_ingest()
-    large_count = context.options.scale_size(_LARGE_ROW_GROUP_COUNT)
+    large_count = context.options.scale_size(LARGE_ROW_GROUP_COUNT)
     _Run(context, report, "large", large_count).measure_ingest()
     report.add_ratio_target("request p50", "small local", 1.2, "small pailfs")
     report.add_ratio_target("request p99", "small local", 1.2, "small pailfs")
@@ -191,5 +191,5 @@ class _Run:
 def _read_cpu_times(reader: _Reader, process: WorkloadProcess) -> tuple[float, float]:
     """Return the CPU seconds of the process, and those of its background thread."""
     pid = process.process.pid
-    advance_seconds = 0 if reader.is_local else read_thread_cpu_seconds(pid, _ADVANCE_THREAD_NAME)
+    advance_seconds = 0 if reader.is_local else read_thread_cpu_seconds(pid, ADVANCE_THREAD_NAME)
     return read_cpu_seconds(pid), advance_seconds

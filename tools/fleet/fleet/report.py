@@ -30,13 +30,18 @@ def write_report(output_directory: Path, since: float, warm_up_seconds: float) -
         *resource_figures.describe_reader_usage(recording),
         *resource_figures.describe_machines(recording),
     ]
-    lines = ["| Measure | Value | At most | |", "|---|---|---|---|", *map(_format_row, figures)]
-    print(*lines, sep="\n")
-    (output_directory / "report.md").write_text("\n".join(lines) + "\n")
+    print(table := format_table(figures))
+    (output_directory / "report.md").write_text(table + "\n")
     values = {item.name: None if math.isnan(item.value) else item.value for item in figures}
     (output_directory / "report.json").write_text(json.dumps(values, indent=2) + "\n")
     draw_timeline(recording, output_directory / "timeline.png")
     return not violations and not errors
+
+
+def format_table(figures: list[Figure]) -> str:
+    """Return a Markdown table of `figures` and their targets."""
+    lines = ["| Measure | Value | At most | |", "|---|---|---|---|", *map(_format_row, figures)]
+    return "\n".join(lines)
 
 
 def _format_row(figure: Figure) -> str:

@@ -92,7 +92,7 @@ def describe_bucket(recording: Recording) -> Iterator[Figure]:
     yield Figure("Bucket when the readers start", sizes[0] / GIGABYTE, "GB")
     yield Figure("Bucket, peak", max(sizes) / GIGABYTE, "GB")
     yield Figure("Bucket at the end", final_bytes / GIGABYTE, "GB")
-    yield Figure("Bucket growth", _compute_growth(sizes), "", _MAX_GROWTH)
+    yield Figure("Bucket growth", compute_growth(sizes), "", _MAX_GROWTH)
     yield Figure("Uploaded in all", _sum_counters(last_sample)["uploaded_bytes"] / GIGABYTE, "GB")
     yield Figure("Retired bytes, peak", max(retired) / GIGABYTE, "GB")
     yield Figure("Retired bytes at the end", retired[-1] / GIGABYTE, "GB")
@@ -100,7 +100,7 @@ def describe_bucket(recording: Recording) -> Iterator[Figure]:
 
 
 def describe_growth(recording: Recording) -> Iterator[Figure]:
-    """Growth is the median of the last quarter of a process's samples, over that of the second."""
+    """Describe the peak and the growth of the resources of each kind of process."""
     groups: dict[str, dict[str, list[Record]]] = defaultdict(lambda: defaultdict(list))
     for sample in recording.select_interval("mount_sample"):
         groups[f"{sample['role'].capitalize()} mount"][sample["process"]].append(sample)
@@ -116,13 +116,14 @@ def describe_growth(recording: Recording) -> Iterator[Figure]:
             ("threads", "thread_count", "", 1),
         ):
             columns = [[sample[field] for sample in samples] for samples in series.values()]
-            growths = [_compute_growth(column) for column in columns if len(column) > longest / 2]
+            growths = [compute_growth(column) for column in columns if len(column) > longest / 2]
             prefix = f"{group} {name}"
             yield Figure(f"{prefix}, peak", max(map(max, columns)) / divisor, unit)
             yield Figure(f"{prefix}, mean growth", statistics.mean(growths), "", _MAX_GROWTH)
 
 
-def _compute_growth(values: list[int]) -> float:
+def compute_growth(values: list[int]) -> float:
+    """Return the median of the last quarter of `values`, over that of the second."""
     quarter = len(values) // 4
     second, last = values[quarter : 2 * quarter], values[3 * quarter :]
     return compute_percentile(last, 50) / compute_percentile(second, 50)

@@ -66,7 +66,7 @@ def start_sampler(
 
 def start_process_sampler(history: HistoryWriter) -> None:
     """Sample the usage of this process."""
-    start_sampler(history, "client_sample", lambda: map(_read_usage, itertools.repeat(os.getpid())))
+    start_sampler(history, "client_sample", lambda: map(read_usage, itertools.repeat(os.getpid())))
 
 
 def start_machine_samplers(machine: Machine, history: ObservedHistory) -> None:
@@ -112,7 +112,7 @@ def _generate_mount_samples(machine: str, pid: int) -> Iterator[Record]:
     while True:
         try:
             result = run_pailfs("status", find_daemon_socket(pid), "--json")
-            usage = _read_usage(pid)
+            usage = read_usage(pid)
         except OSError:
             return
         if result.returncode == 0:
@@ -120,7 +120,8 @@ def _generate_mount_samples(machine: str, pid: int) -> Iterator[Record]:
             yield {name: status[name] for name in _STATUS_FIELDS} | {"machine": machine} | usage
 
 
-def _read_usage(pid: int) -> Record:
+def read_usage(pid: int) -> Record:
+    """Return the usage of the running process `pid`."""
     process = Path("/proc", str(pid))
     # The list starts at field 3 of proc_pid_stat(5).
     fields = (process / "stat").read_text().rpartition(")")[2].split()
