@@ -25,6 +25,7 @@ from benchmarks import (
     database_shape,
     disruption,
     engine_shape,
+    history,
     link_rate,
     load,
     scan,
@@ -59,6 +60,8 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "engine-shape": engine_shape.measure_engine_shape,
     "disruption": disruption.measure_disruption,
     "commands": commands.measure_commands,
+    "history-space": history.measure_history_space,
+    "history-maintenance": history.measure_history_maintenance,
     "schemas": schemas.measure_schemas,
     "database-shape": database_shape.measure_database_shape,
 }

@@ -9,6 +9,24 @@ from testkit.programs import is_installed
 # A failed assertion in a support module shows its operands, as one in a test does.
 pytest.register_assert_rewrite("faults")
 
+# These tests expect objects to be collected, show that a lease or a named snapshot protects them,
+# or count requests. History would keep the objects, so their volumes have a retention of 0s.
+PATHS_WITHOUT_HISTORY = (
+    "tests/e2e/test_collection_safety.py",
+    "tests/e2e/test_leases.py",
+    "tests/e2e/test_python_reader_safety.py",
+    "tests/e2e/test_restore.py::test_restored_files_outlive_the_snapshot_and_its_objects",
+    "tests/e2e/test_s3_protocol.py",
+    "tests/extension/test_long_queries.py",
+    "tests/extension/test_reader_leases.py",
+    "tests/faults/",
+    "tests/fleet/",
+    "tests/reports/test_collection.py",
+    "tests/reports/test_fencing.py",
+    "tests/reports/test_idle_writer.py",
+    "tests/reports/test_opening.py::test_readers_and_writer_do_not_exclude_each_other",
+)
+
 
 @pytest.fixture(autouse=True)
 def isolate_environment(request, monkeypatch, tmp_path):
@@ -25,6 +43,7 @@ def isolate_environment(request, monkeypatch, tmp_path):
         "AWS_CONFIG_FILE": os.devnull,
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
         "XDG_CACHE_HOME": str(tmp_path / "default-cache"),
+        "PAILFS_INITIAL_RETENTION": "0s" if is_history_off(request.node) else "",
     }
     if request.node.get_closest_marker("emulator_only"):
         environment["PAILFS_TEST_STORE"] = "emulator"
@@ -32,7 +51,16 @@ def isolate_environment(request, monkeypatch, tmp_path):
         monkeypatch.setenv(name, value)
 
 
+def is_history_off(item):
+    if item.get_closest_marker("with_history"):
+        return False
+    is_listed = item.nodeid.startswith(PATHS_WITHOUT_HISTORY)
+    return is_listed or item.get_closest_marker("without_history") is not None
+
+
 def pytest_configure(config):
+    config.addinivalue_line("markers", "with_history: overrides PATHS_WITHOUT_HISTORY")
+    config.addinivalue_line("markers", "without_history: creates volumes with a retention of 0s")
     config.addinivalue_line("markers", "requires(*programs): skips unless they are installed")
     config.addinivalue_line("markers", "emulator_only: needs a control that MinIO lacks")
 

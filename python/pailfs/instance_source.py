@@ -95,14 +95,14 @@ class InstanceSource:
         return instance
 
     def _check_version(self, version: int) -> None:
-        """A new instance resolves the URL and the snapshot's name again."""
+        """A new instance resolves the URL, and the snapshot's name or the time, again."""
         url, highest_version = self._options.url, self._highest_version
-        snapshot_name = self._options.attach_options.get("snapshot")
-        if snapshot_name is not None and highest_version not in (0, version):
-            raise MountError(
-                f"snapshot {snapshot_name!r} of {url} was version {highest_version}, "
-                f"and is now version {version}: open a new Reader"
-            )
+        for name in self._options.attach_options.keys() & {"snapshot", "at"}:
+            if highest_version not in (0, version):
+                raise MountError(
+                    f"{name} {self._options.attach_options[name]!r} of {url} was version "
+                    f"{highest_version}, and is now version {version}: open a new Reader"
+                )
         if version < highest_version:
             raise MountError(
                 f"{url} went back from version {highest_version} to {version}: "

@@ -5,6 +5,7 @@ import os
 import sys
 import weakref
 from collections.abc import Mapping, Sequence
+from datetime import datetime, timedelta
 from types import FrameType
 from typing import NoReturn, Self
 
@@ -103,6 +104,7 @@ def open_reader(
     mount_options: Sequence[str] = (),
     attach_options: Mapping[str, SettingValue] | None = None,
     snapshot: str | None = None,
+    at: datetime | timedelta | str | None = None,
     max_staleness: float | None = None,
     prepare_instance: PrepareInstance | None = None,
     idle_timeout: float = 15.0,
@@ -117,6 +119,7 @@ def open_reader(
         mount_options: Further arguments of the daemon, such as `["--cache-size=20GiB"]`.
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
         snapshot: A named snapshot to read. The reader then never advances.
+        at: Reads the newest restore point at or before this time or age, and never advances.
         max_staleness: Seconds. A request raises StaleSnapshotError instead of reading older data.
         prepare_instance: Called with a connection to each new DuckDB instance, before the database
             is attached to it.
@@ -127,9 +130,10 @@ def open_reader(
         raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
     options = Options(url, database, cache_directory, config, mount_options, attach_options)
     options.attach_options["idle_timeout"] = float(idle_timeout)
-    if snapshot is not None:
-        # With the key, a forked child joins its parent's daemon instead of resolving the name.
-        options.attach_options |= {"snapshot": snapshot, "sharing_key": os.urandom(16).hex()}
+    for name, value in [("snapshot", snapshot), ("at", _format_time(at))]:
+        if value is not None:
+            # With the key, a forked child joins its parent's daemon instead of resolving `value`.
+            options.attach_options |= {name: value, "sharing_key": os.urandom(16).hex()}
     reader = Reader(InstanceSource(options, prepare_instance), limit)
     try:
         reader.cursor().close()
@@ -137,6 +141,18 @@ def open_reader(
         reader.close()
         raise
     return reader
+
+
+def _format_time(at: datetime | timedelta | str | None) -> str | None:
+    if isinstance(at, datetime):
+        if at.utcoffset() is None:
+            raise ValueError(f"at={at} has no time zone; pass at.astimezone() for local time")
+        return at.isoformat()
+    if isinstance(at, timedelta):
+        return f"{abs(at) // timedelta(microseconds=1)}us"
+    if at is None or isinstance(at, str):
+        return at
+    raise TypeError(f"at must be a datetime, a timedelta or a str, not {type(at).__name__}")
 
 
 def _check_staleness(max_staleness: float) -> float:

@@ -41,6 +41,8 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
         ("cache-miss", "request p99", {"zinfandel", "zinfandel+scan", "wide", "wide+scan"}),
         ("commands", "writer.close", {"tiny", "large"}),
         ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
+        ("history-space", "restore points", {"sequential keys", "UUID keys", "scattered updates"}),
+        ("history-maintenance", "gc", {"none", "full"}),
         ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
         ("wal-size", "first commit", {"16 MiB", "64 MiB"}),
         ("database-shape", "request p99", {"small local", "large pailfs", "large pailfs, rough"}),

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, ensure};
-use pailfs_engine::{CacheOwner, DiskCache, is_disk_full};
+use pailfs_engine::{CacheOwner, DiskCache, VersionSelector, is_disk_full};
 use pailfs_store::VolumeUrl;
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
@@ -68,10 +68,11 @@ pub async fn open_disk_cache(
     arguments: &DaemonArguments,
 ) -> Result<DiskCache> {
     let owner = CacheOwner {
-        // A mount of a named snapshot would sweep the chunks of all other versions from a cache.
-        volume: match &arguments.snapshot {
-            Some(name) => format!("{url}\n{name}"),
-            None => url.to_string(),
+        // A mount of an older version would sweep the chunks of all other versions from a cache.
+        volume: match arguments.version.get_selector() {
+            VersionSelector::Named(name) => format!("{url}\n{name}"),
+            VersionSelector::At(_) => format!("{url}\n/history"),
+            VersionSelector::Latest => url.to_string(),
         },
         role: if arguments.writer { "writer" } else { "reader" },
     };

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pailfs_engine::{DiskCache, Options, Volume};
 use pailfs_store::{RetryPolicy, S3Backend, Store, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::commands::retention::parse_retention;
+
+const INITIAL_RETENTION_VARIABLE: &str = "PAILFS_INITIAL_RETENTION";
 /// For requests on manifests, leases and listings. Transfers of data wait for the sync timeout.
 const COMMAND_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -48,7 +51,14 @@ pub async fn connect_with_options(url: &str, options: Options) -> Result<Arc<Vol
         RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
     let store =
         create_store(connect_backend(&parse_url(url)?).await?).with_deferred_retry_policy(policy);
+    let options = Options { new_volume_retention: read_initial_retention()?, ..options };
     Ok(Volume::new(store, options, None, describe_process()))
+}
+
+/// Returns the retention for a volume that this process creates, if the environment sets one.
+pub fn read_initial_retention() -> Result<Option<Duration>> {
+    let text = std::env::var(INITIAL_RETENTION_VARIABLE).ok().filter(|text| !text.is_empty());
+    text.map(|text| parse_retention(&text)).transpose().context(INITIAL_RETENTION_VARIABLE)
 }
 
 fn describe_process() -> String {

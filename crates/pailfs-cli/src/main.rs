@@ -18,6 +18,7 @@ mod socket_table;
 mod startup;
 mod status;
 mod termination;
+mod version_arguments;
 mod writer_id_file;
 
 use std::io::{self, Write};
@@ -65,6 +66,10 @@ enum Command {
     /// Create, list and delete named snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// List the restore points
+    History(commands::history::Arguments),
+    /// Show or set how long history is kept, without fencing the writer
+    Retention(commands::retention::Arguments),
     /// Publish the files of a named snapshot as the newest version
     Restore(restore::Arguments),
     /// Convert a volume to the newest storage format, which older releases cannot open
@@ -95,6 +100,8 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::InstallExtension(arguments) => install_extension::run_install(arguments),
         Command::Upgrade(arguments) => upgrade::run_upgrade(arguments).await,
         Command::Gc(arguments) => gc::run_gc(arguments).await,
+        Command::History(arguments) => commands::history::run_history(arguments).await,
+        Command::Retention(arguments) => commands::retention::run_retention(arguments).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Error, Reader, Snapshot, SnapshotName, Volume, Writer};
+use pailfs_engine::{Error, Reader, Snapshot, VersionSelector, Volume, Writer};
 use pailfs_vfs::transfer::TransferError;
 use tokio::time::timeout;
 
@@ -67,15 +67,12 @@ async fn release_lease(close: impl Future<Output = ()>, has_succeeded: bool) {
     }
 }
 
-/// Opens the named snapshot `name`, or the newest version, under a lease.
+/// Opens the version that `selector` chooses, under a lease.
 async fn open_snapshot(
     volume: &Arc<Volume>,
-    name: Option<&SnapshotName>,
+    selector: &VersionSelector,
 ) -> Result<(Snapshot, Arc<Reader>)> {
-    let reader = match name {
-        Some(name) => Reader::open_named(volume, name).await?,
-        None => Reader::open(volume).await?,
-    };
+    let reader = Reader::open_version(volume, selector).await?;
     Ok((reader.get_head().snapshot, Arc::new(reader)))
 }
 
@@ -91,30 +88,30 @@ fn attribute_to_expiry(snapshot: &Snapshot, error: anyhow::Error) -> anyhow::Err
     }
 }
 
-/// Runs `work` on the named snapshot `name`, or on the newest version, under a lease.
+/// Runs `work` on the version that `selector` chooses, under a lease.
 pub async fn run_with_snapshot<T>(
     volume: &Arc<Volume>,
-    name: Option<&SnapshotName>,
+    selector: &VersionSelector,
     work: impl AsyncFnOnce(&Snapshot) -> Result<T>,
 ) -> Result<T> {
     run_session(
-        open_snapshot(volume, name),
+        open_snapshot(volume, selector),
         async |(snapshot, _)| work(snapshot).await.map_err(|e| attribute_to_expiry(snapshot, e)),
         async |(_, reader), _| reader.close().await,
     )
     .await
 }
 
-/// Runs `prepare` on the named snapshot `name`, and then `work` on its result, under one lease.
+/// Runs `prepare` on the version of `selector`, and then `work` on its result, under one lease.
 /// `work` must handle signals itself, as [`run_with_writer`] does.
 pub async fn run_with_prepared_snapshot<P, T>(
     volume: &Arc<Volume>,
-    name: &SnapshotName,
+    selector: &VersionSelector,
     prepare: impl AsyncFnOnce(&Snapshot) -> Result<P>,
     work: impl AsyncFnOnce(P) -> Result<T>,
 ) -> Result<T> {
     let (prepared, (snapshot, reader)) = run_session(
-        open_snapshot(volume, Some(name)),
+        open_snapshot(volume, selector),
         async |session| {
             let prepared = prepare(&session.0).await;
             Ok((prepared.map_err(|e| attribute_to_expiry(&session.0, e))?, session.clone()))

@@ -137,10 +137,11 @@ fn notify_supervisor(state: NotifyState) -> Result<()> {
 
 /// Opens the volume in the role that `arguments` ask for.
 pub async fn open_role(volume: &Arc<Volume>, arguments: &DaemonArguments) -> Result<Role> {
-    Ok(match &arguments.snapshot {
-        Some(name) => Role::Reader(SnapshotSet::open_named(volume, name).await?),
-        None if arguments.writer => Role::Writer(open_writer(volume, arguments).await?),
-        None => Role::Reader(SnapshotSet::open(volume).await?),
+    Ok(match arguments.writer {
+        true => Role::Writer(open_writer(volume, arguments).await?),
+        false => Role::Reader(
+            SnapshotSet::open_version(volume, &arguments.version.get_selector()).await?,
+        ),
     })
 }
 

@@ -54,6 +54,8 @@ pub enum DaemonRole {
     Reader,
     /// Shows one named snapshot. Not shared by default, since the name can move to another version.
     NamedSnapshot(String),
+    /// Shows the restore point at this time or age. Not shared by default, for the same reason.
+    RestorePoint(String),
     /// Writes, for one client.
     Writer,
 }
@@ -67,7 +69,8 @@ pub struct DaemonCommand {
     pub url: String,
     /// What the daemon serves.
     pub role: DaemonRole,
-    /// Lets the clients of a named snapshot share a daemon, and so its version, if they have one key.
+    /// Lets the clients of a named snapshot or a restore point share a daemon, and so its version,
+    /// if they have one key.
     pub sharing_key: Option<String>,
     /// Further arguments of `pailfs serve`.
     pub arguments: Vec<OsString>,
@@ -137,6 +140,7 @@ impl DaemonCommand {
         match &self.role {
             DaemonRole::Reader => &mut command,
             DaemonRole::NamedSnapshot(name) => command.arg(format!("--snapshot={name}")),
+            DaemonRole::RestorePoint(time) => command.arg(format!("--at={time}")),
             DaemonRole::Writer => command.arg("--writer"),
         };
         command.args(["--", &self.url]).env_clear().envs(&self.environment);

@@ -87,11 +87,12 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 14] = [
+    pub const NAMES: [&str; 15] = [
         "writer",
         "takeover",
         "database",
         "snapshot",
+        "at",
         "cache_directory",
         "max_staleness",
         "idle_timeout",
@@ -153,6 +154,7 @@ impl AttachOptions {
             "writer" => {}
             "takeover" => self.is_takeover = parse_boolean(name, &value)?,
             "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
+            "at" => self.set_role(DaemonRole::RestorePoint(value))?,
             "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
                 reject_option(format!("database must be a file name, not '{value}'"))?;
             }
@@ -165,7 +167,9 @@ impl AttachOptions {
                     reject_option(format!("{name} must be at least {MIN_REPLICAS}, not '{value}'"))?
                 }
             },
-            "mount_options" if value == "--writer" || value.starts_with("--snapshot") => {
+            "mount_options"
+                if matches!(value.split('=').next(), Some("--writer" | "--snapshot" | "--at")) =>
+            {
                 reject_option(format!(
                     "{name} must not contain {value}: it is an option of its own"
                 ))?;
@@ -189,7 +193,9 @@ impl AttachOptions {
 
     fn set_role(&mut self, role: DaemonRole) -> Result<()> {
         if self.command.role != DaemonRole::Reader && self.command.role != role {
-            return reject_option("give either writer=true or one snapshot, not both".into());
+            return reject_option(
+                "give either writer=true or one version (snapshot or at), not both".into(),
+            );
         }
         self.command.role = role;
         Ok(())
@@ -268,6 +274,7 @@ mod tests {
             ("write=true", "unknown option 'write'"),
             ("writer=maybe", "writer must be true or false"),
             ("writer=true&snapshot=s", "not both"),
+            ("snapshot=s&at=20m", "not both"),
             ("max_staleness=-1", "max_staleness must be at least 0"),
             ("max_staleness=nan", "max_staleness must be at least 0"),
             ("database=a/b", "database must be a file name"),

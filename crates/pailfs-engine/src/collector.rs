@@ -1,17 +1,19 @@
 //! Garbage collection: deciding which objects no one can read any more.
 //!
 //! A round reads the store's time, **then** the manifest, **then** the leases, **then** the named
-//! snapshots, **then** the leases that are new since, **then** the manifest again. Each step covers what the next can miss:
+//! snapshots and the [history](crate::history), **then** the leases that are new since, **then** the
+//! manifest again. Each step covers what the next can miss:
 //!
 //! 1. A lease that is renewed after the time was read looks younger, never older.
 //! 2. A lease that is written after the listing belongs to a reader that reads the manifest
 //!    later still, and so never needs what this round's manifest has retired.
 //! 3. `snapshot create` releases its lease only after the snapshot is stored, so a round that
 //!    misses the lease finds the snapshot.
-//! 4. A reader of a named snapshot stores its lease before it checks that the snapshot exists, so a
-//!    round that misses the deleted snapshot finds the lease.
+//! 4. A reader of a named snapshot or a restore point stores its lease before it checks that this
+//!    exists, so a round that misses the deleted object finds the lease.
 //! 5. The last manifest includes every version that was found, unless it was
-//!    [rolled back](crate::rollback). The round then deletes nothing.
+//!    [rolled back](crate::rollback). The round then deletes nothing. Its settings apply, so a
+//!    minimum age that is raised later concerns only versions from the first manifest on.
 //!
 //! What is garbage stays garbage, so a round may be paused or fenced at any step, and may list the
 //! objects at any time.
@@ -19,12 +21,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use futures::future::join;
+use futures::future::{join, try_join, try_join3};
 use pailfs_store::{ObjectInfo, PROBE_PREFIX};
 use serde::Serialize;
 
 use crate::catalog::Catalog;
 use crate::format::{FeatureRole, ObjectId, ObjectRecord};
+use crate::history::HistoryPlan;
 use crate::keys::is_random_key;
 use crate::lease_expiry::LeaseExpiry;
 use crate::rollback::ManifestOrigin;
@@ -48,26 +51,37 @@ pub struct CollectionReport {
     pub expired_leases: u64,
     /// Leases that look expired on the store's clock, and protect until a later round confirms it.
     pub overdue_leases: u64,
-    /// The size of the retired objects that leases or named snapshots still protect.
+    /// Restore points that were thinned, or have expired.
+    pub restore_points: u64,
+    /// The size of the retired objects that leases, named snapshots or the history still protect.
     pub protected_bytes: u64,
 }
 
-/// What the leases and named snapshots protect.
+/// What the leases, the named snapshots, the history and the minimum age protect.
 pub(crate) struct Protection {
     /// This version and every later one may be in use.
     oldest_version: Version,
-    /// The versions of the named snapshots, and of the leases on them.
+    /// The versions of the named snapshots, of the kept restore points, and of the leases on either.
     named_versions: BTreeSet<Version>,
     pub expiry: LeaseExpiry,
+    pub history: HistoryPlan,
 }
 
 impl Protection {
     pub fn allows_deletion(&self, record: &ObjectRecord) -> bool {
         record.retired.is_some_and(|retired| {
-            let first_named_version = self.named_versions.range(record.added..).next();
+            let is_referenced = |versions: &BTreeSet<Version>| {
+                versions.range(record.added..).next().is_some_and(|&version| version < retired)
+            };
             retired <= self.oldest_version
-                && first_named_version.is_none_or(|&named| named >= retired)
+                && !is_referenced(&self.named_versions)
+                && !is_referenced(&self.history.thinned_versions)
         })
+    }
+
+    /// Returns the keys of the leases, markers and history entries that the round deletes.
+    pub fn list_obsolete_keys(&self) -> BTreeSet<String> {
+        &self.expiry.list_obsolete_keys() | &self.history.obsolete_keys
     }
 }
 
@@ -108,18 +122,24 @@ impl Volume {
         let summaries = leases.iter().map(|lease| lease.summarize(store_time, epoch));
         self.known_leases.lock().listed =
             Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
-        let snapshots = self.list_named_snapshots().await?;
+        let (snapshots, history) =
+            try_join(self.list_named_snapshots(), self.read_history()).await?;
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
         let (manifest, _) = self.read_manifest().await?;
         manifest.check_features(FeatureRole::Collector)?;
         manifest.check_descent(basis.origin)?;
-        manifest.check_references(&leases, &snapshots)?;
+        manifest.check_references(&leases, &snapshots, &history)?;
 
+        let history = history.plan_round(&manifest.settings, store_time, basis.origin);
+        let snapshot_versions = snapshots.iter().map(|named| named.version);
         let mut protection = Protection {
-            oldest_version: basis.version,
-            named_versions: snapshots.iter().map(|named| named.version).collect(),
+            oldest_version: basis.version.min(history.oldest_version),
+            named_versions: snapshot_versions
+                .chain(history.kept_versions.iter().copied())
+                .collect(),
             expiry: self.find_expired_leases(&leases, basis).await?,
+            history,
         };
         for lease in leases {
             if protection.expiry.expired_keys.contains(&lease.key) {
@@ -133,6 +153,17 @@ impl Volume {
             }
         }
         Ok(protection)
+    }
+
+    /// Stores what later rounds need from this one.
+    pub(crate) async fn store_round_results(&self, protection: &Protection) -> Result<()> {
+        try_join3(
+            self.store_markers(&protection.expiry),
+            self.store_time_mark(&protection.history),
+            self.store_snapshot_summary(),
+        )
+        .await
+        .map(drop)
     }
 
     /// Whether the listed `object` can never be published. `is_abandoned` says that of an object
@@ -171,14 +202,15 @@ impl Volume {
             let store_time = self.store.read_store_time().await?;
             let (catalog, origin) = self.read_catalog().await?;
             let basis = RoundBasis::new(store_time, self.get_time(), origin);
-            let protection = self.read_protection(&basis).await?;
-            Ok((basis, catalog, protection))
+            let (protection, thinned_count) = self.thin_history(&basis, dry_run).await?;
+            Ok((basis, catalog, protection, thinned_count))
         };
         let (result, objects): (Result<_>, _) = join(read_in_order, self.store.list("")).await;
-        let (RoundBasis { store_time, origin, .. }, catalog, protection) = result?;
+        let (RoundBasis { store_time, origin, .. }, catalog, protection, thinned_count) = result?;
         let epoch = origin.epoch;
-        let (expiry, mut keys) = (&protection.expiry, protection.expiry.list_obsolete_keys());
+        let (expiry, mut keys) = (&protection.expiry, protection.list_obsolete_keys());
         let mut report = CollectionReport {
+            restore_points: thinned_count as u64,
             expired_leases: expiry.expired_keys.len() as u64,
             overdue_leases: expiry.needed_marker_keys.len() as u64,
             ..Default::default()
@@ -199,9 +231,23 @@ impl Volume {
         }
         if !dry_run {
             self.store.delete(&Vec::from_iter(keys)).await?;
-            self.store_markers(expiry).await?;
+            self.store_round_results(&protection).await?;
         }
         Ok(report)
+    }
+
+    /// Deletes the restore points that are due, so that the same run can delete their objects.
+    /// Returns what is protected afterwards, and the number of those restore points.
+    async fn thin_history(&self, basis: &RoundBasis, dry_run: bool) -> Result<(Protection, usize)> {
+        let mut protection = self.read_protection(basis).await?;
+        let thinned_count = protection.history.thinned_versions.len();
+        if dry_run {
+            protection.history.thinned_versions.clear();
+        } else if thinned_count > 0 {
+            self.store.delete(&Vec::from_iter(protection.history.obsolete_keys)).await?;
+            protection = self.read_protection(basis).await?;
+        }
+        Ok((protection, thinned_count))
     }
 
     async fn read_catalog(&self) -> Result<(Catalog, ManifestOrigin)> {

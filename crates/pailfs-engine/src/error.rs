@@ -47,18 +47,22 @@ pub enum Error {
     /// The manifest is missing, or is not a successor of the one read before. Permanent.
     #[error("the volume was deleted or replaced while in use: {0}")]
     VolumeReplaced(String),
-    /// A lease or a named snapshot refers to a version that the manifest does not continue from.
+    /// A lease, a named snapshot or a restore point has a version that the manifest does not
+    /// continue from.
     #[error(
         "the manifest was rolled back: {key} refers to version {version}, which is not in the history of the manifest's version {manifest_version}; put the newest manifest back, or delete {key} to give up the later versions"
     )]
     RolledBack {
-        /// The key of the lease or named snapshot.
+        /// The key of that object.
         key: String,
         /// The version that it refers to.
         version: Version,
         /// The version of the manifest in the bucket.
         manifest_version: Version,
     },
+    /// The restore point of this time was thinned, or has expired, before a lease protected it.
+    #[error("the restore point of {0} has been deleted")]
+    RestorePointDeleted(String),
     /// A new volume would share its prefix with other objects.
     #[error("cannot create a volume: the prefix is not empty and holds other data, such as {0:?}")]
     PrefixNotEmpty(String),

@@ -5,9 +5,11 @@ use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
 
 pub(crate) const MANIFEST_KEY: &str = "manifest";
 pub(crate) const TAKEOVER_KEY: &str = "takeover";
+pub(crate) const SNAPSHOT_SUMMARY_KEY: &str = "snapshot-summary";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
+pub(crate) const HISTORY_PREFIX: &str = "history/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
 
 impl ObjectId {

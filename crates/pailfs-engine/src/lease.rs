@@ -40,7 +40,7 @@ pub(crate) enum LeaseHolder {
     Writer(Epoch),
     /// A reader that follows the manifest.
     Reader,
-    /// A reader of one named snapshot.
+    /// A reader of one named snapshot or restore point.
     NamedSnapshot,
 }
 

@@ -10,20 +10,17 @@
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use futures::future::join;
-use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{Condition, ETag, Object, PutOutcome, Store};
+use futures::future::{join, join3};
+use pailfs_store::{Condition, ETag, PutOutcome};
 
 use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
-use crate::format::{Envelope, FeatureRole, Format, Manifest, NamedSnapshotRecord};
+use crate::format::{Envelope, FeatureRole, NamedSnapshotRecord};
 use crate::keys::SNAPSHOT_PREFIX;
-use crate::rollback::ManifestOrigin;
+use crate::stored_version::StoredManifest;
 use crate::{Error, Reader, Result, Version, Volume};
 
 const MAX_NAME_BYTES: usize = 200;
-const CONCURRENT_RECORD_READS: usize = 32;
 
 /// A valid name for a snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,30 +57,6 @@ impl SnapshotName {
     }
 }
 
-/// A named snapshot as found in the bucket.
-#[derive(Debug, Clone)]
-pub struct NamedSnapshotInfo {
-    /// The name.
-    pub name: SnapshotName,
-    /// When it was created, on the store's clock.
-    pub created_at: SystemTime,
-    /// The version of its manifest.
-    pub version: Version,
-    /// The version of its last sync.
-    pub sync_version: Version,
-    /// False if its creation is running or was interrupted.
-    pub is_confirmed: bool,
-    pub(crate) origin: ManifestOrigin,
-}
-
-/// Whether `body` is not a snapshot's record, not even one with a damaged magic number. A damaged
-/// record may be repaired, so its objects must not be collected.
-fn is_foreign_object(body: &[u8]) -> bool {
-    let magic = NamedSnapshotRecord::MAGIC;
-    let Some((prefix, rest)) = body.split_first_chunk() else { return true };
-    prefix != magic && NamedSnapshotRecord::decode("", &[magic, rest].concat()).is_err()
-}
-
 impl Volume {
     /// Names the newest version, and returns the version of its last sync.
     pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
@@ -106,7 +79,8 @@ impl Volume {
             Ok(manifest.sync_version)
         };
         // The pending snapshot protects its objects, so the lease is no longer needed.
-        join(reader.close(), confirm).await.1
+        // The next round of collection repeats a failed update of the summary.
+        join3(reader.close(), confirm, self.update_snapshot_summary()).await.1
     }
 
     /// Returns the condition under which a new snapshot is stored as `name`.
@@ -135,65 +109,17 @@ impl Volume {
         self.replace_record(name, Deleted, Condition::IfMatch(object.etag)).await.map(drop)
     }
 
-    /// Returns the manifest and the ETag of the snapshot `name`, if it is confirmed.
+    /// Returns the manifest of the snapshot `name`, if it is confirmed.
     pub(crate) async fn read_named_manifest(
         &self,
-        store: &Store,
         name: &SnapshotName,
-    ) -> Result<Option<(Manifest, ETag)>> {
+    ) -> Result<Option<StoredManifest>> {
         let key = name.format_key();
-        let Some(object) = store.get(&key).await? else { return Ok(None) };
+        let Some(object) = self.store.get(&key).await? else { return Ok(None) };
         Ok(match NamedSnapshotRecord::decode(&key, &object.body)?.state {
-            Confirmed(manifest) => Some((manifest, object.etag)),
+            Confirmed(manifest) => Some(StoredManifest { key, manifest, etag: object.etag }),
             Pending(_) | Deleted => None,
         })
-    }
-
-    /// Returns the named snapshots, sorted by name.
-    pub async fn list_named_snapshots(&self) -> Result<Vec<NamedSnapshotInfo>> {
-        self.read_named_snapshots().await?.into_iter().collect()
-    }
-
-    /// Returns each named snapshot, or why it cannot be decoded, sorted by name.
-    pub(crate) async fn read_named_snapshots(&self) -> Result<Vec<Result<NamedSnapshotInfo>>> {
-        let tombstone_sizes = [Format::V1, Format::V2].map(|format| {
-            NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted }.encode().len() as u64
-        });
-        let mut names: Vec<SnapshotName> = Vec::new();
-        for object in self.store.list(SNAPSHOT_PREFIX).await? {
-            let name = object.key.strip_prefix(SNAPSHOT_PREFIX).and_then(|name| name.parse().ok());
-            names.extend(name.filter(|_| !tombstone_sizes.contains(&object.size)));
-        }
-        names.sort();
-        let read_snapshot = async |name: SnapshotName| {
-            let object = self.store.get(&name.format_key()).await?;
-            Ok::<_, Error>(object.and_then(|object| self.decode_info(name, &object).transpose()))
-        };
-        let reads = stream::iter(names).map(read_snapshot).buffered(CONCURRENT_RECORD_READS);
-        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
-    }
-
-    /// Returns `None` for a tombstone, and for an object that pailfs has not written.
-    fn decode_info(
-        &self,
-        name: SnapshotName,
-        object: &Object,
-    ) -> Result<Option<NamedSnapshotInfo>> {
-        if is_foreign_object(&object.body) {
-            return Ok(None);
-        }
-        let state = NamedSnapshotRecord::decode(&name.format_key(), &object.body)?.state;
-        let is_confirmed = matches!(state, Confirmed(_));
-        let (Pending(manifest) | Confirmed(manifest)) = state else { return Ok(None) };
-        let manifest = self.accept_manifest(manifest)?;
-        Ok(Some(NamedSnapshotInfo {
-            name,
-            created_at: object.modified_at,
-            version: manifest.version,
-            sync_version: manifest.sync_version,
-            is_confirmed,
-            origin: manifest.get_origin(),
-        }))
     }
 
     async fn replace_record(

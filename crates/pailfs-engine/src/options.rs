@@ -31,6 +31,8 @@ pub struct Options {
     pub table_entry_count: usize,
     /// The format of a volume that a writer creates.
     pub new_volume_format: Format,
+    /// The retention of such a volume, instead of the default. Format 1 has no history.
+    pub new_volume_retention: Option<Duration>,
     /// The hash seed of such a volume, instead of a random one. Format 1 cannot store it.
     pub new_volume_hash_seed: Option<HashSeed>,
 }
@@ -49,6 +51,7 @@ impl Default for Options {
             max_inline_entries: 256,
             table_entry_count: 32 << 10,
             new_volume_format: Format::default(),
+            new_volume_retention: None,
             new_volume_hash_seed: None,
         }
     }

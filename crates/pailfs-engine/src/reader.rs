@@ -1,4 +1,4 @@
-//! The reader: follows the manifest, or holds one named snapshot, under a lease.
+//! The reader: follows the manifest, or holds one stored version, under a lease.
 //!
 //! Invariants:
 //!
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use pailfs_store::{ETag, RetryPolicy, Store};
+use pailfs_store::{ETag, RetryPolicy, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -25,7 +25,8 @@ use crate::format::Manifest;
 use crate::lease::{Lease, LeaseHolder, LeaseTerm};
 use crate::reopen::ReopenedLeases;
 use crate::snapshot::VersionPins;
-use crate::{Error, Result, Snapshot, SnapshotName, Volume};
+use crate::stored_version::StoredManifest;
+use crate::{Error, Result, Snapshot, Volume};
 
 /// A reader that is not asked for its head for this many poll intervals is idle.
 const INTERVALS_UNTIL_IDLE: u32 = 30;
@@ -70,8 +71,8 @@ struct Poller {
     pins: Arc<VersionPins>,
     lease: Lease,
     reopened_leases: Arc<ReopenedLeases>,
-    /// Set if the head is this named snapshot, and not the newest manifest.
-    snapshot_name: Option<SnapshotName>,
+    /// Set if the head is a named snapshot or a restore point: its key, and the error if it is gone.
+    stored_version: Option<(String, Error)>,
     head: watch::Sender<Head>,
     state: Mutex<PollState>,
     shutdown: CancellationToken,
@@ -108,22 +109,23 @@ impl Reader {
         Self::start(volume, None, manifest, etag).await
     }
 
-    /// Reads the named snapshot `name`, takes a lease on it, and reads it again. It then stays
-    /// readable while the lease is renewed, even if it is deleted.
-    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Self> {
-        let (current, named) =
-            join(volume.read_manifest(), volume.read_named_manifest(&volume.store, name)).await;
-        let (manifest, etag) = current.and(named)?.ok_or_else(|| name.report_missing())?;
-        Self::start(volume, Some(name.clone()), volume.accept_manifest(manifest)?, etag).await
+    /// Takes a lease on `stored`, and then fails with `missing_error` unless it still exists.
+    pub(crate) async fn open_stored(
+        volume: &Arc<Volume>,
+        StoredManifest { key, manifest, etag }: StoredManifest,
+        missing_error: Error,
+    ) -> Result<Self> {
+        Self::start(volume, Some((key, missing_error)), volume.accept_manifest(manifest)?, etag)
+            .await
     }
 
     async fn start(
         volume: &Arc<Volume>,
-        snapshot_name: Option<SnapshotName>,
+        stored_version: Option<(String, Error)>,
         manifest: Manifest,
         etag: ETag,
     ) -> Result<Self> {
-        let (holder, confirmed_at) = match snapshot_name {
+        let (holder, confirmed_at) = match stored_version {
             Some(_) => (LeaseHolder::NamedSnapshot, Duration::MAX),
             None => (LeaseHolder::Reader, Duration::ZERO),
         };
@@ -134,7 +136,7 @@ impl Reader {
             volume: volume.clone(),
             lease: Lease::new(volume, &pins, holder),
             reopened_leases: Arc::default(),
-            snapshot_name,
+            stored_version,
             pins,
             head: watch::Sender::new(Head { snapshot, confirmed_at, etag }),
             state: Mutex::new(PollState {
@@ -191,7 +193,7 @@ impl Reader {
     /// exempt requests from the freshness bound while newer versions are known to exist.
     pub fn is_store_reachable(&self) -> bool {
         // The polls of a named snapshot send no request while its lease is renewed.
-        let are_polls_answered = self.0.snapshot_name.is_none()
+        let are_polls_answered = self.0.stored_version.is_none()
             && self.0.state.lock().failed_count < FAILED_POLLS_UNTIL_UNREACHABLE;
         are_polls_answered || self.0.volume.store.is_reachable()
     }
@@ -255,7 +257,7 @@ impl Reader {
             }
             if waited > volume.options.sync_timeout {
                 let cause = volume.store.get_last_error().unwrap_or_default();
-                return Err(pailfs_store::StoreError::Throttled(cause).into());
+                return Err(StoreError::Throttled(cause).into());
             }
             if timeout(PROBE_INTERVAL, heads.changed()).await.is_err() {
                 waited += PROBE_INTERVAL;
@@ -377,10 +379,12 @@ impl Poller {
     async fn poll_once(&self, store: &Store) -> Result<bool> {
         let sent_at = self.volume.get_time();
         let (term, known) = (self.lease.get_full_term(), self.head.borrow().clone());
-        let reply = match &self.snapshot_name {
+        let reply = match &self.stored_version {
             None => self.read_newer_manifest(store, &known).await?,
             Some(_) if term.as_ref().is_some_and(|term| known.has_lease_term(term)) => None,
-            Some(name) => self.check_named_snapshot(store, name, &known).await.map(|()| None)?,
+            Some(stored) => {
+                self.check_stored_version(store, stored, &known).await.map(|()| None)?
+            }
         };
         {
             let mut state = self.state.lock();
@@ -422,18 +426,21 @@ impl Poller {
         Ok(reply)
     }
 
-    /// Fails unless the snapshot `name`, or a valid lease, still protects the head `known`.
-    async fn check_named_snapshot(
+    /// Fails unless the object `key`, or a valid lease, still protects the head `known`.
+    async fn check_stored_version(
         &self,
         store: &Store,
-        name: &SnapshotName,
+        (key, missing_error): &(String, Error),
         known: &Head,
     ) -> Result<()> {
-        let stored = self.volume.read_named_manifest(store, name).await?;
+        let is_unchanged = match store.get_if_changed(key, &known.etag).await {
+            Err(StoreError::NotFound(_)) => false,
+            result => result?.is_none_or(|object| object.etag == known.etag),
+        };
         match known.snapshot.get_lease_term() {
-            _ if stored.is_some_and(|(_, etag)| etag == known.etag) => Ok(()),
+            _ if is_unchanged => Ok(()),
             Some(_) => known.snapshot.check_lease(),
-            None => Err(name.report_missing()),
+            None => Err(missing_error.clone()),
         }
     }
 }

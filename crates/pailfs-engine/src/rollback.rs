@@ -1,16 +1,19 @@
 //! Detecting that an older manifest was put back, for example from bucket versioning.
 //!
 //! Such a manifest does not know the objects of the later versions, so a sweep would delete them,
-//! and a writer would publish those version numbers again. Leases and named snapshots show it:
+//! and a writer would publish those version numbers again. Leases, named snapshots and the
+//! history show it:
 //!
 //! - Each refers to a version that was published before it was stored. A manifest that is read
 //!   *after* them therefore has at least that version.
-//! - A named snapshot also records its writer, and a manifest the last version of each recent
-//!   writer. This still shows the rollback after new versions have passed the snapshot's.
+//! - A named snapshot and a restore point also record their writer, and a manifest the last version
+//!   of each recent writer. This still shows the rollback after new versions have passed theirs.
 
-use futures::future::try_join;
+use futures::future::try_join3;
 
 use crate::format::{Manifest, WriterId};
+use crate::history::History;
+use crate::keys::is_random_key;
 use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume};
 
 /// Identifies a published manifest, even if a rollback has caused its version to be used twice.
@@ -18,7 +21,36 @@ use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume}
 pub(crate) struct ManifestOrigin {
     pub version: Version,
     pub epoch: Epoch,
-    writer_id: WriterId,
+    pub writer_id: WriterId,
+}
+
+impl ManifestOrigin {
+    /// Returns the part of a key that holds this origin. Such names sort by version.
+    pub fn format_name(&self) -> String {
+        format!("{:0>20}-{}-{}", self.version, self.epoch, self.writer_id)
+    }
+
+    /// Returns the origin whose [`Self::format_name`] is exactly `name`.
+    pub fn parse_name(name: &str) -> Option<Self> {
+        let mut fields = name.split('-');
+        let origin = Self {
+            version: Version(fields.next()?.parse().ok()?),
+            epoch: Epoch(fields.next()?.parse().ok()?),
+            writer_id: WriterId(u64::from_str_radix(fields.next()?, 16).ok()?),
+        };
+        (origin.format_name() == name).then_some(origin)
+    }
+
+    /// Like [`Self::format_name`], for one of several objects of this origin.
+    pub fn format_unique_name(&self, random_id: u64) -> String {
+        format!("{}.{random_id:016x}", self.format_name())
+    }
+
+    /// Returns the origin in a result of [`Self::format_unique_name`].
+    pub fn parse_unique_name(name: &str) -> Option<Self> {
+        let (origin, random_id) = name.split_once('.')?;
+        Self::parse_name(origin).filter(|_| is_random_key(random_id, ""))
+    }
 }
 
 impl Manifest {
@@ -49,23 +81,28 @@ impl Manifest {
         )))
     }
 
-    /// Fails if one of `leases` or `snapshots` refers to a version that is neither this manifest
+    /// Fails if `leases`, `snapshots` or `history` refer to a version that is neither this manifest
     /// nor an ancestor. That proves a rollback only if this manifest was read after them.
     pub(crate) fn check_references(
         &self,
         leases: &[LeaseInfo],
         snapshots: &[NamedSnapshotInfo],
+        history: &History,
     ) -> Result<()> {
         let newer_snapshot = snapshots
             .iter()
             .find(|snapshot| !self.is_descendant_of(snapshot.origin))
             .map(|snapshot| (snapshot.name.format_key(), snapshot.version));
+        let newer_entry = history
+            .list_origins()
+            .find(|(_, origin)| !self.is_descendant_of(*origin))
+            .map(|(key, origin)| (key.clone(), origin.version));
         // An expired lease counts too, or else a restart loop would outlast the evidence.
         let newer_lease = leases.iter().find_map(|lease| {
             let version = lease.record.as_ref().ok()?.version;
             (version > self.version).then(|| (lease.key.clone(), version))
         });
-        match newer_snapshot.or(newer_lease) {
+        match newer_snapshot.or(newer_entry).or(newer_lease) {
             Some((key, version)) => {
                 Err(Error::RolledBack { key, version, manifest_version: self.version })
             }
@@ -75,19 +112,20 @@ impl Manifest {
 }
 
 impl Volume {
-    /// Fails if a lease or a named snapshot shows a rollback. `manifest` was read before the call.
+    /// Fails if a stored reference shows a rollback. `manifest` was read before the call.
     pub(crate) async fn check_rollback(&self, manifest: &Manifest) -> Result<()> {
         // A new volume has an empty prefix.
         if manifest.epoch == Epoch(0) {
             return Ok(());
         }
-        let (leases, snapshots) = try_join(self.read_leases(), self.read_named_snapshots()).await?;
+        let (leases, snapshots, history) =
+            try_join3(self.read_leases(), self.read_named_snapshots(), self.read_history()).await?;
         // A damaged record stops collection, and must not keep a writer from opening as well.
         let snapshots: Vec<_> = snapshots.into_iter().flatten().collect();
-        if manifest.check_references(&leases, &snapshots).is_ok() {
+        if manifest.check_references(&leases, &snapshots, &history).is_ok() {
             return Ok(());
         }
-        self.read_manifest().await?.0.check_references(&leases, &snapshots)
+        self.read_manifest().await?.0.check_references(&leases, &snapshots, &history)
     }
 }
 

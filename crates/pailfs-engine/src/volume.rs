@@ -19,6 +19,7 @@ use crate::format::{
 use crate::keys::MANIFEST_KEY;
 use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
+use crate::snapshot_listing::KnownSnapshots;
 use crate::tasks::TaskErrors;
 use crate::{CacheMetrics, DiskCache, Error, Options, PeerSource, ReadLatencies, Result};
 
@@ -39,6 +40,7 @@ pub struct Volume {
     pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,
     pub(crate) known_leases: Mutex<KnownLeases>,
+    pub(crate) known_snapshots: Mutex<KnownSnapshots>,
     pub(crate) lease_observations: Mutex<LeaseObservations>,
     /// Set by the first manifest that is accepted.
     identity: OnceLock<(VolumeId, HashSeed)>,
@@ -64,6 +66,7 @@ impl Volume {
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
             known_leases: Mutex::default(),
+            known_snapshots: Mutex::default(),
             lease_observations: Mutex::default(),
             identity: OnceLock::new(),
             format: Mutex::new(Format::V1),

@@ -42,6 +42,8 @@ pub struct ObjectInfo {
     pub key: String,
     /// The size in bytes.
     pub size: u64,
+    /// The revision, if the store lists it.
+    pub etag: Option<ETag>,
     /// When the object was written, on the store's clock.
     pub modified_at: SystemTime,
 }

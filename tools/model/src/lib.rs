@@ -7,6 +7,7 @@
 //! | [`expiry`] | A lease expires only after its lifetime | At most one step of the store's clock |
 //! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush`, `expiry` |
 //! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
+//! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
@@ -16,6 +17,7 @@
 pub mod commit;
 pub mod expiry;
 pub mod flush;
+pub mod history;
 pub mod lease;
 pub mod rollback;
 pub mod sweep;

@@ -53,6 +53,28 @@ mod commit {
     }
 }
 
+mod history {
+    use pailfs_model::history::*;
+
+    use super::*;
+
+    const MODEL: HistoryModel = HistoryModel { max_delete_count: 2, mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { HistoryModel;
+        detects_late_point_of_fenced_writer: MODEL, EpochNotConfirmed => COMPLETE_POINT_IS_INTACT;
+        detects_early_epoch_confirmation: MODEL, EpochConfirmedFirst => COMPLETE_POINT_IS_INTACT;
+        detects_concurrent_flush: MODEL, FlushNotBlocked => COMPLETE_POINT_IS_INTACT;
+        detects_late_completion: MODEL, UnconditionalCompletion => COMPLETE_POINT_IS_INTACT;
+        detects_ignored_pending_point: MODEL, PendingPointIgnored => COMPLETE_POINT_IS_INTACT;
+        detects_late_thinning: MODEL, ThinnedPointUnprotected => OPENED_POINT_IS_INTACT;
+        detects_history_before_manifest: MODEL, HistoryBeforeManifest => COMPLETE_POINT_IS_INTACT;
+        detects_leases_before_history: MODEL, LeasesBeforeHistory => OPENED_POINT_IS_INTACT;
+        detects_skipped_reader_check: MODEL, ReaderCheckSkipped => OPENED_POINT_IS_INTACT;
+    }
+}
+
 mod flush {
     use pailfs_model::flush::*;
 

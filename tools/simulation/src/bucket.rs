@@ -83,6 +83,7 @@ impl Bucket {
             .map(|(key, object)| ObjectInfo {
                 key: key.clone(),
                 size: object.body.len() as u64,
+                etag: Some(object.etag.clone()),
                 modified_at: object.modified_at,
             })
             .collect();

@@ -60,7 +60,7 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
         }
     }
     let lease_lifetime = world.settings.options.lease_duration * 4 / 3 + Duration::from_secs(3);
-    wait_for_convergence(world, lease_lifetime, false).await;
+    wait_for_convergence(world, lease_lifetime + world.get_retention(), false).await;
     if world.bucket.lock().objects.keys().any(|key| key.starts_with(PROBE_PREFIX)) {
         world.bucket.lock().clock_offset += STORE_CLOCK_JUMP;
         wait_for_convergence(world, Duration::ZERO, true).await;
@@ -86,8 +86,8 @@ async fn take_over_busy_writer(world: &Arc<World>, mut current_writer: Session) 
     session
 }
 
-/// Waits until the writer is idle and the bucket holds no garbage. Leases expire within
-/// `release_delay`.
+/// Waits until the writer is idle and the bucket holds no garbage. Leases and restore points
+/// expire within `release_delay`.
 async fn wait_for_convergence(world: &World, release_delay: Duration, includes_probes: bool) {
     let interval = world.settings.options.maintenance_interval;
     // A round lists at least two pages, which are half full on average. The sweep can be just
@@ -103,7 +103,9 @@ async fn wait_for_convergence(world: &World, release_delay: Duration, includes_p
         version = current;
         let defect = match idle_round_count {
             ..IDLE_ROUND_COUNT => Some("the idle writer keeps publishing".into()),
-            _ => find_garbage(world, includes_probes).or_else(|| find_excess_space(world)),
+            _ => find_garbage(world, includes_probes)
+                .or_else(|| find_excess_space(world))
+                .or_else(|| find_history_defect(world)),
         };
         let Some(defect) = defect else { return };
         assert!(world.get_time() < deadline, "convergence: {defect}");
@@ -117,7 +119,12 @@ fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
     let is_needed = |record: &ObjectRecord| match record.retired {
         None => record.live_bytes > 0,
         Some(retired) => {
-            checker.named_versions.values().any(|v| (record.added..retired).contains(v))
+            let points = checker.restore_points.versions.values();
+            checker
+                .named_versions
+                .values()
+                .chain(points)
+                .any(|v| (record.added..retired).contains(v))
         }
     };
     let is_listed = |id: ObjectId| manifest.list_tables().any(|(table_id, _)| table_id == id);
@@ -136,6 +143,18 @@ fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
     let garbage_record = records.iter().find(|(_, record)| !is_needed(record));
     let described_key = garbage_key.map(|key| format!("the object {key} remains"));
     described_key.or(garbage_record.map(|record| format!("the record {record:?} remains")))
+}
+
+/// The history of an idle volume converges to one restore point, which has the last sync.
+fn find_history_defect(world: &World) -> Option<String> {
+    let expected_count = usize::from(!world.get_retention().is_zero());
+    let (bucket, checker) = (world.bucket.lock(), world.checker.lock());
+    let keys = Vec::from_iter(bucket.objects.keys().filter(|key| key.starts_with("history/")));
+    let has_last_sync = |key: &&String| {
+        checker.restore_points.versions.get(*key) >= Some(&checker.head.manifest.sync_version)
+    };
+    let is_converged = keys.len() == expected_count && keys.iter().all(has_last_sync);
+    (!is_converged).then(|| format!("the history has the keys {keys:?}"))
 }
 
 /// The chunks of the simulation are tiny, so the space bound is applied to chunk data, and the

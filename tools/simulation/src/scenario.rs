@@ -43,6 +43,7 @@ enum Role {
     SnapshotCreator,
     SnapshotDeleter,
     SnapshotReader,
+    HistoryReader,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -97,6 +98,7 @@ impl Scenario {
             (Action::Start(Role::SnapshotCreator), 3),
             (Action::Start(Role::SnapshotDeleter), 2),
             (Action::Start(Role::SnapshotReader), 1),
+            (Action::Start(Role::HistoryReader), 3),
             (Action::Kill, 2),
             (Action::Pause, 3),
             (Action::Partition, 2),
@@ -112,6 +114,7 @@ impl Scenario {
         while world.get_time() < run_duration {
             if clock_step_at.take_if(|time| *time <= world.get_time()).is_some() {
                 world.bucket.lock().clock_offset += random.generate_duration(lease_duration * 6);
+                world.checker.lock().restore_points.has_clock_stepped = true;
                 world.count_event("step of the store's clock");
             }
             self.nodes.retain(|(_, node)| !node.connection.process.is_killed());
@@ -191,6 +194,7 @@ impl Scenario {
                 Role::SnapshotCreator => operator::create_snapshot(&context.node).await,
                 Role::SnapshotDeleter => operator::delete_snapshot(&context.node).await,
                 Role::SnapshotReader => operator::read_snapshot(&context.node).await,
+                Role::HistoryReader => operator::read_restore_point(&context.node).await,
             }
             context.node.connection.process.kill_tasks();
         }));

@@ -52,6 +52,7 @@ impl Settings {
             max_inline_bytes: random.choose_value(&[0, 2 << 10, 16 << 10, 16 << 10]),
             max_inline_entries: random.choose_value(&[0, 2, 8, 32]),
             table_entry_count: random.choose_value(&[4, 16, 100]),
+            new_volume_retention: Some(choose_seconds(&[0, 0, 3, 15])),
             ..Options::default()
         };
         let max_latency = Duration::from_millis(random.choose_value(&[20, 75]));
@@ -131,6 +132,10 @@ impl World {
 
     pub(crate) fn has_volume(&self) -> bool {
         self.bucket.lock().objects.contains_key("manifest")
+    }
+
+    pub(crate) fn get_retention(&self) -> Duration {
+        self.checker.lock().head.manifest.settings.retention
     }
 
     pub(crate) fn get_random(&self) -> &Random {

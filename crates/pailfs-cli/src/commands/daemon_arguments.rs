@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use pailfs_engine::{Options, SnapshotName};
+use pailfs_engine::Options;
 
+use crate::connection::read_initial_retention;
 use crate::local_path::create_path_parser;
 use crate::logging::LogFormat;
 use crate::metrics::parse_address;
 use crate::peers::PeerArguments;
+use crate::version_arguments::VersionArguments;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
 /// A smaller size is most likely a number whose unit is missing.
@@ -22,15 +24,14 @@ const MAX_SIZE: ByteSize = ByteSize::pib(1);
 #[derive(Args)]
 pub struct DaemonArguments {
     /// Open as the writer: create the volume if it is absent, and fence all older writers
-    #[arg(long)]
+    #[arg(long, conflicts_with = "stored_version")]
     pub writer: bool,
     /// With --writer, store the writer's id in FILE, and exit with code 3 instead of fencing a
     /// writer that has opened since; for automatic restarts
     #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     pub writer_id_file: Option<PathBuf>,
-    /// Show this named snapshot instead of following the newest version
-    #[arg(long, value_name = "NAME", conflicts_with = "writer")]
-    pub snapshot: Option<SnapshotName>,
+    #[command(flatten)]
+    pub version: VersionArguments,
     /// Stay attached instead of returning once the mount is ready
     #[arg(long)]
     pub foreground: bool,
@@ -107,6 +108,7 @@ impl DaemonArguments {
             sync_timeout: self.sync_timeout,
             lease_duration: self.lease_duration,
             maintenance_interval: self.maintenance_interval,
+            new_volume_retention: read_initial_retention()?,
             ..Options::default()
         })
     }

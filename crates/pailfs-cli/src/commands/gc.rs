@@ -30,6 +30,10 @@ pub async fn run_gc(arguments: Arguments) -> Result<()> {
     if arguments.json {
         return print_text(format_json(&report));
     }
+    let history_notice = match report.restore_points {
+        0 => String::new(),
+        count => format!(", and {count} restore points"),
+    };
     let overdue_notice = match report.overdue_leases {
         0 => String::new(),
         count => format!(
@@ -38,8 +42,8 @@ pub async fn run_gc(arguments: Arguments) -> Result<()> {
         ),
     };
     print_text(format_args!(
-        "{} {} retired objects, {} orphaned objects and {} expired leases ({})\n\
-         leases and named snapshots protect {} of retired objects\n{overdue_notice}",
+        "{} {} retired objects, {} orphaned objects and {} expired leases ({}){history_notice}\n\
+         history, leases and named snapshots protect {} of retired objects\n{overdue_notice}",
         if arguments.dry_run { "would delete" } else { "deleted" },
         report.retired_objects,
         report.orphaned_objects,

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
-use pailfs_engine::{Snapshot, SnapshotName};
+use pailfs_engine::{Snapshot, SnapshotName, VersionSelector};
 use pailfs_vfs::Namespace;
 use pailfs_vfs::transfer::RestoreSource;
 
@@ -25,8 +25,9 @@ pub struct Arguments {
 
 pub async fn run_restore(Arguments { url, name, writer, transfer }: Arguments) -> Result<()> {
     let volume = transfer.connect_volume(&url).await?;
+    let selector = VersionSelector::Named(name.clone());
     let open_source = async |snapshot: &Snapshot| Ok(RestoreSource::open(snapshot.clone()).await?);
-    let restore = run_with_prepared_snapshot(&volume, &name, open_source, async |source| {
+    let restore = run_with_prepared_snapshot(&volume, &selector, open_source, async |source| {
         let check_manifest = |manifest: &_| Namespace::decode(manifest).map(drop);
         run_with_writer(&volume, &writer, check_manifest, async |writer| {
             let copied_bytes = source.restore_files(writer, &TransferBar::new("restoring")).await?;

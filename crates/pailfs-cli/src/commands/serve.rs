@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pailfs_client::protocol::encode_frame;
 use pailfs_client::{DaemonAddress, Error, ErrorKind};
-use pailfs_engine::{Options, Volume};
+use pailfs_engine::{Options, VersionSelector, Volume};
 use pailfs_socket::{OpenWriter, Server, ServerConfig};
 use pailfs_store::{S3Backend, VolumeUrl};
 use pailfs_vfs::{Role, SnapshotSet};
@@ -38,8 +38,8 @@ const CLIENT_EXIT_WAIT: Duration = Duration::from_secs(1);
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
-    /// With --snapshot, share the daemon among the clients that give KEY
-    #[arg(long, value_name = "KEY", requires = "snapshot")]
+    /// With --snapshot or --at, share the daemon among the clients that give KEY
+    #[arg(long, value_name = "KEY", requires = "stored_version")]
     sharing_key: Option<String>,
     #[command(flatten)]
     daemon: DaemonArguments,
@@ -75,7 +75,8 @@ async fn find_or_start_daemon(arguments: Arguments) -> Result<(DaemonAddress, Op
     reject_unused_options(&arguments)?;
     let backend = connect_backend(&url).await?;
     let mut shared_addresses = Vec::new();
-    if !arguments.writer && (arguments.snapshot.is_none() || sharing_key.is_some()) {
+    let is_following = arguments.version.get_selector() == VersionSelector::Latest;
+    if !arguments.writer && (is_following || sharing_key.is_some()) {
         let command_line: Vec<_> = std::env::args_os().skip(1).collect();
         // A relative path names another file in each working directory.
         let paths =

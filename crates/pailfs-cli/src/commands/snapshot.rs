@@ -51,8 +51,10 @@ pub async fn run_snapshot(command: Command) -> Result<()> {
             let volume = connect_for_command(&url).await?;
             let (manifest, snapshots) =
                 tokio::join!(volume.read_manifest(), volume.list_named_snapshots());
-            let snapshots =
-                manifest.and(snapshots).with_context(|| format!("cannot read {url}"))?;
+            // The snapshots of a volume with a damaged manifest are what it is restored from.
+            let has_snapshots = snapshots.as_ref().is_ok_and(|snapshots| !snapshots.is_empty());
+            let snapshots = if has_snapshots { snapshots } else { manifest.and(snapshots) };
+            let snapshots = snapshots.with_context(|| format!("cannot read {url}"))?;
             print_snapshots(&snapshots, json)
         }
     }

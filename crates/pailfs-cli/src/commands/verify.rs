@@ -2,20 +2,19 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use pailfs_engine::SnapshotName;
 use pailfs_vfs::transfer::{AffectedRange, VerifyReport, verify_files};
 
 use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, format_json, print_text};
 use crate::session::run_with_snapshot;
+use crate::version_arguments::VersionArguments;
 
 #[derive(Args)]
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
-    /// Check this named snapshot instead of the newest version
-    #[arg(long, value_name = "NAME")]
-    snapshot: Option<SnapshotName>,
+    #[command(flatten)]
+    version: VersionArguments,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -23,9 +22,10 @@ pub struct Arguments {
     transfer: TransferArguments,
 }
 
-pub async fn run_verify(Arguments { url, snapshot, json, transfer }: Arguments) -> Result<()> {
+pub async fn run_verify(Arguments { url, version, json, transfer }: Arguments) -> Result<()> {
+    let selector = version.get_selector();
     let volume = transfer.connect_volume(&url).await?;
-    let report = run_with_snapshot(&volume, snapshot.as_ref(), async |snapshot| {
+    let report = run_with_snapshot(&volume, &selector, async |snapshot| {
         Ok(verify_files(snapshot, &TransferBar::new("verifying")).await?)
     });
     let report = report.await.with_context(|| format!("cannot verify {url}"))?;

@@ -41,7 +41,7 @@ impl Source {
 
     /// Whether the source shows one version forever.
     pub fn is_named_snapshot(&self) -> bool {
-        matches!(self.command.role, DaemonRole::NamedSnapshot(_))
+        matches!(self.command.role, DaemonRole::NamedSnapshot(_) | DaemonRole::RestorePoint(_))
     }
 
     /// Returns the last session, which may have ended.
@@ -98,7 +98,7 @@ impl Source {
         Ok(snapshot)
     }
 
-    /// A new daemon resolves the URL and the snapshot's name again.
+    /// A new daemon resolves the URL, and the snapshot's name or the time, again.
     fn check_identity(&self, volume_id: u64, version: u64) -> Result<()> {
         let &(first_volume_id, first_version) =
             self.first_state.get_or_init(|| (volume_id, version));
@@ -108,6 +108,9 @@ impl Source {
             }
             DaemonRole::NamedSnapshot(name) if version != first_version => {
                 format!("the snapshot '{name}' had version {first_version}, and now has {version}")
+            }
+            DaemonRole::RestorePoint(time) if version != first_version => {
+                format!("at='{time}' selected version {first_version}, and now selects {version}")
             }
             _ => return Ok(()),
         };

@@ -12,6 +12,7 @@ mod manifest_fields;
 mod named_snapshot;
 mod notices;
 mod settings;
+mod snapshot_summary;
 mod table;
 
 pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk, decode_chunk};
@@ -23,6 +24,7 @@ pub use manifest::{Manifest, ObjectRecord, Usage, WriterRecord};
 pub use named_snapshot::{NamedSnapshotRecord, NamedSnapshotState};
 pub use notices::TakeoverNotice;
 pub use settings::{FeatureRole, Features, PreviousMinAge, Settings};
+pub use snapshot_summary::{SnapshotSummary, SnapshotSummaryEntry};
 pub use table::Table;
 
 pub use crate::ids::{HashSeed, ObjectId, ObjectKind, VolumeId, WriterId};

@@ -7,15 +7,17 @@ use futures::future::join;
 
 use super::{Maintenance, RoundState};
 use crate::collector::{Protection, RoundBasis};
-use crate::format::ObjectId;
+use crate::format::{ObjectId, PreviousMinAge};
 use crate::lease_expiry::LeaseExpiry;
+use crate::writer::Edit;
 use crate::{Error, Result};
 
 /// A round lists this many pages without orphans, so its cost does not grow with the volume.
 const MAX_CLEAN_PAGES: usize = 2;
 
 impl Maintenance {
-    /// Deletes retired objects, expired leases and orphans. `store_time` was read before the call.
+    /// Deletes retired objects, expired leases, thinned restore points and orphans. `store_time`
+    /// was read before the call.
     pub(super) async fn collect_garbage(
         &self,
         round: &mut RoundState,
@@ -23,7 +25,7 @@ impl Maintenance {
     ) -> Result<()> {
         // The sweep waits for these reads too, because they show a rollback of the manifest.
         let (retired, protection) = self.find_deletable(store_time).await?;
-        let delete_retired = self.delete_retired(retired, &protection.expiry);
+        let delete_retired = self.delete_retired(retired, &protection);
         let (collected, swept) =
             join(delete_retired, self.sweep_orphans(round, store_time, &protection.expiry)).await;
         collected.and(swept)
@@ -52,16 +54,27 @@ impl Maintenance {
         Ok((deletable.map(|(object_id, _)| *object_id).collect(), protection))
     }
 
-    async fn delete_retired(&self, retired: Vec<ObjectId>, expiry: &LeaseExpiry) -> Result<()> {
+    async fn delete_retired(&self, retired: Vec<ObjectId>, protection: &Protection) -> Result<()> {
         let volume = &self.state.volume;
-        let mut keys = Vec::from_iter(expiry.list_obsolete_keys());
+        let mut keys = Vec::from_iter(protection.list_obsolete_keys());
         keys.extend(retired.iter().map(|object_id| object_id.format_key(volume.get_id())));
         volume.store.delete(&keys).await?;
         if !retired.is_empty() {
             tracing::info!(object_count = retired.len(), "deleted retired objects");
         }
         self.liveness.lock().await.deleted_objects.extend(retired);
-        volume.store_markers(expiry).await
+        volume.store_round_results(protection).await?;
+        self.remove_lapsed_min_ages(protection.history.lapsed_min_ages.clone()).await
+    }
+
+    async fn remove_lapsed_min_ages(&self, lapsed: Vec<PreviousMinAge>) -> Result<()> {
+        if !lapsed.is_empty() {
+            let edit = Edit::new(move |manifest| {
+                manifest.settings.previous_min_ages.retain(|previous| !lapsed.contains(previous));
+            });
+            self.state.publish(edit).await?;
+        }
+        Ok(())
     }
 
     /// Continues the listing where the last round stopped, and deletes the orphans in it.

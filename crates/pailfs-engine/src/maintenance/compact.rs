@@ -1,6 +1,7 @@
 //! Compaction: copies the live chunks out of sparse and small objects, so that they can be retired.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,7 +57,12 @@ impl Maintenance {
             for relocation in &relocations {
                 relocation.object.stored.wait().await;
             }
+            let has_relocations = !relocations.is_empty();
             self.flush_index(relocations, flush_delay).await?;
+            if has_relocations {
+                let version = self.state.get_snapshot().get_manifest().version;
+                self.compacted_version.store(version.0, Relaxed);
+            }
         }
         outcome
     }

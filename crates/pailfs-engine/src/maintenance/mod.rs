@@ -1,4 +1,5 @@
-//! A writer's background work: flush the index, compact sparse objects, collect garbage.
+//! A writer's background work: flush the index, compact sparse objects, collect garbage, and
+//! store restore points.
 //!
 //! None of it changes a chunk or the metadata, and a sync waits only for an overdue flush.
 
@@ -7,9 +8,11 @@ mod compact;
 mod flush;
 mod liveness;
 mod merge;
+mod restore_points;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
@@ -33,6 +36,10 @@ pub(crate) struct Maintenance {
     liveness: Arc<Mutex<LivenessState>>,
     /// Locked for a whole round.
     round: Mutex<RoundState>,
+    /// Locked while a restore point is stored. `None` until the history has been listed.
+    newest_point: Mutex<Option<restore_points::NewestPoint>>,
+    /// A version that includes the last compaction.
+    compacted_version: AtomicU64,
 }
 
 /// The liveness records, and the deletes that they do not reflect yet.
@@ -57,9 +64,12 @@ impl Maintenance {
             uploader: Uploader::new(state, Priority::Background, buffer_bytes),
             liveness: Arc::default(),
             round: Mutex::default(),
+            newest_point: Mutex::default(),
+            compacted_version: AtomicU64::default(),
         });
         state.volume.spawn_task(&state.shutdown, maintenance.clone().run_periodically());
         state.volume.spawn_task(&state.shutdown, maintenance.clone().flush_on_demand());
+        state.volume.spawn_task(&state.shutdown, maintenance.clone().store_points_periodically());
         maintenance
     }
 

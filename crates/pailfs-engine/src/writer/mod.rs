@@ -45,7 +45,7 @@ use crate::maintenance::Maintenance;
 use crate::snapshot::VersionPins;
 use crate::{ChunkKey, Epoch, Error, Result, Snapshot, Version, Volume};
 
-/// How long closing may spend on its last round of maintenance.
+/// How long closing may spend on its last round of maintenance, and on its last restore point.
 const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// With this many recent layers a commit waits for a flush, and fails if the flush fails. Readers
@@ -283,6 +283,12 @@ impl Writer {
         self.state.run_until_failure(self.maintenance.run_round(Duration::ZERO)).await
     }
 
+    /// Stores the last published snapshot as a restore point, unless history is off or a restore
+    /// point already has its files.
+    pub async fn store_restore_point(&self) -> Result<()> {
+        self.state.run_until_failure(self.maintenance.store_restore_point()).await
+    }
+
     /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
@@ -294,6 +300,8 @@ impl Writer {
             drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
             self.state.volume.run_final_sweep().await;
         }
+        // If this fails, the next writer stores the restore point when it opens.
+        drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point()).await);
         self.state.fail(Error::Closed);
         drop(
             join(self.state.lease.release(), self.state.volume.store.wait_for_probe_deletes())

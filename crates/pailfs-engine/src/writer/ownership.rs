@@ -33,7 +33,7 @@ impl WriterState {
     }
 
     /// Fails if the store's manifest belongs to another writer.
-    pub(super) async fn check_ownership(&self) -> Result<()> {
+    pub(crate) async fn check_ownership(&self) -> Result<()> {
         let (poll_sent_at, etag) = (self.volume.get_time(), self.head.lock().1.clone());
         let reply = self.volume.poll_manifest(&self.get_store(Priority::Control), &etag).await?;
         if let Some((manifest, etag)) = reply {

@@ -114,6 +114,7 @@ impl Backend for MemoryBackend {
         let describe_object = |(key, object): (&String, &Object)| ObjectInfo {
             key: key.clone(),
             size: object.body.len() as u64,
+            etag: None,
             modified_at: object.modified_at,
         };
         Ok(ListPage { objects: logs.map(describe_object).collect(), next: None })

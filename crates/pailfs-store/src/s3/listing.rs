@@ -11,7 +11,7 @@ use url::form_urlencoded;
 
 use super::classify::{classify_error, classify_status, parse_error_code};
 use super::client::Client;
-use crate::{ListCursor, ListPage, ObjectInfo, Result, StoreError, VolumeUrl};
+use crate::{ETag, ListCursor, ListPage, ObjectInfo, Result, StoreError, VolumeUrl};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -28,6 +28,7 @@ struct Entry {
     key: String,
     size: u64,
     last_modified: DateTime<Utc>,
+    e_tag: Option<String>,
 }
 
 pub(super) async fn list_page(
@@ -77,11 +78,16 @@ fn parse_page(url: &VolumeUrl, body: &str) -> std::result::Result<ListPage, &'st
         _ => return Err("it is truncated and has no continuation token"),
     };
     let mut objects = Vec::new();
-    for Entry { key, size, last_modified } in listing.contents {
+    for Entry { key, size, last_modified, e_tag } in listing.contents {
         let key = key.strip_prefix(&url.prefix).ok_or("a key is outside the requested prefix")?;
         // Consoles create an empty object, whose key ends with a slash, for each directory.
         if size > 0 || !(key.is_empty() || key.ends_with('/')) {
-            objects.push(ObjectInfo { key: key.into(), size, modified_at: last_modified.into() });
+            objects.push(ObjectInfo {
+                key: key.into(),
+                size,
+                etag: e_tag.map(ETag),
+                modified_at: last_modified.into(),
+            });
         }
     }
     Ok(ListPage { objects, next })

@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use directory::SnapshotDirectory;
-use pailfs_engine::{Reader, Snapshot, SnapshotName, Version, Volume};
+use pailfs_engine::{Reader, Snapshot, Version, VersionSelector, Volume};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -94,9 +94,17 @@ impl SnapshotSet {
         Self::start(volume, reader, prefetcher).await
     }
 
-    /// Shows the named snapshot `name`, and nothing else, even if it is deleted afterwards.
-    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Arc<Self>> {
-        Self::start(volume, Reader::open_named(volume, name).await?, Prefetcher::new(volume)).await
+    /// Follows the newest version, or shows one named snapshot or restore point and nothing else,
+    /// even if that is deleted afterwards.
+    pub async fn open_version(
+        volume: &Arc<Volume>,
+        selector: &VersionSelector,
+    ) -> Result<Arc<Self>> {
+        if *selector == VersionSelector::Latest {
+            return Self::open(volume).await;
+        }
+        Self::start(volume, Reader::open_version(volume, selector).await?, Prefetcher::new(volume))
+            .await
     }
 
     async fn start(

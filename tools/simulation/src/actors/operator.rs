@@ -1,8 +1,9 @@
 //! One-shot commands: garbage collection, and creating, reading and deleting named snapshots.
 
-use pailfs_engine::Error::{Corrupt, InvalidArgument, LeaseExpired};
-use pailfs_engine::SnapshotName;
+use pailfs_engine::Error::{Corrupt, InvalidArgument, LeaseExpired, RestorePointDeleted};
+use pailfs_engine::{SnapshotName, TimeSelector, VersionSelector};
 use pailfs_vfs::{Error, SnapshotSet};
+use tokio::time::sleep;
 
 use super::check_open_error;
 use super::writer::list_written_ranges;
@@ -55,7 +56,8 @@ pub(crate) async fn read_snapshot(node: &Node) {
     };
     let (volume_existed, etag) = (world.has_volume(), get_etag());
     let outcome = async {
-        let snapshots = SnapshotSet::open_named(&node.volume, &name).await?;
+        let snapshots =
+            SnapshotSet::open_version(&node.volume, &VersionSelector::Named(name.clone())).await?;
         check_snapshot(world, &snapshots.get_latest(), list_written_ranges).await
     }
     .await;
@@ -65,5 +67,28 @@ pub(crate) async fn read_snapshot(node: &Node) {
         Err(Error::Engine(InvalidArgument(_))) if !existed_throughout => {}
         Err(Error::Engine(LeaseExpired)) if node.had_faults() => {}
         Err(error) => check_open_error(node, "reading a named snapshot", volume_existed, &error),
+    }
+}
+
+/// Reads a restore point after a delay in which it may be thinned.
+pub(crate) async fn read_restore_point(node: &Node) {
+    let world = node.get_world();
+    let (volume_existed, retention) = (world.has_volume(), world.get_retention());
+    let age = world.get_random().generate_duration(retention * 2);
+    let outcome = async {
+        let selector = VersionSelector::At(TimeSelector::Age(age));
+        let snapshots = SnapshotSet::open_version(&node.volume, &selector).await?;
+        sleep(world.generate_fault_duration()).await;
+        check_snapshot(world, &snapshots.get_latest(), list_written_ranges).await
+    }
+    .await;
+    let has_recreated_point = world.checker.lock().restore_points.has_recreated_point;
+    match outcome {
+        Ok(()) => world.count_event("restore point read"),
+        // No restore point is that old, or each selected one was thinned before the lease.
+        Err(Error::Engine(InvalidArgument(_) | RestorePointDeleted(_))) => {}
+        Err(Error::Engine(LeaseExpired)) if node.had_faults() => {}
+        Err(Error::Engine(Corrupt { .. })) if has_recreated_point => {}
+        Err(error) => check_open_error(node, "reading a restore point", volume_existed, &error),
     }
 }

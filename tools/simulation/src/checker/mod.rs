@@ -4,6 +4,7 @@ mod history;
 mod index;
 mod manifest;
 mod protection;
+mod restore_points;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -33,6 +34,7 @@ pub(crate) struct Checker {
     pub held_snapshots: Vec<Weak<HeldSnapshot>>,
     /// The version of each confirmed named snapshot, by object key.
     pub named_versions: BTreeMap<String, Version>,
+    pub restore_points: restore_points::RestorePoints,
     /// When the first manifest of each epoch landed.
     pub epoch_start_times: BTreeMap<Epoch, Duration>,
     options: Options,
@@ -72,6 +74,8 @@ impl Checker {
             self.record_lease_write(process_id, key, now);
         } else if key.starts_with("snapshots/") {
             self.record_named_snapshot(bucket, key);
+        } else if key.starts_with("history/") {
+            self.record_history_write(bucket, key, now);
         } else if let Some(object_id) = self.parse_key(key) {
             let etag = &bucket.objects[key].etag;
             let first_etag = self.object_etags.entry(object_id).or_insert_with(|| etag.clone());
@@ -82,7 +86,9 @@ impl Checker {
     /// Checks the object `key`, which has just been deleted.
     pub fn check_delete(&mut self, key: &str, now: Duration) {
         assert!(key != "manifest" && !key.starts_with("snapshots/"), "early delete: {key}");
-        if let Some(object_id) = self.parse_key(key) {
+        if key.starts_with("history/") {
+            self.check_history_delete(key, now);
+        } else if let Some(object_id) = self.parse_key(key) {
             self.check_unreferenced(key, object_id, now);
             self.count_event(match self.head.records.contains_key(&object_id) {
                 true => "delete of a retired object",

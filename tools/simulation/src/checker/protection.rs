@@ -65,12 +65,12 @@ impl Checker {
         }
     }
 
-    /// Panics if the head, a named snapshot or a protected snapshot needs the object `key`.
+    /// Panics if the head, a stored version or a protected snapshot needs the object `key`.
     pub(super) fn check_unreferenced(&mut self, key: &str, object_id: ObjectId, now: Duration) {
         self.held_snapshots.retain(|held| held.strong_count() > 0);
         let is_required = |version: Version| self.required_objects[&version].contains(&object_id);
         assert!(!is_required(self.head.manifest.version), "early delete: the head needs {key}");
-        for (name, &version) in &self.named_versions {
+        for (name, &version) in self.named_versions.iter().chain(&self.restore_points.versions) {
             assert!(!is_required(version), "early delete: {name} needs {key}");
         }
         for held in self.held_snapshots.iter().filter_map(Weak::upgrade) {

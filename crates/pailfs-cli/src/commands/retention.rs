@@ -1,0 +1,67 @@
+//! `pailfs retention`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use humantime::format_duration;
+use pailfs_engine::format::{Manifest, Settings};
+use serde_json::json;
+
+use crate::connection::connect_for_command;
+use crate::output::{format_json, print_text};
+
+const MAX_DURATION: Duration = Duration::from_secs(3650 * 24 * 60 * 60);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    url: String,
+    /// How long restore points are kept, such as 24h or 7d; 0s keeps no history
+    #[arg(value_parser = parse_retention)]
+    duration: Option<Duration>,
+    /// How long every superseded version is kept, for readers without a lease
+    #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
+    min_age: Option<Duration>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn parse_retention(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text.trim().to_lowercase().as_str()).ok();
+    duration
+        .filter(|duration| *duration <= MAX_DURATION)
+        .ok_or_else(|| anyhow!("expected a duration such as 24h or 7d, from 0s to 3650d"))
+}
+
+pub async fn run_retention(Arguments { url, duration, min_age, json }: Arguments) -> Result<()> {
+    let volume = connect_for_command(&url).await?;
+    let change = |manifest: &mut Manifest| {
+        manifest.require_format_2("history")?;
+        manifest.settings.retention = duration.unwrap_or(manifest.settings.retention);
+        manifest.set_min_age(min_age.unwrap_or(manifest.settings.min_age));
+        Ok(())
+    };
+    let manifest = volume.change_settings(change).await;
+    let Settings { retention, min_age, .. } =
+        manifest.with_context(|| format!("cannot access the retention of {url}"))?.settings;
+    if json {
+        let (retention, min_age) = (retention.as_secs_f64(), min_age.as_secs_f64());
+        let fields = json!({"retention_seconds": retention, "min_age_seconds": min_age});
+        return print_text(format_json(&fields));
+    }
+    print_text(format_args!(
+        "retention {}\nminimum age {}\n",
+        format_setting(retention),
+        format_setting(min_age)
+    ))
+}
+
+/// Writes whole hours as such, since the alternative is `1day` or `1month 14days 13h 26m 24s`.
+fn format_setting(duration: Duration) -> String {
+    match duration.as_secs() / 3600 {
+        hours @ 1.. if duration == Duration::from_secs(hours * 3600) => format!("{hours}h"),
+        _ => format_duration(duration).to_string(),
+    }
+}

@@ -1,0 +1,157 @@
+//! History: the restore points of a volume, and the time marks that date its versions.
+//!
+//! Invariants:
+//!
+//! - A key holds the origin of its version, so the collector needs only the listing.
+//! - A restore point is stored as pending first, which already protects its objects. It is
+//!   completed only if none of them had been retired by then, so a late writer stores no restore
+//!   point that lacks objects.
+//! - The time of an entry is the store's, and is not earlier than the commit of its version.
+//! - A round that deletes a restore point still protects it. A reader stores its lease before it
+//!   checks that the restore point exists, so a round that misses the point finds the lease.
+
+mod clock;
+mod plan;
+#[cfg(test)]
+mod tests;
+mod thinning;
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use pailfs_store::ObjectInfo;
+pub(crate) use plan::HistoryPlan;
+
+use crate::format::{Envelope, Manifest};
+use crate::keys::HISTORY_PREFIX;
+use crate::rollback::ManifestOrigin;
+use crate::stored_version::StoredManifest;
+use crate::{Epoch, Result, Version, Volume};
+
+/// The body of a restore point that is being stored.
+pub(crate) const PENDING_BODY: Bytes = Bytes::from_static(b"pending\n");
+/// Separates restore points that the store lists with one time, so that each can be selected.
+pub(crate) const SAME_TIME_STEP: Duration = Duration::from_micros(1);
+const MARK_BODY: Bytes = Bytes::from_static(b"mark\n");
+
+/// A stored copy of a manifest, whose objects are protected.
+#[derive(Debug, Clone)]
+pub struct RestorePoint {
+    /// The object's key.
+    pub key: String,
+    /// The version of the manifest.
+    pub version: Version,
+    /// The epoch of the manifest.
+    pub epoch: Epoch,
+    /// When it was stored, on the store's clock. It has no later commit.
+    pub time: SystemTime,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum EntryKind {
+    RestorePoint,
+    PendingRestorePoint,
+    /// Only dates its version, and protects nothing.
+    TimeMark,
+}
+
+#[derive(Debug, Clone)]
+struct Entry {
+    key: String,
+    origin: ManifestOrigin,
+    kind: EntryKind,
+    time: SystemTime,
+}
+
+/// Returns an upper bound of the time at which `object` was stored. S3 lists whole seconds.
+pub(crate) fn get_latest_write_time(object: &ObjectInfo) -> SystemTime {
+    let since_epoch = object.modified_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    object.modified_at + Duration::from_secs((since_epoch.subsec_nanos() == 0).into())
+}
+
+impl Entry {
+    /// Returns `None` for an object that pailfs has not written.
+    fn parse(object: ObjectInfo) -> Option<Self> {
+        let name = object.key.strip_prefix(HISTORY_PREFIX)?;
+        let (origin, kind) = match ManifestOrigin::parse_unique_name(name) {
+            Some(origin) => (origin, EntryKind::TimeMark),
+            None if object.size == PENDING_BODY.len() as u64 => {
+                (ManifestOrigin::parse_name(name)?, EntryKind::PendingRestorePoint)
+            }
+            None => (ManifestOrigin::parse_name(name)?, EntryKind::RestorePoint),
+        };
+        Some(Self { origin, kind, time: get_latest_write_time(&object), key: object.key })
+    }
+}
+
+/// One listing of the history, sorted by version.
+#[derive(Default)]
+pub(crate) struct History(Vec<Entry>);
+
+impl History {
+    fn list_entries(&self, kind: EntryKind) -> impl Iterator<Item = &Entry> {
+        self.0.iter().filter(move |entry| entry.kind == kind)
+    }
+
+    /// Returns the key and the origin of each entry, newest first.
+    pub fn list_origins(&self) -> impl Iterator<Item = (&String, ManifestOrigin)> {
+        self.0.iter().rev().map(|entry| (&entry.key, entry.origin))
+    }
+}
+
+impl ManifestOrigin {
+    pub(crate) fn format_restore_point_key(&self) -> String {
+        format!("{HISTORY_PREFIX}{}", self.format_name())
+    }
+}
+
+impl Volume {
+    pub(crate) async fn read_history(&self) -> Result<History> {
+        let objects = self.store.list(HISTORY_PREFIX).await?;
+        let mut entries: Vec<Entry> = objects.into_iter().filter_map(Entry::parse).collect();
+        entries.sort_by_key(|entry| (entry.origin.version, entry.time));
+        Ok(History(entries))
+    }
+
+    /// Returns the restore points, oldest version first. Reads no manifest.
+    pub async fn list_restore_points(&self) -> Result<Vec<RestorePoint>> {
+        let history = self.read_history().await?;
+        let entries = Vec::from_iter(history.list_entries(EntryKind::RestorePoint));
+        let groups = entries.chunk_by(|first, second| first.time == second.time);
+        let describe = |(position, Entry { key, origin, time, .. }): (u32, &Entry)| RestorePoint {
+            key: key.clone(),
+            version: origin.version,
+            epoch: origin.epoch,
+            time: *time + SAME_TIME_STEP * position,
+        };
+        Ok(groups.flat_map(|group| (0..).zip(group.iter().copied())).map(describe).collect())
+    }
+
+    /// Returns the manifest of `point`, or `None` if it has been thinned. Takes no lease.
+    pub async fn read_restore_point(&self, point: &RestorePoint) -> Result<Option<Manifest>> {
+        let stored = self.read_stored_restore_point(point).await?;
+        stored.map(|stored| self.accept_manifest(stored.manifest)).transpose()
+    }
+
+    pub(crate) async fn read_stored_restore_point(
+        &self,
+        point: &RestorePoint,
+    ) -> Result<Option<StoredManifest>> {
+        let object = self.store.get(&point.key).await?;
+        let Some(object) = object.filter(|object| object.body != PENDING_BODY) else {
+            return Ok(None);
+        };
+        let manifest = Manifest::decode(&point.key, &object.body)?;
+        let key = point.key.clone();
+        Ok(Some(StoredManifest { key, manifest, etag: object.etag }))
+    }
+
+    /// Stores the time mark of `plan`, if it needs one.
+    pub(crate) async fn store_time_mark(&self, plan: &HistoryPlan) -> Result<()> {
+        if let Some(origin) = plan.time_mark {
+            let name = origin.format_unique_name(self.generate_random());
+            self.store.put(&format!("{HISTORY_PREFIX}{name}"), MARK_BODY).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! What one round of collection decides from the history and the volume's settings.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use super::clock::{HistoryClock, get_interval_index};
+use super::thinning::is_point_kept;
+use super::{Entry, EntryKind, History};
+use crate::Version;
+use crate::format::{PreviousMinAge, Settings};
+use crate::rollback::ManifestOrigin;
+
+/// While an age limit is awaited, time marks divide it into this many intervals.
+const MARKS_PER_LIMIT: u32 = 16;
+
+/// The decisions of one round.
+#[derive(Debug, Default)]
+pub(crate) struct HistoryPlan {
+    /// The versions of the restore points that stay.
+    pub kept_versions: BTreeSet<Version>,
+    /// The versions of those that are deleted.
+    pub thinned_versions: BTreeSet<Version>,
+    /// The keys of those, and of the time marks that are no longer needed.
+    pub obsolete_keys: BTreeSet<String>,
+    /// The minimum age protects this version and every later one.
+    pub oldest_version: Version,
+    /// The earlier minimum ages that protect no version any more.
+    pub lapsed_min_ages: Vec<PreviousMinAge>,
+    /// The version to store a time mark for.
+    pub time_mark: Option<ManifestOrigin>,
+}
+
+struct Planner<'a> {
+    history: &'a History,
+    clock: HistoryClock,
+    needed_mark_keys: BTreeSet<&'a String>,
+    needs_time_mark: bool,
+    plan: HistoryPlan,
+}
+
+impl History {
+    /// Plans a round that has read `store_time` and then the manifest `origin`.
+    pub fn plan_round(
+        &self,
+        settings: &Settings,
+        store_time: SystemTime,
+        origin: ManifestOrigin,
+    ) -> HistoryPlan {
+        let version = origin.version;
+        let mut planner = Planner {
+            history: self,
+            clock: HistoryClock::new(self.0.iter().map(|entry| entry.time), store_time),
+            needed_mark_keys: BTreeSet::new(),
+            needs_time_mark: false,
+            plan: HistoryPlan { oldest_version: version, ..HistoryPlan::default() },
+        };
+        planner.thin_restore_points(settings.retention);
+        if !settings.min_age.is_zero() {
+            planner.protect_min_age(settings.min_age, version);
+        }
+        for previous in &settings.previous_min_ages {
+            if planner.find_aged_version(previous.min_age) > previous.last_version {
+                planner.plan.lapsed_min_ages.push(*previous);
+                planner.keep_min_age_marks(previous.min_age);
+            } else {
+                planner.protect_min_age(previous.min_age, version);
+            }
+        }
+        let Planner { needed_mark_keys, needs_time_mark, mut plan, .. } = planner;
+        plan.time_mark = needs_time_mark.then_some(origin);
+        let mark_keys = self.list_entries(EntryKind::TimeMark).map(|mark| &mark.key);
+        plan.obsolete_keys.extend(mark_keys.filter(|key| !needed_mark_keys.contains(key)).cloned());
+        plan
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn thin_restore_points(&mut self, retention: Duration) {
+        let points: Vec<&Entry> = self.history.list_entries(EntryKind::RestorePoint).collect();
+        let times: Vec<SystemTime> = points.iter().map(|point| point.time).collect();
+        let mut kept_times = Vec::new();
+        for (index, point) in points.iter().enumerate() {
+            let is_kept = is_point_kept(&times, index, &self.clock, retention);
+            kept_times.extend(is_kept.then_some(point.time));
+            self.record_decision(point, is_kept);
+        }
+        let newest_version = points.last().map(|point| point.origin.version);
+        for pending in self.history.list_entries(EntryKind::PendingRestorePoint) {
+            let is_newest = Some(pending.origin.version) > newest_version;
+            self.record_decision(pending, is_newest && !retention.is_zero());
+        }
+        // The newest restore point never expires, so no age matters unless there is another.
+        if let Some(&first_superseded_at) = kept_times.iter().skip(1).min() {
+            let marks = self.list_spaced_marks(retention);
+            let later_marks = marks.into_iter().filter(|mark| mark.time > first_superseded_at);
+            self.needed_mark_keys.extend(later_marks.map(|mark| &mark.key));
+            self.request_mark_after(self.history.0.iter(), retention);
+        }
+    }
+
+    fn record_decision(&mut self, point: &Entry, is_kept: bool) {
+        if is_kept {
+            self.plan.kept_versions.insert(point.origin.version);
+        } else {
+            self.plan.thinned_versions.insert(point.origin.version);
+            self.plan.obsolete_keys.insert(point.key.clone());
+        }
+    }
+
+    /// Returns the newest version that is known to have been published `age` ago. Every older one
+    /// has been superseded for that long.
+    fn find_aged_version(&self, age: Duration) -> Version {
+        let is_aged = |entry: &&Entry| self.clock.has_reached_age(entry.time, age);
+        self.history.0.iter().rfind(is_aged).map_or(Version(0), |entry| entry.origin.version)
+    }
+
+    fn protect_min_age(&mut self, min_age: Duration, version: Version) {
+        let aged_version = self.find_aged_version(min_age);
+        self.plan.oldest_version = self.plan.oldest_version.min(aged_version);
+        self.keep_min_age_marks(min_age);
+        if aged_version < version {
+            // Restore points do not count: they can expire before they reach `min_age`.
+            self.request_mark_after(self.history.list_entries(EntryKind::TimeMark), min_age);
+        }
+    }
+
+    /// Keeps the newest time mark that has reached `min_age`, and the later ones.
+    fn keep_min_age_marks(&mut self, min_age: Duration) {
+        let marks = self.list_spaced_marks(min_age);
+        let start = marks.iter().rposition(|mark| self.clock.has_reached_age(mark.time, min_age));
+        self.needed_mark_keys.extend(marks[start.unwrap_or(0)..].iter().map(|mark| &mark.key));
+    }
+
+    /// Returns the first time mark of each interval of the age limit `limit`.
+    fn list_spaced_marks(&self, limit: Duration) -> Vec<&'a Entry> {
+        let mut marks: Vec<&Entry> = self.history.list_entries(EntryKind::TimeMark).collect();
+        marks.dedup_by_key(|mark| get_interval_index(mark.time, get_mark_interval(limit)));
+        marks
+    }
+
+    /// Requests a time mark, unless one of `entries` was stored within an interval of `limit`.
+    fn request_mark_after(
+        &mut self,
+        mut entries: impl Iterator<Item = &'a Entry>,
+        limit: Duration,
+    ) {
+        let interval = get_mark_interval(limit);
+        self.needs_time_mark |= !entries.any(|entry| self.clock.is_near(entry.time, interval));
+    }
+}
+
+/// Times in whole seconds cannot separate shorter intervals.
+fn get_mark_interval(limit: Duration) -> Duration {
+    (limit / MARKS_PER_LIMIT).max(Duration::from_secs(1))
+}

@@ -1,0 +1,168 @@
+use super::*;
+use crate::format::{Settings, WriterId};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(60 * 60);
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// The bound that the manual states for the default retention.
+const MAX_POINT_COUNT: usize = 72;
+
+/// A volume whose rounds of collection run on a simulated clock.
+struct Timeline {
+    history: History,
+    manifest: Manifest,
+    now: SystemTime,
+}
+
+impl Timeline {
+    fn new(retention: Duration) -> Self {
+        let settings = Settings { retention, ..Settings::default() };
+        let manifest =
+            Manifest { settings, ..Manifest::default() }.create_takeover(WriterId(1), "");
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(1_799_400_617);
+        Self { history: History::default(), manifest, now }
+    }
+
+    fn add_entry(&mut self, kind: EntryKind) {
+        let origin = self.manifest.get_origin();
+        let key = format!("{} {kind:?} {:?}", origin.version, self.now);
+        self.history.0.push(Entry { key, origin, kind, time: self.now });
+    }
+
+    fn run_round(&mut self) -> HistoryPlan {
+        let Self { history, manifest, now } = self;
+        let plan = history.plan_round(&manifest.settings, *now, manifest.get_origin());
+        history.0.retain(|entry| !plan.obsolete_keys.contains(&entry.key));
+        manifest.settings.previous_min_ages.retain(|age| !plan.lapsed_min_ages.contains(age));
+        if plan.time_mark.is_some() {
+            self.add_entry(EntryKind::TimeMark);
+        }
+        plan
+    }
+
+    /// Publishes a version after `interval`, stores it if history is on, and runs a round.
+    fn commit_after(&mut self, interval: Duration) -> HistoryPlan {
+        self.now += interval;
+        self.manifest = self.manifest.create_successor();
+        if !self.manifest.settings.retention.is_zero() {
+            self.add_entry(EntryKind::RestorePoint);
+        }
+        self.run_round()
+    }
+
+    fn commit_each_minute(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() / 60 {
+            self.commit_after(MINUTE);
+        }
+    }
+
+    fn stay_idle(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() / 60 {
+            self.now += MINUTE;
+            self.run_round();
+        }
+    }
+
+    /// Returns the ages of the restore points, oldest first.
+    fn list_ages(&self) -> Vec<Duration> {
+        let points = self.history.list_entries(EntryKind::RestorePoint);
+        points.map(|point| self.now.duration_since(point.time).unwrap_or_default()).collect()
+    }
+}
+
+#[test]
+fn thinning_bounds_the_count_the_age_and_the_spacing() {
+    let mut timeline = Timeline::new(DAY);
+    timeline.commit_each_minute(DAY);
+    for _ in 0..2 * 24 * 60 {
+        timeline.commit_after(MINUTE);
+        let ages = timeline.list_ages();
+        assert!(ages.len() <= MAX_POINT_COUNT, "{ages:?}");
+        assert!((DAY..DAY + HOUR * 4).contains(&ages[0]), "{ages:?}");
+        for pair in ages.windows(2) {
+            let max_spacing = (pair[0] / 4).clamp(MINUTE, Duration::from_secs(4096)) + MINUTE;
+            assert!(pair[0] - pair[1] <= max_spacing, "{ages:?}");
+        }
+    }
+}
+
+#[test]
+fn count_is_bounded_for_any_schedule() {
+    for intervals in [&[1][..], &[11], &[3600], &[5, 5, 5, 4000], &[20, 600, 7, 9000, 1]] {
+        let mut timeline = Timeline::new(DAY);
+        for seconds in intervals.iter().cycle().take(10_000) {
+            timeline.commit_after(Duration::from_secs(*seconds));
+            assert!(timeline.list_ages().len() <= MAX_POINT_COUNT, "{intervals:?}");
+        }
+    }
+}
+
+#[test]
+fn state_of_an_idle_period_is_kept_for_the_retention_after_it_is_superseded() {
+    let mut timeline = Timeline::new(DAY);
+    timeline.commit_after(MINUTE);
+    timeline.stay_idle(DAY * 7);
+    timeline.commit_after(Duration::ZERO);
+    timeline.stay_idle(DAY);
+    assert_eq!(timeline.list_ages(), [DAY * 8, DAY]);
+    timeline.stay_idle(HOUR * 2);
+    assert_eq!(timeline.list_ages(), [DAY + HOUR * 2]);
+    assert_eq!(timeline.history.0.len(), 1, "a time mark remains");
+}
+
+#[test]
+fn a_step_of_the_clock_keeps_the_history() {
+    for is_forward in [true, false] {
+        let mut timeline = Timeline::new(DAY);
+        timeline.commit_each_minute(HOUR * 20);
+        let expected = timeline.run_round().kept_versions;
+        timeline.now = if is_forward { timeline.now + DAY * 30 } else { timeline.now - DAY * 30 };
+        // The interval that was the longest before a forward step counts from then on.
+        let kept_versions = timeline.run_round().kept_versions;
+        assert!(kept_versions.len() + 4 >= expected.len(), "{kept_versions:?}");
+        timeline.commit_each_minute(HOUR);
+        assert!(timeline.run_round().kept_versions.contains(expected.first().unwrap()));
+    }
+}
+
+#[test]
+fn rare_rounds_expire_the_history_after_a_second_interval() {
+    let mut timeline = Timeline::new(DAY);
+    timeline.commit_each_minute(MINUTE * 5);
+    for expected_count in [5, 1] {
+        timeline.now += DAY;
+        assert_eq!(timeline.run_round().kept_versions.len(), expected_count);
+    }
+}
+
+#[test]
+fn minimum_age_protects_superseded_versions_through_a_step_of_the_clock() {
+    for retention in [Duration::ZERO, MINUTE * 10, DAY] {
+        let mut timeline = Timeline::new(retention);
+        timeline.manifest.set_min_age(HOUR);
+        for minute in 0..600 {
+            let step = if minute == 300 { DAY } else { Duration::ZERO };
+            let oldest_version = timeline.commit_after(MINUTE + step).oldest_version;
+            let age_minutes = timeline.manifest.version.0 - oldest_version.0;
+            assert!(oldest_version.0 == 0 || age_minutes >= 60, "{age_minutes} at {minute}");
+            assert!(age_minutes <= 75, "{age_minutes} at {minute}");
+            assert!(timeline.history.list_entries(EntryKind::TimeMark).count() <= 40);
+        }
+    }
+}
+
+#[test]
+fn lowered_minimum_age_applies_until_its_versions_have_aged() {
+    let mut timeline = Timeline::new(Duration::ZERO);
+    timeline.manifest.set_min_age(HOUR);
+    timeline.commit_each_minute(HOUR * 2);
+    let last_version = timeline.manifest.version;
+    timeline.manifest.set_min_age(Duration::ZERO);
+    for _ in 0..60 {
+        assert!(timeline.commit_after(MINUTE).oldest_version <= last_version);
+    }
+    timeline.commit_each_minute(MINUTE * 15);
+    assert_eq!(timeline.run_round().oldest_version, timeline.manifest.version);
+    assert_eq!(timeline.manifest.settings.previous_min_ages, []);
+    assert!(timeline.history.0.is_empty());
+}

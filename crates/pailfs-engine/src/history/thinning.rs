@@ -1,0 +1,41 @@
+//! Which restore points are kept. Only their times decide, never their size.
+//!
+//! A restore point is the state of the volume from its own time until that of its successor, so
+//! its age is its successor's. It is kept while that span contains a multiple of the spacing for
+//! its age. Spacings are powers of two that only grow, so all collectors, however late, remove
+//! points in the same order. The oldest point has no predecessor that could stand in for it, and
+//! is kept until it expires. See journal/history-thinning.md.
+
+use std::time::{Duration, SystemTime};
+
+use super::clock::{HistoryClock, get_interval_index};
+
+/// This many of the newest restore points are not thinned before they expire.
+const UNTHINNED_POINT_COUNT: usize = 16;
+const MIN_SPACING_SECONDS: u64 = 64;
+/// The spacing is at most this fraction of the age...
+const AGE_DIVISOR: u32 = 4;
+/// ...and this fraction of the retention.
+const RETENTION_DIVISOR: u32 = 16;
+
+fn get_spacing(age: Duration, retention: Duration) -> Duration {
+    let limit = (age / AGE_DIVISOR).min(retention / RETENTION_DIVISOR);
+    Duration::from_secs(1 << limit.as_secs().max(MIN_SPACING_SECONDS).ilog2())
+}
+
+/// Whether the restore point at `index` is kept. `times` has all points, oldest version first.
+pub(super) fn is_point_kept(
+    times: &[SystemTime],
+    index: usize,
+    clock: &HistoryClock,
+    retention: Duration,
+) -> bool {
+    let Some(&superseded_at) = times.get(index + 1) else { return !retention.is_zero() };
+    let spacing = get_spacing(clock.get_confirmed_age(superseded_at), retention);
+    let spans_multiple =
+        get_interval_index(times[index], spacing) != get_interval_index(superseded_at, spacing);
+    // Points of one time are thinned together, since their position among them is part of their time.
+    let first_unthinned = times.len().saturating_sub(UNTHINNED_POINT_COUNT);
+    let is_recent = index >= first_unthinned || times[index] == times[first_unthinned];
+    !clock.has_reached_age(superseded_at, retention) && (spans_multiple || is_recent || index == 0)
+}

@@ -1,0 +1,200 @@
+//! Listing the named snapshots without downloading each of them.
+//!
+//! The listing decides which snapshots exist. A record whose listed ETag is known has a known
+//! content, so only the others are downloaded. The summary object passes that knowledge on to other
+//! processes; one that is outdated, damaged or missing costs only downloads.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_store::{ETag, ObjectInfo};
+
+use crate::format::NamedSnapshotState::{Confirmed, Deleted, Pending};
+use crate::format::{
+    Envelope, Format, NamedSnapshotRecord, SnapshotSummary, SnapshotSummaryEntry, WriterId,
+};
+use crate::keys::{SNAPSHOT_PREFIX, SNAPSHOT_SUMMARY_KEY};
+use crate::rollback::ManifestOrigin;
+use crate::{Epoch, Error, Result, SnapshotName, Version, Volume};
+
+/// This many records take one round trip, as the summary does. So the summary is read only for
+/// more unknown records, and stored only if it lacks more.
+const CONCURRENT_RECORD_READS: usize = 32;
+
+/// A named snapshot as found in the bucket.
+#[derive(Debug, Clone)]
+pub struct NamedSnapshotInfo {
+    /// The name.
+    pub name: SnapshotName,
+    /// When it was created, on the store's clock.
+    pub created_at: SystemTime,
+    /// The version of its manifest.
+    pub version: Version,
+    /// The version of its last sync.
+    pub sync_version: Version,
+    /// False if its creation is running or was interrupted.
+    pub is_confirmed: bool,
+    pub(crate) origin: ManifestOrigin,
+}
+
+/// The records of the last listing.
+#[derive(Default)]
+pub(crate) struct KnownSnapshots {
+    /// By key.
+    entries: BTreeMap<String, SnapshotSummaryEntry>,
+    /// How many records this process has downloaded since it last stored the summary.
+    download_count: usize,
+}
+
+type ListedRecord = (SnapshotName, ObjectInfo);
+
+/// Whether `body` is not a snapshot's record, not even one with a damaged magic number. A damaged
+/// record may be repaired, so its objects must not be collected.
+fn is_foreign_object(body: &[u8]) -> bool {
+    let magic = NamedSnapshotRecord::MAGIC;
+    let Some((prefix, rest)) = body.split_first_chunk() else { return true };
+    prefix != magic && NamedSnapshotRecord::decode("", &[magic, rest].concat()).is_err()
+}
+
+/// Some stores quote an ETag in a header and not in a listing.
+fn unquote_etag(etag: &ETag) -> &str {
+    etag.0.trim_matches('"')
+}
+
+fn find_entry<'a>(
+    entries: &'a BTreeMap<String, SnapshotSummaryEntry>,
+    object: &ObjectInfo,
+) -> Option<&'a SnapshotSummaryEntry> {
+    let listed_etag = unquote_etag(object.etag.as_ref()?);
+    entries.get(&object.key).filter(|entry| entry.etag == listed_etag)
+}
+
+fn describe_snapshot(
+    (name, object): ListedRecord,
+    entry: &SnapshotSummaryEntry,
+) -> NamedSnapshotInfo {
+    let (version, epoch) = (Version(entry.version), Epoch(entry.epoch));
+    NamedSnapshotInfo {
+        name,
+        created_at: object.modified_at,
+        version,
+        sync_version: Version(entry.sync_version),
+        is_confirmed: entry.is_confirmed,
+        origin: ManifestOrigin { version, epoch, writer_id: WriterId(entry.writer_id) },
+    }
+}
+
+impl Volume {
+    /// Returns the named snapshots, sorted by name.
+    pub async fn list_named_snapshots(&self) -> Result<Vec<NamedSnapshotInfo>> {
+        self.read_named_snapshots().await?.into_iter().collect()
+    }
+
+    /// Returns each named snapshot, or why it cannot be decoded, sorted by name.
+    pub(crate) async fn read_named_snapshots(&self) -> Result<Vec<Result<NamedSnapshotInfo>>> {
+        self.describe_records(self.list_records().await?).await
+    }
+
+    /// Returns the objects under the names of snapshots, without the tombstones, sorted by name.
+    async fn list_records(&self) -> Result<Vec<ListedRecord>> {
+        let tombstone_sizes = [Format::V1, Format::V2].map(|format| {
+            NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted }.encode().len() as u64
+        });
+        let parse_name = |object: ObjectInfo| {
+            let name = object.key.strip_prefix(SNAPSHOT_PREFIX)?.parse().ok()?;
+            (!tombstone_sizes.contains(&object.size)).then_some((name, object))
+        };
+        let objects = self.store.list(SNAPSHOT_PREFIX).await?;
+        let mut records: Vec<ListedRecord> = objects.into_iter().filter_map(parse_name).collect();
+        records.sort_by(|first, second| first.0.cmp(&second.0));
+        Ok(records)
+    }
+
+    async fn describe_records(
+        &self,
+        records: Vec<ListedRecord>,
+    ) -> Result<Vec<Result<NamedSnapshotInfo>>> {
+        let mut known = self.known_snapshots.lock().entries.clone();
+        let unknown_count =
+            records.iter().filter(|(_, object)| find_entry(&known, object).is_none()).count();
+        if unknown_count > CONCURRENT_RECORD_READS {
+            let object = self.store.get(SNAPSHOT_SUMMARY_KEY).await?;
+            let summary =
+                object.and_then(|o| SnapshotSummary::decode(SNAPSHOT_SUMMARY_KEY, &o.body).ok());
+            known.extend(
+                summary.unwrap_or_default().entries.into_iter().map(|e| (e.key.clone(), e)),
+            );
+        }
+        let (mut outcomes, mut unknown_keys) = (BTreeMap::new(), Vec::new());
+        for (_, object) in &records {
+            match find_entry(&known, object) {
+                Some(entry) => drop(outcomes.insert(object.key.clone(), Ok(entry.clone()))),
+                None => unknown_keys.push(object.key.clone()),
+            }
+        }
+        let reads = stream::iter(unknown_keys).map(|key| self.download_entry(key));
+        let downloads: Vec<_> =
+            reads.buffer_unordered(CONCURRENT_RECORD_READS).try_collect().await?;
+        let mut cache = self.known_snapshots.lock();
+        cache.download_count +=
+            downloads.iter().flatten().filter(|(_, entry)| entry.is_ok()).count();
+        outcomes.extend(downloads.into_iter().flatten());
+        cache.entries = outcomes.values().flatten().map(|e| (e.key.clone(), e.clone())).collect();
+        let describe = |record: ListedRecord| {
+            Some(outcomes.remove(&record.1.key)?.map(|entry| describe_snapshot(record, &entry)))
+        };
+        Ok(records.into_iter().filter_map(describe).collect())
+    }
+
+    /// Returns `None` for a missing object, a tombstone, and one that pailfs has not written.
+    async fn download_entry(
+        &self,
+        key: String,
+    ) -> Result<Option<(String, Result<SnapshotSummaryEntry>)>> {
+        let object = self.store.get(&key).await?;
+        let Some(object) = object.filter(|object| !is_foreign_object(&object.body)) else {
+            return Ok(None);
+        };
+        let decode_entry = || {
+            let state = NamedSnapshotRecord::decode(&key, &object.body)?.state;
+            let is_confirmed = matches!(state, Confirmed(_));
+            let (Pending(manifest) | Confirmed(manifest)) = state else { return Ok(None) };
+            let manifest = self.accept_manifest(manifest)?;
+            Ok::<_, Error>(Some(SnapshotSummaryEntry {
+                etag: unquote_etag(&object.etag).into(),
+                key: key.clone(),
+                version: manifest.version.0,
+                sync_version: manifest.sync_version.0,
+                epoch: manifest.epoch.0,
+                writer_id: manifest.writer_id.0,
+                is_confirmed,
+            }))
+        };
+        Ok(decode_entry().transpose().map(|entry| (key, entry)))
+    }
+
+    /// Stores the summary of the last listing, if this process had to download many records.
+    pub(crate) async fn store_snapshot_summary(&self) -> Result<()> {
+        let summary = {
+            let mut known = self.known_snapshots.lock();
+            if known.download_count <= CONCURRENT_RECORD_READS || self.get_format() == Format::V1 {
+                return Ok(());
+            }
+            known.download_count = 0;
+            SnapshotSummary { entries: known.entries.values().cloned().collect() }
+        };
+        self.store.put(SNAPSHOT_SUMMARY_KEY, Envelope::encode(&summary)).await?;
+        Ok(())
+    }
+
+    /// Brings the summary up to date, so that snapshots which accumulate between two rounds of
+    /// collection do not delay the second.
+    pub(crate) async fn update_snapshot_summary(&self) -> Result<()> {
+        let records = self.list_records().await?;
+        if records.len() > CONCURRENT_RECORD_READS && self.get_format() != Format::V1 {
+            self.describe_records(records).await?;
+        }
+        self.store_snapshot_summary().await
+    }
+}

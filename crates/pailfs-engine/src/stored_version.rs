@@ -1,0 +1,131 @@
+//! Opening a named snapshot or a restore point. Neither needs a readable manifest.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::future::join;
+use pailfs_store::{ETag, StoreError};
+
+use crate::format::Manifest;
+use crate::history::{SAME_TIME_STEP, get_latest_write_time};
+use crate::lease::{Lease, LeaseHolder};
+use crate::{
+    Error, Reader, RestorePoint, Result, SnapshotName, TimeSelector, VersionSelector, Volume,
+    format_time,
+};
+
+/// A restore point can be thinned between the listing and the lease.
+const MAX_SELECTION_ATTEMPTS: usize = 3;
+
+/// The manifest of a named snapshot or a restore point, which is protected while the object `key`
+/// has `etag`.
+pub(crate) struct StoredManifest {
+    pub key: String,
+    pub manifest: Manifest,
+    pub etag: ETag,
+}
+
+impl Reader {
+    /// Opens the version that `selector` chooses, under a lease. A named snapshot or a restore
+    /// point stays readable while the lease is renewed, even if it is deleted.
+    pub async fn open_version(volume: &Arc<Volume>, selector: &VersionSelector) -> Result<Self> {
+        match selector {
+            VersionSelector::Latest => Self::open(volume).await,
+            VersionSelector::Named(name) => Self::open_named(volume, name).await,
+            VersionSelector::At(time) => Self::open_at(volume, *time).await,
+        }
+    }
+
+    /// Opens the named snapshot `name`, as [`Reader::open_version`] does.
+    pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Self> {
+        let (current, stored) =
+            join(volume.read_manifest(), volume.read_named_manifest(name)).await;
+        match stored? {
+            Some(stored) => {
+                ignore_damage(current)?;
+                Self::open_stored(volume, stored, name.report_missing()).await
+            }
+            None => Err(current.err().unwrap_or_else(|| name.report_missing())),
+        }
+    }
+
+    /// Opens the restore point `point`, as [`Reader::open_version`] does.
+    pub async fn open_restore_point(volume: &Arc<Volume>, point: &RestorePoint) -> Result<Self> {
+        let thinned = Error::RestorePointDeleted(format_time(point.time));
+        match volume.read_stored_restore_point(point).await? {
+            Some(stored) => Self::open_stored(volume, stored, thinned).await,
+            None => Err(thinned),
+        }
+    }
+
+    async fn open_at(volume: &Arc<Volume>, selector: TimeSelector) -> Result<Self> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let point = volume.select_restore_point(selector).await?;
+            match Self::open_restore_point(volume, &point).await {
+                Err(Error::RestorePointDeleted(_)) if attempt_count < MAX_SELECTION_ATTEMPTS => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+/// Returns `None` for a missing or corrupt manifest.
+fn ignore_damage(current: Result<(Manifest, ETag)>) -> Result<Option<Manifest>> {
+    match current {
+        Err(Error::VolumeNotFound | Error::VolumeReplaced(_) | Error::Corrupt { .. }) => Ok(None),
+        result => Ok(Some(result?.0)),
+    }
+}
+
+impl Volume {
+    /// Returns the restore points, oldest version first. If there is none, it fails for a volume
+    /// that is absent, has a damaged manifest, or has format 1.
+    pub async fn list_history(&self) -> Result<Vec<RestorePoint>> {
+        let (current, points) = join(self.read_manifest(), self.list_restore_points()).await;
+        if points.as_ref().is_ok_and(|points| !points.is_empty()) {
+            ignore_damage(current)?;
+        } else {
+            current?.0.require_format_2("history")?;
+        }
+        points
+    }
+
+    async fn select_restore_point(
+        self: &Arc<Self>,
+        selector: TimeSelector,
+    ) -> Result<RestorePoint> {
+        let points = self.list_history().await?;
+        let Some(oldest_time) = points.iter().map(|point| point.time).min() else {
+            return Err(Error::InvalidArgument(
+                "the volume has no restore point: a writer stores them unless its retention is 0s \
+                 (see `pailfs retention`)"
+                    .into(),
+            ));
+        };
+        let time = match selector {
+            TimeSelector::Absolute(time) => Some(time),
+            // An age selects the last of the restore points that the store lists with one time.
+            TimeSelector::Age(age) => {
+                (self.read_store_time_as_reader().await? + SAME_TIME_STEP * 999).checked_sub(age)
+            }
+        };
+        points.into_iter().rfind(|point| Some(point.time) <= time).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "there is no restore point at or before {selector}; the oldest is at {}",
+                format_time(oldest_time)
+            ))
+        })
+    }
+
+    /// Returns the time of a new lease on no version, since a reader may write nothing else.
+    async fn read_store_time_as_reader(self: &Arc<Self>) -> Result<SystemTime> {
+        let lease = Lease::new(self, &Arc::default(), LeaseHolder::NamedSnapshot);
+        lease.acquire(&self.store).await?;
+        let key = lease.get_valid_key().ok_or(Error::LeaseExpired)?;
+        let listing = self.store.list(&key).await;
+        lease.release().await;
+        Ok(listing?.first().map(get_latest_write_time).ok_or(StoreError::NotFound(key))?)
+    }
+}
