@@ -6,6 +6,9 @@ import sys
 
 import pytest
 
+# The command ends a seed of 60 steps after 500 s, and then prints its history.
+pytestmark = pytest.mark.timeout(600)
+
 MIN_ANSWER_COUNT = 10_000
 # Stock DuckDB fails on these so early that the control would compare few answers.
 EXCLUDED_STOCK_STEPS = ["series", "alias", "index", "unique_index", "comment", "offset_probes"]
@@ -35,15 +38,21 @@ def test_readers_with_zone_maps_return_the_writers_answers():
 
 
 @pytest.mark.parametrize(
-    ("seed", "pattern"),
+    ("seed", "options", "pattern"),
     [
-        (6, r"differs from .*\n  expected .*\n  returned "),
-        (10, r"Failure while replaying WAL file .*\n.* depends on sequence"),
+        (6, ["--steps=60"], r"differs from .*\n  expected .*\n  returned "),
+        (
+            10,
+            ["--steps=20", "--prefer=sequence_owner"],
+            r"Failure while replaying WAL file .*\n.* depends on sequence",
+        ),
     ],
     ids=["wrong_answer", "failed_replay"],
 )
-def test_stock_duckdb_fails(seed, pattern):
-    result = run_differential("stock", seed)
+def test_stock_duckdb_fails(seed, options, pattern):
+    result = run_differential("stock", seed, options=options)
+    # Only this step would make the history depend on timing.
+    assert "slow CHECKPOINT" not in result.stdout
     assert result.returncode == 1, result.stdout + result.stderr
     assert f"-- history of seed {seed}\n-- StorageOptions" in result.stdout
     assert re.search(pattern, result.stdout)

@@ -120,7 +120,9 @@ class _Run:
                 self.answer_count += answer_count
                 self.passed_count += 1
                 ending = (
-                    f", until DuckDB failed on the local file: {local_error}" if local_error else ""
+                    f", partly without the local file, which failed: {local_error}"
+                    if local_error
+                    else ""
                 )
                 print(f"seed {seed} passed: {answer_count} answers{ending}", flush=True)
         for key in self._store.list_objects(f"seed-{seed}/"):

@@ -11,9 +11,8 @@ from random import Random
 from typing import TextIO
 
 from differential.connections import Outcome, Refusal
-from differential.local_file import Event, LocalFile, LocalFileError
-from differential.oracle import Answers, DifferenceError, Oracle, Rows, find_difference
-from differential.probes import build_checksum_query
+from differential.local_file import Event, LocalFile
+from differential.oracle import Answers, DifferenceError, Oracle, Rows
 from differential.readers import Readers
 from differential.refusals import (
     is_blocked_by_transaction,
@@ -21,7 +20,7 @@ from differential.refusals import (
     is_index_on_temporary_macro,
 )
 from differential.routes import Route
-from differential.tables import Table, read_tables
+from differential.tables import Table
 from differential.writer import Writer
 from testkit.child_process import ChildProcess
 
@@ -47,7 +46,7 @@ class Executor:
     ) -> None:
         self.log = log
         self.oracle = Oracle()
-        self.local_file = LocalFile(directory, route.storage, [])
+        self.local_file = LocalFile(directory, route.storage, cleanup)
         self.readers: Readers | None = None
         self.tables: list[Table] = []
         self.open_transactions: set[int] = set()
@@ -58,7 +57,6 @@ class Executor:
         self.is_repeatable = True
         self.writer_answer_count = 0
         self._route = route
-        self._directory = directory
         self._generator = generator
         self._has_offset_probes = has_offset_probes
         self._aliases = itertools.cycle(_WRITER_ALIASES)
@@ -94,11 +92,7 @@ class Executor:
         ):
             self._roll_back_locally([connection])
         elif is_mirrored:
-            _compare_outcomes(
-                outcome,
-                self.local_file.execute_statement(connection, statement),
-                has_other_transactions,
-            )
+            self.local_file.compare_outcome(connection, statement, outcome, has_other_transactions)
         elif refusal:
             raise DifferenceError(f"the writer refused the last statement: {refusal.message}")
         if isinstance(outcome, Refusal):
@@ -129,7 +123,7 @@ class Executor:
         self.tables, answers = self.writer.call_method(
             "compute_answers", self._generator.getrandbits(32), self._has_offset_probes
         )
-        self._compare_with_local_file(answers)
+        self.local_file.compare_state(self.mirrored_tables, answers if self.is_repeatable else None)
         self._record_answers(answers, is_single_commit)
 
     def kill_writer(self) -> None:
@@ -142,7 +136,7 @@ class Executor:
     def start_successor(self, answers: Answers, restored_events: list[Event] | None = None) -> None:
         """Open a writer that must return `answers`. `restored_events` rewinds the local file."""
         if restored_events is not None:
-            self.local_file = LocalFile(self._directory, self._route.storage, restored_events)
+            self.local_file.restore_events(restored_events)
         self.local_file.replace_connections()
         self._start_writer()
         if difference := self.writer.call_method("find_difference", answers):
@@ -156,7 +150,8 @@ class Executor:
         self.log.write(f"/* connection {connection} */ {' '.join(statement.split())};\n")
         others = sorted(self.open_transactions - {connection})
         may_roll_back = self._generator.random() < _ROLLBACK_PROBABILITY
-        timeout_seconds = _BLOCKED_STATEMENT_SECONDS if others and may_roll_back else None
+        has_timeout = others and may_roll_back and self._route.can_wait_for_transactions
+        timeout_seconds = _BLOCKED_STATEMENT_SECONDS if has_timeout else None
         outcome = self.writer.call_method(
             "execute_statement", connection, statement, timeout_seconds
         )
@@ -189,19 +184,6 @@ class Executor:
         for connection in connections:
             self.local_file.execute_statement(connection, "ROLLBACK")
 
-    def _compare_with_local_file(self, answers: Answers) -> None:
-        connection = self.local_file.oracle_connection
-        if (expected_tables := read_tables(connection)) != self.mirrored_tables:
-            raise DifferenceError(
-                f"the writer's tables differ from the local file's:\n"
-                f"  expected {expected_tables}\n  returned {self.mirrored_tables}"
-            )
-        if self.is_repeatable:
-            queries = [build_checksum_query(table.name) for table in expected_tables]
-            expected = {query: connection.execute(query).fetchall() for query in queries}
-            if difference := find_difference(expected, answers.__getitem__):
-                raise DifferenceError(f"the writer differs from the local file: {difference}")
-
     def _record_answers(self, answers: Answers, is_single_commit: bool) -> None:
         version = self.writer.call_method("read_version")
         self.log.write(f"-- version {version}\n")
@@ -218,19 +200,4 @@ class Executor:
         self.log.write(f"-- a writer opens as {alias}\n")
         self.writer = self._writer_cleanup.enter_context(
             ChildProcess(Writer, self._route, mountpoint, alias)
-        )
-
-
-def _compare_outcomes(
-    outcome: Outcome, local_outcome: Outcome, has_other_transactions: bool
-) -> None:
-    if isinstance(outcome, Refusal):
-        if outcome.is_fatal or not isinstance(local_outcome, Refusal):
-            raise DifferenceError(f"only the writer refused the last statement: {outcome.message}")
-    elif isinstance(local_outcome, Refusal):
-        # A failed ALTER can leave a table marked as altered until the database is opened again.
-        if "has been altered" in local_outcome.message and not has_other_transactions:
-            raise LocalFileError(local_outcome.message)
-        raise DifferenceError(
-            f"only the local file refused the last statement: {local_outcome.message}"
         )

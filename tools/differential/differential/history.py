@@ -14,7 +14,7 @@ from differential import concurrent_steps
 from differential.connections import CONNECTION_COUNT
 from differential.data_statements import build_bulk_delete
 from differential.executor import Executor
-from differential.local_file import Event, LocalFileError
+from differential.local_file import Event
 from differential.oracle import Answers, DifferenceError
 from differential.readers import Readers
 from differential.routes import ROUTES, StorageOptions
@@ -73,11 +73,11 @@ class History:
         self._snapshots: dict[str, tuple[Answers, list[Event]]] = {}
 
     def run_steps(self) -> tuple[int, str | None]:
-        """Return the number of checked answers, and stock DuckDB's error if that ended the history.
+        """Return the number of checked answers, and the local file's failure, if any.
 
         The first difference is raised.
         """
-        executor, local_error = self._executor, None
+        executor = self._executor
         with self._cleanup:
             for name in ("main", *SCHEMA_NAMES):
                 executor.execute_statement(0, build_schema_creation(name))
@@ -88,16 +88,13 @@ class History:
             readers = executor.readers = Readers(
                 self._route, executor.oracle, Random(self._generator.random()), self._cleanup
             )
-            try:
-                for _ in range(self._options.step_count):
-                    [kind] = self._generator.choices(*zip(*self._weights.items(), strict=True))
-                    self._run_step(kind, self._generator.randrange(CONNECTION_COUNT))
-                self._take_over()
-            except LocalFileError as error:
-                local_error = str(error)
-            else:
-                readers.finish_checks()
-            return executor.writer_answer_count + sum(readers.answer_counts), local_error
+            for _ in range(self._options.step_count):
+                [kind] = self._generator.choices(*zip(*self._weights.items(), strict=True))
+                self._run_step(kind, self._generator.randrange(CONNECTION_COUNT))
+            self._take_over()
+            readers.finish_checks()
+            answer_count = executor.writer_answer_count + sum(readers.answer_counts)
+            return answer_count, executor.local_file.failure
 
     def _run_step(self, kind: str, connection: int, table_name: str | None = None) -> None:
         executor, generator = self._executor, self._generator

@@ -16,6 +16,9 @@ _MAX_HELD_COUNT = 2
 _HOLD_PROBABILITY = 0.1
 _SKIPPING_READER_PROBABILITY = 0.15
 _FRESH_READER_PROBABILITY = 0.05
+_KEEP_TRANSACTION_AFTER_BINDER_ERROR = (
+    "SET current_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE'"
+)
 
 
 class _PreparedStatements:
@@ -130,6 +133,9 @@ class Readers:
                 return prepared.run_query(connection, query)
             return connection.execute(query).fetchall()
 
+        if len(candidates) > 1:
+            # A query of the wrong candidate can name a macro that this version does not have.
+            connection.execute(_KEEP_TRANSACTION_AFTER_BINDER_ERROR)
         differences = []
         for answers in candidates:
             difference = find_difference(answers, run_query)

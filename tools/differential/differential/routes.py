@@ -49,6 +49,9 @@ class WriterHandle:
 class Route(ABC):
     """One way to open the volume at `url`. Its caches and mounts are below `directory`."""
 
+    # Whether a writer's statement can wait for the end of other transactions.
+    can_wait_for_transactions = True
+
     def __init__(self, url: str, directory: Path, storage: StorageOptions) -> None:
         self.url = url
         self.storage = storage
@@ -143,6 +146,8 @@ class ExtensionRoute(Route):
 
 class StockRoute(Route):
     """The negative control: DuckDB alone on mounts, which replays the WAL for each snapshot."""
+
+    can_wait_for_transactions = False
 
     def prepare_writer(self, cleanup: ExitStack) -> Path:
         return self._start_mount(cleanup, "--writer").mountpoint
