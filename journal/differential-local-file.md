@@ -68,7 +68,9 @@ table with an index on `list_sort`, after a takeover had closed the index's crea
 context: a short script fails at once on a local file, and passes on a volume. The local file's replaced connections now stay open.
 The cause is inferred, since the seed's statements on a local file alone did not crash.
 
-## Open: a commit that fails to delete from an index
+## A commit that fails to delete from an index
+
+[concurrent-definitions.md](concurrent-definitions.md) has the cause and the workaround. This is what was known before.
 
 With all steps at `0b14c6f`, seed 11 ended its writer with `Failed to delete all rows from index. Only deleted 0 out of 1
 rows`. The failing commit had run `DELETE`, `ADD COLUMN` and `CREATE INDEX` on a table with a primary key and a generated column.
