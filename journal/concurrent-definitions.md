@@ -24,6 +24,7 @@ a second `DELETE`, without which the new index has no deleted keys and DuckDB sk
 
 1. An `ALTER` or an index build fails before it executes, unless its transaction sees the table's newest version. An `ALTER` must also
    see every index. The exclusive commit permit makes the check and the change atomic, and the catalog is the only state.
+   A `CREATE TABLE` with a foreign key takes no permit and alters its parent, so a failed `ALTER` also reverts its mark.
 2. A build starts the history of the table's indexes anew. It reads the last commit, and ends the pending cleanups by dropping the
    deleted keys that they would remove. Older snapshots, and transactions on an old definition, then scan the table instead of an index.
 
@@ -42,7 +43,7 @@ Fault 5 survived both rules. A check at a statement's start would miss an `INSER
 checks the columns of each chunk itself. DuckDB's failure to bind a `DELETE` in that state harms nothing, and only its error is replaced.
 
 The verifier refuses a checkpoint whose index names a missing column, unless the volume already had that index: a writer must be able
-to drop it. No statement is known to reach that refusal any more.
+to drop it. No statement is known to reach that refusal any more. Without the exception, an imported file with such an index reached it.
 
 ## Foreign keys
 

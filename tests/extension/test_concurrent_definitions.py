@@ -1,5 +1,8 @@
 """Overlapping changes of one table's definition, and index builds beside older transactions."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
 import pytest
 
@@ -65,6 +68,28 @@ def test_change_of_an_outdated_definition_fails(
         run_statement(early, "COMMIT")
     run_statement(writer, "INSERT INTO items (id) VALUES (3)")
     check_next_writer(attach, [0, 1, 2, 3], expected_indexes)
+
+
+def test_table_stays_writable_if_it_gets_a_foreign_key_during_an_alter(writer):
+    has_started, may_end = threading.Event(), threading.Event()
+
+    def get_new_value():
+        has_started.set()
+        return int(may_end.wait(60))
+
+    writer.create_function("get_new_value", get_new_value, [], "INTEGER", side_effects=True)
+    creator = begin_transaction(writer)
+    change = "ALTER TABLE items ALTER value TYPE INTEGER USING get_new_value()"
+    with ThreadPoolExecutor(1) as executor:
+        alter = executor.submit(run_statement, writer, change)
+        try:
+            assert has_started.wait(60)
+            run_statement(creator, "CREATE TABLE children (id BIGINT REFERENCES items (id))")
+        finally:
+            may_end.set()
+    assert "write-write conflict" in str(alter.exception())
+    run_statement(creator, "COMMIT")
+    assert run_statement(writer, "INSERT INTO items (id) VALUES (3)") == [(1,)]
 
 
 def test_indexes_of_one_table_do_not_conflict(writer, attach):

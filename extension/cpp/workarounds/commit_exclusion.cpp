@@ -51,7 +51,7 @@ public:
 		LockCommits(context);
 		if (alter) {
 			PrepareSnapshot(context, transaction, *alter);
-			CheckDefinitionIsNewest(context, *alter);
+			altered_table = CheckDefinitionIsNewest(context, *alter);
 		}
 		if (indexed_table) {
 			CheckTableIsNewest(*indexed_table);
@@ -60,6 +60,9 @@ public:
 	}
 
 	void StatementEnd(ClientContext &context, optional_ptr<ErrorData> error) override {
+		if (auto table = std::exchange(altered_table, nullptr); table && error && error->HasError()) {
+			RestoreStorage(context, *table);
+		}
 		if (error && error->HasError() && error->Type() == ExceptionType::CONSTRAINT &&
 		    context.transaction.HasActiveTransaction()) {
 			// DuckDB has set this flag to cancel the statement's other tasks, which have ended.
@@ -88,6 +91,7 @@ private:
 	}
 
 	std::optional<rust::Box<Permit>> permit;
+	optional_ptr<TableCatalogEntry> altered_table;
 };
 
 // Is in no pipeline. DuckDB builds the pipelines once for each execution, before any scan has counted its rows.

@@ -23,14 +23,14 @@ void CheckTableIsNewest(TableCatalogEntry &table) {
 	}
 }
 
-void CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter) {
+optional_ptr<TableCatalogEntry> CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter) {
 	if (alter.type != AlterType::SET_COLUMN_COMMENT && alter.GetCatalogType() != CatalogType::TABLE_ENTRY) {
-		return;
+		return nullptr;
 	}
 	EntryLookupInfo lookup(CatalogType::TABLE_ENTRY, alter.GetQualifiedName());
 	auto entry = Catalog::GetEntry(context, lookup, OnEntryNotFound::RETURN_NULL);
 	if (!entry || entry->type != CatalogType::TABLE_ENTRY) {
-		return;
+		return nullptr;
 	}
 	auto &table = entry->Cast<TableCatalogEntry>();
 	CheckTableIsNewest(table);
@@ -43,6 +43,15 @@ void CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter) {
 	};
 	indexes.ScanWithConflictDetection(
 	    table.ParentCatalog().GetCatalogTransaction(context), [](CatalogEntry &) {}, check_invisible_index);
+	return table;
+}
+
+void RestoreStorage(ClientContext &context, TableCatalogEntry &table) {
+	// The rollback of the caller's own version restores the storage.
+	if (table.HasParent() &&
+	    !table.ParentCatalog().GetCatalogTransaction(context).view.Sees(table.Parent().timestamp)) {
+		table.GetStorage().SetAsMainTable();
+	}
 }
 
 } // namespace pailfs

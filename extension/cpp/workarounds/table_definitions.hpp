@@ -16,12 +16,16 @@
 
 namespace pailfs {
 
-// The caller of either function holds the exclusive commit permit until its statement has executed.
+// The caller of each function holds the exclusive commit permit until its statement has executed.
 
 // Throws if another transaction has altered or dropped `table`, the version that the caller's transaction sees.
 void CheckTableIsNewest(TableCatalogEntry &table);
 
 // The same for the table that `alter` names, if any. Also throws if that table has an index that `context` cannot see.
-void CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter);
+// Returns that table.
+optional_ptr<TableCatalogEntry> CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter);
+
+// Follows a failed ALTER of that `table`. A CREATE TABLE or a DROP takes no permit, and can have changed it meanwhile.
+void RestoreStorage(ClientContext &context, TableCatalogEntry &table);
 
 } // namespace pailfs
