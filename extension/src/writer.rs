@@ -26,12 +26,10 @@ pub(crate) fn connect_writer(
     trial_host: &ffi::ReplicaHost,
 ) -> Result<Box<Writer>> {
     contain_panic(|| {
-        let (mut writer, trial_files) =
-            writer::Writer::connect(options.0.clone(), instance_id, check_interrupt)?;
-        if let Some(files) = trial_files.map(Arc::new) {
-            files.finish_replay(open_trial_replica(trial_host, files.clone())?)?;
-        }
-        writer.fence_writers()?;
+        let writer =
+            writer::Writer::open(options.0.clone(), instance_id, check_interrupt, |files| {
+                open_trial_replica(trial_host, files)
+            })?;
         Ok(Box::new(Writer {
             writer: Arc::new(writer),
             gate: CheckpointGate::new(check_interrupt),

@@ -5,7 +5,13 @@ all storage work.
 """
 
 from .cursor import Cursor
-from .errors import DatabaseNotFoundError, FencedError, MountError, StaleSnapshotError
+from .errors import (
+    DatabaseNotFoundError,
+    FencedError,
+    MountError,
+    StaleSnapshotError,
+    WriterActiveError,
+)
 from .extension import get_extension_path
 from .reader import Reader, open_reader
 from .writer import Writer, WriterCursor, open_writer
@@ -20,6 +26,7 @@ __all__ = [
     "Reader",
     "StaleSnapshotError",
     "Writer",
+    "WriterActiveError",
     "WriterCursor",
     "get_extension_path",
     "open_reader",

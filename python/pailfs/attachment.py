@@ -9,6 +9,7 @@ import duckdb
 
 from .errors import raise_converted
 from .extension import connect_with_extension
+from .interruptible import execute_interruptibly
 from .options import Options
 from .sql import (
     fetch_value,
@@ -66,8 +67,12 @@ def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
             f"{quote_identifier(name)} getvariable({quote_string(name)})" for name in values
         )
         path = quote_string("pailfs:" + options.url.partition("?")[0])
+        statement = f"ATTACH {path} ({arguments})"
         try:
-            connection.execute(f"ATTACH {path} ({arguments})")
+            if values.get("if_active", "fence") == "fence":
+                connection.execute(statement)
+            else:
+                execute_interruptibly(connection, statement)
         except duckdb.Error as error:
             raise_converted(error)
     # In a container, ATTACH lowers the default, and cannot tell it from an equal value in `config`.

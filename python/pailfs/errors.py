@@ -18,6 +18,10 @@ class StaleSnapshotError(duckdb.OperationalError):
     """No available snapshot satisfies `max_staleness` or `min_version`."""
 
 
+class WriterActiveError(duckdb.IOException):
+    """The volume has a live writer, and `if_active` is "error". The message names its host."""
+
+
 class FencedError(duckdb.TransactionException, duckdb.FatalException, duckdb.IOException):
     """A newer writer has opened the volume. DuckDB reports a failed sync as any of the bases."""
 
@@ -28,6 +32,7 @@ _CLASSES_BY_KIND: dict[str, type[duckdb.Error]] = {
     "daemon failed": MountError,
     "daemon disconnected": MountError,
     "writer fenced": FencedError,
+    "writer active": WriterActiveError,
     "database not found": DatabaseNotFoundError,
     "stale snapshot": StaleSnapshotError,
 }

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from typing import Literal
 
 import duckdb
 
@@ -47,6 +48,7 @@ class Writer(WriterCursor):
 def open_writer(
     url: str,
     *,
+    if_active: Literal["fence", "wait", "error"] = "fence",
     database: str | os.PathLike[str] | None = None,
     cache_directory: str | os.PathLike[str] | None = None,
     config: Mapping[str, SettingValue] | None = None,
@@ -57,6 +59,8 @@ def open_writer(
 
     Args:
         url: The volume, as `s3://bucket/prefix`.
+        if_active: What to do if the volume has a live writer: fence it, wait until it closes or
+            dies, or raise `WriterActiveError`.
         database: The file name. Defaults to the only database, or `pailfs.duckdb` if there is none.
         cache_directory: The block cache, logs and spill files. Defaults to `~/.cache/pailfs`.
         config: DuckDB settings.
@@ -64,5 +68,5 @@ def open_writer(
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
     """
     options = Options(url, database, cache_directory, config, mount_options, attach_options)
-    options.attach_options |= {"writer": True, "takeover": True}
+    options.attach_options |= {"writer": True, "takeover": True, "if_active": str(if_active)}
     return Writer(options)

@@ -24,7 +24,7 @@ from e2e.commands import (
     start_command,
 )
 from e2e.support import count_rows, read_bucket, wait_until, write_file
-from testkit.mount import get_pailfs_binary, run_pailfs
+from testkit.mount import get_pailfs_binary, get_previous_release_binary, run_pailfs
 
 DAY_SECONDS = 86_400
 CHECKPOINTED_AND_PENDING_ROWS = """
@@ -162,8 +162,9 @@ def test_import_fences_a_running_writer_only_with_the_flag(url, source, start_mo
 
 @pytest.mark.parametrize("options", [[], ["--lease-duration=3s"]], ids=["default", "short"])
 @pytest.mark.emulator_only
+@pytest.mark.requires("previous-release")
 def test_import_fences_no_writer_after_a_clock_step(store, url, source, start_mount, options):
-    start_mount("writer", writer=True, options=options)
+    start_mount("writer", writer=True, binary=get_previous_release_binary(), options=options)
     wait_until(lambda: get_status(url)["leases"])
     store.set_clock_offset(DAY_SECONDS)
     for _ in range(2):
@@ -172,8 +173,9 @@ def test_import_fences_no_writer_after_a_clock_step(store, url, source, start_mo
 
 
 @pytest.mark.emulator_only
+@pytest.mark.requires("previous-release")
 def test_import_accepts_a_lease_that_has_stayed_overdue(store, url, source, start_mount):
-    mount = start_mount("writer", writer=True)
+    mount = start_mount("writer", writer=True, binary=get_previous_release_binary())
     wait_until(lambda: get_status(url)["leases"])
     mount.kill()
     store.set_clock_offset(DAY_SECONDS)
@@ -182,12 +184,22 @@ def test_import_accepts_a_lease_that_has_stayed_overdue(store, url, source, star
     run_successfully("import", source, url)
 
 
+@pytest.mark.requires("previous-release")
 def test_import_accepts_a_volume_whose_writer_lease_has_expired(url, source, start_mount):
-    mount = start_mount("writer", writer=True, options=["--lease-duration=3s"])
+    mount = start_mount(
+        "writer", writer=True, binary=get_previous_release_binary(), options=["--lease-duration=3s"]
+    )
     wait_until(lambda: get_status(url)["leases"])
     mount.kill()
     # The margin covers the resolution of the store's timestamps.
     wait_until(lambda: get_status(url)["leases"][0]["age_seconds"] > 8)
+    run_successfully("import", source, url)
+
+
+def test_import_replaces_a_killed_writer_that_still_has_a_lease(url, source, start_mount):
+    mount = start_mount("writer", writer=True)
+    wait_until(lambda: get_status(url)["leases"])
+    mount.kill()
     run_successfully("import", source, url)
 
 

@@ -15,6 +15,7 @@ mod peers;
 mod recovery;
 mod session;
 mod socket_table;
+mod standby;
 mod startup;
 mod status;
 mod termination;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use pailfs_engine::{Options, Volume};
+use pailfs_engine::format::Manifest;
+use pailfs_engine::{Options, Version, Volume, check_inactive_version};
 use pailfs_store::{S3Backend, VolumeUrl};
 use pailfs_vfs::{Role, SharedCache, SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
@@ -138,24 +139,28 @@ fn notify_supervisor(state: NotifyState) -> Result<()> {
 /// Opens the volume in the role that `arguments` ask for.
 pub async fn open_role(volume: &Arc<Volume>, arguments: &DaemonArguments) -> Result<Role> {
     Ok(match arguments.writer {
-        true => Role::Writer(open_writer(volume, arguments).await?),
+        true => Role::Writer(open_writer(volume, arguments, None).await?),
         false => Role::Reader(
             SnapshotSet::open_version(volume, &arguments.version.get_selector()).await?,
         ),
     })
 }
 
-/// Fences all older writers.
+/// Fences all older writers. With `inactive_version`, replaces only the manifest of that version.
 pub async fn open_writer(
     volume: &Arc<Volume>,
     arguments: &DaemonArguments,
+    inactive_version: Option<Version>,
 ) -> Result<Arc<WritableDirectory>> {
-    let directory = match &arguments.writer_id_file {
-        Some(path) => resume_writer(volume, path).await?,
-        None => WritableDirectory::open(volume).await?,
+    let check_version = |manifest: &Manifest| {
+        inactive_version.map_or(Ok(()), |version| check_inactive_version(manifest, version))
     };
-    // `import` and `restore` recognize a running writer by its lease. The epoch is taken, so a
-    // failure must not end the daemon; the renewals keep trying.
+    let directory = match &arguments.writer_id_file {
+        Some(path) => resume_writer(volume, path, inactive_version).await?,
+        None => WritableDirectory::open_if(volume, check_version).await?,
+    };
+    // `import` and `restore` of earlier releases recognize a running writer by its lease. The epoch
+    // is taken, so a failure must not end the daemon; the renewals keep trying.
     drop(timeout(FIRST_LEASE_TIMEOUT, directory.get_writer().wait_for_lease()).await);
     Ok(directory)
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Error, Volume};
+use pailfs_engine::{Error, Version, Volume, check_inactive_version};
 use pailfs_vfs::WritableDirectory;
 
 /// The exit code of a mount that fails with [`WriterReplaced`], after which a restart is useless.
@@ -20,12 +20,21 @@ pub const WRITER_REPLACED_EXIT_CODE: u8 = 3;
 pub struct WriterReplaced(pub String);
 
 /// Opens `volume` as its writer, unless `path` names another writer than the volume's last one, and
-/// stores the new writer's id in `path`. An absent or blank file allows any takeover.
-pub async fn resume_writer(volume: &Arc<Volume>, path: &Path) -> Result<Arc<WritableDirectory>> {
+/// stores the new writer's id in `path`. An absent or blank file allows any takeover. A standby, which
+/// has an `inactive_version`, fences no live writer, and replaces that version whatever `path` names.
+pub async fn resume_writer(
+    volume: &Arc<Volume>,
+    path: &Path,
+    inactive_version: Option<Version>,
+) -> Result<Arc<WritableDirectory>> {
     let (file, recorded_id) =
         read_writer_id(path).with_context(|| format!("cannot use --writer-id-file {path:?}"))?;
     let refusal = OnceLock::new();
-    let check_manifest = |Manifest { writer_id, writer_host, epoch, .. }: &Manifest| {
+    let check_manifest = |manifest: &Manifest| {
+        if let Some(version) = inactive_version {
+            return check_inactive_version(manifest, version);
+        }
+        let Manifest { writer_id, writer_host, epoch, .. } = manifest;
         if recorded_id.is_empty() || epoch.0 == 0 || writer_id.to_string() == recorded_id {
             return Ok(());
         }

@@ -39,6 +39,9 @@ pub enum ErrorKind {
     /// An idle transaction prevents the checkpoint that a commit needs. The writer stays usable.
     #[error("commit blocked")]
     CommitBlocked,
+    /// The volume has a live writer, which the caller did not ask to fence.
+    #[error("writer active")]
+    WriterActive,
 }
 
 /// A failure, with a message for the user.

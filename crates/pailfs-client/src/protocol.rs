@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -105,6 +105,15 @@ pub enum Request {
     Fence {
         /// If set, fails with [`ErrorKind::Fenced`] if another writer has opened since this one.
         predecessor: Option<WriterIdentity>,
+        /// If set, replaces only this result of [`Request::FindInactiveVersion`]. Fails with
+        /// [`ErrorKind::WriterActive`] if it has a successor, and with [`ErrorKind::Storage`] in
+        /// an outage. The request can be repeated after either.
+        inactive_version: Option<u64>,
+    },
+    /// Returns the newest version, a `u64`, if its writer has closed or died. Fences no one.
+    FindInactiveVersion {
+        /// Whether to wait for that, instead of failing with [`ErrorKind::WriterActive`].
+        may_wait: bool,
     },
     /// Returns how much longer the writer may answer statements, as a `Duration`.
     ConfirmEpoch {

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, Result};
+use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, IfActive, Result};
 use percent_encoding::percent_decode_str;
 
 use crate::MemoryBudget;
@@ -34,6 +34,8 @@ pub struct AttachOptions {
     pub is_main_database: bool,
     /// Whether a writer may fence one of this process, or one that has fenced this process.
     pub is_takeover: bool,
+    /// What a writer does if the volume has a live one.
+    pub if_active: IfActive,
 }
 
 fn reject_option<T>(message: String) -> Result<T> {
@@ -87,9 +89,10 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 15] = [
+    pub const NAMES: [&str; 16] = [
         "writer",
         "takeover",
+        "if_active",
         "database",
         "snapshot",
         "at",
@@ -131,6 +134,7 @@ impl AttachOptions {
             max_replicas: None,
             is_main_database: false,
             is_takeover: false,
+            if_active: IfActive::default(),
         };
         let mut cache_directory = None;
         let parameters = parse_query(query)?;
@@ -144,6 +148,9 @@ impl AttachOptions {
                 _ => parsed.set_option(&name, value)?,
             }
         }
+        if parsed.if_active != IfActive::Fence && !parsed.is_writer() {
+            reject_option("if_active is an option of the writer, and needs writer=true".into())?;
+        }
         parsed.complete_command(cache_directory)?;
         Ok(parsed)
     }
@@ -153,6 +160,7 @@ impl AttachOptions {
             "writer" if parse_boolean(name, &value)? => self.set_role(DaemonRole::Writer)?,
             "writer" => {}
             "takeover" => self.is_takeover = parse_boolean(name, &value)?,
+            "if_active" => self.if_active = value.parse().or_else(reject_option)?,
             "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
             "at" => self.set_role(DaemonRole::RestorePoint(value))?,
             "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
@@ -277,6 +285,8 @@ mod tests {
             ("snapshot=s&at=20m", "not both"),
             ("max_staleness=-1", "max_staleness must be at least 0"),
             ("max_staleness=nan", "max_staleness must be at least 0"),
+            ("writer=true&if_active=standby", "if_active must be fence, wait or error"),
+            ("if_active=wait", "needs writer=true"),
             ("database=a/b", "database must be a file name"),
             ("mount_options=--writer", "must not contain --writer"),
         ] {

@@ -121,6 +121,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the store was unreachable or throttling, so that a later attempt can succeed.
+    pub fn is_outage(&self) -> bool {
+        use StoreError::{Throttled, Unreachable};
+        matches!(self, Self::Store(Throttled(_) | Unreachable(_)) | Self::WriteTimeout { .. })
+    }
+
     /// Creates a [`Error::Corrupt`] for the object `key`.
     pub fn corrupt(key: &str, cause: impl ToString) -> Self {
         Self::Corrupt { key: key.to_owned(), cause: cause.to_string() }

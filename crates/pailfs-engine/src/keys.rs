@@ -6,6 +6,8 @@ use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
 pub(crate) const MANIFEST_KEY: &str = "manifest";
 pub(crate) const TAKEOVER_KEY: &str = "takeover";
 pub(crate) const SNAPSHOT_SUMMARY_KEY: &str = "snapshot-summary";
+pub(crate) const HEARTBEAT_KEY: &str = "heartbeat";
+pub(crate) const HEARTBEAT_REQUEST_KEY: &str = "standby";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";

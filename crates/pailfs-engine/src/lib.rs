@@ -62,4 +62,4 @@ pub use tasks::TaskError;
 pub use verify::{Damage, Verification};
 pub use version_selector::{TimeSelector, VersionSelector, format_time};
 pub use volume::Volume;
-pub use writer::{Batch, ChunkSlot, SortedBatch, StagedChunk, Writer};
+pub use writer::{Batch, ChunkSlot, SortedBatch, StagedChunk, Writer, check_inactive_version};

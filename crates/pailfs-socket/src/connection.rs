@@ -19,7 +19,7 @@ use tokio::net::unix::pipe::Receiver;
 
 use crate::error::{convert_error, describe_invalid_request};
 use crate::session::{Handle, Session};
-use crate::{Server, reader, writer};
+use crate::{Server, reader, standby, writer};
 
 /// The kernel's default holds less than one block. It caps this value at `net.core.wmem_max`.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
@@ -212,7 +212,12 @@ async fn run_request(
             Some(Handle::File(file)) => file.flush().await.map_err(convert_error).into(),
             _ => Ok(()).into(),
         },
-        Request::Fence { predecessor } => writer::fence_writers(server, predecessor).await.into(),
+        Request::Fence { predecessor, inactive_version } => {
+            writer::fence_writers(server, predecessor, inactive_version).await.into()
+        }
+        Request::FindInactiveVersion { may_wait } => {
+            standby::find_inactive_version(server, may_wait).await.into()
+        }
         Request::ConfirmEpoch { may_wait } => writer::confirm_epoch(server, may_wait).await.into(),
         Request::ListFiles => writer::list_files(server).into(),
         Request::OpenFile { name, may_create } => {

@@ -8,6 +8,7 @@ pub(crate) fn convert_error(error: impl Into<pailfs_vfs::Error>) -> Error {
     let error = error.into();
     let kind = match &error {
         Engine(EngineError::Fenced(_)) => ErrorKind::Fenced,
+        Engine(EngineError::WriterRunning(_)) => ErrorKind::WriterActive,
         Engine(EngineError::LeaseExpired | EngineError::LeaseNotRenewed(_))
         | SnapshotReleased(_) => ErrorKind::SnapshotExpired,
         Engine(EngineError::VolumeReplaced(_) | EngineError::UnsupportedFormat { .. }) => {

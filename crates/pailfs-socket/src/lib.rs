@@ -8,6 +8,7 @@ mod error;
 mod reader;
 mod server;
 mod session;
+mod standby;
 mod writer;
 
 pub use server::{OpenWriter, Server, ServerConfig, bind_socket};

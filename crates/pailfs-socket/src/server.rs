@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use pailfs_client::protocol::{PROTOCOL_VERSION, ReaderReport};
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_engine::Volume;
+use pailfs_engine::{Version, Volume};
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
 use parking_lot::Mutex;
 use tokio::net::UnixListener;
@@ -25,11 +25,9 @@ use crate::session::Session;
 const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Fences older writers. The error is a message for the user.
+/// Fences older writers, given the `inactive_version` of the client's request.
 pub type OpenWriter = Box<
-    dyn Fn() -> BoxFuture<'static, std::result::Result<Arc<WritableDirectory>, String>>
-        + Send
-        + Sync,
+    dyn Fn(Option<Version>) -> BoxFuture<'static, Result<Arc<WritableDirectory>>> + Send + Sync,
 >;
 type RenderStatus = Box<dyn Fn(&Role, &Server) -> String + Send + Sync>;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pailfs_client::protocol::{FileInfo, WriterIdentity};
 use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_engine::Version;
 use pailfs_engine::format::Manifest;
 use pailfs_vfs::{Role, ScanId, WritableDirectory, WritableFile};
 
@@ -60,6 +61,7 @@ async fn check_predecessor(server: &Server, predecessor: WriterIdentity) -> Resu
 pub(crate) async fn fence_writers(
     server: &Server,
     predecessor: Option<WriterIdentity>,
+    inactive_version: Option<u64>,
 ) -> Result<WriterIdentity> {
     let _guard = server.role_change.lock().await;
     let previous_role = server.get_role();
@@ -77,8 +79,15 @@ pub(crate) async fn fence_writers(
             role.close().await;
         }
     };
-    let (directory, ()) = tokio::join!(open_writer(), close_reader);
-    let directory = directory.map_err(|message| Error::new(ErrorKind::DaemonFailed, message))?;
+    let open = open_writer(inactive_version.map(Version));
+    let directory = if inactive_version.is_some() {
+        // A standby that loses the race needs its reader again.
+        let directory = open.await?;
+        close_reader.await;
+        directory
+    } else {
+        tokio::join!(open, close_reader).0?
+    };
     let identity = identify_directory(&directory);
     server.role.send_replace(Some(Role::Writer(directory)));
     Ok(identity)

@@ -11,6 +11,7 @@ mod prefetch;
 mod reader;
 mod role;
 mod shared_cache;
+mod standby;
 pub mod transfer;
 mod writer;
 
@@ -21,4 +22,5 @@ pub use prefetch::{ChunkList, Client, GroupKind, GroupPart, PrefetchHints, ScanI
 pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
 pub use role::Role;
 pub use shared_cache::{PeerStatus, ShareStatus, SharedCache};
+pub use standby::wait_as_standby;
 pub use writer::{WritableDirectory, WritableFile};

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use clap::builder::BoolishValueParser;
+use pailfs_client::IfActive;
 use pailfs_fuse::{Mount, MountConfig, PendingMount};
 
 use super::daemon_arguments::DaemonArguments;
@@ -13,6 +14,7 @@ use crate::connection::parse_url;
 use crate::local_path::create_path_parser;
 use crate::output::format_json;
 use crate::recovery::Recovery;
+use crate::standby::open_as_standby;
 use crate::startup::{Startup, open_role};
 use crate::status::MountStatus;
 use crate::{daemon, metrics};
@@ -28,6 +30,10 @@ pub struct Arguments {
     /// a writing client when the mount fails. The pailfs extension needs no mount, and has neither fault
     #[arg(long, env = "PAILFS_ACCEPT_DUCKDB_FAULTS", value_parser = BoolishValueParser::new())]
     accept_duckdb_faults: bool,
+    /// With --writer, what to do if the volume has a live writer: fence it, wait until it closes or
+    /// dies, or fail with an error that names its host [default: fence]
+    #[arg(long, value_name = "fence|wait|error", requires = "writer")]
+    if_active: Option<IfActive>,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
@@ -45,7 +51,9 @@ fn describe_guards(is_writer: bool) -> &'static str {
 }
 
 pub async fn run_mount(arguments: Arguments) -> Result<()> {
-    let Arguments { url, mountpoint, accept_duckdb_faults, daemon: arguments } = arguments;
+    let Arguments { url, mountpoint, accept_duckdb_faults, if_active, daemon: arguments } =
+        arguments;
+    let if_active = if_active.unwrap_or_default();
     let notice = (!accept_duckdb_faults).then(|| describe_guards(arguments.writer));
     let (url, options) = (parse_url(&url)?, arguments.build_options()?);
     if !arguments.foreground && !daemon::is_daemon() {
@@ -54,11 +62,23 @@ pub async fn run_mount(arguments: Arguments) -> Result<()> {
         return Ok(());
     }
     let mut startup = Startup::prepare(&url, options, &arguments, "pailfs.log").await?;
-    let pending_mount = PendingMount::attach(&mountpoint, arguments.allow_other)?;
+    let attach_mount = || Ok(PendingMount::attach(&mountpoint, arguments.allow_other)?);
+    let (pending_mount, volume) = (attach_mount()?, startup.volume.clone());
+    let mut standby_reader = None;
+    let open = async {
+        if if_active == IfActive::Fence {
+            return Ok((pending_mount, open_role(&volume, &arguments).await?));
+        }
+        // The mountpoint is usable. While nothing serves it, each access to it would block.
+        drop(pending_mount);
+        open_as_standby(&volume, &arguments, if_active, attach_mount, &mut standby_reader).await
+    };
+    let opened = startup.run_until_signal(open).await;
+    if let Some(snapshots) = standby_reader {
+        snapshots.close().await;
+    }
+    let (pending_mount, role) = opened.with_context(|| format!("cannot open {url}"))?;
     let mountpoint = absolute(&mountpoint)?.to_string_lossy().into_owned();
-    let volume = startup.volume.clone();
-    let role = startup.run_until_signal(open_role(&volume, &arguments)).await;
-    let role = role.with_context(|| format!("cannot open {url}"))?;
     let shared_role = role.clone();
     startup.start_sharing(move || Some(shared_role.clone()));
     let (status_url, shared_cache) = (url.to_string(), startup.shared_cache.clone());

@@ -23,6 +23,7 @@ use super::daemon_arguments::DaemonArguments;
 use crate::connection::{connect_backend, create_volume, parse_url};
 use crate::election::{Election, elect_daemon, list_shared_addresses};
 use crate::output::format_json;
+use crate::standby::classify_failed_takeover;
 use crate::startup::{Startup, open_role, open_writer};
 use crate::status::MountStatus;
 use crate::{daemon, metrics};
@@ -214,20 +215,19 @@ async fn open_first_role(
     if !arguments.writer {
         return open_role(volume, arguments).await.map(Some);
     }
-    match SnapshotSet::open(volume).await {
-        Err(pailfs_vfs::Error::Engine(pailfs_engine::Error::VolumeNotFound)) => Ok(None),
-        result => Ok(Some(Role::Reader(result?))),
-    }
+    Ok(SnapshotSet::open_if_present(volume).await?.map(Role::Reader))
 }
 
 fn defer_writer(volume: &Arc<Volume>, arguments: &Arc<DaemonArguments>, url: String) -> OpenWriter {
     let (volume, arguments) = (volume.clone(), arguments.clone());
-    Box::new(move || {
+    Box::new(move |inactive_version| {
         let (volume, arguments, url) = (volume.clone(), arguments.clone(), url.clone());
         Box::pin(async move {
-            open_writer(&volume, &arguments)
-                .await
-                .map_err(|error| format!("cannot open {url}: {error:#}"))
+            open_writer(&volume, &arguments, inactive_version).await.map_err(|error| {
+                let kind = inactive_version.and(classify_failed_takeover(&error));
+                let message = format!("cannot open {url}: {error:#}");
+                Error::new(kind.unwrap_or(ErrorKind::DaemonFailed), message)
+            })
         })
     })
 }

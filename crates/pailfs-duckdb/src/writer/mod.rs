@@ -7,6 +7,7 @@
 //!   files is made after the fence.
 //! - The first failure is permanent. A writer never starts a second daemon, which would fence.
 
+mod acquisition;
 mod checkpoint_gate;
 mod checkpoint_wait;
 mod confirmation;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use pailfs_client::protocol::{FileInfo, Request, ScannedFile};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
 
+use self::acquisition::acquire_volume;
 pub use self::checkpoint_gate::{CheckpointGate, Permit};
 pub use self::checkpoint_wait::{Blocker, CheckpointReason, CheckpointWait};
 use self::confirmation::Confirmation;
@@ -44,36 +46,37 @@ pub struct Writer {
     session: Arc<Session>,
     options: AttachOptions,
     database: String,
-    registration: Registration,
+    /// Closes the writer when it is dropped.
+    _registration: Registration,
     confirmation: Arc<Confirmation>,
 }
 
 impl Writer {
-    /// Starts a daemon and chooses the database, without fencing. Also returns the database's
-    /// files, if it exists: the caller must open them read-only before [`Writer::fence_writers`].
-    pub fn connect(
+    /// Starts a daemon, and opens the volume as its writer. Before any writer is fenced,
+    /// `open_trial` must open the database's files read-only, and return the replayed WAL bytes.
+    pub fn open(
         options: AttachOptions,
         instance_id: usize,
         check_interrupt: InterruptCheck,
-    ) -> Result<(Self, Option<ReplicaFiles>)> {
+        open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
+    ) -> Result<Self> {
         let session = options.command.open_session(check_interrupt)?;
         let registration = Registration::register_writer(&options, instance_id, session.clone())?;
-        let snapshot = session.open_snapshot()?;
-        let no_files = WriterFiles { session: session.clone(), files: Vec::new() };
-        let files = snapshot.as_deref().map_or(&no_files as &dyn FileSource, |snapshot| snapshot);
-        let database =
-            choose_writable_database(&options.command.url, files, options.database.as_deref())?;
-        let snapshot = snapshot
-            .filter(|snapshot| snapshot.find_file(&database).is_some_and(|file| file.size > 0));
-        let trial_files =
-            snapshot.map(|snapshot| ReplicaFiles::stage_open(snapshot, &database)).transpose()?;
+        acquire_volume(&session, &registration, &options, open_trial)?;
         let confirmation = Confirmation::new(session.clone());
-        Ok((Self { session, options, database, registration, confirmation }, trial_files))
+        let mut writer = Self {
+            session,
+            options,
+            database: String::new(),
+            _registration: registration,
+            confirmation,
+        };
+        writer.prepare_recovery()?;
+        Ok(writer)
     }
 
-    /// Fences all older writers, and prepares the files for DuckDB's recovery.
-    pub fn fence_writers(&mut self) -> Result<()> {
-        self.registration.fence_writers()?;
+    /// Chooses the database, and prepares its files for DuckDB's recovery.
+    fn prepare_recovery(&mut self) -> Result<()> {
         self.confirmation.start_renewals()?;
         let files = self.session.call_daemon(&Request::ListFiles)?;
         let files = Arc::new(WriterFiles { session: self.session.clone(), files });

@@ -68,11 +68,12 @@ impl Registration {
         Ok(Self { key, session, is_takeover: options.is_takeover, identity: OnceLock::new() })
     }
 
-    /// Fences all older writers.
-    pub fn fence_writers(&self) -> Result<()> {
+    /// Fences all older writers. With `inactive_version`, replaces only the writer of that version.
+    pub fn fence_writers(&self, inactive_version: Option<u64>) -> Result<()> {
         let last_writer = VOLUMES.lock().get(&self.key).and_then(|record| record.last_writer);
-        let predecessor = last_writer.filter(|_| !self.is_takeover);
-        let identity = self.session.call_daemon(&Request::Fence { predecessor })?;
+        let predecessor = last_writer.filter(|_| !self.is_takeover && inactive_version.is_none());
+        let identity =
+            self.session.call_daemon(&Request::Fence { predecessor, inactive_version })?;
         let identity = *self.identity.get_or_init(|| identity);
         VOLUMES.lock().entry(self.key.clone()).or_default().last_writer = Some(identity);
         Ok(())

@@ -1,61 +1,63 @@
-//! Opening a writer without fencing one that is running.
+//! Whether a writer of a release without heartbeats is running. Only its lease can show that.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use pailfs_store::Priority;
+use tokio::time::sleep;
 
-use super::Writer;
-use super::takeover::read_predecessor;
 use crate::collector::RoundBasis;
-use crate::format::{FeatureRole, Manifest};
+use crate::format::Manifest;
 use crate::keys::MANIFEST_KEY;
-use crate::{Epoch, Error, LeaseInfo, Result, Volume};
+use crate::{Epoch, LeaseInfo, Result, Volume};
 
 /// A writer stores its first lease one round trip after its first manifest. Until the manifest has
 /// this age, a missing lease therefore proves nothing.
 pub(crate) const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a standby reads all leases. In between, it reads only the writer's.
+const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
-impl Writer {
-    /// Like [`Writer::open_if`], but fails with [`Error::WriterRunning`] if the current writer has
-    /// a lease that the collector would keep, or if another writer opens meanwhile.
-    pub async fn open_if_idle(
-        volume: &Arc<Volume>,
-        check_manifest: impl Fn(&Manifest) -> Result<()>,
-    ) -> Result<Self> {
-        let (idle_epoch, predecessor) =
-            join(find_idle_epoch(volume, &check_manifest), read_predecessor(volume)).await;
-        let (idle_epoch, predecessor) = (idle_epoch?, predecessor?);
-        let check_epoch = |manifest: &Manifest| {
-            check_manifest(manifest)?;
-            if manifest.epoch == idle_epoch {
-                return Ok(());
-            }
-            Err(Error::WriterRunning(format!("{:?} has just opened it", manifest.writer_host)))
-        };
-        Self::replace_writer(volume, predecessor, check_epoch).await
+/// The lease that showed a running writer in the last full check.
+#[derive(Default)]
+pub(super) struct LeaseWatch(Option<LiveLease>);
+
+struct LiveLease {
+    key: String,
+    epoch: Epoch,
+    /// Names the holder.
+    evidence: String,
+    found_at: Duration,
+}
+
+impl LeaseWatch {
+    pub fn has_lease(&self) -> bool {
+        self.0.is_some()
     }
 
-    /// Waits until this writer's lease is stored, so that an early [`Writer::close`] releases it.
-    pub async fn wait_for_lease(&self) -> Result<()> {
-        self.state.lease.acquire(&self.state.volume.get_persistent_store(Priority::Control)).await
+    /// Describes the lease of the writer of `manifest`, if it has one that a collector would keep.
+    pub async fn find_live_lease(
+        &mut self,
+        volume: &Volume,
+        manifest: &Manifest,
+    ) -> Result<Option<String>> {
+        let recent_lease = self.0.as_ref().filter(|lease| {
+            lease.epoch == manifest.epoch
+                && volume.get_time() - lease.found_at < FULL_CHECK_INTERVAL
+        });
+        let is_held = match recent_lease {
+            Some(lease) => volume.store.get(&lease.key).await?.is_some(),
+            None => false,
+        };
+        if !is_held {
+            self.0 = read_live_lease(volume, manifest).await?;
+        }
+        Ok(self.0.as_ref().map(|lease| lease.evidence.clone()))
     }
 }
 
-/// Returns the current epoch if its writer has ended, and epoch 0 if the volume is absent.
-async fn find_idle_epoch(
-    volume: &Volume,
-    check_manifest: impl Fn(&Manifest) -> Result<()>,
-) -> Result<Epoch> {
-    let Some(object) = volume.store.get(MANIFEST_KEY).await? else { return Ok(Epoch(0)) };
-    let published_at = object.modified_at;
-    let (manifest, _) = volume.decode_manifest(Some(object))?;
-    manifest.check_features(FeatureRole::Writer)?;
-    check_manifest(&manifest)?;
+async fn read_live_lease(volume: &Volume, manifest: &Manifest) -> Result<Option<LiveLease>> {
+    let published_at = volume.store.get(MANIFEST_KEY).await?.map(|object| object.modified_at);
     let store_time = volume.store.read_store_time().await?;
-    let manifest_age = store_time.duration_since(published_at).unwrap_or_default();
-    tokio::time::sleep(FIRST_LEASE_TIMEOUT.saturating_sub(manifest_age)).await;
+    let manifest_age = published_at.and_then(|time| store_time.duration_since(time).ok());
+    sleep(FIRST_LEASE_TIMEOUT.saturating_sub(manifest_age.unwrap_or_default())).await;
     // A damaged lease may belong to the writer.
     let is_writer_lease = |lease: &LeaseInfo| {
         !lease.has_older_epoch(manifest.epoch)
@@ -67,20 +69,19 @@ async fn find_idle_epoch(
     leases.retain(is_writer_lease);
     let expiry = volume.find_expired_leases(&leases, &basis).await?;
     volume.store_markers(&expiry).await?;
-    for lease in leases {
-        let summary = lease.summarize(store_time, manifest.epoch);
-        let age_seconds = summary.age_seconds;
-        let evidence = match summary.host {
-            _ if expiry.expired_keys.contains(&lease.key) => continue,
-            Some(host) if summary.expired => format!(
-                "the lease of {host:?} is overdue at {age_seconds} s, but the store's clock may \
-                 have stepped, so it expires only {} s after it was first found overdue",
-                lease.get_lifetime().as_secs()
-            ),
-            Some(host) => format!("{host:?} renewed its lease {age_seconds} s ago"),
-            None => format!("the damaged lease {} may belong to one", lease.key),
-        };
-        return Err(Error::WriterRunning(evidence));
-    }
-    Ok(manifest.epoch)
+    let lease = leases.into_iter().find(|lease| !expiry.expired_keys.contains(&lease.key));
+    let Some(lease) = lease else { return Ok(None) };
+    let summary = lease.summarize(store_time, manifest.epoch);
+    let age_seconds = summary.age_seconds;
+    let evidence = match summary.host {
+        Some(host) if summary.expired => format!(
+            "the lease of {host:?} is overdue at {age_seconds} s, but the store's clock may \
+             have stepped, so it expires only {} s after it was first found overdue",
+            lease.get_lifetime().as_secs()
+        ),
+        Some(host) => format!("{host:?} renewed its lease {age_seconds} s ago"),
+        None => format!("the damaged lease {} may belong to one", lease.key),
+    };
+    let (epoch, found_at) = (manifest.epoch, volume.get_time());
+    Ok(Some(LiveLease { key: lease.key, epoch, evidence, found_at }))
 }

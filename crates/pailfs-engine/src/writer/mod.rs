@@ -11,12 +11,15 @@
 mod allocator;
 mod batch;
 mod committer;
+mod heartbeat;
 mod idle_check;
 mod log_object;
 mod monitor;
 mod notice;
 mod ownership;
+mod silence;
 mod sorted_batch;
+mod standby;
 mod takeover;
 mod uploader;
 
@@ -27,13 +30,14 @@ pub(crate) use allocator::{ObjectAllocator, ObjectPin, PinSet};
 pub use batch::Batch;
 use bytes::Bytes;
 pub(crate) use committer::Edit;
-use futures::future::join;
+use futures::future::join3;
 pub(crate) use idle_check::FIRST_LEASE_TIMEOUT;
 pub(crate) use log_object::LogObject;
 pub(crate) use notice::NoticeSender;
 use pailfs_store::{Condition, ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
 pub use sorted_batch::SortedBatch;
+pub use standby::check_inactive_version;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 pub(crate) use uploader::Uploader;
@@ -273,6 +277,11 @@ impl Writer {
             && manifest.chunks.get_recent_layers().len() >= MAX_UNFLUSHED_LAYERS
     }
 
+    /// Waits until this writer's lease is stored, so that an early [`Writer::close`] releases it.
+    pub async fn wait_for_lease(&self) -> Result<()> {
+        self.state.lease.acquire(&self.state.volume.get_persistent_store(Priority::Control)).await
+    }
+
     /// A sync with nothing to write: succeeds only if no newer writer had opened when it started.
     pub async fn confirm_ownership(&self) -> Result<()> {
         self.state.run_request(self.state.check_ownership()).await
@@ -302,11 +311,9 @@ impl Writer {
         }
         // If this fails, the next writer stores the restore point when it opens.
         drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point()).await);
-        self.state.fail(Error::Closed);
-        drop(
-            join(self.state.lease.release(), self.state.volume.store.wait_for_probe_deletes())
-                .await,
-        );
+        let (state, failure) = (&self.state, self.state.fail(Error::Closed));
+        let probe_deletes = state.volume.store.wait_for_probe_deletes();
+        drop(join3(state.lease.release(), state.announce_close(&failure), probe_deletes).await);
     }
 }
 

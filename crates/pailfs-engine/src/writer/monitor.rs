@@ -1,4 +1,4 @@
-//! A writer's periodic requests: the takeover notice, its ownership and its lease.
+//! A writer's periodic requests: the takeover notice, its ownership, heartbeats and its lease.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::WriterState;
+use super::heartbeat::answer_heartbeat_requests;
 use super::ownership::watch_ownership;
 use crate::format::{Envelope, TakeoverNotice};
 use crate::keys::TAKEOVER_KEY;
@@ -19,6 +20,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(8);
 pub(super) fn start_monitoring(state: &Arc<WriterState>) {
     state.volume.spawn_task(&state.shutdown, watch_notices(state.clone()));
     state.volume.spawn_task(&state.shutdown, watch_ownership(state.clone()));
+    state.volume.spawn_task(&state.shutdown, answer_heartbeat_requests(state.clone()));
     state.volume.spawn_task(&CancellationToken::new(), renew_periodically(state.clone()));
 }
 

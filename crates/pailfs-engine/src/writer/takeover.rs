@@ -9,7 +9,7 @@ use pailfs_store::{
 
 use super::NoticeSender;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
-use crate::keys::{MANIFEST_KEY, is_random_key};
+use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, MANIFEST_KEY, is_random_key};
 use crate::{Epoch, Error, Result, Volume};
 
 /// Publishes a manifest that has a new epoch and a new writer id, and returns it. The first
@@ -30,7 +30,7 @@ pub(super) async fn acquire_epoch(
     checked?;
 
     let store = volume.get_persistent_store(Priority::Control);
-    let writer_id = WriterId(volume.generate_random());
+    let writer_id = WriterId::with_heartbeats(volume.generate_random());
     let mut notices = NoticeSender::new(volume);
     loop {
         let sent_at = volume.get_time();
@@ -109,7 +109,12 @@ async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
     loop {
         let page = volume.store.list_page("", cursor.as_ref()).await?;
         let mut keys = page.objects.into_iter().map(|object| object.key);
-        let foreign_key = keys.find(|key| !is_random_key(key, PROBE_PREFIX));
+        let foreign_key = keys.find(|key| {
+            // A writer or a standby can store these before it notices that its volume was deleted.
+            !is_random_key(key, PROBE_PREFIX)
+                && key != HEARTBEAT_KEY
+                && key != HEARTBEAT_REQUEST_KEY
+        });
         cursor = page.next;
         if foreign_key.is_some() || cursor.is_none() {
             return Ok(foreign_key);

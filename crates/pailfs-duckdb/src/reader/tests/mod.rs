@@ -188,6 +188,7 @@ fn create_options(socket: String) -> AttachOptions {
         max_replicas: Some(MAX_REPLICAS),
         is_main_database: false,
         is_takeover: false,
+        if_active: Default::default(),
     }
 }
 

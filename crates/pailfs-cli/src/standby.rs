@@ -1,0 +1,53 @@
+//! Opening a writer that must not fence a live one.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use pailfs_client::{ErrorKind, IfActive};
+use pailfs_engine::{Error, Volume};
+use pailfs_fuse::PendingMount;
+use pailfs_vfs::{Role, SnapshotSet, wait_as_standby};
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use crate::commands::daemon_arguments::DaemonArguments;
+use crate::startup::open_writer;
+
+/// Returns the kind of a standby's failed takeover, if a later one can succeed.
+pub fn classify_failed_takeover(error: &anyhow::Error) -> Option<ErrorKind> {
+    let pailfs_vfs::Error::Engine(cause) = error.downcast_ref()? else { return None };
+    match cause {
+        Error::WriterRunning(_) | Error::Fenced(_) => Some(ErrorKind::WriterActive),
+        _ => cause.is_outage().then_some(ErrorKind::Storage),
+    }
+}
+
+/// Opens the writer of a mount once no other is active. `attach_mount` precedes each takeover.
+/// The caller must close the reader in `snapshots`, also if it has cancelled this call.
+pub async fn open_as_standby(
+    volume: &Arc<Volume>,
+    arguments: &DaemonArguments,
+    if_active: IfActive,
+    attach_mount: impl Fn() -> Result<PendingMount>,
+    snapshots: &mut Option<Arc<SnapshotSet>>,
+) -> Result<(PendingMount, Role)> {
+    let may_wait = if_active == IfActive::Wait;
+    // A background process must not take over after the command that waits for it was killed.
+    set_parent_process_death_signal((!arguments.foreground).then_some(Signal::TERM))?;
+    loop {
+        if may_wait && snapshots.is_none() {
+            *snapshots = SnapshotSet::open_if_present(volume).await?;
+        }
+        let version = match may_wait {
+            true => wait_as_standby(volume, snapshots.as_deref()).await?,
+            false => volume.find_inactive_version(|_| Ok(())).await?,
+        };
+        let pending_mount = attach_mount()?;
+        match open_writer(volume, arguments, Some(version)).await {
+            Err(error) if may_wait && classify_failed_takeover(&error).is_some() => {}
+            directory => {
+                set_parent_process_death_signal(None)?;
+                return Ok((pending_mount, Role::Writer(directory?)));
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The objects by which a standby learns whether the writer is alive. They have tagged fields in
+//! volumes of every format, since a release without heartbeats never reads them.
+
+use super::{TaggedRecord, WriterId};
+
+/// The low 24 bits of the id of a writer that answers a [`HeartbeatRequest`]. The id carries this
+/// so that it is published atomically with the epoch, in every format.
+const HEARTBEAT_MARKER: u64 = 0x48_42_31;
+const MARKER_MASK: u64 = 0xff_ff_ff;
+
+impl WriterId {
+    /// Returns the id, made of the bits of `random`, of a writer that sends heartbeats.
+    pub(crate) fn with_heartbeats(random: u64) -> Self {
+        Self(random & !MARKER_MASK | HEARTBEAT_MARKER)
+    }
+
+    /// False for a writer of a release without heartbeats.
+    pub(crate) fn sends_heartbeats(self) -> bool {
+        self.0 & MARKER_MASK == HEARTBEAT_MARKER
+    }
+}
+
+/// Asks a writer to send heartbeats.
+#[derive(Clone, prost::Message)]
+pub struct HeartbeatRequest {
+    /// The writer that is asked. A fenced one must not answer for its successor.
+    #[prost(fixed64, tag = "1")]
+    pub writer_id: u64,
+    /// Gives each request its own ETag.
+    #[prost(fixed64, tag = "2")]
+    pub nonce: u64,
+}
+
+impl TaggedRecord for HeartbeatRequest {
+    const RECORD_MAGIC: &[u8; 8] = b"pailfsSB";
+}
+
+/// Shows that a writer is alive, or that it has closed.
+#[derive(Clone, prost::Message)]
+pub struct Heartbeat {
+    /// The sender.
+    #[prost(fixed64, tag = "1")]
+    pub writer_id: u64,
+    /// Gives each heartbeat its own ETag.
+    #[prost(fixed64, tag = "2")]
+    pub nonce: u64,
+    /// Whether the sender will publish nothing more.
+    #[prost(bool, tag = "3")]
+    pub is_closed: bool,
+}
+
+impl TaggedRecord for Heartbeat {
+    const RECORD_MAGIC: &[u8; 8] = b"pailfsHB";
+}

@@ -1,0 +1,228 @@
+//! Opening a writer without fencing one that is alive.
+//!
+//! Invariants:
+//!
+//! - The timeout decides only *when* a standby takes over. Safety rests on the epoch alone.
+//! - The takeover replaces only the manifest whose writer was found inactive. Of several standbys
+//!   one therefore wins, and the others find a new writer.
+//! - No timestamp is compared: any new version, and any new ETag of the heartbeat, is activity.
+//! - A silent writer is asked again in each poll. That PUT also shows that the store accepts
+//!   writes, without which no heartbeat can arrive.
+//! - A writer that sends no heartbeats is active for as long as it has a lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join, join3};
+use pailfs_store::{ETag, Object, StoreError};
+use tokio::time::sleep;
+
+use super::Writer;
+use super::idle_check::LeaseWatch;
+use super::silence::Silence;
+use super::takeover::read_predecessor;
+use crate::format::{Envelope, FeatureRole, Heartbeat, HeartbeatRequest, Manifest, WriterId};
+use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY};
+use crate::{Error, Result, Version, Volume};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a standby renews its request while heartbeats arrive.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(20);
+/// After this silence a heartbeat is overdue.
+const OVERDUE_SILENCE: Duration = Duration::from_millis(1500);
+
+/// What one poll has shown about the writer.
+enum Verdict {
+    /// The writer of this version has closed or died. Version 0 stands for an absent volume.
+    Inactive(Version),
+    /// With the evidence, which names the writer's host.
+    Active(String),
+    Undecided,
+}
+
+/// A standby's knowledge of the current writer.
+struct WriterWatch<'a> {
+    volume: &'a Volume,
+    manifest: Option<(Manifest, ETag)>,
+    heartbeat: Option<Object>,
+    /// The writer that was last asked for heartbeats, and when.
+    last_request: Option<(WriterId, Duration)>,
+    silence: Silence,
+    /// The end of the last successful poll, and the number of failed requests until then.
+    last_poll: (Duration, u64),
+    lease_watch: LeaseWatch,
+}
+
+impl<'a> WriterWatch<'a> {
+    fn new(volume: &'a Volume) -> Self {
+        Self {
+            volume,
+            manifest: None,
+            heartbeat: None,
+            last_request: None,
+            silence: Silence::default(),
+            last_poll: (volume.get_time(), 0),
+            lease_watch: LeaseWatch::default(),
+        }
+    }
+
+    fn get_version(&self) -> Option<Version> {
+        self.manifest.as_ref().map(|(manifest, _)| manifest.version)
+    }
+
+    /// Returns the writer if this poll must ask it for heartbeats.
+    fn find_due_request(&self) -> Option<WriterId> {
+        let writer_id = self.manifest.as_ref()?.0.writer_id;
+        let is_requested = self.last_request.is_some_and(|(requested_id, sent_at)| {
+            requested_id == writer_id && self.volume.get_time() - sent_at < REQUEST_INTERVAL
+        });
+        let is_due = !is_requested || self.silence.get_total() >= OVERDUE_SILENCE;
+        (is_due && writer_id.sends_heartbeats()).then_some(writer_id)
+    }
+
+    /// Reads the manifest and the heartbeat. Returns whether there is a new version or heartbeat.
+    async fn refresh_objects(&mut self) -> Result<bool> {
+        let (volume, store) = (self.volume, &self.volume.store);
+        let (requested_id, sent_at) = (self.find_due_request(), volume.get_time());
+        let request = OptionFuture::from(requested_id.map(|WriterId(writer_id)| {
+            let request = HeartbeatRequest { writer_id, nonce: volume.generate_random() };
+            store.put(HEARTBEAT_REQUEST_KEY, request.encode())
+        }));
+        let read_manifest = async {
+            match &self.manifest {
+                Some((_, etag)) => volume.poll_manifest(store, etag).await,
+                None => volume.read_manifest().await.map(Some),
+            }
+        };
+        let (manifest, heartbeat, request) =
+            join3(read_manifest, store.get(HEARTBEAT_KEY), request).await;
+        let (manifest, heartbeat, _) = (manifest?, heartbeat?, request.transpose()?);
+        self.last_request = requested_id.map(|id| (id, sent_at)).or(self.last_request);
+        let get_etag = |object: &Option<Object>| object.as_ref().map(|object| object.etag.clone());
+        let previous = (self.get_version(), get_etag(&self.heartbeat));
+        (self.manifest, self.heartbeat) = (manifest.or(self.manifest.take()), heartbeat);
+        Ok(previous != (self.get_version(), get_etag(&self.heartbeat)))
+    }
+
+    fn record_poll(&mut self, has_changed: bool) {
+        let metrics = self.volume.store.get_metrics();
+        let now = self.volume.get_time();
+        let fault_count = metrics.failed_requests + metrics.throttled_requests;
+        let (previous_at, previous_count) =
+            std::mem::replace(&mut self.last_poll, (now, fault_count));
+        if has_changed {
+            self.silence.record_activity();
+        } else {
+            self.silence.record_silent_poll(now - previous_at, fault_count > previous_count);
+        }
+    }
+
+    async fn poll_writer(
+        &mut self,
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Verdict> {
+        let previous_version = self.get_version();
+        let has_changed = match self.refresh_objects().await {
+            Err(Error::VolumeNotFound) => return Ok(Verdict::Inactive(Version(0))),
+            result => result?,
+        };
+        self.record_poll(has_changed);
+        let (manifest, _) = self.manifest.as_ref().expect("the poll has read the manifest");
+        manifest.check_features(FeatureRole::Writer)?;
+        check_manifest(manifest)?;
+        if !manifest.writer_id.sends_heartbeats() {
+            let evidence = self.lease_watch.find_live_lease(self.volume, manifest).await?;
+            return Ok(evidence.map_or(Verdict::Inactive(manifest.version), Verdict::Active));
+        }
+        let heartbeat = self.heartbeat.as_ref().and_then(|object| {
+            let heartbeat = Heartbeat::decode(HEARTBEAT_KEY, &object.body).ok()?;
+            (heartbeat.writer_id == manifest.writer_id.0).then_some(heartbeat)
+        });
+        let is_closed = heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_closed);
+        let is_alive = previous_version.is_some_and(|version| {
+            version != manifest.version || has_changed && heartbeat.is_some()
+        });
+        Ok(if is_closed || self.silence.has_timed_out() {
+            Verdict::Inactive(manifest.version)
+        } else if is_alive {
+            Verdict::Active(describe_writer(manifest))
+        } else {
+            if previous_version.is_none() {
+                // The next poll sends a request, and nothing may be written after a rollback.
+                self.volume.check_rollback(manifest).await?;
+            }
+            Verdict::Undecided
+        })
+    }
+}
+
+fn describe_writer(manifest: &Manifest) -> String {
+    format!("{:?} has it open with epoch {}", manifest.writer_host, manifest.epoch)
+}
+
+/// Fails unless `manifest` still has the `inactive_version` that a standby has found.
+pub fn check_inactive_version(manifest: &Manifest, inactive_version: Version) -> Result<()> {
+    if manifest.version == inactive_version {
+        return Ok(());
+    }
+    Err(Error::WriterRunning(describe_writer(manifest)))
+}
+
+impl Volume {
+    /// Returns the newest version if its writer has closed or died, and version 0 if the volume is
+    /// absent. Otherwise fails with [`Error::WriterRunning`]. Fences no one.
+    pub async fn find_inactive_version(
+        &self,
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Version> {
+        let mut watch = WriterWatch::new(self);
+        loop {
+            match watch.poll_writer(&check_manifest).await? {
+                Verdict::Inactive(version) => return Ok(version),
+                Verdict::Active(evidence) => return Err(Error::WriterRunning(evidence)),
+                Verdict::Undecided => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Like [`Volume::find_inactive_version`], but waits for any time, also through outages.
+    pub async fn wait_for_inactive_version(&self) -> Result<Version> {
+        let (mut watch, mut last_evidence) = (WriterWatch::new(self), None);
+        loop {
+            let outcome = watch.poll_writer(|_| Ok(())).await;
+            self.record_outcome("standby", &outcome);
+            match outcome {
+                Ok(Verdict::Inactive(version)) => return Ok(version),
+                Ok(Verdict::Active(evidence)) if last_evidence.as_ref() != Some(&evidence) => {
+                    tracing::info!(writer = evidence, "waiting as a standby");
+                    last_evidence = Some(evidence);
+                }
+                Ok(_) => {}
+                Err(error) if error.is_outage() => {}
+                // Credentials that have worked usually come back.
+                Err(Error::Store(StoreError::Rejected(_)))
+                    if watch.last_request.is_some() || watch.lease_watch.has_lease() => {}
+                Err(error) => return Err(error),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Writer {
+    /// Like [`Writer::open_if`], but fails with [`Error::WriterRunning`] if the current writer is
+    /// active, or if another one opens meanwhile.
+    pub async fn open_if_idle(
+        volume: &Arc<Volume>,
+        check_manifest: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Self> {
+        let (inactive_version, predecessor) =
+            join(volume.find_inactive_version(&check_manifest), read_predecessor(volume)).await;
+        let (inactive_version, predecessor) = (inactive_version?, predecessor?);
+        let check_version = |manifest: &Manifest| {
+            check_manifest(manifest)?;
+            check_inactive_version(manifest, inactive_version)
+        };
+        Self::replace_writer(volume, predecessor, check_version).await
+    }
+}
