@@ -9,6 +9,7 @@
 //! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
 //! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
+//! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
@@ -20,6 +21,7 @@ pub mod flush;
 pub mod history;
 pub mod lease;
 pub mod rollback;
+pub mod standby;
 pub mod sweep;
 
 use std::fmt::Debug;

@@ -245,3 +245,25 @@ mod lease {
         }
     }
 }
+
+mod standby {
+    use pailfs_model::standby::*;
+
+    use super::*;
+
+    const MODEL: StandbyModel =
+        StandbyModel { max_version: 6, has_false_timeouts: false, mutation: None };
+    const FALSE_TIMEOUTS: StandbyModel = StandbyModel { has_false_timeouts: true, ..MODEL };
+
+    define_correctness_tests! {
+        satisfies_properties: MODEL;
+        satisfies_properties_with_false_timeouts: FALSE_TIMEOUTS;
+    }
+
+    define_mutation_tests! { StandbyModel;
+        detects_unconditional_takeover: MODEL, UnconditionalTakeover => LIVE_WRITER_IS_KEPT;
+        detects_close_of_any_writer: MODEL, CloseOfAnyWriter => LIVE_WRITER_IS_KEPT;
+        detects_takeover_after_a_commit:
+            FALSE_TIMEOUTS, ConditionalOnWriter => TAKEOVER_REPLACES_THE_JUDGED_VERSION;
+    }
+}

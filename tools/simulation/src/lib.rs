@@ -6,6 +6,7 @@
 mod actors;
 mod bucket;
 mod checker;
+mod failover;
 mod model;
 mod network;
 mod random;

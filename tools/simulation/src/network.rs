@@ -45,6 +45,8 @@ pub(crate) enum Fault {
 pub(crate) struct FaultHistory {
     pub partitioned_until: Duration,
     pub throttled_until: Duration,
+    /// Until this time the store refuses each PUT with a server error.
+    pub writes_fail_until: Duration,
     /// The end of the last fault that makes the store look unreachable.
     pub unreachable_until: Option<Duration>,
     /// Whether the process has been paused, partitioned or throttled for an interval.
@@ -175,7 +177,11 @@ impl Backend for Connection {
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
         let (process_id, key, condition) = (self.process.id, key.to_owned(), condition.clone());
+        let is_refused = self.world.get_time() < self.history.lock().writes_fail_until;
         self.send_request(condition != Condition::Always, move |world| {
+            if is_refused {
+                return Err(StoreError::Unreachable("500".into()));
+            }
             let (mut bucket, now) = (world.bucket.lock(), world.get_time());
             let result = bucket.put_object(&key, body.clone(), &condition, now);
             world.trace_request(process_id, "PUT", &key, result.is_ok());

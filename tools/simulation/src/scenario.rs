@@ -9,11 +9,14 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::actors::{Context, operator, reader, writer};
+use crate::failover::run_failovers;
 use crate::network::Fault;
 use crate::recovery::check_recovery;
 use crate::session::Session;
 use crate::world::{Node, Report, World};
 
+/// The seeds that end with this digit run standbys instead.
+const FAILOVER_SEED_DIGIT: u64 = 5;
 const LEASE_DURATIONS_PER_RUN: u32 = 3;
 const MAX_ACTION_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_READER_COUNT: usize = 3;
@@ -64,6 +67,9 @@ struct Scenario {
 
 /// Runs the simulation of `seed`, and panics if a check fails.
 pub fn run_simulation(seed: u64, prints_trace: bool) -> Report {
+    if seed % 10 == FAILOVER_SEED_DIGIT {
+        return World::run_main(seed, prints_trace, run_failovers);
+    }
     World::run_main(seed, prints_trace, async |world| {
         let (open_sessions, mut receiver) = mpsc::unbounded_channel();
         let should_stop = Arc::default();

@@ -105,7 +105,11 @@ pub(crate) struct Session {
 impl Session {
     /// Opens a writer, which must see the last sync that landed before its takeover.
     pub async fn open(node: &Node) -> Result<Self> {
-        let directory = WritableDirectory::open(&node.volume).await?;
+        Ok(Self::new(node, WritableDirectory::open(&node.volume).await?))
+    }
+
+    /// Like [`Session::open`], for a `directory` that `node` has just opened.
+    pub fn new(node: &Node, directory: Arc<WritableDirectory>) -> Self {
         let snapshot = directory.get_writer().get_snapshot();
         let manifest = snapshot.get_manifest();
         let published = node.get_world().checker.lock().get_files(manifest.version);
@@ -122,7 +126,7 @@ impl Session {
         };
         let state = session.collect_flushed_state();
         node.get_world().checker.lock().start_writer(node.get_id(), manifest, state);
-        Ok(session)
+        session
     }
 
     fn collect_flushed_state(&self) -> FlushedState {
