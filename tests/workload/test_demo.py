@@ -48,6 +48,8 @@ def test_demo_replaces_the_writer_and_checks_every_answer(tmp_path):
         output, _ = demo.communicate()
     assert demo.returncode == 0, output
     assert re.search(r"writer-1: commit failed: .*fenced", output)
+    assert re.search(r"The standby took over after [\d.]+ s", output)
+    assert re.search(r"sql-pool +\d+ +writer-2", output)
     assert re.search(r"writer-2: commit \d+ saved", output)
     assert int(re.search(r"All (\d+) answers were right", output)[1]) > 0
 

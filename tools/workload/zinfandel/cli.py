@@ -31,12 +31,14 @@ _WRITE_OPTIONS: list[tuple[str, str, type, str]] = [
     ("--commits", "commit_count", int, "stop after this many commits, not counting the bulk load"),
     ("--batches-per-commit", "batches_per_commit", int, "batches in each transaction"),
     ("--checkpoint-every", "checkpoint_interval_commits", int, "commits between CHECKPOINTs"),
+    ("--if-active", "if_active", str, "behind a live writer: fence, wait or error"),
     ("--read-interval", "read_interval_seconds", float, "seconds between reads on the writer"),
 ]
 _READ_OPTIONS: list[tuple[str, str, type, str]] = [
     ("--rate", "request_rate", float, "requests each second; 0 sends them back to back"),
     ("--requests", "request_count", int, "stop after this many requests"),
     ("--workers", "worker_count", int, "requests that may run at once"),
+    ("--pool-size", "pool_size", int, "connections that the requests on pailfs:URL reuse"),
     ("--scan-duration", "scan_duration_seconds", float, "seconds to spread a full_scan over"),
     ("--open-timeout", "open_timeout_seconds", float, "seconds to retry a failed open for"),
     ("--request-seed", "request_seed", int, "seed of arrivals and keys, in place of the name"),

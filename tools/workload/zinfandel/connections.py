@@ -7,12 +7,13 @@ the process, and may be a local file.
 
 import contextlib
 import json
+import queue
 import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Protocol, cast
+from typing import Any, Literal, Protocol, cast
 
 import duckdb
 from duckdb import DuckDBPyConnection
@@ -22,6 +23,7 @@ from zinfandel.ingest import quote_string
 from zinfandel.workload import DATABASE_FILE_NAME
 
 EXTENSION_PREFIX = "pailfs:"
+IfActive = Literal["fence", "wait", "error"]
 
 
 @dataclass(frozen=True)
@@ -115,6 +117,25 @@ class SqlReader:
         self._instance.close()
 
 
+class PooledSqlReader(SqlReader):
+    """Opens `pool_size` connections once, and reuses them in turn, as a connection pool does."""
+
+    def __init__(self, target: Target, pool_size: int) -> None:
+        super().__init__(target)
+        self._pool: queue.SimpleQueue[DuckDBPyConnection] = queue.SimpleQueue()
+        for _ in range(pool_size):
+            self._pool.put(open_cursor(self._instance))
+
+    @contextlib.contextmanager
+    def cursor(self) -> Iterator[DuckDBPyConnection]:
+        """Yield a pooled connection in a new transaction."""
+        with contextlib.ExitStack() as cleanup:
+            connection = self._pool.get()
+            cleanup.callback(self._pool.put, connection)
+            cleanup.callback(connection.begin().rollback)
+            yield connection
+
+
 def _attach_database(target: Target, options: list[str]) -> DuckDBPyConnection:
     """Return a connection to a new instance, with `target` as its default database `db`."""
     if target.is_url:
@@ -129,8 +150,10 @@ def _attach_database(target: Target, options: list[str]) -> DuckDBPyConnection:
     return connection.execute(f"ATTACH {quote_string(target.location)} AS db {option_list}; USE db")
 
 
-def open_snapshot_source(target: Target) -> SnapshotSource:
-    """Open `target` for reading."""
+def open_snapshot_source(target: Target, pool_size: int = 0) -> SnapshotSource:
+    """Open `target` for reading. With a `pool_size`, in plain SQL on pooled connections."""
+    if pool_size:
+        return PooledSqlReader(target, pool_size)
     if target.uses_python_api:
         return cast(
             SnapshotSource, pailfs.open_reader(target.location, **target.build_api_options())
@@ -139,16 +162,23 @@ def open_snapshot_source(target: Target) -> SnapshotSource:
     return AttachReader(target) if is_on_mount else SqlReader(target)
 
 
-def open_writer_connection(target: Target, row_group_size: int | None = None) -> DuckDBPyConnection:
+def open_writer_connection(
+    target: Target, row_group_size: int | None = None, if_active: IfActive = "fence"
+) -> DuckDBPyConnection:
     """Open `target` for writing. `row_group_size` applies to the row groups that it writes."""
     if target.uses_python_api:
         attach_options = {} if row_group_size is None else {"row_group_size": row_group_size}
         writer = pailfs.open_writer(
-            target.location, attach_options=attach_options, **target.build_api_options()
+            target.location,
+            if_active=if_active,
+            attach_options=attach_options,
+            **target.build_api_options(),
         )
         return cast(DuckDBPyConnection, writer)
     options = [] if row_group_size is None else [f"ROW_GROUP_SIZE {row_group_size}"]
-    return _attach_database(target, [*options, "WRITER"] if target.is_url else options)
+    if target.is_url:
+        options += ["WRITER", f"IF_ACTIVE {quote_string(if_active)}"]
+    return _attach_database(target, options)
 
 
 def open_cursor(connection: DuckDBPyConnection) -> DuckDBPyConnection:

@@ -1,18 +1,21 @@
-"""The demo: a store, a writer and readers as separate processes, with a takeover half-way."""
+"""The demo: a store, a writer, a standby and readers as processes, with a failover half-way."""
 
 import argparse
 import contextlib
+import os
 import signal
 import sys
 import tempfile
 import time
 import uuid
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from rich.console import Console
 from rich.live import Live
 
 from testkit.store import Store
+from zinfandel.connections import EXTENSION_PREFIX
 from zinfandel.demo_view import DemoView
 from zinfandel.history import read_clock, select_successes
 from zinfandel.process import ProcessGroup, WorkloadProcess
@@ -61,26 +64,27 @@ class _Demo:
         first_writer = self._start_writer("writer-1")
         while not self._has_loaded_rows(first_writer):
             self._refresh_view(first_writer)
-        reader_arguments = ["read", "--rate=4"]
-        readers = [
-            self._start_process(f"reader-{index + 1}", f"machine-{index % 2}", *reader_arguments)
-            for index in range(arguments.readers)
-        ]
-        self._wait_seconds(arguments.duration / 2, first_writer, *readers)
+        readers = self._start_readers()
+        self._live.console.print("Starting writer-2 as a standby, which waits behind writer-1")
+        second_writer = self._start_writer("writer-2", "--if-active=wait", "--audit")
+        self._wait_seconds(arguments.duration / 2, first_writer, second_writer, *readers)
+        if second_writer.read_records():
+            return [f"{second_writer.name} took over from a live writer"]
 
-        self._live.console.print("Starting writer-2, while writer-1 is still committing")
-        second_writer = self._start_writer("writer-2", "--audit")
+        self._live.console.print("Freezing the machine of writer-1")
+        with _freeze_machine(first_writer):
+            frozen_at = read_clock()
+            self._wait_until(lambda: bool(second_writer.read_records()), second_writer, *readers)
+        seconds = second_writer.wait_for_record("open")["ended_at"] - frozen_at
+        self._live.console.print(f"The standby took over after {seconds:.1f} s. Resuming writer-1")
         self._wait_seconds(arguments.duration / 2, second_writer, *readers)
-        deadline = read_clock() + _TAKEOVER_TIMEOUT_SECONDS
-        while first_writer.process.poll() is None or not all(
-            self.view.get_visible_writer(reader.name) == second_writer.name for reader in readers
-        ):
-            if read_clock() > deadline:
-                raise RuntimeError(
-                    f"the takeover is incomplete after {_TAKEOVER_TIMEOUT_SECONDS} s"
-                )
-            self._refresh_view(second_writer, *readers)
 
+        def is_complete() -> bool:
+            visible_writers = {self.view.get_visible_writer(reader.name) for reader in readers}
+            has_exited = first_writer.process.poll() is not None
+            return has_exited and visible_writers == {second_writer.name}
+
+        self._wait_until(is_complete, second_writer, *readers)
         for process in (second_writer, *readers):
             process.request_stop()
         for process in (second_writer, *readers):
@@ -88,16 +92,27 @@ class _Demo:
         self._refresh_view()
         return [*self.view.problems, *_check_takeover(first_writer, second_writer)]
 
+    def _start_readers(self) -> list[WorkloadProcess]:
+        """Start the readers on the Python API, and one in plain SQL with a connection pool."""
+        arguments = ["read", self._url, "--rate=4"]
+        readers = [
+            self._start_process(f"reader-{index + 1}", f"machine-{index % 2}", *arguments)
+            for index in range(self._arguments.readers)
+        ]
+        arguments = ["read", EXTENSION_PREFIX + self._url, "--rate=4", "--pool-size=4"]
+        return [*readers, self._start_process("sql-pool", "machine-0", *arguments)]
+
     def _start_writer(self, name: str, *arguments: str) -> WorkloadProcess:
         interval = f"--commit-interval={self._arguments.commit_interval}"
         rows = f"--initial-rows={self._arguments.rows}"
-        return self._start_process(name + self._run_id, name, "write", interval, rows, *arguments)
+        command = ["write", self._url, interval, rows, *arguments]
+        return self._start_process(name + self._run_id, name, *command)
 
     def _start_process(self, name: str, machine: str, *arguments: str) -> WorkloadProcess:
         """Start a process. Those of one `machine` share a cache directory and a reader mount."""
         cache_option = f"--cache-dir={self._directory / machine}"
         environment = self._store.get_environment(machine) if self._store else None
-        command = [*arguments, cache_option, _THREADS_SETTING, self._url]
+        command = [*arguments, cache_option, _THREADS_SETTING]
         return self._group.start_process(name, command, environment)
 
     def _has_loaded_rows(self, writer: WorkloadProcess) -> bool:
@@ -113,6 +128,15 @@ class _Demo:
         while read_clock() < deadline:
             self._refresh_view(*required)
 
+    def _wait_until(self, condition: Callable[[], bool], *required: WorkloadProcess) -> None:
+        deadline = read_clock() + _TAKEOVER_TIMEOUT_SECONDS
+        while not condition():
+            if read_clock() > deadline:
+                raise RuntimeError(
+                    f"the takeover is incomplete after {_TAKEOVER_TIMEOUT_SECONDS} s"
+                )
+            self._refresh_view(*required)
+
     def _refresh_view(self, *required: WorkloadProcess) -> None:
         """Show new records. Raise if a signal arrived, or if one of `required` has exited."""
         time.sleep(_REFRESH_SECONDS)
@@ -124,6 +148,16 @@ class _Demo:
         for process in self._group.processes:
             self.view.update_process(process.name, process.read_records())
         self._live.update(self.view.render_table(), refresh=True)
+
+
+@contextlib.contextmanager
+def _freeze_machine(writer: WorkloadProcess) -> Iterator[None]:
+    """Stop `writer` and its daemon, which the store cannot tell from the machine's death."""
+    with contextlib.ExitStack() as cleanup:
+        for pid in (writer.wait_for_record("open")["mount_pid"], writer.process.pid):
+            os.kill(pid, signal.SIGSTOP)
+            cleanup.callback(os.kill, pid, signal.SIGCONT)
+        yield
 
 
 def _check_takeover(first_writer: WorkloadProcess, second_writer: WorkloadProcess) -> list[str]:
@@ -166,7 +200,7 @@ def _parse_arguments() -> argparse.Namespace:
         "emulator. The demo fences that volume's writer, and leaves its data there",
     )
     add("--duration", type=_parse_positive, default=60, help="seconds, after the initial load")
-    add("--readers", type=_parse_positive, default=4, help="reader processes, on two mounts")
+    add("--readers", type=_parse_positive, default=4, help="Python readers, on two daemons")
     add("--rows", type=_parse_positive, default=1_000_000, help="shipments in the initial load")
     add("--commit-interval", type=_parse_positive, default=5, help="seconds between commits")
     return parser.parse_args()

@@ -33,6 +33,7 @@ class ReaderOptions:
     mix: dict[str, float] = field(default_factory=dashboards.DEFAULT_MIX.copy)
     request_count: int | None = None
     worker_count: int = 4
+    pool_size: int = 0
     scan_duration_seconds: float = 0.0
     open_timeout_seconds: float = 0.0
     request_seed: int | None = None
@@ -41,11 +42,11 @@ class ReaderOptions:
 class Reader:
     """One open of the database for reading. Every operation is recorded in `history`."""
 
-    def __init__(self, target: Target, history: HistoryWriter) -> None:
+    def __init__(self, target: Target, history: HistoryWriter, pool_size: int = 0) -> None:
         self._history = history
         with contextlib.ExitStack() as cleanup:
             with history.record_operation("open", role="reader", target=target.location) as record:
-                self._source: SnapshotSource = open_snapshot_source(target)
+                self._source: SnapshotSource = open_snapshot_source(target, pool_size)
                 cleanup.callback(self._source.close)
                 with self._source.cursor() as cursor:
                     self.workload = ingest.read_workload(cursor)
@@ -98,7 +99,7 @@ def run_reader(
 
     Requests that have arrived are completed before this returns, so that none goes unmeasured.
     """
-    reader = _open_reader(target, options.open_timeout_seconds, history, stop_event)
+    reader = _open_reader(target, options, history, stop_event)
     seed = history.process_name if options.request_seed is None else options.request_seed
     generator = random.Random(seed)
     names, weights = zip(*options.mix.items(), strict=True)
@@ -121,12 +122,12 @@ def run_reader(
 
 
 def _open_reader(
-    target: Target, timeout_seconds: float, history: HistoryWriter, stop_event: threading.Event
+    target: Target, options: ReaderOptions, history: HistoryWriter, stop_event: threading.Event
 ) -> Reader:
-    deadline = read_clock() + timeout_seconds
+    deadline = read_clock() + options.open_timeout_seconds
     while True:
         try:
-            return Reader(target, history)
+            return Reader(target, history, options.pool_size)
         except Exception:
             if read_clock() >= deadline or stop_event.wait(_OPEN_RETRY_SECONDS):
                 raise

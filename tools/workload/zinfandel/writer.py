@@ -10,6 +10,7 @@ import duckdb
 
 from zinfandel import audit, ingest
 from zinfandel.connections import (
+    IfActive,
     Target,
     describe_mount,
     find_database_path,
@@ -41,6 +42,7 @@ class WriterOptions:
     checkpoint_interval_commits: int | None = None
     read_interval_seconds: float | None = None
     audit: bool = False
+    if_active: IfActive = "fence"
 
 
 class Writer:
@@ -52,7 +54,9 @@ class Writer:
         self.workload = options.workload
         self.commit_number = -1
         with history.record_operation("open", role="writer", target=target.location) as record:
-            self.connection = open_writer_connection(target, options.row_group_size)
+            self.connection = open_writer_connection(
+                target, options.row_group_size, options.if_active
+            )
             writer_name = None
             if ingest.has_schema(self.connection):
                 self.workload = ingest.read_workload(self.connection)
