@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::join;
-use pailfs_store::{ETag, StoreError};
+use pailfs_store::ETag;
 
 use crate::format::Manifest;
 use crate::history::{SAME_TIME_STEP, get_latest_write_time};
@@ -126,6 +126,6 @@ impl Volume {
         let key = lease.get_valid_key().ok_or(Error::LeaseExpired)?;
         let listing = self.store.list(&key).await;
         lease.release().await;
-        Ok(listing?.first().map(get_latest_write_time).ok_or(StoreError::NotFound(key))?)
+        listing?.first().map(get_latest_write_time).ok_or(Error::LeaseExpired)
     }
 }
