@@ -19,6 +19,7 @@ from benchmarks import (
     cache_miss,
     cold_lookup,
     cold_start,
+    cold_writer,
     commands,
     commit,
     dashboard,
@@ -29,6 +30,8 @@ from benchmarks import (
     history,
     link_rate,
     load,
+    long_queries,
+    reader_overhead,
     scan,
     schemas,
     shared_cache,
@@ -38,7 +41,7 @@ from benchmarks import (
     wal_size,
 )
 from benchmarks.context import Context, Options, open_context
-from benchmarks.report import Report, print_report
+from benchmarks.report import Report, print_report, print_targets
 from testkit.mount import REPOSITORY_ROOT
 
 BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
@@ -66,13 +69,26 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "history-maintenance": history.measure_history_maintenance,
     "schemas": schemas.measure_schemas,
     "database-shape": database_shape.measure_database_shape,
+    "long-queries": long_queries.measure_long_queries,
+    "cold-writer": cold_writer.measure_cold_writer,
+    "reader-overhead": reader_overhead.measure_reader_overhead,
+}
+_GROUPS = {
+    "readers": [
+        "database-shape",
+        "scan",
+        "uuid-ingest",
+        "long-queries",
+        "cold-writer",
+        "reader-overhead",
+    ],
 }
 _QUICK_SCALE = 0.1
 
 
 def _parse_name(text: str) -> str:
-    if text not in BENCHMARKS:
-        raise argparse.ArgumentTypeError(f"expected one of {', '.join(BENCHMARKS)}, got {text!r}")
+    if text not in (names := [*BENCHMARKS, *_GROUPS]):
+        raise argparse.ArgumentTypeError(f"expected one of {', '.join(names)}, got {text!r}")
     return text
 
 
@@ -87,6 +103,7 @@ def _parse_arguments() -> argparse.Namespace:
         f"  {name:12} {(function.__doc__ or '').splitlines()[0]}"
         for name, function in BENCHMARKS.items()
     ]
+    summaries += [f"  {name:12} {', '.join(members)}" for name, members in _GROUPS.items()]
     parser = argparse.ArgumentParser(
         prog="scripts/benchmark",
         epilog="\n".join(["benchmarks:", *summaries]),
@@ -164,11 +181,14 @@ def main() -> int:
     results_path = options.output_directory / "results.json"
     results = {**_describe_environment(), "options": vars(options)}
     reports = []
-    for name in arguments.names or BENCHMARKS:
+    names = [member for name in arguments.names for member in _GROUPS.get(name, [name])]
+    for name in names or BENCHMARKS:
         reports.append(_run_benchmark(name, options))
         results["benchmarks"] = [dataclasses.asdict(report) for report in reports]
         results_path.write_text(json.dumps(results, indent=2, default=str) + "\n")
         print_report(reports[-1])
+    if len(reports) > 1:
+        print_targets(reports)
     print(f"Wrote {results_path}", file=sys.stderr)
     return 1 if any(report.error for report in reports) else 0
 

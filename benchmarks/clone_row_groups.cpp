@@ -2,6 +2,7 @@
 #include "duckdb.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/execution/index/art/art.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/table/column_data.hpp"
@@ -62,10 +63,26 @@ void AppendClone(DataTable &storage, RowGroup &source, BlockManager &blocks) {
 	storage.MergeStorage(collection, nullptr);
 }
 
+// Lists one stored buffer of the primary key `buffer_count` more times. No node refers to those entries.
+void PadIndex(DataTable &storage, BlockManager &blocks, idx_t buffer_count) {
+	for (auto entry : storage.GetDataTableInfo()->GetIndexes().IndexEntries()) {
+		auto &allocator = NodePtr::GetAllocator(entry->owned_index->Cast<ART>(), NType::NODE_256);
+		auto &source = *allocator.buffers.begin()->second;
+		for (idx_t index = 0; index < buffer_count; index++) {
+			auto id = allocator.GetAvailableBufferId();
+			allocator.buffers[id] =
+			    make_uniq<FixedSizeBuffer>(blocks, source.segment_count, source.allocation_size, source.block_pointer);
+			blocks.IncreaseBlockReferenceCount(source.block_pointer.block_id);
+		}
+	}
+}
+
 } // namespace
 
-// Also adds `shared_block_count` unreferenced entries to the list of the blocks that several segments share.
-extern "C" void clone_row_groups(const char *path, idx_t template_count, idx_t clone_count, idx_t shared_block_count) {
+// Also adds `shared_block_count` unreferenced entries to the list of the blocks that several segments share, and
+// `index_buffer_count` to the buffers of the primary key.
+extern "C" void clone_row_groups(const char *path, idx_t template_count, idx_t clone_count, idx_t shared_block_count,
+                                 idx_t index_buffer_count) {
 	DuckDB database(path);
 	Connection connection(database);
 	connection.BeginTransaction();
@@ -79,6 +96,8 @@ extern "C" void clone_row_groups(const char *path, idx_t template_count, idx_t c
 	for (idx_t index = 0; index < shared_block_count; index++) {
 		blocks.multi_use_blocks[block_id_t(1'000'000 + 3 * index)] = 2;
 	}
+	storage.BindIndexes(*connection.context);
+	PadIndex(storage, blocks, index_buffer_count);
 	connection.Commit();
 	// DuckDB skips a checkpoint if the WAL is empty.
 	auto result = connection.Query("INSERT INTO commits VALUES (0); CHECKPOINT");

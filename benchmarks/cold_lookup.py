@@ -37,14 +37,17 @@ _CREATE_ORDERS = f"""
     FROM range({{row_count}}) AS rows(i);
     CREATE UNIQUE INDEX orders_id ON orders (id); CREATE INDEX orders_customer ON orders (customer)
 """
+CREATE_DOCUMENTS = """
+    CREATE TABLE documents (id BIGINT PRIMARY KEY, name VARCHAR, owner UBIGINT, body VARCHAR)
+"""
 # As in an old database, new row groups get free blocks that are scattered across the file.
-_CREATE_DOCUMENTS = f"""
+_CREATE_SCATTERED_DOCUMENTS = f"""
     CREATE TABLE other AS SELECT {", ".join(f"hash(i, {n}) AS hash_{n}" for n in range(10))}
     FROM range(7_000_000) AS rows(i);
     CHECKPOINT; ALTER TABLE other DROP COLUMN hash_5; CHECKPOINT;
-    CREATE TABLE documents (id BIGINT PRIMARY KEY, name VARCHAR, owner UBIGINT, body VARCHAR)
+    {CREATE_DOCUMENTS}
 """
-_INSERT_DOCUMENTS = """
+INSERT_DOCUMENTS = """
     INSERT INTO documents
     SELECT i, md5((-i)::VARCHAR), hash(i), list_reduce(
         [printf('"field_%d": "%s", ', n, md5((i * 32 + n)::VARCHAR)[:16]) FOR n IN range(32)],
@@ -81,10 +84,10 @@ def _create_orders(path: Path, row_count: int) -> None:
 
 def _create_documents(path: Path) -> None:
     with duckdb.connect(path, config={"threads": DUCKDB_THREAD_COUNT}) as connection:
-        connection.execute(_CREATE_DOCUMENTS)
+        connection.execute(_CREATE_SCATTERED_DOCUMENTS)
         first_id = 0
         for count in _DOCUMENT_COUNTS:
-            connection.execute(_INSERT_DOCUMENTS.format(first_id, first_id + count))
+            connection.execute(INSERT_DOCUMENTS.format(first_id, first_id + count))
             connection.execute("CHECKPOINT")
             first_id += count
 
@@ -148,7 +151,7 @@ def _measure_merge(context: Context, report: Report) -> None:
         context.options, "cold-documents", lambda path: _create_documents(path / _FILE_NAME)
     )
     first_id = sum(_DOCUMENT_COUNTS)
-    statements = [_INSERT_DOCUMENTS.format(first_id, first_id + _NEW_DOCUMENT_COUNT), "CHECKPOINT"]
+    statements = [INSERT_DOCUMENTS.format(first_id, first_id + _NEW_DOCUMENT_COUNT), "CHECKPOINT"]
     for repeat in range(context.options.repeat_count):
         path = Path(shutil.copy(source / _FILE_NAME, context.directory))
         url = _import_database(context, path, f"documents-{repeat}")

@@ -1,6 +1,6 @@
 """Dashboards on a table with the shape of 2 TB, and on a small one, during ingest.
 
-`synthetic_shipments` describes the table, which has no index. The readers share one daemon. One of
+`synthetic_shipments` describes the table. Seven readers share one daemon. One of
 them filters on a column that is only roughly ordered. The floors serve the same requests from an
 open local database that never changes. They have the whole file in the page cache, so the daemon's
 cache is preloaded too, except for a first answer.
@@ -52,6 +52,7 @@ _LARGE_LIMITS = {
     "advance CPU per checkpoint": 1_500,
     "peak RSS": 1_024,
 }
+_COLD_WRITER_LIMITS = {"first commit": 5, "commit max": 5_000}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -67,7 +68,7 @@ class _Reader:
 
 _READERS = (
     _Reader("local"),
-    *(_Reader("pailfs", seed=seed) for seed in range(3)),
+    *(_Reader("pailfs", seed=seed) for seed in range(6)),
     _Reader("local, rough", "shipped_at"),
     _Reader("pailfs, rough", "shipped_at"),
 )
@@ -81,8 +82,10 @@ def measure_database_shape(context: Context, report: Report) -> None:
     report.add_ratio_target("request p50", "small local", 1.2, "small pailfs")
     report.add_ratio_target("request p99", "small local", 1.2, "small pailfs")
     report.add_ratio_target("request p99", "large local", 0.2, "large pailfs")
-    for metric, limit in _LARGE_LIMITS.items():
+    for metric, limit in (_LARGE_LIMITS | _COLD_WRITER_LIMITS).items():
         report.add_limit_target(metric, limit, "large pailfs")
+    report.add_ratio_target("request p99", "large local, rough", 0.2, "large pailfs, rough")
+    report.add_limit_target("peak RSS", _LARGE_LIMITS["peak RSS"], "large pailfs, rough")
 
 
 class _Run:

@@ -100,6 +100,18 @@ def print_report(report: Report) -> None:
         console.print(f"  FAILED {report.error}")
 
 
+def print_targets(reports: Sequence[Report]) -> None:
+    """Print one table with the targets of all `reports`."""
+    table = Table("benchmark", "target", "value", "limit", "", box=box.SIMPLE_HEAD)
+    for report in reports:
+        for target in report.targets:
+            numbers = map(_format_number, (target.value, target.limit))
+            table.add_row(report.name, target.name, *numbers, "met" if target.is_met else "MISSED")
+        if report.error:
+            table.add_row(report.name, report.error, "", "", "FAILED")
+    Console(width=_TABLE_WIDTH, markup=False, highlight=False).print(table)
+
+
 def _format_number(value: float) -> str:
     return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
 

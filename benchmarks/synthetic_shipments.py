@@ -1,7 +1,8 @@
 """A table with the metadata of 2 TB in a file of 1 GB, its dashboard requests, and their oracle.
 
 The first and the last row groups are real. All others are clones of the first ones: each has its
-own segments and statistics, and shares their data blocks. So downloads are lower bounds.
+own segments and statistics, and shares their data blocks. So downloads are lower bounds. The
+primary key `id` has the keys of the real rows, and its list of buffers is padded to the full size.
 
 `id` and `created_at` follow the row order. `shipped_at` does so only roughly: a real row is up to
 500,000 rows early or late, and one in 500 cloned segments has a date that is 16 years off.
@@ -31,6 +32,7 @@ _WINDOW_ROW_COUNT = 200_000
 _MAX_SKEW_ROW_COUNT = 500_000
 # The real row groups have this many blocks that several segments share.
 _SHARED_BLOCKS_PER_ROW_GROUP = 4
+_INDEX_BUFFERS_PER_ROW_GROUP = 8
 # Bounds the memory of a process that clones.
 _MAX_CLONE_COUNT = 40_000
 _CLONER_SOURCE = Path(__file__).with_name("clone_row_groups.cpp")
@@ -87,13 +89,13 @@ class Shipments:
 
     def build_commit(self, commit_number: int) -> str:
         """Return the transaction `commit_number`, which starts at 1."""
-        stop = self._count_rows(commit_number)
+        stop = self.count_rows(commit_number)
         return f"""BEGIN; INSERT INTO shipments {_build_rows(stop - _BATCH_SIZE, stop)};
             INSERT INTO commits VALUES ({commit_number}); COMMIT"""
 
     def build_query(self, key: int, commit_number: int) -> str:
         """Return the row count and a checksum of one request on recent rows."""
-        stop, column = self._count_rows(commit_number), self.time_column
+        stop, column = self.count_rows(commit_number), self.time_column
         past = "true" if column == "created_at" else f"{column} < {_build_time(stop)}"
         recent = f"{column} >= {_build_time(stop - _WINDOW_ROW_COUNT)} AND {past}"
         request = _REQUESTS[key % len(_REQUESTS)].format(
@@ -103,11 +105,12 @@ class Shipments:
 
     def compute_answer(self, key: int, commit_number: int) -> list[int]:
         """Return the expected row of `build_query`, from rows that are generated and not stored."""
-        stop = self._count_rows(commit_number)
+        stop = self.count_rows(commit_number)
         rows = _build_rows(stop - _WINDOW_ROW_COUNT - _MAX_SKEW_ROW_COUNT, stop)
         return _fetch_row(f"WITH shipments AS ({rows}) {self.build_query(key, commit_number)}")
 
-    def _count_rows(self, commit_number: int) -> int:
+    def count_rows(self, commit_number: int) -> int:
+        """Return the size of the table after `commit_number`."""
         return self.row_count + commit_number * _BATCH_SIZE
 
 
@@ -132,12 +135,15 @@ def _load_database(path: Path, shipments: Shipments) -> None:
     _append_real_row_groups(path, 0)
     if clone_count := row_group_count - 2 * _TEMPLATE_COUNT:
         library = _compile_cloner(path.parent)
-        shared_count = _SHARED_BLOCKS_PER_ROW_GROUP * row_group_count
         context = multiprocessing.get_context("spawn")
         with ProcessPoolExecutor(1, context, max_tasks_per_child=1) as pool:
             for remaining in range(clone_count, 0, -_MAX_CLONE_COUNT):
-                is_last = remaining <= _MAX_CLONE_COUNT
-                counts = (min(remaining, _MAX_CLONE_COUNT), shared_count if is_last else 0)
+                padded_count = row_group_count if remaining <= _MAX_CLONE_COUNT else 0
+                counts = (
+                    min(remaining, _MAX_CLONE_COUNT),
+                    _SHARED_BLOCKS_PER_ROW_GROUP * padded_count,
+                    _INDEX_BUFFERS_PER_ROW_GROUP * padded_count,
+                )
                 pool.submit(_clone_row_groups, library, path, _TEMPLATE_COUNT, *counts).result()
     _append_real_row_groups(path, row_group_count - _TEMPLATE_COUNT)
 
@@ -148,8 +154,10 @@ def _append_real_row_groups(path: Path, first_index: int) -> None:
         connection.execute(f"""
             SET enable_progress_bar = false;
             CREATE TABLE IF NOT EXISTS commits AS SELECT 0::BIGINT AS commit_number;
-            CREATE TABLE IF NOT EXISTS shipments AS {_build_rows(0, 0)};
-            INSERT INTO shipments {_build_rows(start, stop)}; CHECKPOINT""")
+            CREATE TABLE IF NOT EXISTS shipments AS {_build_rows(0, 0)}""")
+        if first_index == 0:
+            connection.execute("ALTER TABLE shipments ADD PRIMARY KEY (id)")
+        connection.execute(f"INSERT INTO shipments {_build_rows(start, stop)}; CHECKPOINT")
 
 
 def _compile_cloner(directory: Path) -> Path:

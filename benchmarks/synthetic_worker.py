@@ -6,6 +6,7 @@ import itertools
 import json
 import random
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -26,6 +27,8 @@ _SCHEMA_TYPES: dict[str, type[Schema | WideSchema | Shipments]] = {
     "Shipments": Shipments,
 }
 _POLL_SECONDS = 0.1
+_COMMIT_NUMBER_QUERY = "SELECT max(commit_number) FROM commits"
+_LONG_QUERY = "SELECT count(*) FROM shipments WHERE hash(address, tracking_id) <> 0"
 _THRESHOLD_QUERY = "SELECT parse_formatted_bytes(current_setting('checkpoint_threshold'))"
 
 
@@ -37,6 +40,8 @@ class _Worker:
         config = dict(setting.split("=", 1) for setting in arguments.set)
         self._target = Target(arguments.target, arguments.cache_dir, config)
         self._is_stopping = False
+        self._long_query_lock = threading.Lock()
+        self._long_query_commit = 0
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_is_stopping", True))
 
     def run_writer(self) -> None:
@@ -65,8 +70,11 @@ class _Worker:
             with source.cursor() as cursor:
                 record.update(describe_mount(cursor))
         generator = random.Random(self._arguments.request_seed)
-        with contextlib.closing(source), ThreadPoolExecutor(self._arguments.workers) as pool:
+        thread_count = self._arguments.workers + self._arguments.long_queries
+        with contextlib.closing(source), ThreadPoolExecutor(thread_count) as pool:
             self._run_request(source, 0, read_clock())
+            for _ in range(self._arguments.long_queries):
+                pool.submit(self._run_long_query, source)
             arrived_at = read_clock() + self._arguments.interval
             while self._wait_until(arrived_at):
                 key = int(self._schema.row_count ** generator.random()) - 1
@@ -78,9 +86,28 @@ class _Worker:
             self._history.record_operation("query", key=key, arrived_at=arrived_at) as record,
             source.cursor() as cursor,
         ):
-            [commit_number] = _fetch_row(cursor, "SELECT max(commit_number) FROM commits")
+            [commit_number] = _fetch_row(cursor, _COMMIT_NUMBER_QUERY)
             row = _fetch_row(cursor, self._schema.build_query(key, commit_number))
             record.update(commit_number=commit_number, row=row)
+
+    def _run_long_query(self, source: SnapshotSource) -> None:
+        """Scan `shipments` until SIGTERM, in one transaction on a version that no other one has."""
+        assert isinstance(self._schema, Shipments)
+        with self._history.record_operation("long query"), contextlib.ExitStack() as stack:
+            with self._long_query_lock:
+                while True:
+                    cursor = stack.enter_context(source.cursor())
+                    [commit_number] = _fetch_row(cursor, _COMMIT_NUMBER_QUERY)
+                    if commit_number > self._long_query_commit or self._is_stopping:
+                        break
+                    stack.close()
+                    time.sleep(_POLL_SECONDS)
+                self._long_query_commit = commit_number
+            while not self._is_stopping:
+                with self._history.record_operation("scan", commit_number=commit_number):
+                    [row_count] = _fetch_row(cursor, _LONG_QUERY)
+                    if row_count != self._schema.count_rows(commit_number):
+                        raise RuntimeError(f"commit {commit_number} has {row_count} rows")
 
     def _wait_until(self, deadline: float) -> bool:
         """Return True at `deadline`, or False once SIGTERM has arrived."""
@@ -110,6 +137,7 @@ def main() -> None:
     add("--schema-type", choices=_SCHEMA_TYPES, required=True)
     add("--schema", required=True, help="the fields of the schema, as JSON")
     add("--workers", type=int, default=4, help="requests that may run at once")
+    add("--long-queries", type=int, default=0, help="transactions that scan until SIGTERM")
     add("--request-seed", type=int, default=0, help="seed of arrivals and keys")
     add("--interval", type=float, required=True, help="seconds between commits or requests")
     add("--checkpoint-every", type=int, default=0, help="commits between CHECKPOINTs")

@@ -27,6 +27,7 @@ def run_benchmark(tmp_path, name, metric):
         ("dashboard", "request p99", {"pailfs", "SQL", "local"}),
         ("commit", "transaction p50", {"pailfs", "local"}),
         ("cold-start", "first commit", {"pailfs", "local"}),
+        ("reader-overhead", "small query", {"execute", "ATTACH"}),
     ],
 )
 def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects):
