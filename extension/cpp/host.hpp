@@ -23,7 +23,7 @@ public:
 	virtual uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const = 0;
 	virtual uint64_t ReplayWal(uint64_t id) const = 0;
 	virtual void WarmUpReplica(uint64_t id, const WarmUp &warm_up) const = 0;
-	virtual void SendResidentBlocks(uint64_t id) const = 0;
+	virtual bool SendResidentBlocks(uint64_t id) const = 0;
 	virtual void CloseReplica(uint64_t id) const = 0;
 	virtual uint64_t GetMetadataBytes(uint64_t id) const = 0;
 	virtual uint64_t GetMemoryLimit() const = 0;

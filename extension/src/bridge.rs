@@ -58,7 +58,7 @@ pub(crate) mod ffi {
         fn OpenReplica(&self, id: u64, files: Box<Directory>) -> Result<u64>;
         fn ReplayWal(&self, id: u64) -> Result<u64>;
         fn WarmUpReplica(&self, id: u64, warm_up: &WarmUp) -> Result<()>;
-        fn SendResidentBlocks(&self, id: u64) -> Result<()>;
+        fn SendResidentBlocks(&self, id: u64) -> Result<bool>;
         fn CloseReplica(&self, id: u64);
         fn GetMetadataBytes(&self, id: u64) -> Result<u64>;
         fn GetMemoryLimit(&self) -> u64;

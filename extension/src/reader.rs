@@ -155,9 +155,9 @@ impl reader::ReplicaHost for Host {
         self.0.WarmUpReplica(id, &WarmUp(should_stop)).unwrap_or(());
     }
 
-    fn send_resident_blocks(&self, id: u64) {
+    fn send_resident_blocks(&self, id: u64) -> bool {
         // After a failure, lookups download their own blocks until the next attempt.
-        self.0.SendResidentBlocks(id).unwrap_or(());
+        self.0.SendResidentBlocks(id).unwrap_or(true)
     }
 
     fn close_replica(&self, id: u64) {

@@ -220,6 +220,12 @@ pub enum Request {
     },
     /// Replaces what the daemon's status shows about this session's reader.
     ReportReader(ReaderReport),
+    /// Waits for the downloads of the writer's hints and of [`Request::RetainBlocks`]. Returns
+    /// whether they have ended, as a `bool`.
+    WaitForPreloads {
+        /// The longest wait.
+        timeout: Duration,
+    },
 }
 
 /// All blocks of one index or one column, which lookups read.

@@ -181,6 +181,9 @@ async fn run_request(
         Request::Poll { min_version, max_staleness } => {
             reader::poll_bucket(server, min_version, max_staleness).await.into()
         }
+        Request::WaitForPreloads { timeout } => {
+            reader::wait_for_preloads(server, timeout).await.into()
+        }
         Request::OpenSnapshot => reader::open_snapshot(server, session).into(),
         Request::ReopenSnapshot { version, source } => {
             reader::reopen_snapshot(server, session, version, &source).await.into()

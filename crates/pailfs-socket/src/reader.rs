@@ -71,6 +71,10 @@ pub(crate) async fn poll_bucket(
     Ok(report_freshness(server, &snapshots, arrived_at))
 }
 
+pub(crate) async fn wait_for_preloads(server: &Server, max_wait: Duration) -> Result<bool> {
+    Ok(timeout(max_wait, server.get_snapshots()?.wait_for_preloads()).await.is_ok())
+}
+
 pub(crate) fn describe_file((name, file): (&String, &FileRecord)) -> FileInfo {
     FileInfo { name: name.clone(), id: file.id.0, size: file.size }
 }

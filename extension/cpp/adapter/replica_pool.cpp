@@ -189,8 +189,8 @@ void ReplicaPool::WarmUpReplica(uint64_t id, const WarmUp &warm_up) const {
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
 }
 
-void ReplicaPool::SendResidentBlocks(uint64_t id) const {
-	resident_set->SendBlocks(*GetReplica(id).database);
+bool ReplicaPool::SendResidentBlocks(uint64_t id) const {
+	return resident_set->SendBlocks(*GetReplica(id).database);
 }
 
 void ReplicaPool::CloseReplica(uint64_t id) const {

@@ -43,7 +43,7 @@ public:
 	uint64_t OpenReplica(uint64_t id, rust::Box<Directory> files) const override;
 	uint64_t ReplayWal(uint64_t id) const override;
 	void WarmUpReplica(uint64_t id, const WarmUp &warm_up) const override;
-	void SendResidentBlocks(uint64_t id) const override;
+	bool SendResidentBlocks(uint64_t id) const override;
 	void CloseReplica(uint64_t id) const override;
 	uint64_t GetMetadataBytes(uint64_t id) const override;
 	uint64_t GetMemoryLimit() const override;

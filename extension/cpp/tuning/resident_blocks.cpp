@@ -8,6 +8,7 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
+#include "tuning/stored_indexes.hpp"
 #include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
@@ -22,6 +23,25 @@ void AppendBlock(vector<uint32_t> &blocks, block_id_t block_id) {
 	if (block_id >= 0 && block_id <= UINT32_MAX) {
 		blocks.push_back(NumericCast<uint32_t>(block_id));
 	}
+}
+
+// Returns the ARTs of `table` that have one of `names`, after building them as their first lookup would.
+vector<shared_ptr<IndexEntry>> BuildIndexes(DataTable &table, const rust::Vec<rust::String> &names) {
+	vector<shared_ptr<IndexEntry>> entries;
+	for (auto entry : table.GetDataTableInfo()->GetIndexes().IndexEntries()) {
+		if (entry->GetBindState() == IndexBindState::BOUND &&
+		    std::find(names.begin(), names.end(), rust::String(entry->GetName().GetIdentifierName())) != names.end()) {
+			entries.push_back(std::move(entry));
+		}
+	}
+	vector<shared_ptr<IndexEntry>> built_entries;
+	for (auto &entry : entries) {
+		BuildIndexIfNeeded(table, *entry);
+		if (entry->GetIndexType() == ART::TYPE_NAME) {
+			built_entries.push_back(entry);
+		}
+	}
+	return built_entries;
 }
 
 // Only the background thread, which calls this, adds or removes the buffers of a replica's index.
@@ -82,12 +102,13 @@ void ResidentSet::RecordLookup(TableCatalogEntry &table, const Identifier &index
 	usage->record_lookup(GetQualifiedName(table), index_name.GetIdentifierName(), {positions.data(), positions.size()});
 }
 
-void ResidentSet::SendBlocks(AttachedDatabase &replica) {
+bool ResidentSet::SendBlocks(AttachedDatabase &replica) {
 	auto &block_manager = replica.GetStorageManager().GetBlockManager().Cast<SingleFileBlockManager>();
 	auto used_tables = blocks->start_round(*usage, block_manager.GetCheckpointIteration());
 	if (used_tables.empty()) {
-		return;
+		return true;
 	}
+	bool is_complete = true;
 	std::map<string, reference<DuckTableEntry>> tables;
 	for (DuckTableEntry &table : ListCommittedTables(replica)) {
 		tables.emplace(GetQualifiedName(table), table);
@@ -101,23 +122,14 @@ void ResidentSet::SendBlocks(AttachedDatabase &replica) {
 			blocks->send_table(**GetDirectory(replica), block_manager.GetBlockAllocSize());
 		} else {
 			usage->postpone_table(used_table.name);
+			is_complete = false;
 		}
 	}
+	return is_complete;
 }
 
-// Returns false if the round has ended first, or if no lookup has built an index of this replica's table yet.
+// Returns false if the round has ended first.
 bool ResidentSet::ListTable(DuckTableEntry &table, const UsedTable &used_table) {
-	vector<shared_ptr<IndexEntry>> entries;
-	auto &names = used_table.indexes;
-	for (auto entry : table.GetStorage().GetDataTableInfo()->GetIndexes().IndexEntries()) {
-		if (entry->GetBindState() == IndexBindState::BOUND && entry->GetIndexType() == ART::TYPE_NAME &&
-		    std::find(names.begin(), names.end(), rust::String(entry->GetName().GetIdentifierName())) != names.end()) {
-			entries.push_back(std::move(entry));
-		}
-	}
-	if (entries.empty()) {
-		return false;
-	}
 	auto &collection = *table.GetStorage().GetRowGroupCollection();
 	if (blocks->start_table(used_table, collection.GetRowGroups()->GetSegmentCount())) {
 		for (auto position : used_table.columns) {
@@ -127,7 +139,7 @@ bool ResidentSet::ListTable(DuckTableEntry &table, const UsedTable &used_table) 
 			}
 		}
 	}
-	for (auto &entry : entries) {
+	for (auto &entry : BuildIndexes(table.GetStorage(), used_table.indexes)) {
 		auto index_blocks = ListIndexBlocks(*entry);
 		blocks->add_index(entry->GetName().GetIdentifierName(), {index_blocks.data(), index_blocks.size()});
 	}

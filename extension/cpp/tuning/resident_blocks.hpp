@@ -14,8 +14,9 @@ class ResidentSet {
 public:
 	void RecordLookup(TableCatalogEntry &table, const Identifier &index_name,
 	                  const vector<StorageIndex> &columns) const;
-	// Sends the tables that are due, as far as one round of the background thread allows.
-	void SendBlocks(AttachedDatabase &replica);
+	// Sends the tables that are due, as far as one round of the background thread allows. Returns false if the
+	// round has ended first.
+	bool SendBlocks(AttachedDatabase &replica);
 
 private:
 	bool ListTable(DuckTableEntry &table, const UsedTable &used_table);

@@ -60,24 +60,6 @@ idx_t CountBuffers(const IndexStorageInfo &info) {
 	return buffer_count;
 }
 
-// Builds the stored index of `entry`, unless it is large and the table's statistics can replace it.
-void BuildIndexIfNeeded(DataTable &table, IndexEntry &entry) {
-	auto entry_lock = GetEntryLock(entry).GetSharedLock();
-	auto &delta = *DeltaIndex::FindDelta(entry);
-	if (!delta.stored_info || delta.has_ordered_key) {
-		return;
-	}
-	auto is_replaceable = is_index_large(CountBuffers(*delta.stored_info)) &&
-	                      delta.unbound_expressions[0]->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
-	entry_lock.reset();
-	if (is_replaceable && IsColumnOrdered(*table.GetRowGroupCollection(), delta.GetColumnIds()[0])) {
-		delta.has_ordered_key = true;
-		return;
-	}
-	entry_lock = GetEntryLock(entry).GetExclusiveLock();
-	delta.BuildStoredIndex(entry);
-}
-
 // Requires the exclusive lock of `entry`. The next lookup copies a buffer again from its block, which DuckDB can evict.
 void UnloadBuffers(IndexEntry &entry) {
 	auto &stored_index = GetScannedDelta(GetDeltas(entry));
@@ -102,6 +84,23 @@ idx_t GetIndexBytes(BufferManager &buffer_manager) {
 }
 
 } // namespace
+
+void BuildIndexIfNeeded(DataTable &table, IndexEntry &entry) {
+	auto entry_lock = GetEntryLock(entry).GetSharedLock();
+	auto delta = DeltaIndex::FindDelta(entry);
+	if (!delta || !delta->stored_info || delta->has_ordered_key) {
+		return;
+	}
+	auto is_replaceable = is_index_large(CountBuffers(*delta->stored_info)) &&
+	                      delta->unbound_expressions[0]->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
+	entry_lock.reset();
+	if (is_replaceable && IsColumnOrdered(*table.GetRowGroupCollection(), delta->GetColumnIds()[0])) {
+		delta->has_ordered_key = true;
+		return;
+	}
+	entry_lock = GetEntryLock(entry).GetExclusiveLock();
+	delta->BuildStoredIndex(entry);
+}
 
 void StoredIndexes::PrepareScan(ClientContext &context, const TableFunctionInitInput &input) {
 	auto &table = input.bind_data->Cast<TableScanBindData>().table;

@@ -8,6 +8,9 @@
 
 namespace pailfs {
 
+// Builds the stored index of `entry`, unless it is large and the table's statistics can replace it.
+void BuildIndexIfNeeded(DataTable &table, IndexEntry &entry);
+
 // The stored indexes that the lookups of one DuckDB instance have used, in all of its replicas.
 class StoredIndexes {
 public:

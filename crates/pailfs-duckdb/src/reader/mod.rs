@@ -28,6 +28,7 @@ mod resident_blocks;
 mod source;
 #[cfg(test)]
 mod tests;
+mod warm_up;
 mod worker;
 
 use std::sync::Arc;
@@ -68,7 +69,8 @@ pub trait ReplicaHost: Send + Sync {
     fn warm_up_replica(&self, id: u64, should_stop: &dyn Fn() -> bool);
 
     /// Sends the daemon the blocks of the replica `id` that belong to the resident set, if they are due.
-    fn send_resident_blocks(&self, _id: u64) {}
+    /// Returns false if some are left for a further call.
+    fn send_resident_blocks(&self, id: u64) -> bool;
 
     /// Destroys the replica, if it exists.
     fn close_replica(&self, id: u64);

@@ -18,8 +18,6 @@ use crate::wal::CheckpointId;
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after its last use a busy standby is waited for, at least, before another is opened.
 const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
-/// A warm-up delays a new checkpoint's commits by at most this, within the freshness bound.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(6);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Worker {
@@ -195,6 +193,9 @@ impl Worker {
         self.release_unneeded(false);
         let standby = self.wait_for_standby(&checkpoint);
         let Some(replica) = self.advance_replica(standby, &snapshot)? else { return Ok(()) };
+        if !is_incremental {
+            self.follower.preload_blocks(&*self.host, replica.id);
+        }
         self.checkpoint = replica.checkpoint.clone();
         self.needs_standby = is_incremental || self.is_last_advance_incremental;
         self.is_last_advance_incremental = is_incremental;
@@ -269,7 +270,7 @@ impl Worker {
         let wal_bytes = (self.host.open_replica(id, files.clone()))
             .and_then(|wal_bytes| files.finish_replay(wal_bytes).map(|()| wal_bytes))
             .inspect_err(|_| self.host.close_replica(id))?;
-        self.warm_up_replica(id);
+        self.follower.warm_up_replica(&*self.host, id);
         self.follower.state.lock().status.open_count += 1;
         let (version, checkpoint) = (snapshot.get_info().version, files.get_checkpoint());
         let last_used_at = read_clock();
@@ -283,18 +284,6 @@ impl Worker {
             pin_times: Vec::new(),
             last_used_at,
         })
-    }
-
-    fn warm_up_replica(&self, id: u64) {
-        let has_current = self.follower.state.lock().replicas.current.is_some();
-        let deadline = read_clock() + WARM_UP_TIMEOUT;
-        let should_stop = || {
-            let state = self.follower.state.lock();
-            state.waiter_count > 0 || state.is_stopped || read_clock() > deadline
-        };
-        if has_current {
-            self.host.warm_up_replica(id, &should_stop);
-        }
     }
 
     /// Opens a replica for the held version whose transaction has waited longest. A failure concerns
@@ -356,7 +345,7 @@ impl Worker {
                 replica
             }
         };
-        self.warm_up_replica(replica.id);
+        self.follower.warm_up_replica(&*self.host, replica.id);
         self.add_standby(replica);
         Ok(())
     }

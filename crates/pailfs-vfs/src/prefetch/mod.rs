@@ -8,6 +8,7 @@ mod download;
 mod hints;
 mod lookup;
 mod miss_rate;
+mod preloads;
 mod read_ahead;
 mod read_around;
 mod recorder;
@@ -29,6 +30,7 @@ use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{FileId, Priority, Result, Snapshot, Version, Volume};
 use parking_lot::Mutex;
+use preloads::Preloads;
 use read_ahead::ReadAhead;
 use read_around::ReadAround;
 pub(crate) use recorder::AccessRecorder;
@@ -49,6 +51,7 @@ pub(crate) struct Prefetcher {
     volume: Arc<Volume>,
     shared: Arc<Shared>,
     is_writer: bool,
+    preloads: Preloads,
     shutdown: DropGuard,
 }
 
@@ -85,6 +88,7 @@ impl Prefetcher {
             volume: volume.clone(),
             shared: Arc::new(shared),
             is_writer: false,
+            preloads: Preloads::default(),
             shutdown: CancellationToken::new().drop_guard(),
         }
     }
@@ -138,7 +142,7 @@ impl Prefetcher {
                 let part = GroupPart { kind, name, position: 0, total_count, indexes };
                 self.retain_chunks(snapshot, file, part);
             }
-            self.start_task(snapshot, |shared, snapshot| async move {
+            self.start_preload(snapshot, |shared, snapshot| async move {
                 shared.follow_hints(&snapshot, &file, hints, is_first).await
             });
         }

@@ -146,7 +146,7 @@ impl Prefetcher {
         let is_last = part.position + part.indexes.len() >= part.total_count;
         let is_added = self.shared.state.lock().resident_set.add_part(&file, part, max_count, now);
         if is_added && is_last {
-            self.start_task(snapshot, |shared, snapshot| async move {
+            self.start_preload(snapshot, |shared, snapshot| async move {
                 shared.update_resident_set(&snapshot, &file).await
             });
         }

@@ -264,6 +264,11 @@ impl SnapshotSet {
         Ok(entry.directory.clone())
     }
 
+    /// Returns once the downloads of hints and of the resident set have ended.
+    pub async fn wait_for_preloads(&self) {
+        self.prefetcher.wait_for_preloads().await;
+    }
+
     /// Returns how current each retained snapshot is. Never waits.
     pub fn get_freshness(&self) -> Freshness {
         let retained = self.retained.lock();

@@ -26,6 +26,10 @@ const MAX_POLL_LAG: Duration = Duration::from_secs(2);
 
 pub struct Daemon {
     pub now: Duration,
+    /// How long the downloads after a checkpoint take.
+    pub preload_duration: Duration,
+    /// The total wait of the reader for those downloads.
+    pub preload_wait: Duration,
     /// The time and the checkpoint number of each version, starting with version 1.
     commits: Vec<(Duration, u64)>,
     /// The daemon knows every commit up to this time.
@@ -52,8 +56,16 @@ impl Daemon {
             checkpoint += u64::from(random.random_bool(checkpoint_probability));
             commits.push((time, checkpoint));
         }
-        let daemon =
-            Self { now, commits, polled_at: now, handles: HashMap::new(), next_handle: 0, random };
+        let daemon = Self {
+            now,
+            preload_duration: Duration::ZERO,
+            preload_wait: Duration::ZERO,
+            commits,
+            polled_at: now,
+            handles: HashMap::new(),
+            next_handle: 0,
+            random,
+        };
         let (daemon, name) =
             (Arc::new(Mutex::new(daemon)), DaemonAddress::generate().unwrap().name);
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap());
@@ -89,6 +101,14 @@ impl Daemon {
         }
     }
 
+    fn wait_for_preloads(&mut self, timeout: Duration) -> bool {
+        let (committed_at, _) = self.commits[self.find_version(self.polled_at) as usize - 1];
+        let wait = (committed_at + self.preload_duration).saturating_sub(self.now);
+        self.now += wait.min(timeout);
+        self.preload_wait += wait.min(timeout);
+        wait <= timeout
+    }
+
     fn open_snapshot(&mut self) -> SnapshotInfo {
         let version = self.find_version(self.polled_at);
         self.next_handle += 1;
@@ -115,6 +135,9 @@ impl Daemon {
                 let is_latest = version == self.find_version(self.polled_at);
                 let elapsed = if is_latest { CHANGE_TIMEOUT } else { Duration::from_millis(1) };
                 encode_reply(self.poll_bucket(Duration::MAX, elapsed), &[])
+            }
+            Request::WaitForPreloads { timeout } => {
+                encode_reply(self.wait_for_preloads(timeout), &[])
             }
             Request::OpenSnapshot => encode_reply(Some(self.open_snapshot()), &[]),
             Request::Read { handle, offset, length, .. } => {

@@ -18,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::daemon::{DATABASE, Daemon};
 use super::replica_limit::LONG_TRANSACTION_DURATION;
+use super::warm_up::MAX_PRELOAD_STALENESS;
 use super::worker::Worker;
 use super::{Follower, Hold, Pin, ReplicaFiles, ReplicaHost};
 use crate::AttachOptions;
@@ -238,6 +239,10 @@ impl ReplicaHost for Host {
 
     fn warm_up_replica(&self, _: u64, _: &dyn Fn() -> bool) {}
 
+    fn send_resident_blocks(&self, _: u64) -> bool {
+        true
+    }
+
     fn close_replica(&self, id: u64) {
         let simulation = get_simulation();
         simulation.check_unpinned(id);
@@ -311,6 +316,26 @@ fn overlapping_short_transactions_at_the_replica_limit_are_not_revoked() {
     }
     assert_eq!(holds.len(), MAX_REPLICAS);
     assert!(simulation.revoked_ids.borrow().is_empty());
+    follower.stop();
+    SIMULATION.set(None);
+}
+
+#[test]
+fn endless_preloads_delay_a_checkpoint_only_up_to_their_staleness_limit() {
+    let (simulation, follower) = Simulation::start(0, 0);
+    simulation.daemon.lock().preload_duration = RUN_DURATION;
+    let ends_at = read_clock() + RUN_DURATION;
+    while read_clock() < ends_at {
+        let (version, old_wait) =
+            (simulation.pin_newest().unwrap().version, simulation.daemon.lock().preload_wait);
+        let confirmed_at = read_clock() - follower.get_staleness(version).unwrap();
+        assert!(simulation.run_round());
+        if simulation.daemon.lock().preload_wait > old_wait {
+            assert_eq!(read_clock(), confirmed_at + MAX_PRELOAD_STALENESS);
+            assert!(simulation.pin_newest().unwrap().version > version);
+        }
+    }
+    assert!(!simulation.daemon.lock().preload_wait.is_zero());
     follower.stop();
     SIMULATION.set(None);
 }

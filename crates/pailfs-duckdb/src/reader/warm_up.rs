@@ -1,0 +1,54 @@
+//! Prepares a new replica while the current one serves the requests. Each step ends as soon as a
+//! request waits for the new one.
+
+use std::time::Duration;
+
+use pailfs_client::protocol::Request;
+
+use super::clock::read_clock;
+use super::follower::{CHECK_INTERVAL, State};
+use super::{Follower, ReplicaHost};
+
+/// A warm-up delays a new checkpoint's commits by at most this, within the freshness bound.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(6);
+/// The wait for a new checkpoint's blocks ends when the current version has this staleness.
+pub(super) const MAX_PRELOAD_STALENESS: Duration = Duration::from_millis(2500);
+
+fn is_delay_allowed(state: &State) -> bool {
+    state.replicas.current.is_some() && state.waiter_count == 0 && !state.is_stopped
+}
+
+impl Follower {
+    /// Loads the metadata that recent queries have used into the replica `id`.
+    pub(super) fn warm_up_replica(&self, host: &dyn ReplicaHost, id: u64) {
+        let deadline = read_clock() + WARM_UP_TIMEOUT;
+        let should_stop = || !is_delay_allowed(&self.state.lock()) || read_clock() > deadline;
+        if self.state.lock().replicas.current.is_some() {
+            host.warm_up_replica(id, &should_stop);
+        }
+    }
+
+    /// Waits until the daemon has the blocks of the replica `id` that recent queries would read.
+    /// See journal/checkpoint-preload.md.
+    pub(super) fn preload_blocks(&self, host: &dyn ReplicaHost, id: u64) {
+        let mut is_sent = false;
+        while let Some(timeout) = self.find_preload_timeout() {
+            if !is_sent {
+                is_sent = host.send_resident_blocks(id);
+            } else if self.source.get_session().call_daemon(&Request::WaitForPreloads { timeout })
+                != Ok(false)
+            {
+                return;
+            }
+        }
+    }
+
+    /// Returns how long the next wait may take, or `None` if the new replica must be served now.
+    fn find_preload_timeout(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        let staleness = state.freshness.get_staleness(state.status.version, read_clock());
+        let remaining =
+            MAX_PRELOAD_STALENESS.min(self.options.max_staleness).saturating_sub(staleness);
+        (is_delay_allowed(&state) && !remaining.is_zero()).then(|| remaining.min(CHECK_INTERVAL))
+    }
+}
