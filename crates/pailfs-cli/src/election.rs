@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use pailfs_client::protocol::PROTOCOL_VERSION;
 use pailfs_client::{DaemonAddress, ErrorKind, check_sharing};
+use pailfs_engine::format::Manifest;
 use pailfs_socket::bind_socket;
 use pailfs_store::AccessIdentity;
 use sha2::{Digest, Sha256};
@@ -48,16 +49,20 @@ pub fn list_shared_addresses(identity: &AccessIdentity, configuration: &str) -> 
 /// Binds or joins the first usable one of `shared_addresses`. Otherwise binds a private address.
 pub async fn elect_daemon(
     shared_addresses: Vec<DaemonAddress>,
-    read_volume_id: impl AsyncFn() -> Result<u64>,
+    read_manifest: impl AsyncFn() -> Result<Manifest>,
 ) -> Result<Election> {
-    let volume_id = OnceCell::new();
+    let manifest = OnceCell::new();
     for address in shared_addresses {
         for _ in 0..MAX_ATTEMPTS_PER_NAME {
             if let Ok(listener) = bind_socket(&address.name) {
                 return Ok(Election::Won(address, listener));
             }
-            match check_sharing(&address, *volume_id.get_or_try_init(|| read_volume_id()).await?) {
-                Ok(()) => return Ok(Election::Lost(address)),
+            let manifest = manifest.get_or_try_init(|| read_manifest()).await?;
+            match check_sharing(&address, manifest.volume_id.0) {
+                Ok(()) => {
+                    let stored_version = Some(manifest.sync_version.0);
+                    return Ok(Election::Lost(DaemonAddress { stored_version, ..address }));
+                }
                 Err(error) if error.kind == ErrorKind::Disconnected => {
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }

@@ -108,6 +108,10 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn run_in_runtime(command: Command) -> anyhow::Result<()> {
+    // This process only starts another, so it needs no threads.
+    if matches!(command, Command::Serve(_)) && !daemon::is_daemon() {
+        return daemon::spawn_socket_daemon();
+    }
     let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)

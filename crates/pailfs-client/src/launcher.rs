@@ -30,12 +30,19 @@ pub struct DaemonAddress {
     pub name: String,
     /// The secret of [`crate::protocol::Request::Hello`].
     pub token: String,
+    /// The version of the files that `pailfs serve` has read from the store, if it chose a running
+    /// daemon. It includes every commit that completed before the command started.
+    pub stored_version: Option<u64>,
 }
 
 impl DaemonAddress {
     /// Returns the address with the public `name` and the secret `token`.
     pub fn new(name: &[u8], token: &[u8]) -> Self {
-        Self { name: get_socket_name_prefix() + &hex::encode(name), token: hex::encode(token) }
+        Self {
+            name: get_socket_name_prefix() + &hex::encode(name),
+            token: hex::encode(token),
+            stored_version: None,
+        }
     }
 
     /// Returns an address that no other process can predict.
@@ -89,7 +96,10 @@ impl DaemonCommand {
         if let Some(name) = self.socket.clone() {
             let token = self.environment.get(&OsString::from(TOKEN_VARIABLE));
             let token = token.map(|token| token.to_string_lossy().into_owned()).unwrap_or_default();
-            return Session::connect(&DaemonAddress { name, token }, check_interrupt);
+            return Session::connect(
+                &DaemonAddress { name, token, stored_version: None },
+                check_interrupt,
+            );
         }
         let connect = || Session::connect(&self.find_daemon(check_interrupt)?, check_interrupt);
         for _ in 1..MAX_START_ATTEMPTS {

@@ -48,6 +48,11 @@ impl Session {
         }))
     }
 
+    /// Returns [`DaemonAddress::stored_version`].
+    pub fn get_stored_version(&self) -> Option<u64> {
+        self.address.stored_version
+    }
+
     /// Whether this process inherited the session through a fork, and so must not use it.
     pub fn is_inherited(&self) -> bool {
         self.process_id != std::process::id()

@@ -22,11 +22,11 @@ use tokio::net::UnixListener;
 use super::daemon_arguments::DaemonArguments;
 use crate::connection::{connect_backend, create_volume, parse_url};
 use crate::election::{Election, elect_daemon, list_shared_addresses};
+use crate::metrics;
 use crate::output::format_json;
 use crate::standby::classify_failed_takeover;
 use crate::startup::{Startup, open_role, open_writer};
 use crate::status::MountStatus;
-use crate::{daemon, metrics};
 
 /// How long the last client's close waits for the release of the lease, which writes no local file.
 const LEASE_RELEASE_WAIT: Duration = Duration::from_secs(1);
@@ -54,9 +54,6 @@ struct Daemon {
 }
 
 pub async fn run_serve(arguments: Arguments) -> Result<()> {
-    if !daemon::is_daemon() {
-        return daemon::spawn_socket_daemon();
-    }
     let mut client = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let (reply, daemon) = match find_or_start_daemon(arguments).await {
         Ok((address, daemon)) => (Ok(address), daemon),
@@ -85,12 +82,12 @@ async fn find_or_start_daemon(arguments: Arguments) -> Result<(DaemonAddress, Op
         let configuration = format!("{command_line:?} {paths:?}");
         shared_addresses = list_shared_addresses(backend.get_identity(), &configuration);
     }
-    let read_volume_id = async || {
+    let read_manifest = async || {
         let volume = create_volume(backend.clone(), Options::default(), None);
         let result = volume.read_manifest().await.with_context(|| format!("cannot open {url}"));
-        Ok(result?.0.volume_id.0)
+        Ok(result?.0)
     };
-    match elect_daemon(shared_addresses, read_volume_id).await? {
+    match elect_daemon(shared_addresses, read_manifest).await? {
         Election::Lost(address) => Ok((address, None)),
         Election::Won(address, listener) => {
             let daemon =

@@ -100,9 +100,12 @@ impl Follower {
     pub fn connect(options: AttachOptions, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
         let arrived_at = read_clock();
         let source = Arc::new(Source::connect(options.command.clone(), check_interrupt)?);
-        // A daemon that has just started has polled already.
-        let max_staleness = read_clock() - arrived_at;
-        let report = source.request_freshness(&Request::Poll { min_version: 0, max_staleness })?;
+        // Neither needs a round trip if nothing has been committed: a new daemon has just polled.
+        let request = match source.get_session().get_stored_version() {
+            Some(min_version) => Request::Poll { min_version, max_staleness: Duration::MAX },
+            None => Request::Poll { min_version: 0, max_staleness: read_clock() - arrived_at },
+        };
+        let report = source.request_freshness(&request)?;
         let (url, requested) = (&options.command.url, options.database.as_deref());
         let database = choose_existing_database(url, &*source.open_snapshot()?, requested)?;
         let mut state = State { last_request_at: read_clock(), ..State::default() };
