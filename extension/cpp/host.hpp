@@ -49,5 +49,7 @@ public:
 bool IsQueryInterrupted();
 // Whether the calling thread's query, which has been blocked for `blocked_milliseconds`, exceeds `max_execution_time`.
 bool IsQueryTimedOut(uint64_t blocked_milliseconds);
+// Adds a read to the totals of the calling thread's query.
+void RecordQueryRead(uint64_t byte_count, bool is_miss, uint64_t microseconds) noexcept;
 
 } // namespace pailfs

@@ -67,6 +67,7 @@ pub(crate) mod ffi {
         /// Whether the query that this thread works for has been cancelled.
         fn IsQueryInterrupted() -> bool;
         fn IsQueryTimedOut(blocked_milliseconds: u64) -> bool;
+        fn RecordQueryRead(byte_count: u64, is_miss: bool, microseconds: u64);
     }
 
     extern "Rust" {

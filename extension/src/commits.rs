@@ -7,6 +7,7 @@ use pailfs_duckdb::writer::{self, Blocker, CheckpointReason, EntryDescription, E
 
 use crate::bridge::ffi;
 use crate::contain_panic;
+use crate::timeouts::run_with_timeout;
 use crate::writer::Writer;
 
 pub(crate) struct Permit {
@@ -48,7 +49,7 @@ fn convert_blocker(blocker: ffi::Blocker) -> Blocker {
 
 impl Writer {
     pub fn enter_transaction(&self) -> Result<Box<Permit>> {
-        self.acquire_permit(|| self.gate.enter_transaction())
+        run_with_timeout(|| self.acquire_permit(|| self.gate.enter_transaction()))
     }
 
     pub fn block_starts(&self) -> Result<Box<Permit>> {

@@ -1,11 +1,14 @@
 //! The calls of DuckDB's file system.
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use pailfs_client::Result;
+use pailfs_client::{Result, take_miss_flag};
 use pailfs_duckdb::{DatabaseFiles, File, FileCursor, ScanKind, lookup_prefetch};
 
+use crate::bridge::ffi;
 use crate::contain_panic;
+use crate::timeouts::run_with_timeout;
 
 pub(crate) struct Directory(pub Arc<dyn DatabaseFiles>);
 
@@ -79,7 +82,12 @@ impl OpenFile {
     }
 
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        contain_panic(|| self.file.read_at(offset, buffer))
+        take_miss_flag();
+        let started_at = Instant::now();
+        let result = run_with_timeout(|| contain_panic(|| self.file.read_at(offset, buffer)));
+        let wait_microseconds = started_at.elapsed().as_micros() as u64;
+        ffi::RecordQueryRead(buffer.len() as u64, take_miss_flag(), wait_microseconds);
+        result
     }
 
     pub fn read_next(&mut self, buffer: &mut [u8]) -> Result<usize> {

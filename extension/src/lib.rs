@@ -6,6 +6,7 @@ mod files;
 mod interrupts;
 mod prefetch;
 mod reader;
+mod timeouts;
 mod writer;
 mod zones;
 

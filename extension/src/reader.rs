@@ -4,21 +4,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cxx::SharedPtr;
-use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_client::{Error, Result};
 use pailfs_duckdb::reader::{self, Follower, ReplicaFiles, Requirements};
 use parking_lot::Mutex;
 
 use crate::bridge::{Options, ffi};
 use crate::files::Directory;
-use crate::interrupts::check_interrupt;
+use crate::timeouts::check_reader_wait;
 use crate::{contain_panic, run_replay};
 
 /// Every reader of the process, for [`stop_readers`].
 static FOLLOWERS: Mutex<Vec<Weak<Follower>>> = Mutex::new(Vec::new());
 /// Bounds the wait for a lock that a thread of the parent process held at a fork.
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(1);
-/// A shorter wait is left to DuckDB's own check of `max_execution_time`.
-const MIN_TIMED_OUT_WAIT: Duration = Duration::from_millis(100);
 
 pub(crate) struct Reader(Arc<Follower>);
 pub(crate) struct Pin(reader::Pin);
@@ -26,19 +24,8 @@ pub(crate) struct Hold(reader::Hold);
 pub(crate) struct WarmUp<'a>(&'a dyn Fn() -> bool);
 struct Host(SharedPtr<ffi::ReplicaHost>);
 
-/// Also enforces `max_execution_time`. A writer does not, since a cancelled write would end it.
-fn check_cancellation(blocked_for: Duration) -> Result<()> {
-    check_interrupt(blocked_for)?;
-    if blocked_for >= MIN_TIMED_OUT_WAIT && ffi::IsQueryTimedOut(blocked_for.as_millis() as u64) {
-        let message =
-            format!("the query exceeded max_execution_time after waiting for {blocked_for:.1?}");
-        return Err(Error::new(ErrorKind::Interrupted, message));
-    }
-    Ok(())
-}
-
 pub(crate) fn connect_reader(options: &Options) -> Result<Box<Reader>> {
-    let follower = contain_panic(|| Follower::connect(options.0.clone(), check_cancellation))?;
+    let follower = contain_panic(|| Follower::connect(options.0.clone(), check_reader_wait))?;
     if let Some(mut followers) = FOLLOWERS.try_lock_for(REGISTRY_TIMEOUT) {
         followers.retain(|follower| follower.strong_count() > 0);
         followers.push(Arc::downgrade(&follower));

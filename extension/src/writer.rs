@@ -10,7 +10,7 @@ use pailfs_duckdb::writer::{self, CheckpointGate, VerifiedFiles};
 
 use crate::bridge::{Options, ffi};
 use crate::files::Directory;
-use crate::interrupts::check_interrupt;
+use crate::timeouts::{check_writer_wait, run_with_timeout};
 use crate::{contain_panic, run_replay};
 
 const TRIAL_REPLICA_ID: u64 = 1;
@@ -27,12 +27,12 @@ pub(crate) fn connect_writer(
 ) -> Result<Box<Writer>> {
     contain_panic(|| {
         let writer =
-            writer::Writer::open(options.0.clone(), instance_id, check_interrupt, |files| {
+            writer::Writer::open(options.0.clone(), instance_id, check_writer_wait, |files| {
                 open_trial_replica(trial_host, files)
             })?;
         Ok(Box::new(Writer {
             writer: Arc::new(writer),
-            gate: CheckpointGate::new(check_interrupt),
+            gate: CheckpointGate::new(check_writer_wait),
         }))
     })
 }
@@ -69,7 +69,7 @@ impl Writer {
     }
 
     pub fn confirm_epoch(&self) -> Result<()> {
-        contain_panic(|| self.writer.confirm_epoch())
+        run_with_timeout(|| contain_panic(|| self.writer.confirm_epoch()))
     }
 
     pub fn record_failure(&self, cause: &str) {

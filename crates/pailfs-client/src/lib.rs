@@ -18,6 +18,6 @@ pub use daemon_requests::{check_sharing, request_status};
 pub use error::{Error, ErrorKind, Result};
 pub use if_active::IfActive;
 pub use launcher::{DaemonAddress, DaemonCommand, DaemonRole};
-pub use session::Session;
+pub use session::{Session, take_miss_flag};
 pub use snapshot::{FreshnessReport, Reconnect, Snapshot, read_clock};
 pub use writable_file::WritableFile;

@@ -84,7 +84,8 @@ pub enum Request {
         /// The length of the prefix.
         length: u64,
     },
-    /// Returns up to `length` bytes as the payload.
+    /// Returns up to `length` bytes as the payload, and as a `bool` whether the daemon had to wait
+    /// for the store or a peer.
     Read {
         /// A snapshot or a writable file.
         handle: u64,

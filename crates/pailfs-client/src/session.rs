@@ -1,5 +1,6 @@
 //! A session with a daemon: a pool of connections, and the lifetime of the client's handles.
 
+use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,6 +12,15 @@ use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
+
+thread_local! {
+    static HAS_READ_MISSED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether a read of this thread has missed the daemon's cache since the last call.
+pub fn take_miss_flag() -> bool {
+    HAS_READ_MISSED.take()
+}
 
 /// A client's connections to one daemon process. Safe to use from several threads.
 pub struct Session {
@@ -117,7 +127,10 @@ impl Session {
         let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
         offsets.zip(buffer.chunks_mut(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, output)| {
             let request = Request::Read { handle, file_id, offset, length: output.len() as u32 };
-            self.exchange_payloads(&request, &[], output)
+            if self.exchange_payloads(&request, &[], output)? {
+                HAS_READ_MISSED.set(true);
+            }
+            Ok(())
         })
     }
 

@@ -20,6 +20,7 @@ mod lease;
 mod lease_expiry;
 mod lease_summary;
 mod maintenance;
+mod misses;
 mod named_snapshot;
 mod options;
 mod peer_source;
@@ -47,6 +48,7 @@ pub use history::RestorePoint;
 pub use ids::{ChunkKey, Epoch, FileId, Version};
 pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
+pub use misses::detect_miss;
 pub use named_snapshot::SnapshotName;
 pub use options::Options;
 pub use pailfs_disk_cache::{

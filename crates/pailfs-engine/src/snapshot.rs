@@ -158,6 +158,7 @@ impl Snapshot {
         }
         if !missing_chunks.is_empty() {
             let _waiting = volume.waiting_reads.clone();
+            crate::misses::record_miss();
             let (latencies, started_at) = (volume.get_read_latencies(), Instant::now());
             let fetched = self.fetch_chunks(&missing_chunks, class).await?;
             if class.priority == Priority::Scan {

@@ -9,6 +9,7 @@ use pailfs_client::protocol::{
     FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, ScannedFile, decode_frame_prefix,
     decode_message, encode_frame,
 };
+use pailfs_engine::detect_miss;
 use pailfs_vfs::Client;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
@@ -36,10 +37,10 @@ impl<T: Serialize> From<Result<T>> for Reply {
 }
 
 impl Reply {
-    fn with_payload(result: Result<Vec<Bytes>>) -> Self {
+    fn with_payload((result, is_miss): (Result<Vec<Bytes>>, bool)) -> Self {
         let Ok(mut segments) = result else { return result.map(drop).into() };
         let length = segments.iter().map(Bytes::len).sum();
-        segments.insert(0, encode_frame(&Result::Ok(()), length).into());
+        segments.insert(0, encode_frame(&Result::Ok(is_miss), length).into());
         Self(segments)
     }
 }
@@ -209,7 +210,7 @@ async fn run_request(
             prefetch_lookup(server, session, &file, &offsets).into()
         }
         Request::Read { handle, file_id, offset, length } => Reply::with_payload(
-            read_file(server, session, handle, file_id, offset, length as usize).await,
+            detect_miss(read_file(server, session, handle, file_id, offset, length as usize)).await,
         ),
         Request::Close { handle } => match session.remove_handle(handle) {
             Some(Handle::File(file)) => file.flush().await.map_err(convert_error).into(),

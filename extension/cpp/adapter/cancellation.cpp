@@ -7,6 +7,10 @@ namespace pailfs {
 namespace {
 
 thread_local weak_ptr<ClientContext> running_context;
+// A thread of DuckDB's pool works for `running_context` only during a task of it.
+thread_local bool is_client_thread = false;
+thread_local idx_t task_depth = 0;
+thread_local idx_t exemption_depth = 0;
 
 struct CancellationState : ClientContextState {
 	static CancellationState &Get(ClientContext &context) {
@@ -14,6 +18,7 @@ struct CancellationState : ClientContextState {
 	}
 	void QueryBegin(ClientContext &context) override {
 		running_context = context.shared_from_this();
+		is_client_thread = true;
 		initial_sigint_count = install_sigint_observer();
 		deliver_deferred_sigint();
 	}
@@ -22,10 +27,16 @@ struct CancellationState : ClientContextState {
 	}
 	void OnTaskStart(ClientContext &context) override {
 		running_context = context.shared_from_this();
+		task_depth++;
+	}
+	void OnTaskStop(ClientContext &) override {
+		// The task that loads the extension has started without this state.
+		task_depth -= task_depth > 0 ? 1 : 0;
 	}
 
 	// A later SIGINT cancels the query, on all threads that work for it, if the main thread has started it.
 	atomic<uint64_t> initial_sigint_count {UINT64_MAX};
+	const std::shared_ptr<atomic<idx_t>> exemption_count = std::make_shared<atomic<idx_t>>(0);
 };
 
 } // namespace
@@ -36,7 +47,27 @@ void RegisterCancellationState(ClientContext &context) {
 
 void EnableCancellation(ClientContext &context) {
 	running_context = context.shared_from_this();
+	is_client_thread |= task_depth == 0;
 	install_sigint_observer();
+}
+
+shared_ptr<ClientContext> FindRunningContext() {
+	return is_client_thread || task_depth > 0 ? running_context.lock() : nullptr;
+}
+
+TimeoutExemption::TimeoutExemption() {
+	exemption_depth++;
+	if (auto context = FindRunningContext()) {
+		exemption_count = CancellationState::Get(*context).exemption_count;
+		++*exemption_count;
+	}
+}
+
+TimeoutExemption::~TimeoutExemption() {
+	exemption_depth--;
+	if (exemption_count) {
+		--*exemption_count;
+	}
 }
 
 bool IsQueryInterrupted() {
@@ -46,9 +77,9 @@ bool IsQueryInterrupted() {
 }
 
 bool IsQueryTimedOut(uint64_t blocked_milliseconds) {
-	auto context = running_context.lock();
+	auto context = FindRunningContext();
 	auto timeout_milliseconds = context ? Settings::Get<MaxExecutionTimeSetting>(*context) : 0;
-	if (timeout_milliseconds <= 0) {
+	if (timeout_milliseconds <= 0 || exemption_depth > 0 || *CancellationState::Get(*context).exemption_count > 0) {
 		return false;
 	}
 	try {

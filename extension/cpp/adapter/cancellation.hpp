@@ -11,4 +11,18 @@ void RegisterCancellationState(ClientContext &context);
 // Lets an interrupt of `context`, or a SIGINT, end this thread's blocked calls. A query's own threads need no call.
 void EnableCancellation(ClientContext &context);
 
+// Returns the connection that the calling thread works for, or null.
+shared_ptr<ClientContext> FindRunningContext();
+
+// For its lifetime, `max_execution_time` ends no wait of the calling thread, nor of the other threads of its query.
+class TimeoutExemption {
+public:
+	TimeoutExemption();
+	TimeoutExemption(const TimeoutExemption &) = delete;
+	~TimeoutExemption();
+
+private:
+	std::shared_ptr<atomic<idx_t>> exemption_count;
+};
+
 } // namespace pailfs

@@ -3,6 +3,7 @@
 #include "adapter/attach_lock.hpp"
 #include "adapter/cancellation.hpp"
 #include "adapter/instance_state.hpp"
+#include "adapter/query_reads.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/main/connection_manager.hpp"
@@ -27,6 +28,7 @@ void RegisterStates(ClientContext &context) {
 	ConnectionState::Get(context);
 	RegisterAttachLock(context);
 	RegisterCancellationState(context);
+	RegisterQueryReads(context);
 	RegisterInvalidationObserver(context);
 }
 

@@ -3,6 +3,7 @@
 #include "adapter/cancellation.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
+#include "adapter/query_reads.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/database_manager.hpp"
@@ -154,6 +155,7 @@ void RegisterSqlFunctions(ExtensionLoader &loader) {
 	                                      scan_nothing, BindSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_release_snapshot", {}, LogicalType::BOOLEAN, ReleaseSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_status", {}, LogicalType::VARCHAR, GetStatus));
+	loader.RegisterFunction(CreateQueryReadsFunction());
 }
 
 } // namespace pailfs

@@ -46,6 +46,8 @@ struct WriteScope {
 
 	DatabaseInstance &instance;
 	const Writer &writer;
+	// A read that times out would end the writer.
+	const TimeoutExemption timeout_exemption;
 	std::optional<InvalidationMask> mask;
 	// The message of the first I/O error in this scope.
 	string file_error;

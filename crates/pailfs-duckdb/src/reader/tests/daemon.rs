@@ -145,7 +145,7 @@ impl Daemon {
                 let mut header = vec![0; HEADER_BYTES as usize];
                 header[8..12].copy_from_slice(b"DUCK");
                 header[4104..4112].copy_from_slice(&checkpoint.to_le_bytes());
-                encode_reply((), &header[offset as usize..][..length as usize])
+                encode_reply(false, &header[offset as usize..][..length as usize])
             }
             Request::Close { handle } => {
                 self.handles.remove(&handle);
