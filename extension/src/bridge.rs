@@ -302,6 +302,8 @@ pub(crate) mod ffi {
             self: &CheckpointZones,
             table_name: String,
             builder: Box<ZoneListBuilder>,
+            files: &Directory,
+            block_bytes: u32,
         ) -> Box<TableZones>;
 
         type ZoneListBuilder;
@@ -317,6 +319,8 @@ pub(crate) mod ffi {
             row_count: u64,
             has_deletes: bool,
             pointers: &[u64],
+            has_further_pointers: bool,
+            further_pointers: &[u64],
         );
 
         /// See [`pailfs_duckdb::zones::TableZones`]. Null and -1 stand for `None`.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use cxx::SharedPtr;
 use pailfs_client::read_clock;
+use pailfs_duckdb::database_file::get_block_offset;
 use pailfs_duckdb::zones::{self, StatisticsSource, TableShape};
 
 use crate::bridge::ffi;
@@ -43,9 +44,19 @@ impl CheckpointZones {
     }
 
     #[expect(clippy::boxed_local, reason = "cxx passes an owned value in a box")]
-    pub fn add_table(&self, table_name: String, builder: Box<ZoneListBuilder>) -> Box<TableZones> {
+    pub fn add_table(
+        &self,
+        table_name: String,
+        builder: Box<ZoneListBuilder>,
+        files: &Directory,
+        block_bytes: u32,
+    ) -> Box<TableZones> {
         let checkpoint = self.0.as_ref().expect("needs_zones has returned true");
-        Box::new(TableZones(checkpoint.add_table(table_name, builder.0)))
+        let digest_blocks = |ids: &[u64]| {
+            let locate = |&id| get_block_offset(id, block_bytes.into());
+            files.0.digest_blocks(block_bytes, &ids.iter().map(locate).collect::<Vec<_>>())
+        };
+        Box::new(TableZones(checkpoint.add_table(table_name, builder.0, &digest_blocks)))
     }
 }
 
@@ -56,8 +67,12 @@ impl ZoneListBuilder {
         row_count: u64,
         has_deletes: bool,
         pointers: &[u64],
+        has_further_pointers: bool,
+        further_pointers: &[u64],
     ) {
-        self.0.add_row_group(first_row..first_row + row_count, has_deletes, pointers.as_chunks().0);
+        let (rows, further_pointers) =
+            (first_row..first_row + row_count, has_further_pointers.then_some(further_pointers));
+        self.0.add_row_group(rows, has_deletes, pointers.as_chunks().0, further_pointers);
     }
 }
 

@@ -10,6 +10,7 @@ from e2e.support import wait_until
 from extension.attachments import (  # noqa: F401
     create_attach_function,
     fetch_row,
+    get_status,
     pause_daemon,
     wait_for_writer,
 )
@@ -67,6 +68,11 @@ def compare_answers(reader, writer):
 
 def find_ids(reader, position):
     return [id_ for (id_,) in reader.execute(f"SELECT id FROM items WHERE {position=}").fetchall()]
+
+
+def list_served_staleness(connection):
+    readers = get_status(connection)["daemon"]["readers"]
+    return [reader["staleness_seconds"] for reader in readers.values()]
 
 
 def count_metadata_bytes(connection):
@@ -146,6 +152,24 @@ def test_skipped_checkpoints_can_reuse_metadata_pointers(attach, items_writer):
                 items_writer.execute(f"UPDATE items SET {position=} WHERE id = 7; CHECKPOINT")
         wait_for_writer(reader, items_writer)
         assert find_ids(reader, position) == [7, position]
+
+
+def test_zones_survive_a_takeover_and_skipped_checkpoints(attach):
+    """An idle reader has no warm-up, so a query that has lost its zones reads them itself."""
+    clause = f"(WRITER, ROW_GROUP_SIZE {ROW_GROUP_ROWS}, BLOCK_SIZE 16384)"
+    writer = attach("writer", clause=clause)
+    writer.execute(f"CREATE TABLE items AS {build_rows(0, ROW_COUNT)}; CHECKPOINT").close()
+    reader = attach("reader", idle_timeout=0.1)
+    assert find_ids(reader, -1) == []
+    first_read_count = fetch_row(reader, "SELECT pailfs_last_query_reads().read_count")[0]
+    wait_until(lambda: list_served_staleness(reader) == [None])
+    successor = attach("successor", clause=clause)
+    for row_id in range(3):
+        successor.execute(f"INSERT INTO items (id, position) VALUES ({row_id}, -1); CHECKPOINT")
+    reader.execute("BEGIN; FROM items LIMIT 0").fetchall()
+    assert find_ids(reader, -1) == [0, 1, 2]
+    read_count = fetch_row(reader, "SELECT pailfs_last_query_reads().read_count")[0]
+    assert read_count < first_read_count / 2
 
 
 def test_restore_can_repeat_checkpoint_numbers_and_pointers(attach, items_writer, url):

@@ -221,6 +221,18 @@ pub enum Request {
     },
     /// Replaces what the daemon's status shows about this session's reader.
     ReportReader(ReaderReport),
+    /// Returns a `Vec<u128>` with a digest of each block. Equal digests prove equal bytes. Reads
+    /// only the index.
+    DigestBlocks {
+        /// The snapshot.
+        handle: u64,
+        /// The database file.
+        file_id: u64,
+        /// The size of a block.
+        block_bytes: u32,
+        /// The first byte of each block.
+        offsets: Vec<u64>,
+    },
     /// Waits for the downloads of the writer's hints and of [`Request::RetainBlocks`]. Returns
     /// whether they have ended, as a `bool`.
     WaitForPreloads {

@@ -191,6 +191,21 @@ impl Snapshot {
         })
     }
 
+    /// Sends [`Request::DigestBlocks`] for `file`.
+    pub fn digest_blocks(
+        &self,
+        file: &FileInfo,
+        block_bytes: u32,
+        offsets: &[u64],
+    ) -> Result<Vec<u128>> {
+        self.call_daemon(|handle| {
+            let (file_id, offsets) = (file.id, offsets.to_vec());
+            let request =
+                Request::DigestBlocks { handle: handle.number, file_id, block_bytes, offsets };
+            handle.session.call_daemon(&request)
+        })
+    }
+
     /// Returns a digest of the first `length` bytes of `file`. Equal digests prove equal bytes.
     pub fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
         self.call_daemon(|handle| {

@@ -23,6 +23,11 @@ const END_OF_CHAIN: u64 = u64::MAX;
 /// Bounds the work on a file that only looks like a database. It fits 2 million free blocks.
 const MAX_CHAIN_SLOTS: usize = 4096;
 
+/// Returns the file offset of the block `block_id`.
+pub fn get_block_offset(block_id: u64, block_bytes: u64) -> u64 {
+    u64::from(HEADER_BYTES) + block_id * block_bytes
+}
+
 /// Whether a file that starts with `header` is a DuckDB database.
 pub fn is_database_header(header: &[u8]) -> bool {
     header.get(MAGIC_RANGE) == Some(b"DUCK")

@@ -31,6 +31,11 @@ pub trait DatabaseFiles: Send + Sync {
         Ok(())
     }
 
+    /// Returns a digest of each of the database file's blocks at `_offsets`, if it is a reader's.
+    fn digest_blocks(&self, _block_bytes: u32, _offsets: &[u64]) -> Option<Vec<u128>> {
+        None
+    }
+
     /// Returns the checkpoint of a reader's replica, unless its WAL is opaque.
     fn find_checkpoint(&self) -> Option<CheckpointId> {
         None

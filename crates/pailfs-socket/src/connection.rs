@@ -199,6 +199,9 @@ async fn run_request(
         Request::DigestPrefix { handle, file_id, length } => {
             reader::digest_prefix(session, handle, file_id, length).await.into()
         }
+        Request::DigestBlocks { handle, file_id, block_bytes, offsets } => {
+            reader::digest_blocks(session, handle, file_id, block_bytes, &offsets).await.into()
+        }
         Request::PrefetchScan { scan_id, file, offsets } => {
             prefetch_scan(server, session, &file, scan_id, &offsets).into()
         }

@@ -165,3 +165,15 @@ pub(crate) async fn digest_prefix(
     let snapshot = session.get_snapshot(handle)?;
     snapshot.digest_prefix(find_file(&snapshot, file_id)?, length).await.map_err(convert_error)
 }
+
+pub(crate) async fn digest_blocks(
+    session: &Session,
+    handle: u64,
+    file_id: u64,
+    block_bytes: u32,
+    offsets: &[u64],
+) -> Result<Vec<u128>> {
+    let snapshot = session.get_snapshot(handle)?;
+    let file = find_file(&snapshot, file_id)?;
+    snapshot.digest_blocks(file, block_bytes, offsets).await.map_err(convert_error)
+}

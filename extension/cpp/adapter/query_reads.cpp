@@ -29,10 +29,11 @@ struct QueryReads : ClientContextState {
 };
 
 Value DescribeReads(const ReadTotals &totals) {
-	return Value::STRUCT({{"read_count", Value::UBIGINT(totals.read_count)},
-	                      {"read_bytes", Value::UBIGINT(totals.read_bytes)},
-	                      {"miss_count", Value::UBIGINT(totals.miss_count)},
-	                      {"wait_seconds", Value::DOUBLE(double(totals.wait_microseconds) / Interval::MICROS_PER_SEC)}});
+	return Value::STRUCT(
+	    {{"read_count", Value::UBIGINT(totals.read_count)},
+		 {"read_bytes", Value::UBIGINT(totals.read_bytes)},
+		 {"miss_count", Value::UBIGINT(totals.miss_count)},
+		 {"wait_seconds", Value::DOUBLE(double(totals.wait_microseconds) / Interval::MICROS_PER_SEC)}});
 }
 
 } // namespace

@@ -2,11 +2,11 @@
 
 #include "adapter/replica_pool.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
-#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/row_group_list.hpp"
+#include "tuning/table_names.hpp"
 #include "tuning/zone_reader.hpp"
 #include "workarounds/replay_manager.hpp"
 
@@ -19,7 +19,8 @@ void ReplicaZones::LoadTables(AttachedDatabase &database) {
 	}
 	auto &blocks = database.GetStorageManager().GetBlockManager().Cast<SingleFileBlockManager>();
 	auto &cache = *replica->zones.cache;
-	auto checkpoint = cache->open_checkpoint(**GetDirectory(database), blocks.GetCheckpointIteration());
+	auto directory = GetDirectory(database);
+	auto checkpoint = cache->open_checkpoint(**directory, blocks.GetCheckpointIteration());
 	MetadataStream stream(blocks);
 	for (DuckTableEntry &table : ListCommittedTables(database)) {
 		auto &collection = table.GetStorage().GetRowGroupCollection();
@@ -33,8 +34,8 @@ void ReplicaZones::LoadTables(AttachedDatabase &database) {
 		}
 		auto list = create_zone_list(row_group_count, collection->GetTotalRows(), std::move(type_names));
 		if (TryLoadRowGroups(*collection, stream, *list)) {
-			auto name = table.ParentSchema().name.GetIdentifierName() + "." + table.name.GetIdentifierName();
-			auto zones = checkpoint->add_table(rust::String::lossy(name), std::move(list));
+			auto zones = checkpoint->add_table(rust::String::lossy(GetQualifiedName(table)), std::move(list),
+			                                   **directory, NumericCast<uint32_t>(blocks.GetBlockAllocSize()));
 			replica->zones.tables.emplace(collection.get(), Table {collection, std::move(zones)});
 		}
 	}

@@ -2,21 +2,17 @@
 
 #include "adapter/file_system.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
-#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/common/serializer/binary_deserializer.hpp"
 #include "duckdb/execution/index/art/art.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
 #include "tuning/stored_indexes.hpp"
+#include "tuning/table_names.hpp"
 #include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
 namespace {
-
-string GetQualifiedName(TableCatalogEntry &table) {
-	return table.ParentSchema().name.GetIdentifierName() + "." + table.name.GetIdentifierName();
-}
 
 // A file with more blocks has at least 64 TiB.
 void AppendBlock(vector<uint32_t> &blocks, block_id_t block_id) {

@@ -52,8 +52,17 @@ bool TryParsePointers(MetadataStream &stream, vector<MetaBlockPointer> &pointers
 	return true;
 }
 
-// RowGroup::Deserialize, without the lists of metadata blocks, which only a checkpoint needs.
-bool TryParseRowGroup(MetadataStream &stream, RowGroupPointer &row_group) {
+// The metadata slots that a row group's columns have besides their first ones.
+struct FurtherSlots {
+	// False in a file of storage version 1.3 or older.
+	bool is_listed = false;
+	vector<uint64_t> pointers;
+};
+
+// RowGroup::Deserialize, but `row_group` does not get the lists of metadata slots, which only a checkpoint needs.
+bool TryParseRowGroup(MetadataStream &stream, RowGroupPointer &row_group, FurtherSlots &slots) {
+	slots.is_listed = false;
+	slots.pointers.clear();
 	for (auto field = ReadFieldId(stream); field != END_OF_OBJECT; field = ReadFieldId(stream)) {
 		switch (field) {
 		case ROW_START:
@@ -70,10 +79,16 @@ bool TryParseRowGroup(MetadataStream &stream, RowGroupPointer &row_group) {
 			}
 			break;
 		case HAS_METADATA_BLOCKS:
+			slots.is_listed = stream.ReadByte() != 0;
+			break;
 		case HAS_COLUMN_METADATA_BLOCKS:
 			stream.ReadByte();
 			break;
 		case EXTRA_METADATA_BLOCKS:
+			for (auto count = ReadVarint(stream); count > 0; count--) {
+				slots.pointers.push_back(ReadVarint(stream));
+			}
+			break;
 		case COLUMN_METADATA_BLOCKS:
 			for (auto count = ReadVarint(stream); count > 0; count--) {
 				ReadVarint(stream);
@@ -98,9 +113,10 @@ bool TryLoadRowGroups(RowGroupCollection &collection, MetadataStream &stream, Zo
 	stream.SeekPointer(tree->GetRootPointer());
 	vector<LoadedSegment<RowGroup>> row_groups;
 	vector<uint64_t> pointers;
+	FurtherSlots slots;
 	while (row_groups.size() < GetStoredCount(*tree)) {
 		RowGroupPointer stored {};
-		if (!TryParseRowGroup(stream, stored)) {
+		if (!TryParseRowGroup(stream, stored, slots)) {
 			return false;
 		}
 		pointers.clear();
@@ -110,7 +126,8 @@ bool TryLoadRowGroups(RowGroupCollection &collection, MetadataStream &stream, Zo
 		}
 		auto row_start = stored.row_start;
 		zones.add_row_group(row_start, stored.tuple_count, !stored.deletes_pointers.empty(),
-		                    {pointers.data(), pointers.size()});
+		                    {pointers.data(), pointers.size()}, slots.is_listed,
+		                    {slots.pointers.data(), slots.pointers.size()});
 		row_groups.emplace_back(make_shared_ptr<RowGroup>(collection, std::move(stored)), row_start);
 	}
 	// Ends DuckDB's own load.

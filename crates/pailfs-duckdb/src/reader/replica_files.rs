@@ -156,6 +156,11 @@ impl DatabaseFiles for ReplicaFiles {
         file.map_or(Ok(()), |file| snapshot.retain_blocks(&file, group, offsets))
     }
 
+    fn digest_blocks(&self, block_bytes: u32, offsets: &[u64]) -> Option<Vec<u128>> {
+        let (snapshot, file) = self.find_file("").ok()?;
+        snapshot.digest_blocks(&file?, block_bytes, offsets).ok()
+    }
+
     fn find_checkpoint(&self) -> Option<CheckpointId> {
         self.get_checkpoint()
     }

@@ -10,7 +10,7 @@ use pailfs_client::{Result, read_clock};
 use super::column_blocks::ColumnBlocks;
 use super::lookup_usage::{LookupUsage, UsedTable};
 use crate::DatabaseFiles;
-use crate::database_file::HEADER_BYTES;
+use crate::database_file::get_block_offset;
 
 /// How long one round of the background thread lists blocks, which delays its next advance.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(50);
@@ -82,7 +82,7 @@ impl ResidentBlocks {
             // Small segments share a block.
             blocks.sort_unstable();
             blocks.dedup();
-            let locate = |&block| u64::from(HEADER_BYTES) + u64::from(block) * block_bytes;
+            let locate = |&block| get_block_offset(u64::from(block), block_bytes);
             files.retain_blocks(&group, &blocks.iter().map(locate).collect::<Vec<_>>())?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 
 use super::usage::TableUsage;
-use super::{TableZones, ZoneListBuilder};
+use super::{DigestBlocks, TableZones, ZoneListBuilder};
 use crate::wal::CheckpointId;
 
 /// The stored statistics of one column in one zone. It is freed with the last checkpoint that has it.
@@ -15,7 +15,8 @@ pub(super) type Slot<S> = Arc<OnceLock<S>>;
 struct Checkpoint<S> {
     id: CheckpointId,
     iteration: u64,
-    slots: Mutex<HashMap<u128, Slot<S>>>,
+    /// By key. Each has the digest of its zone's metadata blocks, if that is known.
+    slots: Mutex<HashMap<u128, (Slot<S>, Option<u128>)>>,
 }
 
 type Usages = Mutex<HashMap<(String, Vec<String>), Weak<Mutex<TableUsage>>>>;
@@ -40,12 +41,12 @@ impl<S> ZoneCache<S> {
         let usages = self.usages.clone();
         let mut newest = self.newest.lock();
         if let Some(current) = newest.clone().filter(|newest| newest.id == id) {
-            return CheckpointZones { current, predecessor: None, usages };
+            return CheckpointZones { current, previous: None, is_successor: false, usages };
         }
         // A checkpoint overwrites no metadata of the one before it.
-        let predecessor = newest
-            .clone()
-            .filter(|old| old.iteration + 1 == iteration && id.is_adjacent_to(&old.id));
+        let previous = newest.clone();
+        let is_successor = (previous.as_ref())
+            .is_some_and(|old| old.iteration + 1 == iteration && id.is_adjacent_to(&old.id));
         // A replica for a held version can have an older checkpoint.
         let is_older = newest
             .as_ref()
@@ -54,28 +55,43 @@ impl<S> ZoneCache<S> {
         if !is_older {
             *newest = Some(current.clone());
         }
-        CheckpointZones { current, predecessor, usages }
+        CheckpointZones { current, previous, is_successor, usages }
     }
 }
 
 /// Creates the zones of the tables of one replica.
 pub struct CheckpointZones<S> {
     current: Arc<Checkpoint<S>>,
-    predecessor: Option<Arc<Checkpoint<S>>>,
+    /// The checkpoint whose statistics can be carried over.
+    previous: Option<Arc<Checkpoint<S>>>,
+    /// Whether `current` directly follows `previous`.
+    is_successor: bool,
     usages: Arc<Usages>,
 }
 
 impl<S: Clone> CheckpointZones<S> {
     /// `table_name` only selects what a warm-up loads.
-    pub fn add_table(&self, table_name: String, builder: ZoneListBuilder) -> TableZones<S> {
+    pub fn add_table(
+        &self,
+        table_name: String,
+        builder: ZoneListBuilder,
+        digest_blocks: DigestBlocks,
+    ) -> TableZones<S> {
         let layout = builder.finish();
-        let carried_slots = self.predecessor.as_ref().map(|checkpoint| checkpoint.slots.lock());
+        let digests = layout.digest_zones(digest_blocks);
+        let previous_slots = self.previous.as_ref().map(|checkpoint| checkpoint.slots.lock());
         let mut shared_slots = self.current.slots.lock();
-        let get_slot = |key: &u128| {
-            let carry_slot = || carried_slots.as_ref().and_then(|slots| slots.get(key).cloned());
-            shared_slots.entry(*key).or_insert_with(|| carry_slot().unwrap_or_default()).clone()
+        let get_slot = |(index, key): (usize, &u128)| {
+            let digest = digests[index / layout.column_types.len()];
+            let carry_slot = || {
+                let (slot, previous_digest) = previous_slots.as_ref()?.get(key)?;
+                let has_same_blocks = digest.is_some() && digest == *previous_digest;
+                (self.is_successor || has_same_blocks).then(|| slot.clone())
+            };
+            let create_entry = || (carry_slot().unwrap_or_default(), digest);
+            shared_slots.entry(*key).or_insert_with(create_entry).0.clone()
         };
-        let slots = layout.keys.iter().map(get_slot).collect();
+        let slots = layout.keys.iter().enumerate().map(get_slot).collect();
         let usage_key = (table_name, layout.column_types.clone());
         let mut usages = self.usages.lock();
         let usage = usages.get(&usage_key).and_then(Weak::upgrade).unwrap_or_default();

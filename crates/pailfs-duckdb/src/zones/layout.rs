@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+
+use super::DigestBlocks;
 
 /// A smaller table has no zones.
 const MIN_ROW_GROUP_COUNT: u64 = 4;
@@ -12,6 +14,8 @@ const ZONE_SIZE_RANGE: (f64, f64) = (2.0, 64.0);
 const ZONE_COUNT_FACTOR: f64 = 32.0;
 /// Every query checks each region.
 const MAX_REGION_COUNT: usize = 64;
+/// The other bits of a metadata pointer select a slot of the block.
+const BLOCK_ID_MASK: u64 = u64::MAX >> 8;
 
 /// What a checkpoint says about a table before its row groups are read.
 #[derive(Debug, Clone, Copy)]
@@ -72,6 +76,7 @@ pub struct ZoneListBuilder {
     pointer_bytes: Vec<Vec<u8>>,
     zones: Vec<Span>,
     keys: Vec<u128>,
+    metadata_blocks: Vec<Option<Vec<u64>>>,
 }
 
 impl ZoneListBuilder {
@@ -85,11 +90,19 @@ impl ZoneListBuilder {
             column_types,
             zones: Vec::new(),
             keys: Vec::new(),
+            metadata_blocks: Vec::new(),
         }
     }
 
     /// `pointers` has the block pointer and the offset of each column's metadata.
-    pub fn add_row_group(&mut self, rows: Range<u64>, has_deletes: bool, pointers: &[[u64; 2]]) {
+    /// `further_pointers` has the slots in which that continues, if the checkpoint lists them.
+    pub fn add_row_group(
+        &mut self,
+        rows: Range<u64>,
+        has_deletes: bool,
+        pointers: &[[u64; 2]],
+        further_pointers: Option<&[u64]>,
+    ) {
         let index = self.next_index;
         self.next_index += 1;
         if index >= self.tail_index {
@@ -112,8 +125,18 @@ impl ZoneListBuilder {
             _ => {
                 self.finish_zone();
                 self.zones.push(row_group);
+                self.metadata_blocks.push(Some(Vec::new()));
             }
         }
+        let zone_blocks = self.metadata_blocks.last_mut().expect("the row group is in a zone");
+        *zone_blocks = zone_blocks.take().zip(further_pointers).map(|(mut blocks, further)| {
+            for pointer in pointers.iter().map(|[pointer, _]| pointer).chain(further) {
+                if let Err(index) = blocks.binary_search(&(pointer & BLOCK_ID_MASK)) {
+                    blocks.insert(index, pointer & BLOCK_ID_MASK);
+                }
+            }
+            blocks
+        });
         for (bytes, [block_pointer, offset]) in self.pointer_bytes.iter_mut().zip(pointers) {
             bytes.extend_from_slice(&block_pointer.to_le_bytes());
             bytes.extend_from_slice(&offset.to_le_bytes());
@@ -143,7 +166,8 @@ impl ZoneListBuilder {
             region
         });
         let spans = self.zones.iter().cloned().chain(regions).collect();
-        Layout { spans, zone_count, region_size, column_types: self.column_types, keys: self.keys }
+        let Self { column_types, keys, metadata_blocks, .. } = self;
+        Layout { spans, zone_count, region_size, column_types, keys, metadata_blocks }
     }
 }
 
@@ -156,4 +180,25 @@ pub(super) struct Layout {
     pub column_types: Vec<String>,
     /// By zone, and then by column.
     pub keys: Vec<u128>,
+    /// For each zone, the ascending ids of all blocks with metadata of its columns, if they are known.
+    metadata_blocks: Vec<Option<Vec<u64>>>,
+}
+
+impl Layout {
+    /// Returns a digest of each zone's metadata blocks. `digest_blocks` returns one for each block id.
+    pub fn digest_zones(&self, digest_blocks: DigestBlocks) -> Vec<Option<u128>> {
+        let mut ids: Vec<u64> = self.metadata_blocks.iter().flatten().flatten().copied().collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let digests = digest_blocks(&ids).unwrap_or_default();
+        let digest_zone = |blocks: &Option<Vec<u64>>| {
+            let mut hasher = Xxh3::new();
+            for id in blocks.as_ref()? {
+                hasher.update(&id.to_le_bytes());
+                hasher.update(&digests.get(ids.binary_search(id).ok()?)?.to_le_bytes());
+            }
+            Some(hasher.digest128())
+        };
+        self.metadata_blocks.iter().map(digest_zone).collect()
+    }
 }

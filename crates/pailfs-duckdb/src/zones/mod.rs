@@ -10,7 +10,8 @@
 //! - A span's statistics are at least as wide as those of each of its row groups, replayed updates
 //!   included. A failed read stores nothing.
 //! - Replicas share only statistics of stored metadata, under a key that identifies its bytes.
-//! - A key is carried only to a checkpoint's direct successor. Any later one can reuse a pointer.
+//! - A key is carried to a checkpoint's direct successor. Any other one can reuse a pointer, so it
+//!   gets the key only if all metadata blocks of the zone have the same content.
 
 mod cache;
 mod layout;
@@ -25,6 +26,9 @@ use std::ops::Range;
 pub use cache::{CheckpointZones, ZoneCache};
 pub use layout::{Span, TableShape, ZoneListBuilder};
 pub use table::TableZones;
+
+/// Given block ids, returns a digest of each block's content, or `None` after an error.
+pub type DigestBlocks<'a> = &'a dyn Fn(&[u64]) -> Option<Vec<u128>>;
 
 /// One table of one replica. A method returns `None` after an error, which the source keeps.
 pub trait StatisticsSource<S> {

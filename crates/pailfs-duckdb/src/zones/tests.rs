@@ -57,14 +57,24 @@ struct Checkpoint {
     history: u8,
     column_type: &'static str,
     first_pointer: u64,
+    /// The content of the block in which the first row group's metadata continues, if it is listed.
+    further_content: Option<u128>,
 }
 
-const FIRST: Checkpoint =
-    Checkpoint { writer_id: 1, iteration: 5, history: 0, column_type: "BIGINT", first_pointer: 0 };
+const FIRST: Checkpoint = Checkpoint {
+    writer_id: 1,
+    iteration: 5,
+    history: 0,
+    column_type: "BIGINT",
+    first_pointer: 0,
+    further_content: None,
+};
+const FURTHER_BLOCK: u64 = 5_000;
 const NEXT: Checkpoint = Checkpoint { iteration: 6, ..FIRST };
 
 fn open_table(cache: &ZoneCache<Bounds>, checkpoint: Checkpoint) -> TableZones<Bounds> {
-    let Checkpoint { writer_id, iteration, history, column_type, first_pointer } = checkpoint;
+    let Checkpoint { writer_id, iteration, history, column_type, first_pointer, further_content } =
+        checkpoint;
     let mut header = vec![0; 3 * 4_096];
     header[4_096 * usize::from(1 + iteration % 2)] = iteration;
     header[4_096 * usize::from(2 - iteration % 2)] = iteration - 1 + history;
@@ -74,10 +84,22 @@ fn open_table(cache: &ZoneCache<Bounds>, checkpoint: Checkpoint) -> TableZones<B
     for index in 0..ROW_GROUP_COUNT {
         let pointer = if index == 0 { first_pointer } else { index };
         let rows = index * ROW_GROUP_ROWS..(index + 1) * ROW_GROUP_ROWS;
-        builder.add_row_group(rows, false, &[[pointer, 8]]);
+        let further_pointers = if index == 0 { &[3 << 56 | FURTHER_BLOCK][..] } else { &[] };
+        builder.add_row_group(
+            rows,
+            false,
+            &[[pointer, 8]],
+            further_content.map(|_| further_pointers),
+        );
     }
     let id = CheckpointId::from_parts(writer_id, header);
-    cache.open_checkpoint(id, iteration.into()).add_table("items".to_owned(), builder)
+    let digest_block = |&id: &u64| if id == FURTHER_BLOCK { further_content } else { Some(0) };
+    let digest_blocks = |ids: &[u64]| ids.iter().map(digest_block).collect();
+    cache.open_checkpoint(id, iteration.into()).add_table(
+        "items".to_owned(),
+        builder,
+        &digest_blocks,
+    )
 }
 
 fn read_bounds(zones: &TableZones<Bounds>, id: usize, source: &Source) -> Option<Bounds> {
@@ -156,6 +178,24 @@ fn only_the_same_bytes_of_a_direct_successor_are_carried() {
             Some(expected),
             "{index}"
         );
+    }
+}
+
+#[test]
+fn any_checkpoint_gets_the_zones_whose_blocks_are_unchanged() {
+    let first = Checkpoint { further_content: Some(1), ..FIRST };
+    for later in [Checkpoint { iteration: 9, ..first }, Checkpoint { writer_id: 2, ..first }] {
+        for (further_content, expected) in [
+            (Some(1), [(0, 1), (2, 3)]),
+            (Some(2), [(100, 101), (2, 3)]),
+            (None, [(100, 101), (102, 103)]),
+        ] {
+            let cache = ZoneCache::default();
+            read_bounds(&open_table(&cache, first), FIRST_REGION, &Source::default());
+            let zones = open_table(&cache, Checkpoint { further_content, ..later });
+            let source = Source { shift: 100, ..Source::default() };
+            assert_eq!([0, 1].map(|id| read_bounds(&zones, id, &source).unwrap()), expected);
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::grid::slice_spans;
+use crate::grid::{Span, slice_spans};
 use crate::prefetch::{Client, GroupPart, Prefetcher, ScanId};
 use crate::{Error, FileRecord, Namespace, Result};
 
@@ -108,6 +108,32 @@ impl SnapshotDirectory {
         let segments = self.read_at(file, start, (length - start) as usize).await?;
         segments.iter().for_each(|segment| hasher.update(segment));
         Ok(hasher.digest128())
+    }
+
+    /// Returns a digest of the `block_bytes` at each of `offsets`, from the hashes of their chunks.
+    pub async fn digest_blocks(
+        &self,
+        file: &FileRecord,
+        block_bytes: u32,
+        offsets: &[u64],
+    ) -> Result<Vec<u128>> {
+        let split_block =
+            |&offset: &u64| file.grid.split_range(file.clamp_range(offset, block_bytes as usize));
+        let blocks: Vec<_> = offsets.iter().map(split_block).collect();
+        let keys: Vec<ChunkKey> =
+            blocks.iter().flatten().map(|span| file.get_chunk_key(span.index)).collect();
+        let snapshot = self.get_snapshot()?;
+        let mut chunks = snapshot.find_chunks(&keys, Priority::Foreground).await?.into_iter();
+        let digest_block = |spans: &Vec<Span>| {
+            let mut hasher = Xxh3::new();
+            for (span, chunk) in spans.iter().zip(&mut chunks) {
+                hasher.update(&chunk.map_or([0; 16], |chunk| chunk.hash.0));
+                hasher.update(&span.range.start.to_le_bytes());
+                hasher.update(&span.range.end.to_le_bytes());
+            }
+            hasher.digest128()
+        };
+        Ok(blocks.iter().map(digest_block).collect())
     }
 
     /// Reads through `candidate` from now on, if it has the same content, and a newer manifest
