@@ -160,14 +160,15 @@ def test_zones_survive_a_takeover_and_skipped_checkpoints(attach):
     writer = attach("writer", clause=clause)
     writer.execute(f"CREATE TABLE items AS {build_rows(0, ROW_COUNT)}; CHECKPOINT").close()
     reader = attach("reader", idle_timeout=0.1)
-    assert find_ids(reader, -1) == []
+    assert find_ids(reader, OUTLIER) == [OUTLIER]
     first_read_count = fetch_row(reader, "SELECT pailfs_last_query_reads().read_count")[0]
-    wait_until(lambda: list_served_staleness(reader) == [None])
+    wait_until(lambda: list_served_staleness(reader.cursor()) == [None])
     successor = attach("successor", clause=clause)
     for row_id in range(3):
-        successor.execute(f"INSERT INTO items (id, position) VALUES ({row_id}, -1); CHECKPOINT")
+        successor.execute(f"INSERT INTO items (id, position) VALUES ({row_id}, {OUTLIER})")
+        successor.execute("CHECKPOINT")
     reader.execute("BEGIN; FROM items LIMIT 0").fetchall()
-    assert find_ids(reader, -1) == [0, 1, 2]
+    assert find_ids(reader, OUTLIER) == [OUTLIER, 0, 1, 2]
     read_count = fetch_row(reader, "SELECT pailfs_last_query_reads().read_count")[0]
     assert read_count < first_read_count / 2
 
