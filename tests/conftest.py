@@ -32,7 +32,7 @@ PATHS_WITHOUT_HISTORY = (
 def isolate_environment(request, monkeypatch, tmp_path):
     """Replaces the user's AWS configuration and cache directory, so traffic stays on loopback."""
     for name in list(os.environ):
-        if name.startswith("AWS_"):
+        if name.startswith(("AWS_", "AZURE_")):
             monkeypatch.delenv(name)
     environment = {
         "AWS_ACCESS_KEY_ID": "unset",

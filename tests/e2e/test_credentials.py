@@ -1,5 +1,6 @@
 """Every credential provider, against loopback mocks: loading, refreshing and error messages."""
 
+import hashlib
 import json
 import time
 
@@ -128,6 +129,19 @@ def test_static_keys_without_a_region_contact_no_provider(aws, monkeypatch):
     )
     aws.start_writer()
     assert aws.provider.requests == []
+
+
+def test_profile_from_aws_login(aws):
+    session = "arn:aws:iam::123456789012:user/pailfs"
+    aws.write_file("config", f"[default]\nlogin_session = {session}\n")
+    fields = aws.tokens.issue_credentials()
+    keys = {name[0].lower() + name[1:]: value for name, value in fields.items()}
+    keys |= {"accountId": "123456789012", "expiresAt": keys.pop("expiration")}
+    token = {"accessToken": keys, "refreshToken": "unused", "clientId": "id", "dpopKey": "unused"}
+    file_name = hashlib.sha256(session.encode()).hexdigest()
+    aws.write_file(f"login/cache/{file_name}.json", json.dumps(token))
+    write_file(aws.start_writer().latest / "file", b"content")
+    assert aws.tokens.accepted_tokens == {fields["SessionToken"]}
 
 
 def test_no_credentials(aws):

@@ -42,10 +42,55 @@ def test_machine_clock_is_hours_from_the_store_clock(proxy, start_writer, offset
     assert first_hour != last_hour
 
 
-def test_wrong_region_names_the_right_one(proxy, url):
+OPT_IN_MESSAGE = "<Message>The eu-south-1 location constraint is incompatible</Message>"
+
+
+@pytest.mark.parametrize(
+    "refusal",
+    [
+        build_s3_error(301, "PermanentRedirect", headers={"x-amz-bucket-region": "eu-south-1"}),
+        build_s3_error(400, "AuthorizationHeaderMalformed", "<Region>eu-south-1</Region>"),
+        build_s3_error(400, "IllegalLocationConstraintException", OPT_IN_MESSAGE),
+    ],
+    ids=["header", "element", "opt_in_region"],
+)
+@pytest.mark.emulator_only
+def test_region_is_learned_from_the_first_refusal(proxy, start_writer, refusal):
+    def has_wrong_region(request):
+        return "/eu-south-1/s3/" not in request.headers["authorization"]
+
+    proxy.intercept = lambda request: has_wrong_region(request) and refusal
+    write_file(start_writer().latest / "file", b"content")
+    refused_paths = {request.path for request in proxy.requests if has_wrong_region(request)}
+    assert refused_paths == {"/test-bucket/volume/manifest"}
+
+
+def test_endpoint_that_serves_another_region_is_reported(proxy, url):
     headers = {"x-amz-bucket-region": "eu-north-1"}
     proxy.intercept = lambda _: build_s3_error(301, "PermanentRedirect", headers=headers)
     assert "AWS_REGION=eu-north-1" in run_pailfs("status", url).stderr
+
+
+@pytest.mark.parametrize("status", [301, 302, 307])
+def test_no_request_follows_a_redirect_to_another_host(proxy, url, status):
+    with MockServer(lambda _: (500, {}, "")) as other_host:
+        headers = {"location": other_host.endpoint, "x-amz-bucket-region": "eu-north-1"}
+        proxy.intercept = lambda _: build_s3_error(status, "TemporaryRedirect", headers=headers)
+        assert run_pailfs("status", url).returncode == 1
+        assert proxy.requests
+        assert other_host.requests == []
+
+
+def test_virtual_hosted_requests_name_the_bucket_in_the_host(proxy, url, monkeypatch, tmp_path):
+    (tmp_path / "config").write_text("[default]\ns3 =\n  addressing_style = virtual\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://store.invalid")
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("HTTP_PROXY", proxy.endpoint)
+    proxy.intercept = lambda _: build_s3_error(404, "NoSuchKey")
+    assert "the volume does not exist" in run_pailfs("verify", url).stderr
+    assert proxy.requests[0].path == "http://test-bucket.store.invalid/volume/manifest"
 
 
 def test_prefix_with_reserved_characters_is_signed_correctly(store, start_writer, start_mount):
@@ -113,15 +158,17 @@ def test_error_for_one_key_of_a_bulk_delete(proxy, url, start_writer, code, mess
     assert message in result.stderr
 
 
-def test_store_that_refuses_the_checksum_header(proxy, start_writer):
+def test_store_that_refuses_the_checksum_header(store, proxy, start_writer):
     refusal = build_s3_error(400, "InvalidArgument")
-    proxy.intercept = lambda request: "x-amz-checksum-crc64nvme" in request.headers and refusal
+    proxy.intercept = lambda request: "x-amz-checksum-" in str(list(request.headers)) and refusal
     with pytest.raises(RuntimeError, match="InvalidArgument"):
         start_writer()
     mount = start_writer(AWS_REQUEST_CHECKSUM_CALCULATION="when_required")
     write_file(mount.latest / "file", b"content")
     upload = [request for request in proxy.requests if request.method == "PUT"][-1]
     assert upload.headers["x-amz-content-sha256"] == hashlib.sha256(upload.body).hexdigest()
+    mount.unmount()
+    assert store.list_objects("volume/leases/") == {}
 
 
 def test_reader_needs_write_access_to_leases_only(store, proxy, start_mount):

@@ -90,6 +90,17 @@ def test_https_endpoint_needs_a_trusted_certificate(tls_port, url, monkeypatch, 
     assert "certificate" in run_expecting_error("status", url)
 
 
+def test_ca_bundle_replaces_the_systems_certificates(tls_port, url, monkeypatch, tmp_path):
+    other_certificate = str(create_certificate(tmp_path / "other.pem"))
+    monkeypatch.setenv("AWS_CA_BUNDLE", other_certificate)
+    assert "certificate" in run_expecting_error("status", url)
+    monkeypatch.setenv("AWS_CA_BUNDLE", os.devnull)
+    assert "invalid AWS_CA_BUNDLE" in run_expecting_error("status", url)
+    monkeypatch.setenv("AWS_CA_BUNDLE", os.environ["SSL_CERT_FILE"])
+    monkeypatch.setenv("SSL_CERT_FILE", other_certificate)
+    check_round_trip(url, tmp_path)
+
+
 @pytest.mark.parametrize("scheme", ["http", "https"])
 def test_requests_pass_through_the_proxy(request, start_server, url, monkeypatch, tmp_path, scheme):
     port = request.getfixturevalue("tls_port" if scheme == "https" else "store_port")

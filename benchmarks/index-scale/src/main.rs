@@ -11,7 +11,7 @@ use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use pailfs_engine::format::Envelope;
 use pailfs_engine::{Options, Reader, Volume};
-use pailfs_store::{S3Backend, Store, SystemPlatform, VolumeUrl};
+use pailfs_store::{Store, StoreConnection, SystemPlatform, VolumeUrl};
 use pailfs_vfs::{WritableDirectory, WritableFile};
 use serde_json::{Value, json};
 
@@ -41,7 +41,7 @@ struct Arguments {
 }
 
 async fn connect_volume(url: &VolumeUrl) -> Result<Arc<Volume>> {
-    let backend = Arc::new(S3Backend::connect(url).await?);
+    let backend = StoreConnection::open(url, None).await?.backend;
     let options = Options {
         log_object_bytes: CHUNKS_PER_OBJECT * CHUNK_CONTENT_BYTES,
         // Rounds are started explicitly, so that they can be timed.

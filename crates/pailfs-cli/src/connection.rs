@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use pailfs_engine::{DiskCache, Options, Volume};
-use pailfs_store::{RetryPolicy, S3Backend, Store, SystemPlatform, VolumeUrl};
+use pailfs_store::{RetryPolicy, Store, StoreConnection, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::retention::parse_retention;
@@ -20,19 +20,19 @@ pub fn parse_url(text: &str) -> Result<VolumeUrl> {
 }
 
 /// Resolves the store's configuration, and loads the credentials. Sends no request to the store.
-pub async fn connect_backend(url: &VolumeUrl) -> Result<Arc<S3Backend>> {
+pub async fn connect_backend(url: &VolumeUrl) -> Result<StoreConnection> {
     // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(Arc::new(S3Backend::connect(url).await?))
+    Ok(StoreConnection::open(url, None).await?)
 }
 
-pub fn create_store(backend: Arc<S3Backend>) -> Store {
-    Store::new(backend, Arc::new(SystemPlatform::default()))
+pub fn create_store(connection: StoreConnection) -> Store {
+    Store::new(connection.backend, Arc::new(SystemPlatform::default()))
 }
 
 pub fn create_volume(
-    backend: Arc<S3Backend>,
+    backend: StoreConnection,
     options: Options,
     disk_cache: Option<DiskCache>,
 ) -> Arc<Volume> {

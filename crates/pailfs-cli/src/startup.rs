@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Options, Version, Volume, check_inactive_version};
-use pailfs_store::{S3Backend, VolumeUrl};
+use pailfs_store::{StoreConnection, VolumeUrl};
 use pailfs_vfs::{Role, SharedCache, SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
@@ -51,7 +51,7 @@ impl Startup {
     /// Like [`Startup::prepare`]. `backend` is awaited once logging has started.
     pub async fn prepare_with_backend(
         url: &VolumeUrl,
-        backend: impl Future<Output = Result<Arc<S3Backend>>>,
+        backend: impl Future<Output = Result<StoreConnection>>,
         options: Options,
         arguments: &DaemonArguments,
         default_log_name: &str,

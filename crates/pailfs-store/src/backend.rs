@@ -90,4 +90,7 @@ pub trait Backend: Send + Sync + 'static {
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         Vec::new()
     }
+
+    /// Sends each later `If-Match` without the ETag's quotation marks, as Ceph 16 requires.
+    fn omit_etag_quotes(&self) {}
 }

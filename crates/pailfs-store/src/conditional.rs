@@ -25,7 +25,11 @@ pub enum PutOutcome {
 impl Store {
     /// Writes `body` if `condition` holds. After an error, the write may still land.
     pub async fn put_if(&self, key: &str, body: Bytes, condition: Condition) -> Result<PutOutcome> {
-        for _ in 0..MAX_CONTRADICTIONS {
+        for index in 0..MAX_CONTRADICTIONS {
+            // A command that opens no writer has not probed how the store needs its ETags.
+            if index == MAX_CONTRADICTIONS / 2 {
+                self.probe_conditional_writes().await?;
+            }
             match self.write(key, &body, &condition).await {
                 Err(StoreError::PreconditionFailed(_)) => {}
                 result => return result.map(PutOutcome::Applied),

@@ -4,8 +4,11 @@
 //! relative to the volume's prefix, and this crate knows nothing about what they hold.
 
 mod attempt;
+mod azure;
 mod backend;
 mod conditional;
+mod connection;
+mod directory;
 mod error;
 mod health;
 mod histogram;
@@ -14,6 +17,7 @@ mod platform;
 mod priority;
 mod probe;
 mod progress;
+mod remote;
 mod requests;
 mod retry;
 mod s3;
@@ -23,6 +27,7 @@ mod window;
 
 pub use backend::{Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo};
 pub use conditional::PutOutcome;
+pub use connection::{AccessIdentity, StoreConnection};
 pub use error::{Result, StoreError};
 pub use health::StoreMetrics;
 pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};
@@ -30,6 +35,5 @@ pub use platform::{Platform, SystemPlatform};
 pub use priority::{Priority, SharedPriority};
 pub use probe::PROBE_PREFIX;
 pub use retry::RetryPolicy;
-pub use s3::{AccessIdentity, S3Backend};
 pub use store::Store;
 pub use url::VolumeUrl;

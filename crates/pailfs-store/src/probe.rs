@@ -20,7 +20,7 @@ const RACER_BODY_BYTES: usize = 16 << 10;
 /// After this time without a reply, [`Store::get_first_object`] tests another key.
 const BLOCKED_READ_DELAY: Duration = Duration::from_secs(2);
 /// MinIO blocks the reads of a key for 30 s if a client stops in the middle of a conditional PUT.
-const BLOCKED_READ_TIMEOUT: Duration = Duration::from_secs(45);
+const OPENING_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The deletes of probe objects, which no result waits for.
 #[derive(Default)]
@@ -54,12 +54,16 @@ impl Store {
         self.probe_deletes.last_error.lock().take().map_or(Ok(()), Err)
     }
 
+    /// Returns a handle that waits for a stalled request, once the store has answered any request.
+    fn with_opening_policy(&self) -> Self {
+        let policy = RetryPolicy::persist_for(OPENING_TIMEOUT);
+        self.with_deferred_retry_policy(RetryPolicy { retry_rejections: false, ..policy })
+    }
+
     /// Like [`Self::get`], for a process's first request. It fails fast if the store answers no
     /// request, and waits if only `key` is blocked.
     pub async fn get_first_object(&self, key: &str) -> Result<Option<Object>> {
-        let policy = RetryPolicy::persist_for(BLOCKED_READ_TIMEOUT);
-        let store =
-            self.with_deferred_retry_policy(RetryPolicy { retry_rejections: false, ..policy });
+        let store = self.with_opening_policy();
         let read_other_key = async {
             sleep(BLOCKED_READ_DELAY).await;
             self.get(&self.generate_probe_key()).await
@@ -84,7 +88,8 @@ impl Store {
     /// Races conditional writes, and fails unless exactly one of them wins.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         let keys: Vec<String> = (0..KEY_COUNT).map(|_| self.generate_probe_key()).collect();
-        let results = join_all(keys.iter().map(|key| self.probe_key(key))).await;
+        let store = self.with_opening_policy();
+        let results = join_all(keys.iter().map(|key| store.probe_key(key))).await;
         self.start_probe_delete(keys);
         let result: Result<()> = results.into_iter().collect();
         if result.is_err() {
@@ -94,16 +99,35 @@ impl Store {
     }
 
     async fn probe_key(&self, key: &str) -> Result<()> {
-        let etag = self.race_writes(key, Condition::IfAbsent, "If-None-Match").await?;
-        self.race_writes(key, Condition::IfMatch(etag), "If-Match").await.map(drop)
+        let describe_rejection = |header: &str| {
+            StoreError::Unsupported(format!(
+                "it rejects a PUT whose {header} condition is true \
+                 (0 of {RACER_COUNT} conflicting conditional writes succeeded)"
+            ))
+        };
+        let etag = self.race_writes(key, &Condition::IfAbsent, "If-None-Match").await?;
+        let condition =
+            Condition::IfMatch(etag.ok_or_else(|| describe_rejection("If-None-Match"))?);
+        if self.race_writes(key, &condition, "If-Match").await?.is_some() {
+            return Ok(());
+        }
+        self.backend.omit_etag_quotes();
+        let etag = self.race_writes(key, &condition, "If-Match").await?;
+        etag.map(drop).ok_or_else(|| describe_rejection("If-Match"))
     }
 
-    async fn race_writes(&self, key: &str, condition: Condition, header: &str) -> Result<ETag> {
+    /// Returns the ETag of the only write that succeeded, or `None` if none did.
+    async fn race_writes(
+        &self,
+        key: &str,
+        condition: &Condition,
+        header: &str,
+    ) -> Result<Option<ETag>> {
         let bodies: Vec<Bytes> = (0..RACER_COUNT).map(|_| self.generate_racer_body()).collect();
-        let racers = bodies.iter().map(|body| self.try_write(key, body, &condition));
+        let racers = bodies.iter().map(|body| self.try_write(key, body, condition));
         let mut winners: Vec<ETag> = try_join_all(racers).await?.into_iter().flatten().collect();
         if winners.len() > 1 {
-            let fault = match self.try_write(key, &self.generate_racer_body(), &condition).await? {
+            let fault = match self.try_write(key, &self.generate_racer_body(), condition).await? {
                 Some(_) => format!("it ignores the {header} condition of a PUT"),
                 None => format!("it does not apply the {header} condition of a PUT atomically"),
             };
@@ -113,16 +137,11 @@ impl Store {
             )));
         }
         if let Some(etag) = winners.pop() {
-            return Ok(etag);
+            return Ok(Some(etag));
         }
-        match self.get(key).await? {
-            // The winner's reply was lost, and its retry was refused.
-            Some(object) if bodies.contains(&object.body) => Ok(object.etag),
-            _ => Err(StoreError::Unsupported(format!(
-                "it rejects a PUT whose {header} condition is true \
-                 (0 of {RACER_COUNT} conflicting conditional writes succeeded)"
-            ))),
-        }
+        // The winner's reply may have been lost, and its retry refused.
+        let object = self.get(key).await?.filter(|object| bodies.contains(&object.body));
+        Ok(object.map(|object| object.etag))
     }
 
     fn generate_racer_body(&self) -> Bytes {

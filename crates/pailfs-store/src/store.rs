@@ -24,7 +24,7 @@ const PROGRESS_CHECK_COUNT: u32 = 64;
 /// A handle on a volume's objects. Clones share connections, limits and counters.
 #[derive(Clone)]
 pub struct Store {
-    backend: Arc<dyn Backend>,
+    pub(crate) backend: Arc<dyn Backend>,
     executor: Arc<Executor>,
     priority: SharedPriority,
     policy: RetryPolicy,

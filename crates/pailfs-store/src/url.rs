@@ -13,19 +13,41 @@ const MAX_PREFIX_BYTES: usize = 768;
 /// A last segment with one of these extensions names a database file, and not a volume.
 const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
 
-/// `s3://bucket/prefix`. The prefix is literal text, as in the AWS CLI: no percent-decoding.
+const SCHEMES: [(&str, Scheme); 3] =
+    [("s3", Scheme::S3), ("az", Scheme::Azure), ("file", Scheme::File)];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scheme {
+    S3,
+    Azure,
+    File,
+}
+
+/// `s3://bucket/prefix`, `az://container/prefix` or `file:///directory`. A prefix is literal text,
+/// as in the AWS CLI. Only a directory is percent-decoded, by its backend.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VolumeUrl {
+    pub(crate) scheme: Scheme,
+    /// Empty for a directory.
     pub(crate) bucket: String,
     /// Empty, or ends with a slash.
     pub(crate) prefix: String,
 }
 
+/// Fails if `key` has a control character, or an empty, `.` or `..` segment.
+pub(crate) fn parse_key(key: &str) -> Result<Path, StoreError> {
+    Path::parse(key).map_err(|error| StoreError::InvalidConfiguration(error.to_string()))
+}
+
 impl VolumeUrl {
-    /// Returns this URL without its last segment, or `None` for the root of the bucket.
-    pub(crate) fn get_parent(&self) -> Option<Self> {
+    /// Returns the prefixes that contain this one, the longest first.
+    pub(crate) fn list_ancestors(&self) -> impl Iterator<Item = Self> {
+        std::iter::successors(self.get_parent(), Self::get_parent)
+    }
+
+    fn get_parent(&self) -> Option<Self> {
         let length = self.prefix.strip_suffix('/')?.rfind('/').map_or(0, |index| index + 1);
-        Some(Self { bucket: self.bucket.clone(), prefix: self.prefix[..length].to_owned() })
+        Some(Self { prefix: self.prefix[..length].to_owned(), ..self.clone() })
     }
 
     /// Fails if the prefix looks like a query or a file name. Parsing accepts both, because a
@@ -59,19 +81,23 @@ impl FromStr for VolumeUrl {
     fn from_str(text: &str) -> Result<Self, StoreError> {
         let invalid = |cause: &str| {
             StoreError::InvalidConfiguration(format!(
-                "invalid volume URL: {cause}; expected s3://bucket/prefix"
+                "invalid volume URL: {cause}; expected s3://bucket/prefix, az://container/prefix \
+                 or file:///directory"
             ))
         };
-        let location = match text.trim().split_once("://") {
-            Some((scheme, location)) if scheme.eq_ignore_ascii_case("s3") => location,
-            _ if text.trim().starts_with(['"', '\'']) => {
-                return Err(invalid("it starts with a quotation mark"));
-            }
-            _ => return Err(invalid("the scheme is not s3://")),
-        };
+        if text.trim().starts_with(['"', '\'']) {
+            return Err(invalid("it starts with a quotation mark"));
+        }
+        let (scheme, location) = text.trim().split_once("://").unwrap_or_default();
+        let scheme = SCHEMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(scheme));
+        let &(_, scheme) = scheme.ok_or_else(|| invalid("the scheme is not supported"))?;
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         let is_bucket_character = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
-        if bucket.is_empty() || !bucket.chars().all(is_bucket_character) {
+        if scheme == Scheme::File {
+            if !bucket.is_empty() || prefix.is_empty() {
+                return Err(invalid("the directory is not an absolute path below /"));
+            }
+        } else if bucket.is_empty() || !bucket.chars().all(is_bucket_character) {
             return Err(invalid("a bucket name consists of letters, digits, '-', '.' and '_'"));
         }
         let prefix = prefix.trim_end_matches('/');
@@ -84,13 +110,14 @@ impl FromStr for VolumeUrl {
             return Err(invalid(&format!("the prefix is longer than {MAX_PREFIX_BYTES} bytes")));
         }
         let prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        Ok(Self { bucket: bucket.to_owned(), prefix })
+        Ok(Self { scheme, bucket: bucket.to_owned(), prefix })
     }
 }
 
 impl fmt::Display for VolumeUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "s3://{}/{}", self.bucket, self.prefix.trim_end_matches('/'))
+        let scheme = SCHEMES.iter().find(|(_, scheme)| *scheme == self.scheme).ok_or(fmt::Error)?.0;
+        write!(formatter, "{scheme}://{}/{}", self.bucket, self.prefix.trim_end_matches('/'))
     }
 }
 
@@ -104,6 +131,9 @@ mod tests {
             assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), "s3://b/día 1/x");
         }
         assert_eq!("s3://b".parse::<VolumeUrl>().unwrap().prefix, "");
+        for (text, expected) in [("AZ://c/v/", "az://c/v"), ("file:///d/v/", "file:///d/v")] {
+            assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), expected);
+        }
     }
 
     #[test]
@@ -122,6 +152,8 @@ mod tests {
         for text in ["", "b/x", "gs://b/x", "s3://", "s3:///x", "s3://k:s@b/x", "s3://b//x"] {
             assert!(text.parse::<VolumeUrl>().is_err(), "{text}");
         }
-        assert!("s3://b/a/../x".parse::<VolumeUrl>().is_err());
+        for text in ["s3://b/a/../x", "file://d/v", "file:///", "file:///d/../v", "az:///v"] {
+            assert!(text.parse::<VolumeUrl>().is_err(), "{text}");
+        }
     }
 }

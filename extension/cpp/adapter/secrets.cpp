@@ -16,10 +16,10 @@ bool IsUsed(SecretManager &manager) {
 	}
 }
 
-// Considers the types that httpfs considers for an `s3://` path.
+// Considers the types that httpfs and the azure extension consider.
 SecretMatch FindBestMatch(ClientContext &context, SecretManager &manager, const string &path) {
 	SecretMatch best_match;
-	for (auto type : {"s3", "r2", "gcs", "aws"}) {
+	for (auto type : {"s3", "r2", "gcs", "aws", "azure"}) {
 		auto match = manager.LookupSecret(CatalogTransaction::GetSystemCatalogTransaction(context), path, type);
 		if (match.HasMatch() && match.score > best_match.score) {
 			best_match = match;

@@ -6,6 +6,14 @@ from pathlib import Path
 
 from testkit.mount import REPOSITORY_ROOT, get_previous_release_binary
 
+_TOOL_DIRECTORIES = {"azurite-blob": "azurite/node_modules/.bin", "weed": "seaweedfs/bin"}
+
+
+def get_tool_path(program: str) -> Path:
+    """Returns the path of `program` under .tools if it is installed there, or else its name."""
+    directory = _TOOL_DIRECTORIES.get(program)
+    return REPOSITORY_ROOT / ".tools" / directory / program if directory else Path(program)
+
 
 def get_minio_binary() -> Path:
     """Returns `$PAILFS_MINIO`, or the path at which this checkout installs MinIO."""
@@ -18,7 +26,8 @@ def is_installed(program: str) -> bool:
         return _find_faketime_library() is not None
     if program == "previous-release":
         return get_previous_release_binary().exists()
-    return shutil.which(get_minio_binary() if program == "minio" else program) is not None
+    path = get_minio_binary() if program == "minio" else get_tool_path(program)
+    return shutil.which(path) is not None
 
 
 def build_clock_environment(offset_hours: int) -> dict[str, str]:

@@ -30,6 +30,11 @@ def _check_binary(path: Path, variable: str, install_command: str) -> Path:
     return path
 
 
+def generate_loopback_host() -> str:
+    """Returns an address that no other server is likely to use."""
+    return f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
+
+
 def stop_process(process: subprocess.Popen[bytes]) -> None:
     """Sends SIGKILL to `process` and reaps it."""
     with process:
@@ -72,7 +77,7 @@ def start_minio(directory: Path) -> tuple[subprocess.Popen[bytes], str]:
         get_minio_binary(), "PAILFS_MINIO", "PAILFS_TEST_STORE=minio scripts/install-programs"
     )
     # MinIO binds with SO_REUSEPORT, so two instances that were given one free port would share it.
-    host = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
+    host = generate_loopback_host()
     with socket.create_server((host, 0)) as probe:
         address = f"{host}:{probe.getsockname()[1]}"
     environment = {

@@ -15,7 +15,7 @@ use pailfs_client::protocol::encode_frame;
 use pailfs_client::{DaemonAddress, Error, ErrorKind};
 use pailfs_engine::{Options, VersionSelector, Volume};
 use pailfs_socket::{OpenWriter, Server, ServerConfig};
-use pailfs_store::{S3Backend, VolumeUrl};
+use pailfs_store::{StoreConnection, VolumeUrl};
 use pailfs_vfs::{Role, SnapshotSet};
 use tokio::net::UnixListener;
 
@@ -80,7 +80,7 @@ async fn find_or_start_daemon(arguments: Arguments) -> Result<(DaemonAddress, Op
         let paths =
             [&arguments.cache_dir, &arguments.log_file].map(|path| absolute(path.as_ref()?).ok());
         let configuration = format!("{command_line:?} {paths:?}");
-        shared_addresses = list_shared_addresses(backend.get_identity(), &configuration);
+        shared_addresses = list_shared_addresses(&backend.identity, &configuration);
     }
     let read_manifest = async || {
         let volume = create_volume(backend.clone(), Options::default(), None);
@@ -115,7 +115,7 @@ fn reject_unused_options(arguments: &DaemonArguments) -> Result<()> {
 impl Daemon {
     async fn start(
         url: VolumeUrl,
-        backend: Arc<S3Backend>,
+        backend: StoreConnection,
         options: Options,
         arguments: DaemonArguments,
         address: &DaemonAddress,

@@ -7,18 +7,24 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use aws_config::Region;
 use aws_config::default_provider::credentials::DefaultCredentialsChain;
 use aws_config::environment::EnvironmentVariableCredentialsProvider;
+use aws_config::profile::ProfileFileCredentialsProvider;
+use aws_config::provider_config::ProviderConfig;
 use aws_credential_types::Credentials;
-use aws_credential_types::provider::ProvideCredentials;
 use aws_credential_types::provider::error::CredentialsError;
+use aws_credential_types::provider::{ProvideCredentials, SharedCredentialsProvider};
+use aws_smithy_http_client::proxy::ProxyConfig;
+use aws_smithy_http_client::tls::rustls_provider::CryptoMode;
+use aws_smithy_http_client::tls::{Provider, TlsContext, TrustStore};
+use aws_smithy_http_client::{Builder, Connector};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::clock::SigningClock;
+use super::settings::Settings;
 use crate::{Result, StoreError};
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,10 +44,10 @@ struct State {
 
 impl CredentialCache {
     /// Loads the credentials, and keeps reloading them until the cache is dropped.
-    pub async fn load(region: Region, clock: Arc<SigningClock>) -> Result<Self> {
-        let current = Mutex::new(load_credentials(&region).await?);
+    pub async fn load(settings: Settings, clock: Arc<SigningClock>) -> Result<Self> {
+        let current = Mutex::new(load_credentials(&settings).await?);
         let state = Arc::new(State { current, rejection: Notify::new() });
-        let task = tokio::spawn(reload_credentials(state.clone(), region, clock));
+        let task = tokio::spawn(reload_credentials(state.clone(), settings, clock));
         Ok(Self { state, _reload_task: AbortOnDropHandle::new(task) })
     }
 
@@ -55,14 +61,14 @@ impl CredentialCache {
     }
 }
 
-async fn reload_credentials(state: Arc<State>, region: Region, clock: Arc<SigningClock>) {
+async fn reload_credentials(state: Arc<State>, settings: Settings, clock: Arc<SigningClock>) {
     let mut previous_error = None;
     loop {
         sleep(MIN_RELOAD_INTERVAL).await;
         let expiry = state.current.lock().expiry();
         let delay = compute_reload_delay(expiry, clock.get_time());
         timeout(delay, state.rejection.notified()).await.ok();
-        match load_credentials(&region).await {
+        match load_credentials(&settings).await {
             Ok(credentials) => {
                 *state.current.lock() = credentials;
                 previous_error = None;
@@ -85,14 +91,45 @@ fn compute_reload_delay(expiry: Option<SystemTime>, now: SystemTime) -> Duration
     })
 }
 
-/// Builds a new chain each time, because a chain reads the profile files only once.
-async fn load_credentials(region: &Region) -> Result<Credentials> {
-    // The chain starts with this provider too, but building it loads the TLS certificates.
-    if let Ok(keys) = EnvironmentVariableCredentialsProvider::new().provide_credentials().await {
+/// Gives the requests to STS and SSO the region, the endpoint variants and the certificates of S3.
+fn configure_providers(settings: &Settings) -> Result<ProviderConfig> {
+    let config = ProviderConfig::without_region()
+        .with_region(Some(settings.region.clone()))
+        .with_use_fips(Some(settings.addressing.uses_fips))
+        .with_use_dual_stack(Some(settings.addressing.uses_dual_stack));
+    let Some(ca_bundle) = &settings.ca_bundle else { return Ok(config) };
+    let trust_store = TrustStore::empty().with_pem_certificate(ca_bundle.pem.clone());
+    let tls_context = TlsContext::builder().with_trust_store(trust_store).build();
+    let tls_context =
+        tls_context.map_err(|error| StoreError::InvalidConfiguration(describe_error(&error)))?;
+    Ok(config.with_http_client(Builder::new().build_with_connector_fn(
+        move |timeouts, components| {
+            let mut builder = Connector::builder().proxy_config(ProxyConfig::from_env());
+            builder.set_connector_settings(timeouts.cloned());
+            builder.set_sleep_impl(components.and_then(|components| components.sleep_impl()));
+            let builder = builder.tls_provider(Provider::Rustls(CryptoMode::AwsLc));
+            builder.tls_context(tls_context.clone()).build()
+        },
+    )))
+}
+
+/// Builds a new provider each time, because a provider reads the profile files only once.
+async fn load_credentials(settings: &Settings) -> Result<Credentials> {
+    let provider = if settings.is_profile_exclusive {
+        let builder = ProfileFileCredentialsProvider::builder()
+            .configure(&configure_providers(settings)?)
+            .profile_name(settings.profiles.selected_profile());
+        SharedCredentialsProvider::new(builder.build())
+    } else if let Ok(keys) =
+        EnvironmentVariableCredentialsProvider::new().provide_credentials().await
+    {
+        // The chain starts with this provider too, but building it loads the TLS certificates.
         return Ok(keys);
-    }
-    let chain = DefaultCredentialsChain::builder().region(region.clone()).build().await;
-    let result = timeout(LOAD_TIMEOUT, chain.provide_credentials()).await;
+    } else {
+        let builder = DefaultCredentialsChain::builder().configure(configure_providers(settings)?);
+        SharedCredentialsProvider::new(builder.region(settings.region.clone()).build().await)
+    };
+    let result = timeout(LOAD_TIMEOUT, provider.provide_credentials()).await;
     result.unwrap_or(Err(CredentialsError::provider_timed_out(LOAD_TIMEOUT))).map_err(|error| {
         let summary = match error {
             CredentialsError::CredentialsNotLoaded(_) => {

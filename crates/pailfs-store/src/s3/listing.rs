@@ -9,8 +9,8 @@ use object_store::client::{HttpRequest, HttpRequestBody};
 use serde::Deserialize;
 use url::form_urlencoded;
 
-use super::classify::{classify_error, classify_status, parse_error_code};
-use super::client::Client;
+use super::Client;
+use crate::remote::{classify_error, classify_status, parse_element};
 use crate::{ETag, ListCursor, ListPage, ObjectInfo, Result, StoreError, VolumeUrl};
 
 #[derive(Deserialize)]
@@ -55,7 +55,7 @@ pub(super) async fn list_page(
         .map_err(|error| classify_error(&client.endpoint, url, prefix, &error))?;
     let body = String::from_utf8_lossy(&body);
     if !parts.status.is_success() {
-        return Err(match parse_error_code(&body) {
+        return Err(match parse_element(&body, "Code") {
             "NoSuchKey" => StoreError::Rejected(format!(
                 "the store interpreted ListObjectsV2 as GetObject: the endpoint {} must not \
                  include the bucket name",

@@ -1,4 +1,5 @@
-//! The HTTP layer below `object_store`, which signs each request with Signature Version 4.
+//! The HTTP layer below `object_store`, which addresses each request to the bucket's region, and
+//! signs it with Signature Version 4.
 //!
 //! `object_store`'s own signer always uses the machine's wall clock.
 
@@ -19,36 +20,64 @@ use http_body_util::BodyExt;
 use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use parking_lot::Mutex;
 
-use super::classify::parse_error_code;
 use super::clock::SigningClock;
 use super::credentials::CredentialCache;
+use super::endpoint::{Addressing, parse_region};
 use super::settings::Settings;
+use crate::remote::parse_element;
 use crate::{Result, StoreError};
+
+/// One for the time, and one for the region.
+const MAX_CORRECTIONS: usize = 2;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) struct SigningService {
     transport: HttpClient,
-    region: Region,
+    bucket: String,
+    addressing: Addressing,
+    /// The path-style URL of the bucket in the configured region, with which each request starts.
+    request_prefix: String,
+    /// The bucket's region, as far as it is known.
+    region: Mutex<Region>,
     signs_body: bool,
     clock: Arc<SigningClock>,
     credentials: CredentialCache,
 }
 
 impl SigningService {
-    pub async fn new(transport: HttpClient, settings: &Settings) -> Result<Self> {
-        let region = settings.region.clone();
+    pub async fn new(transport: HttpClient, settings: &Settings, bucket: &str) -> Result<Self> {
         let clock = Arc::new(SigningClock::default());
-        let credentials = CredentialCache::load(region.clone(), clock.clone()).await?;
-        Ok(Self { transport, region, signs_body: !settings.sends_checksum, clock, credentials })
+        Ok(Self {
+            transport,
+            bucket: bucket.to_owned(),
+            addressing: settings.addressing.clone(),
+            request_prefix: format!("{}/{bucket}", settings.format_endpoint()),
+            region: Mutex::new(settings.region.clone()),
+            signs_body: !settings.sends_checksum,
+            credentials: CredentialCache::load(settings.clone(), clock.clone()).await?,
+            clock,
+        })
     }
 
     pub fn get_credentials(&self) -> Credentials {
         self.credentials.get_credentials()
     }
 
-    async fn sign_request(&self, request: &mut HttpRequest) -> std::result::Result<(), BoxError> {
+    async fn sign_request(
+        &self,
+        request: &mut HttpRequest,
+        region: &Region,
+    ) -> std::result::Result<(), BoxError> {
+        let bucket_url = self.addressing.format_bucket_url(region, &self.bucket);
+        let uri = request.uri().to_string().replacen(&self.request_prefix, &bucket_url, 1);
+        *request.uri_mut() = uri.parse()?;
+        if self.signs_body {
+            // `object_store` adds it to every bulk delete, beside the required Content-MD5.
+            request.headers_mut().remove("x-amz-checksum-sha256");
+        }
         // SHA-256 would be the largest CPU cost of an upload. Either it or the signed checksum
         // header lets the store reject a body that was damaged in transit.
         let signed_body = match self.signs_body {
@@ -71,7 +100,7 @@ impl SigningService {
         let identity = credentials.into();
         let parameters = SigningParams::builder()
             .identity(&identity)
-            .region(self.region.as_ref())
+            .region(region.as_ref())
             .name("s3")
             .time(self.clock.get_time())
             .settings(settings)
@@ -88,25 +117,37 @@ impl SigningService {
         Ok(())
     }
 
-    /// Returns the reply, and the store's time if it refused the time of the signature.
+    /// Returns the reply, and the correction that it asks for if it is a refusal.
     async fn send_signed(
         &self,
         mut request: HttpRequest,
-    ) -> std::result::Result<(HttpResponse, Option<SystemTime>), HttpError> {
-        self.sign_request(&mut request)
+    ) -> std::result::Result<(HttpResponse, Option<Correction>), HttpError> {
+        let region = self.region.lock().clone();
+        self.sign_request(&mut request, &region)
             .await
             .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
         let reply = self.transport.execute(request).await?;
-        if !matches!(reply.status().as_u16(), 301 | 400 | 401 | 403) {
+        if !matches!(reply.status().as_u16(), 301 | 307 | 400 | 401 | 403) {
             return Ok((reply, None));
         }
         let (parts, body) = reply.into_parts();
         let body = body.bytes().await?;
-        let mut store_time = None;
-        match parse_error_code(&String::from_utf8_lossy(&body)) {
-            "RequestTimeTooSkewed" => store_time = parse_date(&parts.headers),
-            "PermanentRedirect" | "AuthorizationHeaderMalformed" => {
-                self.check_region(&parts.headers)?;
+        let (text, mut correction) = (String::from_utf8_lossy(&body), None);
+        match parse_element(&text, "Code") {
+            "RequestTimeTooSkewed" => correction = parse_date(&parts.headers).map(Correction::Time),
+            "PermanentRedirect"
+            | "TemporaryRedirect"
+            | "AuthorizationHeaderMalformed"
+            | "IllegalLocationConstraintException" => {
+                let bucket_region = find_region(&parts.headers, &text);
+                if bucket_region.as_ref() == Some(&region) && parts.status.is_redirection() {
+                    let error = StoreError::Rejected(format!(
+                        "the bucket is in region {region}, which the endpoint does not serve; set \
+                         AWS_REGION={region}, and that region's endpoint or none"
+                    ));
+                    return Err(HttpError::new(HttpErrorKind::InvalidRequest, error));
+                }
+                correction = bucket_region.filter(|new| *new != region).map(Correction::Region);
             }
             "ExpiredToken" | "InvalidToken" | "TokenRefreshRequired" => {
                 self.credentials.report_rejection();
@@ -116,41 +157,52 @@ impl SigningService {
             }
             _ => {}
         }
-        Ok((HttpResponse::from_parts(parts, body.into()), store_time))
+        Ok((HttpResponse::from_parts(parts, body.into()), correction))
     }
+}
 
-    /// Fails with the bucket's region if `headers` name one. `object_store` discards them.
-    fn check_region(&self, headers: &HeaderMap) -> std::result::Result<(), HttpError> {
-        match headers.get("x-amz-bucket-region").and_then(|value| value.to_str().ok()) {
-            Some(region) if region != self.region.as_ref() => {
-                let message = format!(
-                    "the bucket is in region {region}, not {}; set AWS_REGION={region}",
-                    self.region
-                );
-                Err(HttpError::new(HttpErrorKind::InvalidRequest, StoreError::Rejected(message)))
-            }
-            _ => Ok(()),
-        }
-    }
+/// What a refusal says about the store.
+enum Correction {
+    Time(SystemTime),
+    Region(Region),
 }
 
 fn parse_date(headers: &HeaderMap) -> Option<SystemTime> {
     httpdate::parse_http_date(headers.get(header::DATE)?.to_str().ok()?).ok()
 }
 
+/// Returns the region that a refusal names. Its `Location` is never used: a request with
+/// credentials goes only to the configured endpoint, or to a region of Amazon S3.
+fn find_region(headers: &HeaderMap, body: &str) -> Option<Region> {
+    let header = headers.get("x-amz-bucket-region").and_then(|value| value.to_str().ok());
+    // A region that an account must enable is named only in the message.
+    let constraint = parse_element(body, "Message").split_once(" location constraint");
+    let constraint = constraint.and_then(|(start, _)| start.strip_prefix("The "));
+    let names = [header, Some(parse_element(body, "Region")), constraint];
+    names.into_iter().flatten().find_map(|name| parse_region(name).ok())
+}
+
 #[async_trait]
 impl HttpService for SigningService {
-    /// Resends a request that was refused for its time. The store did not apply it, so the call
-    /// is still one attempt.
+    /// Resends a request that was refused for its time or its region. The store did not apply it,
+    /// so the call is still one attempt.
     async fn call(&self, request: HttpRequest) -> std::result::Result<HttpResponse, HttpError> {
-        match self.send_signed(request.clone()).await? {
-            (reply, None) => Ok(reply),
-            (_, Some(store_time)) => {
-                tracing::info!("the store's clock differs from this machine's; using the store's");
-                self.clock.set_time(store_time);
-                Ok(self.send_signed(request).await?.0)
+        for _ in 0..MAX_CORRECTIONS {
+            match self.send_signed(request.clone()).await? {
+                (reply, None) => return Ok(reply),
+                (_, Some(Correction::Time(store_time))) => {
+                    tracing::info!(
+                        "the store's clock differs from this machine's; using the store's"
+                    );
+                    self.clock.set_time(store_time);
+                }
+                (_, Some(Correction::Region(region))) => {
+                    tracing::info!(%region, "the bucket is in another region; using that one");
+                    *self.region.lock() = region;
+                }
             }
         }
+        Ok(self.send_signed(request).await?.0)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Maps `object_store` errors to [`StoreError`] by HTTP status and S3 error code.
+//! Maps `object_store` errors to [`StoreError`] by HTTP status and the store's error code.
 //!
 //! The variants of `object_store::Error` are not used: they merge 409 with 412, and a missing
 //! bucket with a missing key. Reply bodies are never quoted, because S3 echoes the access key id
@@ -10,7 +10,7 @@ use object_store::RetryError;
 
 use crate::{StoreError, VolumeUrl};
 
-pub(super) fn classify_error(
+pub(crate) fn classify_error(
     endpoint: &str,
     url: &VolumeUrl,
     key: &str,
@@ -22,7 +22,8 @@ pub(super) fn classify_error(
     }
     let reply = chain.iter().find_map(|error| error.downcast_ref::<RetryError>());
     if let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body()))) {
-        return classify_status(url, key, status.as_u16(), parse_error_code(body.unwrap_or("")));
+        let code = parse_element(body.unwrap_or(""), "Code");
+        return classify_status(url, key, status.as_u16(), code);
     }
     let cause = chain.last().map_or_else(String::new, ToString::to_string);
     if let Some(code) = parse_delete_error_code(&cause) {
@@ -41,25 +42,31 @@ fn parse_delete_error_code(message: &str) -> Option<&str> {
     code.strip_suffix(')')
 }
 
-pub(super) fn parse_error_code(body: &str) -> &str {
-    body.split_once("<Code>")
+/// Returns the text of the first XML element `name` in `body`, or an empty one.
+pub(crate) fn parse_element<'a>(body: &'a str, name: &str) -> &'a str {
+    body.split_once(&format!("<{name}>"))
         .and_then(|(_, rest)| rest.split_once('<'))
-        .map_or("", |(code, _)| code)
+        .map_or("", |(text, _)| text)
 }
 
-pub(super) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
+/// Whether `error` is the reply to a whole request, and not the result for one key of a batch.
+pub(super) fn has_error_status(error: &(dyn Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |&error| error.source()).any(<dyn Error>::is::<RetryError>)
+}
+
+pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
     let reply = format!("HTTP {status} {code} for {url}/{key}");
     match (status, code) {
-        (_, "NoSuchBucket") => {
+        (_, "NoSuchBucket" | "ContainerNotFound") => {
             StoreError::Rejected(format!("bucket {} does not exist ({reply})", url.bucket))
         }
         (304, _) => StoreError::NotModified(key.into()),
         // A proxy's 404 says nothing about the key, and must not pass for a released lease.
-        (_, "NoSuchKey") => StoreError::NotFound(key.into()),
-        (412, _) => StoreError::PreconditionFailed(key.into()),
+        (_, "NoSuchKey" | "BlobNotFound") => StoreError::NotFound(key.into()),
+        (412, _) | (409, "BlobAlreadyExists") => StoreError::PreconditionFailed(key.into()),
         (416, _) => StoreError::InvalidRange(key.into()),
         // 409 means that a concurrent request on the key interfered, not that a race was lost.
-        (409 | 429, _) => StoreError::Throttled(reply),
+        (409 | 429, _) | (_, "ServerBusy") => StoreError::Throttled(reply),
         (_, code) if code.starts_with("SlowDown") || code.ends_with("ThrottlingException") => {
             StoreError::Throttled(reply)
         }
@@ -89,7 +96,12 @@ mod tests {
     use super::*;
 
     fn classify(status: u16, body: &str) -> StoreError {
-        classify_status(&"s3://b/v".parse().unwrap(), "manifest", status, parse_error_code(body))
+        classify_status(
+            &"s3://b/v".parse().unwrap(),
+            "manifest",
+            status,
+            parse_element(body, "Code"),
+        )
     }
 
     #[test]

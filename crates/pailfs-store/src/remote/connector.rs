@@ -1,8 +1,8 @@
 //! Opens connections to the store: directly, or through the proxy that the environment names.
 
 use std::io::{self, IoSlice};
-use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -14,31 +14,66 @@ use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
-use rand::seq::SliceRandom;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
+use super::resolver::Resolver;
+use crate::StoreError;
+
 /// The kernel otherwise accepts megabytes of an upload at once, which hides its progress.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// One host name can mean a different server in each container of a network namespace.
+const RESOLVER_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
+
+/// The certificates that replace the system's.
+#[derive(Clone)]
+pub(crate) struct CaBundle {
+    pub pem: Vec<u8>,
+    roots: Arc<RootCertStore>,
+}
+
+impl CaBundle {
+    /// Fails unless the file at `path` has a certificate in PEM format.
+    pub fn load(path: &str) -> crate::Result<Self> {
+        let describe_error = |cause: &dyn std::fmt::Display| {
+            let message = format!("invalid AWS_CA_BUNDLE or ca_bundle {path:?}: {cause}");
+            StoreError::InvalidConfiguration(message)
+        };
+        let pem = std::fs::read(path).map_err(|error| describe_error(&error))?;
+        let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem).collect();
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates.map_err(|error| describe_error(&error))?);
+        if roots.is_empty() {
+            return Err(describe_error(&"it has no certificate in PEM format"));
+        }
+        Ok(Self { pem, roots: Arc::new(roots) })
+    }
+}
 
 pub(super) type Connector = BoxCloneSyncService<Uri, Stream, BoxError>;
 
 /// Returns the connector for `endpoint`, and the `Proxy-Authorization` that each request needs.
-pub(super) fn build_connector(endpoint: &Uri) -> io::Result<(Connector, Option<HeaderValue>)> {
+pub(super) fn build_connector(
+    endpoint: &Uri,
+    ca_bundle: Option<&CaBundle>,
+) -> io::Result<(Connector, Option<HeaderValue>)> {
     let Some(proxy) = Matcher::from_env().intercept(endpoint) else {
-        return Ok((add_tls(build_tcp_connector(), endpoint)?, None));
+        return Ok((add_tls(build_tcp_connector(), endpoint, ca_bundle)?, None));
     };
     let (proxy_uri, authorization) = (proxy.uri().clone(), proxy.basic_auth().cloned());
-    let proxy_connector = add_tls(build_tcp_connector(), &proxy_uri)?;
+    let proxy_connector = add_tls(build_tcp_connector(), &proxy_uri, ca_bundle)?;
     if is_https(endpoint) {
         let mut tunnel = Tunnel::new(proxy_uri, proxy_connector);
         if let Some(authorization) = authorization {
             tunnel = tunnel.with_auth(authorization);
         }
-        return Ok((add_tls(erase_type(tunnel), endpoint)?, None));
+        return Ok((add_tls(erase_type(tunnel), endpoint, ca_bundle)?, None));
     }
     let forwarder = proxy_connector
         .map_request(move |_| proxy_uri.clone())
@@ -46,23 +81,20 @@ pub(super) fn build_connector(endpoint: &Uri) -> io::Result<(Connector, Option<H
     Ok((Connector::new(forwarder), authorization))
 }
 
-/// Returns the proxy that requests to `endpoint` pass through, without its credentials.
-pub(super) fn find_proxy_uri(endpoint: &str) -> Option<Uri> {
-    Some(Matcher::from_env().intercept(&endpoint.parse().ok()?)?.uri().clone())
+/// Returns what decides which server a request to `endpoint` reaches. It has no credentials.
+pub(crate) fn describe_route(endpoint: &str) -> String {
+    let proxy = endpoint.parse().ok().and_then(|uri| Matcher::from_env().intercept(&uri));
+    let resolver_files = RESOLVER_FILES.map(|path| std::fs::read(path).ok());
+    format!("{:?}", (endpoint, proxy.as_ref().map(|proxy| proxy.uri()), resolver_files))
 }
 
 fn is_https(uri: &Uri) -> bool {
     uri.scheme_str() == Some("https")
 }
 
-/// Shuffles the addresses, to spread the connections over the store's servers.
-async fn resolve_host(name: Name) -> io::Result<std::vec::IntoIter<SocketAddr>> {
-    let mut addresses: Vec<_> = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
-    addresses.shuffle(&mut rand::rng());
-    Ok(addresses.into_iter())
-}
-
 fn build_tcp_connector() -> Connector {
+    let resolver = Resolver::default();
+    let resolve_host = move |name: Name| resolver.clone().resolve_host(name.as_str().to_owned());
     let mut connector = HttpConnector::new_with_resolver(service_fn(resolve_host));
     connector.enforce_http(false);
     connector.set_nodelay(true);
@@ -78,12 +110,20 @@ fn build_tcp_connector() -> Connector {
 }
 
 /// Loads the system's certificates only if `uri` needs them.
-fn add_tls(connector: Connector, uri: &Uri) -> io::Result<Connector> {
+fn add_tls(connector: Connector, uri: &Uri, ca_bundle: Option<&CaBundle>) -> io::Result<Connector> {
     if !is_https(uri) {
         return Ok(connector);
     }
     let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let builder = HttpsConnectorBuilder::new().with_provider_and_platform_verifier(provider)?;
+    let builder = match ca_bundle {
+        Some(ca_bundle) => {
+            let config = ClientConfig::builder_with_provider(provider.into());
+            let config = config.with_safe_default_protocol_versions().map_err(io::Error::other)?;
+            let config = config.with_root_certificates(ca_bundle.roots.clone());
+            HttpsConnectorBuilder::new().with_tls_config(config.with_no_client_auth())
+        }
+        None => HttpsConnectorBuilder::new().with_provider_and_platform_verifier(provider)?,
+    };
     let connector: HttpsConnector<_> =
         builder.https_only().enable_http1().wrap_connector(connector);
     Ok(erase_type(connector))

@@ -1,0 +1,110 @@
+//! The client for Azure Blob Storage.
+
+use std::collections::BTreeMap;
+use std::env;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use object_store::ObjectStore;
+use object_store::azure::{AzureConfigKey, MicrosoftAzure, MicrosoftAzureBuilder};
+use object_store::client::HttpClient;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+
+use crate::remote::{
+    RemoteBackend, RemoteClient, SharedConnector, Transport, classify_error,
+    create_single_attempt_config, describe_route,
+};
+use crate::{
+    AccessIdentity, ETag, ListCursor, ListPage, ObjectInfo, Result, StoreConnection, StoreError,
+    VolumeUrl,
+};
+
+/// The Azure CLI's variables and the fields of its connection string, which `object_store` knows
+/// under other names.
+const CLI_SETTINGS: [(&str, &str, AzureConfigKey); 4] = [
+    ("AZURE_STORAGE_ACCOUNT", "AccountName", AzureConfigKey::AccountName),
+    ("AZURE_STORAGE_KEY", "AccountKey", AzureConfigKey::AccessKey),
+    ("AZURE_STORAGE_SAS_TOKEN", "SharedAccessSignature", AzureConfigKey::SasKey),
+    ("AZURE_STORAGE_SERVICE_ENDPOINT", "BlobEndpoint", AzureConfigKey::Endpoint),
+];
+/// Besides `AZURE_*`, these select the credentials: a managed identity, and the CLI's login.
+const IDENTITY_VARIABLES: [&str; 3] = ["IDENTITY_ENDPOINT", "IDENTITY_HEADER", "HOME"];
+
+struct Client {
+    objects: MicrosoftAzure,
+    endpoint: String,
+}
+
+/// Configures a client for `url` from the `AZURE_*` variables.
+pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
+    let connection_string = env::var("AZURE_STORAGE_CONNECTION_STRING").unwrap_or_default();
+    let fields: BTreeMap<_, _> =
+        connection_string.split(';').filter_map(|field| field.trim().split_once('=')).collect();
+    let mut builder = MicrosoftAzureBuilder::from_env();
+    for (variable, field, key) in CLI_SETTINGS {
+        let value = fields.get(field).map(ToString::to_string).or(env::var(variable).ok());
+        if let Some(value) = value.filter(|value| !value.is_empty()) {
+            builder = builder.with_config(key, value);
+        }
+    }
+    let account = builder.get_config_value(&AzureConfigKey::AccountName).ok_or_else(|| {
+        StoreError::InvalidConfiguration(format!(
+            "{url} needs a storage account: set AZURE_STORAGE_ACCOUNT, or AccountName in \
+             AZURE_STORAGE_CONNECTION_STRING"
+        ))
+    })?;
+    let suffix = fields.get("EndpointSuffix").unwrap_or(&"core.windows.net");
+    let endpoint = builder.get_config_value(&AzureConfigKey::Endpoint);
+    let endpoint = endpoint.unwrap_or_else(|| format!("https://{account}.blob.{suffix}"));
+    let objects = builder
+        .with_endpoint(endpoint.clone())
+        .with_container_name(&url.bucket)
+        .with_http_connector(SharedConnector(HttpClient::new(Transport::new(&endpoint, None)?)))
+        .with_retry(create_single_attempt_config())
+        .build()
+        .map_err(|error| StoreError::InvalidConfiguration(error.to_string()))?;
+    let identity = resolve_identity(&endpoint);
+    let backend = Arc::new(RemoteBackend::new(Arc::new(Client { objects, endpoint }), url));
+    Ok(StoreConnection { backend, identity })
+}
+
+fn resolve_identity(endpoint: &str) -> AccessIdentity {
+    let is_relevant = |name: &str| name.starts_with("AZURE_") || IDENTITY_VARIABLES.contains(&name);
+    let variables: BTreeMap<_, _> =
+        env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_relevant)).collect();
+    AccessIdentity { public: describe_route(endpoint), secret: format!("{variables:?}") }
+}
+
+#[async_trait]
+impl RemoteClient for Client {
+    fn get_objects(&self) -> &dyn ObjectStore {
+        &self.objects
+    }
+
+    fn get_endpoint(&self) -> &str {
+        &self.endpoint
+    }
+
+    async fn list_page(
+        &self,
+        url: &VolumeUrl,
+        prefix: &str,
+        cursor: Option<&ListCursor>,
+    ) -> Result<ListPage> {
+        let page_token = cursor.map(|cursor| cursor.0.clone());
+        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+        let full_prefix = format!("{}{prefix}", url.prefix);
+        let page = self.objects.list_paginated(Some(&full_prefix), options).await;
+        let page = page.map_err(|error| classify_error(&self.endpoint, url, prefix, &error))?;
+        let objects = page.result.objects.into_iter().filter_map(|object| {
+            let key = object.location.as_ref().strip_prefix(&url.prefix)?.to_owned();
+            Some(ObjectInfo {
+                key,
+                size: object.size,
+                etag: object.e_tag.map(ETag),
+                modified_at: object.last_modified.into(),
+            })
+        });
+        Ok(ListPage { objects: objects.collect(), next: page.page_token.map(ListCursor) })
+    }
+}

@@ -1,0 +1,177 @@
+//! The [`Backend`] for a local directory: one file for each key, whose ETag is its content's hash.
+
+mod staging;
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use percent_encoding::percent_decode_str;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::url::parse_key;
+use crate::{
+    AccessIdentity, Backend, Condition, ETag, ListCursor, ListPage, Object, ObjectInfo, Result,
+    StoreConnection, StoreError, VolumeUrl,
+};
+
+/// Separates the directories that a listing has still to read. No file name contains it.
+const CURSOR_SEPARATOR: &str = "\0";
+
+struct DirectoryBackend {
+    url: VolumeUrl,
+}
+
+pub(crate) fn connect_directory(url: &VolumeUrl) -> StoreConnection {
+    // One path can name a different directory in each container.
+    let public = format!("{:?}", fs::read_link("/proc/self/ns/mnt").ok());
+    let identity = AccessIdentity { public, secret: String::new() };
+    StoreConnection { backend: Arc::new(DirectoryBackend { url: url.clone() }), identity }
+}
+
+impl DirectoryBackend {
+    /// Runs `operation` on a blocking thread, with the volume's directory and `key`.
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        key: &str,
+        operation: impl FnOnce(&Path, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        parse_key(key)?;
+        let relative_root = OsString::from_vec(percent_decode_str(&self.url.prefix).collect());
+        let (root, owned_key) = (Path::new("/").join(relative_root), key.to_owned());
+        let result = tokio::task::spawn_blocking(move || operation(&root, &owned_key)).await;
+        result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
+            let message = format!("cannot access {}/{key}: {error}", self.url);
+            match error.kind() {
+                ErrorKind::UnexpectedEof => StoreError::InvalidRange(key.into()),
+                ErrorKind::PermissionDenied
+                | ErrorKind::ReadOnlyFilesystem
+                | ErrorKind::NotADirectory
+                | ErrorKind::AlreadyExists => StoreError::Rejected(message),
+                _ => StoreError::Unreachable(message),
+            }
+        })
+    }
+}
+
+fn compute_etag(body: &[u8]) -> ETag {
+    ETag(format!("{:032x}", xxh3_128(body)))
+}
+
+/// Returns `None` if `result` failed because its path does not exist.
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// The ETag of a `range` is that of its bytes, and satisfies no condition.
+fn read_object(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
+    let Some(mut file) = ignore_missing(File::open(path))? else { return Ok(None) };
+    let (metadata, mut body) = (file.metadata()?, Vec::new());
+    match range {
+        _ if metadata.is_dir() => return Ok(None),
+        Some(range) if range.end > metadata.len() => return Err(ErrorKind::UnexpectedEof.into()),
+        Some(range) => {
+            body.resize((range.end - range.start) as usize, 0);
+            file.read_exact_at(&mut body, range.start)?;
+        }
+        None => drop(file.read_to_end(&mut body)?),
+    }
+    let etag = compute_etag(&body);
+    Ok(Some(Object { body: body.into(), etag, modified_at: metadata.modified()? }))
+}
+
+/// Lists the last of the `pending` directories, and replaces it by its subdirectories. Each of them
+/// is empty or ends with a slash.
+fn list_directory(root: &Path, prefix: &str, mut pending: Vec<String>) -> io::Result<ListPage> {
+    let (directory, mut objects) = (pending.pop().unwrap_or_default(), Vec::new());
+    for entry in ignore_missing(fs::read_dir(root.join(&directory)))?.into_iter().flatten() {
+        let entry = entry?;
+        let key = format!("{directory}{}", entry.file_name().to_string_lossy());
+        if !key.starts_with(prefix) || entry.file_name() == staging::STAGING_NAME {
+            continue;
+        }
+        match ignore_missing(entry.metadata())? {
+            Some(metadata) if metadata.is_dir() => pending.push(key + "/"),
+            Some(metadata) => {
+                let (size, modified_at) = (metadata.len(), metadata.modified()?);
+                objects.push(ObjectInfo { key, size, etag: None, modified_at });
+            }
+            None => {}
+        }
+    }
+    let next = (!pending.is_empty()).then(|| ListCursor(pending.join(CURSOR_SEPARATOR)));
+    Ok(ListPage { objects, next })
+}
+
+#[async_trait]
+impl Backend for DirectoryBackend {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        known_etag: Option<&ETag>,
+    ) -> Result<Object> {
+        match self.run_operation(key, |root, key| read_object(&root.join(key), range)).await? {
+            None => Err(StoreError::NotFound(key.into())),
+            Some(object) if Some(&object.etag) == known_etag => {
+                Err(StoreError::NotModified(key.into()))
+            }
+            Some(object) => Ok(object),
+        }
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        let condition = condition.clone();
+        let is_permitted = move |path: &Path| {
+            Ok(match &condition {
+                Condition::Always => true,
+                Condition::IfAbsent => !path.try_exists()?,
+                Condition::IfMatch(etag) => {
+                    read_object(path, None)?.is_some_and(|object| object.etag == *etag)
+                }
+            })
+        };
+        let write = move |root: &Path, key: &str| {
+            Ok(staging::write_file(root, key, &body, is_permitted)?.then(|| compute_etag(&body)))
+        };
+        let etag = self.run_operation(key, write).await?;
+        etag.ok_or_else(|| StoreError::PreconditionFailed(key.into()))
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        for key in keys {
+            self.run_operation(key, staging::delete_file).await?;
+        }
+        Ok(())
+    }
+
+    async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
+        let first_directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
+        let pending = cursor.map_or(first_directory, |cursor| &cursor.0);
+        let pending = pending.split(CURSOR_SEPARATOR).map(str::to_owned).collect();
+        self.run_operation(prefix, |root, prefix| list_directory(root, prefix, pending)).await
+    }
+
+    fn check_new_volume_url(&self) -> Result<()> {
+        self.url.check_new_volume()
+    }
+
+    fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
+        self.url
+            .list_ancestors()
+            .map(|url| (url.to_string(), Arc::new(Self { url }) as _))
+            .collect()
+    }
+}

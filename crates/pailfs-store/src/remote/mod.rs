@@ -1,0 +1,171 @@
+//! The [`Backend`] for stores that `object_store` reaches over HTTP.
+
+mod body;
+mod classify;
+mod connector;
+mod resolver;
+mod transport;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::path::Path;
+use object_store::{ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion};
+
+use crate::url::parse_key;
+use crate::{
+    Backend, Condition, ETag, ListCursor, ListPage, Object, Result, StoreError, VolumeUrl,
+};
+
+pub(crate) use classify::{classify_error, classify_status, parse_element};
+pub(crate) use connector::{CaBundle, describe_route};
+pub(crate) use transport::Transport;
+
+/// What differs between S3 and Azure.
+#[async_trait]
+pub(crate) trait RemoteClient: Send + Sync + 'static {
+    fn get_objects(&self) -> &dyn ObjectStore;
+
+    /// Returns the store's URL, for error messages.
+    fn get_endpoint(&self) -> &str;
+
+    /// Like [`Backend::list`], in the volume at `url`.
+    async fn list_page(
+        &self,
+        url: &VolumeUrl,
+        prefix: &str,
+        cursor: Option<&ListCursor>,
+    ) -> Result<ListPage>;
+}
+
+/// Makes `object_store` send its requests through this client.
+#[derive(Debug)]
+pub(crate) struct SharedConnector(pub HttpClient);
+
+impl HttpConnector for SharedConnector {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(self.0.clone())
+    }
+}
+
+/// The retries of `object_store` would report a successful conditional PUT whose reply was lost as
+/// a lost race.
+pub(crate) fn create_single_attempt_config() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+/// One volume's prefix in a bucket.
+pub(crate) struct RemoteBackend {
+    client: Arc<dyn RemoteClient>,
+    url: VolumeUrl,
+    omits_etag_quotes: AtomicBool,
+}
+
+impl RemoteBackend {
+    pub fn new(client: Arc<dyn RemoteClient>, url: &VolumeUrl) -> Self {
+        Self { client, url: url.clone(), omits_etag_quotes: AtomicBool::new(false) }
+    }
+
+    fn build_path(&self, key: &str) -> Result<Path> {
+        parse_key(&format!("{}{key}", self.url.prefix))
+    }
+
+    fn classify(&self, key: &str) -> impl Fn(object_store::Error) -> StoreError {
+        move |error| classify_error(self.client.get_endpoint(), &self.url, key, &error)
+    }
+}
+
+fn require_etag(etag: Option<String>) -> Result<ETag> {
+    etag.map(ETag).ok_or_else(|| StoreError::Unsupported("its replies have no ETag".into()))
+}
+
+#[async_trait]
+impl Backend for RemoteBackend {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        known_etag: Option<&ETag>,
+    ) -> Result<Object> {
+        let options = GetOptions {
+            range: range.map(Into::into),
+            if_none_match: known_etag.map(|etag| etag.0.clone()),
+            ..GetOptions::default()
+        };
+        let path = self.build_path(key)?;
+        let reply =
+            self.client.get_objects().get_opts(&path, options).await.map_err(self.classify(key))?;
+        let etag = require_etag(reply.meta.e_tag.clone())?;
+        let modified_at = reply.meta.last_modified.into();
+        let body = reply.bytes().await.map_err(self.classify(key))?;
+        Ok(Object { body, etag, modified_at })
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        let mode = match condition {
+            Condition::Always => PutMode::Overwrite,
+            Condition::IfAbsent => PutMode::Create,
+            Condition::IfMatch(ETag(etag)) => {
+                let etag = if self.omits_etag_quotes.load(Relaxed) {
+                    etag.trim_matches('"')
+                } else {
+                    etag
+                };
+                PutMode::Update(UpdateVersion { e_tag: Some(etag.into()), version: None })
+            }
+        };
+        let reply = self
+            .client
+            .get_objects()
+            .put_opts(&self.build_path(key)?, body.into(), mode.into())
+            .await;
+        match reply.map_err(self.classify(key)) {
+            Ok(reply) => require_etag(reply.e_tag),
+            // S3 answers If-Match on a missing key with 404.
+            Err(StoreError::NotFound(key)) => Err(StoreError::PreconditionFailed(key)),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        let paths = keys.iter().map(|key| self.build_path(key)).collect::<Result<Vec<_>>>()?;
+        let results = self.client.get_objects().delete_stream(stream::iter(paths).map(Ok).boxed());
+        // The reply has a result for each key, in the order of the request.
+        for (key, result) in keys.iter().zip(results.collect::<Vec<_>>().await) {
+            // Azure reports a missing key inside a successful reply.
+            if matches!(&result, Err(error @ object_store::Error::NotFound { .. })
+                if !classify::has_error_status(error))
+            {
+                continue;
+            }
+            match result.map_err(self.classify(key)) {
+                Ok(_) | Err(StoreError::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
+        self.client.list_page(&self.url, prefix, cursor).await
+    }
+
+    fn check_new_volume_url(&self) -> Result<()> {
+        self.url.check_new_volume()
+    }
+
+    fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
+        let create_backend =
+            |url: VolumeUrl| (url.to_string(), Arc::new(Self::new(self.client.clone(), &url)) as _);
+        self.url.list_ancestors().map(create_backend).collect()
+    }
+
+    fn omit_etag_quotes(&self) {
+        self.omits_etag_quotes.store(true, Relaxed);
+    }
+}

@@ -1,0 +1,96 @@
+//! The host and the path under which S3 serves a bucket.
+
+use aws_config::Region;
+use url::{Host, Url};
+
+use crate::{Result, StoreError};
+
+/// The settings that select a bucket's URL.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Addressing {
+    /// `None` stands for Amazon S3.
+    pub endpoint: Option<Url>,
+    pub uses_fips: bool,
+    pub uses_dual_stack: bool,
+    /// Whether the bucket is part of the host name. By default it is so only on Amazon S3.
+    pub is_virtual_hosted: Option<bool>,
+}
+
+impl Addressing {
+    /// Returns the URL of the store, without a trailing slash.
+    pub fn format_endpoint(&self, region: &Region) -> String {
+        if let Some(endpoint) = &self.endpoint {
+            return endpoint.as_str().trim_end_matches('/').to_owned();
+        }
+        let fips = if self.uses_fips { "-fips" } else { "" };
+        let dual_stack = if self.uses_dual_stack { ".dualstack" } else { "" };
+        let country = if region.as_ref().starts_with("cn-") { ".cn" } else { "" };
+        format!("https://s3{fips}{dual_stack}.{region}.amazonaws.com{country}")
+    }
+
+    /// Returns the URL that a slash and a key follow.
+    pub fn format_bucket_url(&self, region: &Region, bucket: &str) -> String {
+        let endpoint = self.format_endpoint(region);
+        // A wildcard certificate covers no name with a dot, and an address has no subdomain.
+        let is_label = bucket.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '-'));
+        let has_domain =
+            self.endpoint.as_ref().is_none_or(|url| matches!(url.host(), Some(Host::Domain(_))));
+        if has_domain && self.is_virtual_hosted.unwrap_or(self.endpoint.is_none() && is_label) {
+            endpoint.replacen("://", &format!("://{bucket}."), 1)
+        } else {
+            format!("{endpoint}/{bucket}")
+        }
+    }
+}
+
+/// Fails unless `name` can be part of a host name.
+pub(super) fn parse_region(name: &str) -> Result<Region> {
+    if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)) {
+        return Err(StoreError::InvalidConfiguration(format!(
+            "invalid AWS_REGION {name:?}: expected a name such as us-east-1"
+        )));
+    }
+    Ok(Region::new(name.to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn format_url(addressing: &Addressing, region: &str, bucket: &str) -> String {
+        addressing.format_bucket_url(&parse_region(region).unwrap(), bucket)
+    }
+
+    #[test]
+    fn amazon_urls_follow_the_region_the_bucket_name_and_the_variants() {
+        let mut addressing = Addressing::default();
+        for (region, bucket, expected) in [
+            ("eu-west-1", "b-1", "https://b-1.s3.eu-west-1.amazonaws.com"),
+            ("eu-west-1", "b.c", "https://s3.eu-west-1.amazonaws.com/b.c"),
+            ("cn-north-1", "b", "https://b.s3.cn-north-1.amazonaws.com.cn"),
+        ] {
+            assert_eq!(format_url(&addressing, region, bucket), expected);
+        }
+        (addressing.uses_fips, addressing.uses_dual_stack) = (true, true);
+        let expected = "https://b.s3-fips.dualstack.us-east-2.amazonaws.com";
+        assert_eq!(format_url(&addressing, "us-east-2", "b"), expected);
+    }
+
+    #[test]
+    fn a_configured_endpoint_is_virtual_hosted_only_on_request() {
+        for (endpoint, is_virtual_hosted, expected) in [
+            ("http://store.test:90/", None, "http://store.test:90/b"),
+            ("http://store.test:90/", Some(true), "http://b.store.test:90"),
+            ("http://127.0.0.1:90/", Some(true), "http://127.0.0.1:90/b"),
+        ] {
+            let endpoint = Some(endpoint.parse().unwrap());
+            let addressing = Addressing { endpoint, is_virtual_hosted, ..Addressing::default() };
+            assert_eq!(format_url(&addressing, "us-east-1", "b"), expected);
+        }
+    }
+
+    #[test]
+    fn a_region_cannot_name_another_host() {
+        assert!(parse_region("x.example.com/").is_err());
+    }
+}
