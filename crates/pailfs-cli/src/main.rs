@@ -40,6 +40,9 @@ const MAX_WORKER_THREADS: usize = 16;
 /// A volume URL is s3://bucket/prefix. The store is configured like the AWS CLI: by
 /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL,
 /// by a profile (AWS_PROFILE), or by the role of the container or instance.
+///
+/// A volume can also be az://container/prefix, with the Azure CLI's AZURE_STORAGE_* variables, or
+/// file:///directory.
 #[derive(Parser)]
 #[command(name = "pailfs", version)]
 struct Arguments {
