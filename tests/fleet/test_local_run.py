@@ -20,7 +20,6 @@ SMALL_RUN_FLAGS = [
     "--scan-cache-size=32MiB",
     "--commit-interval=1",
     "--maintenance-interval=3",
-    "--takeover-timeout=6",
     "--baseline-seconds=3",
     "--warm-up-seconds=0",
     "--peer-address=127.0.0.1:0",

@@ -9,7 +9,7 @@ from pathlib import Path
 from fleet import faults, sampling, writer_role
 from fleet.client import Machine, create_stop_event
 from fleet.reader_role import ReaderLoad, run_reader_role
-from fleet.recorder import Address, open_history
+from fleet.recorder import HISTORY_FILE_NAME, Address, open_history
 from fleet.recorder_role import run_recorder
 from testkit.store_control import StoreControl
 from zinfandel.workload import Workload
@@ -56,7 +56,6 @@ _OPTIONS: dict[str, tuple[Callable[[str], object], object, str]] = {
     "--rewrite-interval": (int, 0, "commits between large checkpoints; 0 for none"),
     "--commit-interval": (float, 5.0, "seconds between commits"),
     "--maintenance-interval": (int, 60, "seconds between compaction and collection rounds"),
-    "--takeover-timeout": (float, 15.0, "seconds of the writer's silence before a takeover"),
     "--mounts": (int, 60, "reader mounts"),
     "--readers": (int, None, "reader processes"),
     "--scanners": (int, 0, "how many of the readers run one long query"),
@@ -71,7 +70,7 @@ _MACHINE = ["--name", "--store", "--recorder", "--cache-dir"]
 _WRITER = ["--writer-cache-size", "--writer-duckdb-memory", "--maintenance-interval"]
 _SCHEDULE = ["--mounts", "--baseline-seconds", "--schedule"]
 LOAD_FLAGS = [*_WRITER, "--database-size", "--batch-size", "--document-bytes", "--rewrite-blocks"]
-WRITER_FLAGS = [*_WRITER, "--commit-interval", "--rewrite-interval", "--takeover-timeout"]
+WRITER_FLAGS = [*_WRITER, "--commit-interval", "--rewrite-interval"]
 READER_FLAGS = [
     "--peer-address",
     "--cache-size",
@@ -92,7 +91,7 @@ def _build_parser() -> argparse.ArgumentParser:
 
     def add_command(name: str, run: Command, flags: list[str]) -> argparse.ArgumentParser:
         command = commands.add_parser(name, help=run.__doc__, description=run.__doc__)
-        command.set_defaults(run=run, since=0.0)
+        command.set_defaults(run=run, since=0.0, baseline=None)
         for flag in dict.fromkeys(flags):
             parse, default, text = _OPTIONS[flag]
             text += "" if default is None else " (default: %(default)s)"
@@ -111,9 +110,7 @@ def _build_parser() -> argparse.ArgumentParser:
     add_command("record", _run_record, ["--name", "--store", "--recorder", "--output-dir"])
     add_command("sample", _run_sample, ["--name", "--recorder"])
     add_command("load", _run_load, _MACHINE + LOAD_FLAGS)
-    add_command("writer", _run_writer, _MACHINE + WRITER_FLAGS).add_argument(
-        "--standby-for", metavar="NAME", help="open only when the writer NAME falls silent"
-    )
+    add_command("writer", _run_writer, _MACHINE + WRITER_FLAGS)
     add_command("readers", _run_readers, _MACHINE + counts + READER_FLAGS)
     add_command("inject", _run_inject, ["--store", "--recorder", "--schedule"])
     add = add_command("mark", _run_mark, ["--recorder"]).add_argument
@@ -121,7 +118,9 @@ def _build_parser() -> argparse.ArgumentParser:
     add("label", help="unique name of the fault")
     add("machines", nargs="*", help="name patterns of the machines whose readers it affects")
     add("--unreachable", action="store_true", help="those machines cannot reach the store")
-    add_command("report", _run_report, [*output, "--since"])
+    add_command("report", _run_report, [*output, "--since"]).add_argument(
+        "--baseline", type=Path, help="history of a writer without readers, on a store of its own"
+    )
     return parser
 
 
@@ -174,13 +173,9 @@ def _run_load(arguments: argparse.Namespace) -> None:
 
 
 def _run_writer(arguments: argparse.Namespace) -> None:
-    """Ingest until SIGTERM. SIGUSR1 requests the large checkpoint."""
+    """Stand by, then ingest until SIGTERM. SIGUSR1 requests the large checkpoint."""
     writer_role.run_writer_role(
-        _build_writer_machine(arguments),
-        arguments.commit_interval,
-        arguments.rewrite_interval,
-        arguments.standby_for,
-        arguments.takeover_timeout,
+        _build_writer_machine(arguments), arguments.commit_interval, arguments.rewrite_interval
     )
 
 
@@ -226,11 +221,12 @@ def _run_mark(arguments: argparse.Namespace) -> None:
 def _run_report(arguments: argparse.Namespace) -> int:
     """Check a history, and write its figures and plot. Exit 1 on a violation or reader error."""
     # Imported here so that writers and readers do not load the oracle and matplotlib.
+    from fleet.recording import Recording
     from fleet.report import write_report
 
-    return (
-        0 if write_report(arguments.output_dir, arguments.since, arguments.warm_up_seconds) else 1
-    )
+    recording = Recording(arguments.output_dir / HISTORY_FILE_NAME, arguments.since)
+    options = (arguments.warm_up_seconds, arguments.baseline)
+    return 0 if write_report(recording, arguments.output_dir, *options) else 1
 
 
 def _run_local(arguments: argparse.Namespace) -> int:

@@ -70,6 +70,11 @@ class ObservedHistory(HistoryWriter):
             self._open_record = fields
             self._opened.set()
 
+    @property
+    def is_open(self) -> bool:
+        """Whether there has been a successful `open` record."""
+        return self._opened.is_set()
+
     def wait_for_open(self) -> Record:
         """Return the fields of the `open` record."""
         self._opened.wait()

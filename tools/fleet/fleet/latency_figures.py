@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterator
+from pathlib import Path
 
 from fleet.figures import (
     GIGABYTE,
@@ -16,7 +17,7 @@ from fleet.figures import (
 from fleet.recording import Recording
 from fleet.resource_figures import compute_rates
 from promises.checks import FRESHNESS_SECONDS
-from zinfandel.history import Record
+from zinfandel.history import Record, read_histories, select_successes
 from zinfandel.summary import compute_percentile
 
 _WINDOW_SECONDS = 60
@@ -103,21 +104,43 @@ def describe_faults(recording: Recording) -> Iterator[Figure]:
         )
 
 
-def describe_commits(recording: Recording) -> Iterator[Figure]:
-    """Compare commits with and without readers, except first ones and those in a global fault."""
+def describe_commits(
+    recording: Recording, warm_up_seconds: float, baseline_path: Path | None
+) -> Iterator[Figure]:
+    """Compare commits with and without readers, except first ones and those in a global fault.
+
+    Those without readers are the simultaneous ones in `baseline_path`, or else the run's others.
+    """
     processes = {record["process"] for record in recording.reader_opens}
     faults = [fault for fault in recording.faults if fault.processes >= processes]
     commits = recording.commits
     first_commits = {commit["process"]: commit for commit in reversed(commits)}
-    groups: dict[bool, list[Record]] = {False: [], True: []}
-    for commit in commits:
-        started_at, ended_at = commit["started_at"], commit["ended_at"]
-        is_faulty = any(f.started_at < ended_at and started_at < f.ended_at for f in faults)
-        if not is_faulty and commit is not first_commits[commit["process"]]:
-            is_loaded = recording.load_started_at < started_at < recording.load_ended_at
-            groups[is_loaded].append(commit)
+    regular = [
+        commit
+        for commit in commits
+        if commit is not first_commits[commit["process"]]
+        and not any(
+            fault.started_at < commit["ended_at"] and commit["started_at"] < fault.ended_at
+            for fault in faults
+        )
+    ]
+    start, end = recording.load_started_at, recording.load_ended_at
+    warm_start = start + warm_up_seconds
+
+    def select_interval(records: list[Record], started_at: float, ended_at: float) -> list[Record]:
+        return [record for record in records if started_at < record["started_at"] < ended_at]
+
+    baseline = select_interval(regular, 0, start) + select_interval(regular, end, math.inf)
+    if baseline_path:
+        baseline = select_successes(read_histories([baseline_path]), "commit")
+        baseline = select_interval(baseline, warm_start, end)
+    cold = map(get_duration, select_interval(regular, start, warm_start))
+    yield Figure("Commit in the warm-up, max", find_maximum(cold), "s")
     p99, plain_p99 = [], []
-    for name, group in zip(("without readers", "with readers"), groups.values(), strict=True):
+    for name, group in (
+        ("without readers", baseline),
+        ("with warm readers", select_interval(regular, warm_start, end)),
+    ):
         latencies = [get_duration(commit) * 1000 for commit in group]
         plain = [get_duration(commit) * 1000 for commit in group if commit["wal_bytes"]]
         p99.append(compute_percentile(latencies, 99))

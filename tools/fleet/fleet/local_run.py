@@ -107,7 +107,7 @@ def run_locally(
         _check_exit(fleet.start_role("load", "loader", *load_flags), None)
         writer = fleet.start_role("writer", WRITER_MACHINE, *writer_flags)
         fleet.injector.wait_for_record(WRITER_MACHINE, "open")
-        standby = fleet.start_role("writer", STANDBY_MACHINE, *writer_flags, "--standby-for=writer")
+        standby = fleet.start_role("writer", STANDBY_MACHINE, *writer_flags)
         # The commits with and without readers are comparable only if both follow this checkpoint.
         time.sleep(arguments.baseline_seconds / 2)
         fleet.injector.rewrite_blocks()
@@ -126,12 +126,11 @@ def run_locally(
         ]
         fleet.injector.run_schedule(steps)
         _stop_processes(readers, TIMEOUT_SECONDS + arguments.idle_seconds)
+        _stop_processes([standby], TIMEOUT_SECONDS)
         if all(step.action != "writer freeze" for step in steps):
             _stop_processes([writer], TIMEOUT_SECONDS)
-            fleet.injector.wait_for_record(STANDBY_MACHINE, "open")
         elif writer.wait(TIMEOUT_SECONDS) == 0:
             raise RuntimeError("the fenced writer exited without an error")
-        _stop_processes([standby], TIMEOUT_SECONDS)
 
 
 def _build_reader_wrapper(position: float) -> list[str]:

@@ -7,13 +7,13 @@ from pathlib import Path
 from fleet import latency_figures, resource_figures
 from fleet.figures import Figure
 from fleet.plot import draw_timeline
-from fleet.recorder import HISTORY_FILE_NAME
 from fleet.recording import Recording
 
 
-def write_report(output_directory: Path, since: float, warm_up_seconds: float) -> bool:
+def write_report(
+    recording: Recording, output_directory: Path, warm_up_seconds: float, baseline_path: Path | None
+) -> bool:
     """Write and print the report. Returns whether there is no violation and no reader error."""
-    recording = Recording(output_directory / HISTORY_FILE_NAME, since)
     violations, errors = recording.find_violations(), recording.list_reader_errors()
     (output_directory / "problems.txt").write_text("\n".join([*violations, *errors]))
     figures = [
@@ -22,7 +22,7 @@ def write_report(output_directory: Path, since: float, warm_up_seconds: float) -
         *latency_figures.describe_scale(recording),
         *latency_figures.describe_requests(recording, warm_up_seconds),
         *latency_figures.describe_faults(recording),
-        *latency_figures.describe_commits(recording),
+        *latency_figures.describe_commits(recording, warm_up_seconds, baseline_path),
         *latency_figures.describe_cold_start(recording),
         *resource_figures.describe_store_requests(recording, warm_up_seconds),
         *resource_figures.describe_bucket(recording),

@@ -1,5 +1,6 @@
 """The figures of what a run consumes: store requests, the bucket, processes and machines."""
 
+import itertools
 import math
 import re
 import statistics
@@ -29,6 +30,8 @@ _REQUEST_PRICES = {
 }
 _MONTH_SECONDS = 30 * 86_400
 _IDLE_WINDOW_SECONDS = 60
+# Peers move their shares up to this long after a fault.
+_RECOVERY_SECONDS = 60
 _MAX_GROWTH = 1.2
 
 
@@ -76,10 +79,25 @@ def describe_store_requests(recording: Recording, warm_up_seconds: float) -> Ite
     yield Figure("Request cost", rates["dollars"] * _MONTH_SECONDS, "$/month")
     warm = recording.select_interval("store_sample", recording.load_started_at + warm_up_seconds)
     cost = compute_rates(warm)["dollars"] * _MONTH_SECONDS
+    yield Figure("Request cost after the warm-up", cost, "$/month")
+    cost = _compute_cost_outside_faults(recording, warm)
     limit = 150 if has_peers(recording) else None
-    yield Figure("Request cost after the warm-up", cost, "$/month", limit)
+    yield Figure("The same outside faults and the minute after each", cost, "$/month", limit)
     cost = rates["coordination_dollars"] * _MONTH_SECONDS
     yield Figure("Request cost of manifests and leases", cost, "$/month")
+
+
+def _compute_cost_outside_faults(recording: Recording, samples: list[Record]) -> float:
+    dollars = seconds = 0.0
+    for first, last in itertools.pairwise(samples):
+        started_at, ended_at = first["started_at"], last["started_at"]
+        if not any(
+            fault.started_at < ended_at and started_at < fault.ended_at + _RECOVERY_SECONDS
+            for fault in recording.faults
+        ):
+            dollars += _sum_counters(last)["dollars"] - _sum_counters(first)["dollars"]
+            seconds += ended_at - started_at
+    return dollars / seconds * _MONTH_SECONDS if seconds else math.nan
 
 
 def describe_bucket(recording: Recording) -> Iterator[Figure]:

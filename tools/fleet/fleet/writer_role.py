@@ -3,10 +3,11 @@
 A `rewrite` record (`block_count`, `started_at`, `ended_at`, `error`) is one large checkpoint.
 """
 
+import os
 import signal
+import threading
 
 from fleet.client import Machine, ObservedHistory, create_signal_event, create_stop_event
-from fleet.recorder import RecorderClient
 from fleet.sampling import start_machine_samplers, start_process_sampler
 from zinfandel.history import HistoryWriter
 from zinfandel.workload import WORD_BYTES, Workload
@@ -17,7 +18,6 @@ _ROWS_PER_BLOCK = BLOCK_BYTES // WORD_BYTES
 _ROW_GROUP_SIZE = 122_880
 # The measured size of a shipment without its document, with its share of the indexes and events.
 _ROW_OVERHEAD_BYTES = 88
-_STANDBY_POLL_SECONDS = 0.25
 
 
 def load_database(
@@ -44,32 +44,24 @@ def run_writer_role(
     machine: Machine,
     commit_interval_seconds: float,
     rewrite_interval_commits: int,
-    primary_name: str | None,
-    takeover_timeout_seconds: float,
 ) -> None:
     """Ingest until SIGTERM. SIGUSR1 requests a large checkpoint after the next commit.
 
     So does every `rewrite_interval_commits`-th commit, unless that is 0.
 
-    With `primary_name`, this is a standby: it opens when that machine's mount has sent samples
-    and then none for `takeover_timeout_seconds`.
+    Behind a live writer, this is a standby until that one ends.
     """
     stop_event = create_stop_event()
     rewrite_event = create_signal_event(signal.SIGUSR1)
-    if primary_name is not None:
-        client = RecorderClient(machine.recorder)
-
-        def get_sample_age() -> float:
-            status = client.query_status(primary_name)
-            sample = status["records"].get("mount_sample", {"started_at": status["time"]})
-            return float(status["time"] - sample["started_at"])
-
-        while get_sample_age() <= takeover_timeout_seconds:
-            if stop_event.wait(_STANDBY_POLL_SECONDS):
-                return
     history = ObservedHistory(machine.open_history())
     start_process_sampler(history)
     start_machine_samplers(machine, history)
+
+    def exit_if_stopped_as_standby() -> None:
+        """A waiting open does not observe `stop_event`."""
+        stop_event.wait()
+        if not history.is_open:
+            os._exit(0)
 
     def rewrite_if_requested(writer: Writer) -> None:
         is_due = rewrite_interval_commits and writer.commit_number % rewrite_interval_commits == 0
@@ -77,7 +69,8 @@ def run_writer_role(
             rewrite_event.clear()
             _rewrite_blocks(writer, history)
 
-    options = WriterOptions(commit_interval_seconds=commit_interval_seconds)
+    threading.Thread(target=exit_if_stopped_as_standby, daemon=True).start()
+    options = WriterOptions(commit_interval_seconds=commit_interval_seconds, if_active="wait")
     run_writer(machine.prepare_target("writer"), options, history, stop_event, rewrite_if_requested)
 
 
