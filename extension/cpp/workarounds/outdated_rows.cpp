@@ -8,7 +8,6 @@
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/storage/data_table.hpp"
-#include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
 
 namespace pailfs {
@@ -68,13 +67,9 @@ void GuardIndexColumns(PhysicalCreateIndex &build) {
 }
 
 void RecordTableLookup(ClientContext &context, TableCatalogEntry &table) {
-	if (!table.HasParent()) {
-		return;
-	}
-	for (auto column : table.GetStorage().GetDataTableInfo()->GetIndexes().GetUniqueIndexColumns()) {
-		if (column >= table.GetColumns().PhysicalColumnCount()) {
-			context.registered_state->GetOrCreate<LookupState>("pailfs_lookups")->has_outdated_table = true;
-		}
+	// The index can be added between this lookup and the rest of the binding.
+	if (!table.GetStorage().IsMainTable()) {
+		context.registered_state->GetOrCreate<LookupState>("pailfs_lookups")->has_outdated_table = true;
 	}
 }
 
