@@ -61,3 +61,13 @@ was inside a statement meanwhile. DuckDB's own check cannot be repeated at the c
   concurrent step keeps that case.
 - A random test of the rules compared a lookup with a scan by `rowid`, and failed once beside a `CHECKPOINT`, on a column without an
   index. The inferred cause is a vacuum, which renumbers rows.
+
+## Results
+
+The load average was 30 to 65 on 32 cores.
+
+| Check | Result |
+|---|---|
+| The differential test: 32 seeds of 60 steps, and 10 of 40 that prefer the concurrent step | 1,087,248 answers, no difference |
+| Four threads of random DDL and DML, with every column looked up after each round, and a new writer after six | 2,880 rounds, no difference |
+| 48 `ALTER`s and index builds beside upserts, replacements and scans, in each of two runs | None was refused. The row changes beside them got conflicts |
