@@ -10,7 +10,7 @@ from .sql import SettingValue
 
 # The options of ATTACH that keywords, or the package itself, set.
 _RESERVED_ATTACH_OPTIONS = frozenset(
-    "at cache_directory database environment idle_timeout if_active main_database "  # noqa: SIM905
+    "at cache_directory database environment idle_timeout if_active lease main_database "  # noqa: SIM905
     "max_staleness mount_options sharing_key snapshot takeover type url writer".split()
 )
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")

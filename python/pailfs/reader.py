@@ -105,6 +105,7 @@ def open_reader(
     attach_options: Mapping[str, SettingValue] | None = None,
     snapshot: str | None = None,
     at: datetime | timedelta | str | None = None,
+    lease: bool = True,
     max_staleness: float | None = None,
     prepare_instance: PrepareInstance | None = None,
     idle_timeout: float = 15.0,
@@ -120,6 +121,7 @@ def open_reader(
         attach_options: Further options of `ATTACH`, such as `{"encryption_key": key}`.
         snapshot: A named snapshot to read. The reader then never advances.
         at: Reads the newest restore point at or before this time or age, and never advances.
+        lease: False writes nothing, for read-only credentials. The volume must have a minimum age.
         max_staleness: Seconds. A request raises StaleSnapshotError instead of reading older data.
         prepare_instance: Called with a connection to each new DuckDB instance, before the database
             is attached to it.
@@ -129,7 +131,7 @@ def open_reader(
     if not idle_timeout > 0:
         raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
     options = Options(url, database, cache_directory, config, mount_options, attach_options)
-    options.attach_options["idle_timeout"] = float(idle_timeout)
+    options.attach_options |= {"idle_timeout": float(idle_timeout), "lease": lease}
     for name, value in [("snapshot", snapshot), ("at", _format_time(at))]:
         if value is not None:
             # With the key, a forked child joins its parent's daemon instead of resolving `value`.

@@ -14,6 +14,7 @@ use crate::MemoryBudget;
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// One replica serves requests while another advances.
 const MIN_REPLICAS: usize = 2;
+const NO_LEASE_ARGUMENT: &str = "--no-lease";
 
 /// A validated request to attach a volume.
 #[derive(Debug, Clone)]
@@ -89,12 +90,13 @@ fn normalize_url(url: &str) -> Result<String> {
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 16] = [
+    pub const NAMES: [&str; 17] = [
         "writer",
         "takeover",
         "if_active",
         "database",
         "snapshot",
+        "lease",
         "at",
         "cache_directory",
         "max_staleness",
@@ -151,6 +153,9 @@ impl AttachOptions {
         if parsed.if_active != IfActive::Fence && !parsed.is_writer() {
             reject_option("if_active is an option of the writer, and needs writer=true".into())?;
         }
+        if parsed.is_writer() && parsed.command.arguments.contains(&NO_LEASE_ARGUMENT.into()) {
+            reject_option("lease=false is an option of readers, not of writer=true".into())?;
+        }
         parsed.complete_command(cache_directory)?;
         Ok(parsed)
     }
@@ -163,6 +168,8 @@ impl AttachOptions {
             "if_active" => self.if_active = value.parse().or_else(reject_option)?,
             "snapshot" => self.set_role(DaemonRole::NamedSnapshot(value))?,
             "at" => self.set_role(DaemonRole::RestorePoint(value))?,
+            "lease" if parse_boolean(name, &value)? => {}
+            "lease" => self.command.arguments.push(NO_LEASE_ARGUMENT.into()),
             "database" if matches!(&*value, "" | "." | "..") || value.contains('/') => {
                 reject_option(format!("database must be a file name, not '{value}'"))?;
             }
@@ -283,6 +290,7 @@ mod tests {
             ("writer=maybe", "writer must be true or false"),
             ("writer=true&snapshot=s", "not both"),
             ("snapshot=s&at=20m", "not both"),
+            ("lease=false&writer=true", "lease=false is an option of readers"),
             ("max_staleness=-1", "max_staleness must be at least 0"),
             ("max_staleness=nan", "max_staleness must be at least 0"),
             ("writer=true&if_active=standby", "if_active must be fence, wait or error"),

@@ -112,6 +112,16 @@ pub enum Error {
         "the lease cannot be renewed, and would expire within the lease duration of a snapshot that is opened now: {0}"
     )]
     LeaseNotRenewed(String),
+    /// The store has refused a reader's first lease, for this reason.
+    #[error(
+        "cannot store the reader's lease: {0}; with read-only credentials, use --no-lease (lease=False in Python, ?lease=false in SQL)"
+    )]
+    LeaseRejected(String),
+    /// Like [`Error::LeaseExpired`], for a reader without a lease.
+    #[error(
+        "the snapshot has expired: a reader without a lease can use a version for 7/8 of the volume's minimum age (`pailfs retention URL --min-age`) after it was last seen to be the newest, or until its named snapshot or restore point is deleted"
+    )]
+    ProtectionEnded,
     /// The caller's input is invalid.
     #[error("{0}")]
     InvalidArgument(String),
@@ -130,6 +140,14 @@ impl Error {
     /// Creates a [`Error::Corrupt`] for the object `key`.
     pub fn corrupt(key: &str, cause: impl ToString) -> Self {
         Self::Corrupt { key: key.to_owned(), cause: cause.to_string() }
+    }
+
+    /// Converts the store's refusal of a reader's first lease to [`Error::LeaseRejected`].
+    pub(crate) fn describe_lease_rejection(self) -> Self {
+        match self {
+            Self::Store(StoreError::Rejected(cause)) => Self::LeaseRejected(cause),
+            _ => self,
+        }
     }
 
     /// Creates a [`Error::Corrupt`] for `key`, which a manifest names and the bucket lacks.

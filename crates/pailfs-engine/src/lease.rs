@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use crate::format::{Envelope, LeaseRecord};
 use crate::keys::{LEASE_PREFIX, is_random_key};
+pub(crate) use crate::lease_term::LeaseTerm;
 use crate::snapshot::VersionPins;
 use crate::{Epoch, Options, Result, Volume};
 
@@ -42,46 +43,6 @@ pub(crate) enum LeaseHolder {
     Reader,
     /// A reader of one named snapshot or restore point.
     NamedSnapshot,
-}
-
-/// The period in which one lease id is valid. Once it has ended, no renewal extends it.
-pub(crate) struct LeaseTerm {
-    pub id: u64,
-    volume: Arc<Volume>,
-    /// When the last successful renewal was sent.
-    renewed_at: Mutex<Duration>,
-}
-
-impl LeaseTerm {
-    /// Returns how much longer the lease can be relied on without a renewal.
-    pub fn get_remaining(&self) -> Duration {
-        self.compute_remaining(&self.renewed_at.lock())
-    }
-
-    fn compute_remaining(&self, renewed_at: &Duration) -> Duration {
-        let expires_at = *renewed_at + self.volume.options.get_lease_validity();
-        expires_at.saturating_sub(self.volume.get_time())
-    }
-
-    pub fn is_valid(&self) -> bool {
-        !self.get_remaining().is_zero()
-    }
-
-    /// Whether a snapshot that is handed out now would be protected for the whole lease duration.
-    pub fn has_full_duration(&self) -> bool {
-        self.get_remaining() >= self.volume.options.lease_duration
-    }
-
-    /// Records a renewal that was sent at `sent_at`. Returns false if the term has ended, since
-    /// the renewal may then have landed after the lease expired.
-    fn record_renewal(&self, sent_at: Duration) -> bool {
-        let mut renewed_at = self.renewed_at.lock();
-        let is_valid = !self.compute_remaining(&renewed_at).is_zero();
-        if is_valid {
-            *renewed_at = sent_at;
-        }
-        is_valid
-    }
 }
 
 /// This process's lease on the versions in `pins`.
@@ -139,7 +100,7 @@ impl Lease {
 
     /// Returns the object key of the lease while it can be relied on.
     pub fn get_valid_key(&self) -> Option<String> {
-        self.get_valid_term().map(|term| format_lease_key(term.id))
+        self.get_valid_term()?.id.map(format_lease_key)
     }
 
     /// Whether a PUT of the lease is running.
@@ -161,7 +122,7 @@ impl Lease {
         let interval = self.volume.options.get_lease_renewal_interval();
         let mut last_etag = self.last_etag.lock().await;
         // A PUT right after `acquire` would be redundant.
-        let last_sent_at = self.current.lock().as_ref().map(|term| *term.renewed_at.lock());
+        let last_sent_at = self.current.lock().as_ref().map(|term| term.get_renewal_time());
         if last_sent_at.is_some_and(|sent_at| self.volume.get_time() - sent_at < interval / 2) {
             return;
         }
@@ -174,7 +135,8 @@ impl Lease {
     async fn write_record(&self, store: &Store, last_etag: &mut Option<ETag>) -> Result<()> {
         let sent_at = self.volume.get_time();
         let renewed_term = self.get_valid_term();
-        let id = renewed_term.as_ref().map_or_else(|| self.volume.generate_random(), |t| t.id);
+        let id = renewed_term.as_ref().and_then(|term| term.id);
+        let id = id.unwrap_or_else(|| self.volume.generate_random());
         let record = LeaseRecord {
             format: self.volume.get_format(),
             version: self.pins.get_oldest_version(),
@@ -190,11 +152,11 @@ impl Lease {
         let renewed_etag = renewed_term.as_ref().and(last_etag.clone());
         *last_etag = Some(put_lease(store, id, record.encode(), renewed_etag).await?);
         match renewed_term {
-            Some(term) if !term.record_renewal(sent_at) => return Ok(()),
+            Some(term) if !term.record_renewal(sent_at, record.duration) => return Ok(()),
             Some(_) => {}
             None => {
-                let (volume, renewed_at) = (self.volume.clone(), Mutex::new(sent_at));
-                *self.current.lock() = Some(Arc::new(LeaseTerm { id, volume, renewed_at }));
+                *self.current.lock() =
+                    Some(LeaseTerm::start(&self.volume, Some(id), sent_at, record.duration));
             }
         }
         let own = &mut self.volume.known_leases.lock().own;
@@ -210,8 +172,8 @@ impl Lease {
         if self.get_valid_term().is_none() {
             drop(timeout(FIRST_WRITE_TIMEOUT, self.last_etag.lock()).await);
         }
-        let Some(term) = self.current.lock().take() else { return };
-        let outcome = self.volume.store.delete(&[format_lease_key(term.id)]).await;
+        let Some(id) = self.current.lock().take().and_then(|term| term.id) else { return };
+        let outcome = self.volume.store.delete(&[format_lease_key(id)]).await;
         self.volume.record_outcome("lease", &outcome);
     }
 }

@@ -19,6 +19,8 @@ mod keys;
 mod lease;
 mod lease_expiry;
 mod lease_summary;
+mod lease_term;
+mod leaseless;
 mod maintenance;
 mod misses;
 mod named_snapshot;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::format::{Format, HashSeed};
+use crate::format::{Format, HashSeed, Settings};
 
 /// Engine settings. No value can lose data; the sizes are settable so that tests can reach every
 /// code path with little data.
@@ -17,6 +17,8 @@ pub struct Options {
     pub sync_timeout: Duration,
     /// How long a snapshot stays readable after it is superseded or the store is unreachable.
     pub lease_duration: Duration,
+    /// False for a reader that writes nothing, and relies on the volume's minimum age.
+    pub has_reader_lease: bool,
     /// The interval of compaction and garbage collection in a writer.
     pub maintenance_interval: Duration,
     /// The interval at which an active reader polls the manifest.
@@ -44,6 +46,7 @@ impl Default for Options {
             is_bulk_transfer: false,
             sync_timeout: Duration::from_secs(5 * 60),
             lease_duration: Duration::from_secs(30 * 60),
+            has_reader_lease: true,
             maintenance_interval: Duration::from_secs(60),
             poll_interval: Duration::from_secs(1),
             log_object_bytes: 8 << 20,
@@ -60,6 +63,12 @@ impl Default for Options {
 impl Options {
     /// The largest `lease_duration`. It bounds how long an unreadable lease can block collection.
     pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
+
+    /// Returns the settings of a volume that is created in format 2, or upgraded to it.
+    pub(crate) fn create_settings(&self) -> Settings {
+        let defaults = Settings::new(Format::V2);
+        Settings { retention: self.new_volume_retention.unwrap_or(defaults.retention), ..defaults }
+    }
 
     /// A disk cache is read through the kernel's page cache, which leaves little for this one.
     pub(crate) fn get_chunk_cache_bytes(&self, has_disk_cache: bool) -> u64 {
@@ -93,6 +102,11 @@ impl Options {
     /// How long a holder relies on a lease after sending a renewal, and keeps a superseded
     /// snapshot: 35 minutes by default.
     pub fn get_lease_validity(&self) -> Duration {
-        self.lease_duration * 7 / 6
+        compute_lease_validity(self.lease_duration)
     }
+}
+
+/// Returns [`Options::get_lease_validity`] for `lease_duration`.
+pub(crate) fn compute_lease_validity(lease_duration: Duration) -> Duration {
+    lease_duration * 7 / 6
 }

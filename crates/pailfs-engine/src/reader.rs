@@ -8,7 +8,7 @@
 //! - A poll confirms the head only if the lease has its whole duration left. The same holds for
 //!   handing the head out, except while the store is unreachable: then it is handed out until the
 //!   lease ends.
-//! - A reader writes nothing but its leases.
+//! - A reader writes nothing but its leases, and can [do without them](crate::leaseless).
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -148,7 +148,7 @@ impl Reader {
         }));
         let poller = &reader.0;
         loop {
-            poller.lease.acquire(&volume.store).await?;
+            poller.acquire_lease(&volume.store).await.map_err(Error::describe_lease_rejection)?;
             match poller.poll_once(&volume.store).await {
                 Ok(true) => break,
                 Ok(false) => {}
@@ -161,7 +161,9 @@ impl Reader {
             }
         }
         volume.spawn_task(&poller.shutdown, poller.clone().poll_periodically());
-        volume.spawn_task(&poller.shutdown, poller.clone().renew_periodically());
+        if volume.options.has_reader_lease {
+            volume.spawn_task(&poller.shutdown, poller.clone().renew_periodically());
+        }
         Ok(reader)
     }
 
@@ -308,7 +310,7 @@ impl Poller {
             sleep(interval).await;
             // A renewal follows a poll, and a short lease would end between two idle polls.
             let is_due = tick % u64::from(INTERVALS_PER_IDLE_POLL) == 0
-                || self.lease.get_full_term().is_none();
+                || !self.head.borrow().has_full_lease();
             if is_due || !self.is_idle() {
                 self.start_poll(interval * 3 / 2);
             }
@@ -360,6 +362,10 @@ impl Poller {
         }
     }
 
+    async fn acquire_lease(&self, store: &Store) -> Result<()> {
+        if self.volume.options.has_reader_lease { self.lease.acquire(store).await } else { Ok(()) }
+    }
+
     /// Gives the lease its whole duration again, and returns whether that succeeded. Polls do not
     /// queue behind a running PUT, which can take longer than their interval.
     async fn restore_lease(&self) -> bool {
@@ -367,7 +373,7 @@ impl Poller {
             return false;
         }
         let store = self.volume.store.with_retry_policy(RetryPolicy::FAIL_FAST);
-        let outcome = self.lease.acquire(&store).await;
+        let outcome = self.acquire_lease(&store).await;
         self.volume.record_outcome("lease", &outcome);
         let describe_failure =
             |error: &Error| (self.volume.get_time(), Error::LeaseNotRenewed(error.to_string()));
@@ -379,6 +385,7 @@ impl Poller {
     async fn poll_once(&self, store: &Store) -> Result<bool> {
         let sent_at = self.volume.get_time();
         let (term, known) = (self.lease.get_full_term(), self.head.borrow().clone());
+        let has_lease = self.volume.options.has_reader_lease;
         let reply = match &self.stored_version {
             None => self.read_newer_manifest(store, &known).await?,
             Some(_) if term.as_ref().is_some_and(|term| known.has_lease_term(term)) => None,
@@ -390,27 +397,51 @@ impl Poller {
             let mut state = self.state.lock();
             (state.answered_count, state.failed_count) = (state.answered_count + 1, 0);
         }
-        let Some(term) = term.filter(|term| term.is_valid()) else { return Ok(false) };
-        self.head.send_modify(|head| {
-            head.confirmed_at = head.confirmed_at.max(sent_at);
-            let current = head.snapshot.get_manifest();
-            let (manifest, etag) = match reply {
-                Some((manifest, etag))
-                    if manifest.get_sequence_key() >= current.get_sequence_key() =>
-                {
-                    (manifest, etag)
+        let mut outcome = Ok(false);
+        // The term is chosen under the head's lock, so that one version has one valid term.
+        self.head.send_if_modified(|head| {
+            let term = match &reply {
+                _ if has_lease => Ok(term),
+                _ if self.stored_version.is_some() => {
+                    Ok(Some(head.snapshot.confirm_stored(sent_at)))
                 }
-                // The unchanged manifest has been confirmed under a new lease.
-                None if head.etag == known.etag && !head.has_lease_term(&term) => {
-                    (current.clone(), known.etag)
+                Some((newest, _)) => head.snapshot.confirm_newest(newest, sent_at).map(Some),
+                None => {
+                    head.snapshot.confirm_newest(known.snapshot.get_manifest(), sent_at).map(Some)
                 }
-                _ => return,
             };
-            head.snapshot =
-                Snapshot::new_with_lease(&self.volume, manifest, &self.pins, Some(term));
-            head.etag = etag;
+            outcome = term.map(|term| {
+                let term = term.filter(|term| term.is_valid());
+                term.map(|term| self.advance_head(head, &known, reply, term, sent_at)).is_some()
+            });
+            matches!(outcome, Ok(true))
         });
-        Ok(true)
+        outcome
+    }
+
+    /// Applies the `reply` to a poll that was sent at `sent_at` under `term`, with the head `known`.
+    fn advance_head(
+        &self,
+        head: &mut Head,
+        known: &Head,
+        reply: Option<(Manifest, ETag)>,
+        term: Arc<LeaseTerm>,
+        sent_at: Duration,
+    ) {
+        head.confirmed_at = head.confirmed_at.max(sent_at);
+        let current = head.snapshot.get_manifest();
+        let (manifest, etag) = match reply {
+            Some((manifest, etag)) if manifest.get_sequence_key() >= current.get_sequence_key() => {
+                (manifest, etag)
+            }
+            // The unchanged manifest has been confirmed under a new lease.
+            None if head.etag == known.etag && !head.has_lease_term(&term) => {
+                (current.clone(), known.etag.clone())
+            }
+            _ => return,
+        };
+        head.snapshot = Snapshot::new_with_lease(&self.volume, manifest, &self.pins, Some(term));
+        head.etag = etag;
     }
 
     /// Returns the store's manifest, or `None` if it is still that of `known`.
@@ -439,7 +470,12 @@ impl Poller {
         };
         match known.snapshot.get_lease_term() {
             _ if is_unchanged => Ok(()),
-            Some(_) => known.snapshot.check_lease(),
+            Some(term) => {
+                if !self.volume.options.has_reader_lease {
+                    term.end();
+                }
+                term.check_validity()
+            }
             None => Err(missing_error.clone()),
         }
     }

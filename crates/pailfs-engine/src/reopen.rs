@@ -28,7 +28,7 @@ pub(crate) struct ReopenedLeases(Mutex<Vec<Arc<Lease>>>);
 impl Snapshot {
     /// Returns the id of the reader's lease that protects the snapshot.
     pub fn get_lease_id(&self) -> Option<u64> {
-        self.get_lease_term().map(|term| term.id)
+        self.get_lease_term()?.id
     }
 
     /// Returns the manifest, for [`crate::Reader::reopen_snapshot`].
@@ -53,6 +53,9 @@ impl ReopenedLeases {
         encoded_manifest: &[u8],
         old_lease_id: u64,
     ) -> Result<Snapshot> {
+        if !volume.options.has_reader_lease {
+            return Err(Error::ProtectionEnded);
+        }
         let manifest = Manifest::decode("a client's manifest", encoded_manifest)?;
         let (manifest, pins) = (volume.accept_manifest(manifest)?, Arc::default());
         let unprotected = Snapshot::new(volume, manifest.clone(), &pins);
@@ -62,8 +65,9 @@ impl ReopenedLeases {
         let protect = async {
             lease.acquire(&volume.store).await?;
             let term = lease.get_full_term().ok_or(Error::LeaseExpired)?;
-            let read_lease = |id| volume.read_lease(format_lease_key(id));
-            match try_join(read_lease(old_lease_id), read_lease(term.id)).await? {
+            let new_key = lease.get_valid_key().ok_or(Error::LeaseExpired)?;
+            let old_key = format_lease_key(old_lease_id);
+            match try_join(volume.read_lease(old_key), volume.read_lease(new_key)).await? {
                 (Some(old), Some(new)) if is_covered(&old, &new, manifest.version) => Ok(term),
                 _ => Err(Error::LeaseExpired),
             }

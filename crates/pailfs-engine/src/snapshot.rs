@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use crate::format::{ChunkRef, Manifest};
 use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
-use crate::{ChunkKey, Error, ReadClass, Result, Version, Volume};
+use crate::options::compute_lease_validity;
+use crate::{ChunkKey, ReadClass, Result, Version, Volume};
 
 /// The number of live snapshots of each version. The process's lease covers all of them.
 #[derive(Default)]
@@ -106,12 +107,21 @@ impl Snapshot {
         self.get_lease_term().map(|term| term.get_remaining())
     }
 
-    /// Fails with [`Error::LeaseExpired`] if the snapshot has expired, which is permanent.
+    /// Returns how long a snapshot of its reader stays readable after it is handed out.
+    pub fn get_lease_duration(&self) -> Duration {
+        let configured = self.get_volume().options.lease_duration;
+        self.get_lease_term().map_or(configured, |term| term.get_duration())
+    }
+
+    /// Returns by how much a renewal exceeds [`Self::get_lease_duration`].
+    pub fn get_lease_slack(&self) -> Duration {
+        let duration = self.get_lease_duration();
+        compute_lease_validity(duration) - duration
+    }
+
+    /// Fails if the snapshot has expired, which is permanent.
     pub fn check_lease(&self) -> Result<()> {
-        match self.get_lease_remaining() {
-            Some(Duration::ZERO) => Err(Error::LeaseExpired),
-            _ => Ok(()),
-        }
+        self.get_lease_term().map_or(Ok(()), |term| term.check_validity())
     }
 
     /// Returns the index entry of each of `keys`, or `None` for a key that has no chunk.

@@ -120,9 +120,13 @@ impl Volume {
     }
 
     /// Returns the time of a new lease on no version, since a reader may write nothing else.
+    /// A reader without a lease has only its own clock.
     async fn read_store_time_as_reader(self: &Arc<Self>) -> Result<SystemTime> {
+        if !self.options.has_reader_lease {
+            return Ok(SystemTime::now());
+        }
         let lease = Lease::new(self, &Arc::default(), LeaseHolder::NamedSnapshot);
-        lease.acquire(&self.store).await?;
+        lease.acquire(&self.store).await.map_err(Error::describe_lease_rejection)?;
         let key = lease.get_valid_key().ok_or(Error::LeaseExpired)?;
         let listing = self.store.list(&key).await;
         lease.release().await;

@@ -50,7 +50,7 @@ impl Volume {
             // A writer that has opened since the check can be an older one.
             let convert = |manifest: &mut Manifest| {
                 if manifest.get_format() == Format::V1 && manifest.epoch == checked.epoch {
-                    manifest.settings = Settings::new(Format::V2);
+                    manifest.settings = self.options.create_settings();
                 }
                 Ok(())
             };

@@ -9,11 +9,17 @@ pub(crate) fn convert_error(error: impl Into<pailfs_vfs::Error>) -> Error {
     let kind = match &error {
         Engine(EngineError::Fenced(_)) => ErrorKind::Fenced,
         Engine(EngineError::WriterRunning(_)) => ErrorKind::WriterActive,
-        Engine(EngineError::LeaseExpired | EngineError::LeaseNotRenewed(_))
+        Engine(
+            EngineError::LeaseExpired
+            | EngineError::LeaseNotRenewed(_)
+            | EngineError::ProtectionEnded,
+        )
         | SnapshotReleased(_) => ErrorKind::SnapshotExpired,
-        Engine(EngineError::VolumeReplaced(_) | EngineError::UnsupportedFormat { .. }) => {
-            ErrorKind::DaemonFailed
-        }
+        Engine(
+            EngineError::VolumeReplaced(_)
+            | EngineError::UnsupportedFormat { .. }
+            | EngineError::UnsupportedFeature { .. },
+        ) => ErrorKind::DaemonFailed,
         Engine(_) => ErrorKind::Storage,
         _ => ErrorKind::InvalidArgument,
     };

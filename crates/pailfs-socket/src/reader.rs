@@ -29,17 +29,17 @@ async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Resul
 
 fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Duration) -> Freshness {
     let elapsed = server.config.volume.get_time() - arrived_at;
-    let (freshness, options) = (snapshots.get_freshness(), server.config.volume.get_options());
+    let (freshness, latest) = (snapshots.get_freshness(), snapshots.get_latest_snapshot());
     let staleness = freshness.staleness_seconds.iter();
     Freshness {
-        volume_id: snapshots.get_latest_snapshot().get_manifest().volume_id.0,
+        volume_id: latest.get_manifest().volume_id.0,
         version: freshness.version.0,
         is_reachable: freshness.reachable,
         staleness: staleness
             .map(|(version, &seconds)| (version.0, Duration::from_secs_f64(seconds)))
             .collect(),
         lease_remaining: freshness.lease_remaining_seconds.map(Duration::from_secs_f64),
-        lease_slack: options.get_lease_validity() - options.lease_duration,
+        lease_slack: latest.get_lease_slack(),
         elapsed,
     }
 }

@@ -6,6 +6,7 @@
 //! | [`flush`] | A liveness record covers every version that references its object | `commit` |
 //! | [`expiry`] | A lease expires only after its lifetime | At most one step of the store's clock |
 //! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush`, `expiry` |
+//! | [`leaseless`] | The minimum age spares the versions of a reader without a lease | `commit`, `flush`, no step of the store's clock |
 //! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
 //! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
@@ -20,6 +21,7 @@ pub mod expiry;
 pub mod flush;
 pub mod history;
 pub mod lease;
+pub mod leaseless;
 pub mod rollback;
 pub mod standby;
 pub mod sweep;

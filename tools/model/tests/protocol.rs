@@ -156,6 +156,25 @@ mod expiry {
     }
 }
 
+mod leaseless {
+    use pailfs_model::leaseless::*;
+
+    use super::*;
+
+    const MODEL: LeaselessModel =
+        LeaselessModel { max_time: 3, max_change_count: 2, mutation: None };
+
+    define_correctness_tests! { satisfies_properties: MODEL; }
+
+    define_mutation_tests! { LeaselessModel;
+        detects_term_from_reply: MODEL, TermStartsAtReply => USED_VERSION_IS_KEPT;
+        detects_extended_older_term: MODEL, PollExtendsOlderTerms => USED_VERSION_IS_KEPT;
+        detects_immediate_lowering: MODEL, PreviousMinAgeIgnored => USED_VERSION_IS_KEPT;
+        detects_age_from_publication: MODEL, AgeStartsAtPublication => USED_VERSION_IS_KEPT;
+        detects_early_settings: MODEL, SettingsReadEarly => USED_VERSION_IS_KEPT;
+    }
+}
+
 mod lease {
     use pailfs_model::lease::Read::{Leases, Manifest, NewLeases, Snapshots, Time};
     use pailfs_model::lease::*;

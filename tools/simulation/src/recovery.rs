@@ -10,6 +10,7 @@ use pailfs_store::PROBE_PREFIX;
 use pailfs_vfs::{Result, SnapshotSet};
 use tokio::time::{sleep, timeout};
 
+use crate::actors::leaseless::set_min_age;
 use crate::actors::writer::{check_writer_error, commit_continuously, list_written_ranges};
 use crate::script::check_snapshot;
 use crate::session::{Operation, Session};
@@ -21,6 +22,9 @@ const IDLE_PUBLISH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SPACE_RATIO: f64 = 1.3;
 /// The rounds of maintenance that may follow the last release, besides those of the orphan sweep.
 const MAX_ROUND_COUNT: u32 = 5;
+/// One round supersedes the last version of a lowered minimum age, one stores a time mark, and one
+/// removes that minimum age.
+const LAPSE_ROUND_COUNT: u32 = 3;
 /// A writer is idle if it has published nothing for this many rounds.
 const IDLE_ROUND_COUNT: u32 = 3;
 /// The intervals of the simulation are so short that the requests of a round can exceed them.
@@ -59,8 +63,10 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
             volume.delete_named_snapshot(&named.name).await?;
         }
     }
+    set_min_age(&volume, Duration::ZERO).await?;
     let lease_lifetime = world.settings.options.lease_duration * 4 / 3 + Duration::from_secs(3);
-    wait_for_convergence(world, lease_lifetime + world.get_retention(), false).await;
+    let release_delay = lease_lifetime + world.get_retention() + compute_lapse_delay(world);
+    wait_for_convergence(world, release_delay, false).await;
     if world.bucket.lock().objects.keys().any(|key| key.starts_with(PROBE_PREFIX)) {
         world.bucket.lock().clock_offset += STORE_CLOCK_JUMP;
         wait_for_convergence(world, Duration::ZERO, true).await;
@@ -72,6 +78,17 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
     assert!(directory.version >= expected, "freshness: a new reader misses version {expected}");
     check_snapshot(world, &directory, list_written_ranges).await?;
     session.check_files(list_written_ranges).await
+}
+
+/// Returns the time in which the lowered minimum ages lapse.
+fn compute_lapse_delay(world: &World) -> Duration {
+    let round_duration = world.settings.options.maintenance_interval + MAX_ROUND_DURATION;
+    let checker = world.checker.lock();
+    let previous = checker.head.manifest.settings.previous_min_ages.iter();
+    previous
+        .map(|previous| previous.min_age + round_duration * LAPSE_ROUND_COUNT)
+        .max()
+        .unwrap_or_default()
 }
 
 async fn take_over_busy_writer(world: &Arc<World>, mut current_writer: Session) -> Result<Session> {

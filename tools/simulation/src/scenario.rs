@@ -8,7 +8,7 @@ use pailfs_store::Platform;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::actors::{Context, operator, reader, writer};
+use crate::actors::{Context, leaseless, operator, reader, writer};
 use crate::failover::run_failovers;
 use crate::network::Fault;
 use crate::recovery::check_recovery;
@@ -47,6 +47,8 @@ enum Role {
     SnapshotDeleter,
     SnapshotReader,
     HistoryReader,
+    SettingsChanger,
+    LeaselessReader,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -105,6 +107,8 @@ impl Scenario {
             (Action::Start(Role::SnapshotDeleter), 2),
             (Action::Start(Role::SnapshotReader), 1),
             (Action::Start(Role::HistoryReader), 3),
+            (Action::Start(Role::SettingsChanger), 2),
+            (Action::Start(Role::LeaselessReader), 3),
             (Action::Kill, 2),
             (Action::Pause, 3),
             (Action::Partition, 2),
@@ -173,7 +177,7 @@ impl Scenario {
         // A short-lived process sends few requests, and each of its steps should meet a fault.
         let fault_factors: &[f64] = match role {
             Role::Writer => &[1.0],
-            Role::Reader => &[0.0, 1.0, 1.0, 10.0],
+            Role::Reader | Role::LeaselessReader => &[0.0, 1.0, 1.0, 10.0],
             _ => &[1.0, 30.0],
         };
         let node = self.world.start_node(self.world.get_random().choose_value(fault_factors));
@@ -196,6 +200,8 @@ impl Scenario {
                     }
                 }
                 Role::Reader => reader::run_reader(&context).await,
+                Role::LeaselessReader => leaseless::run_reader(&context).await,
+                Role::SettingsChanger => leaseless::change_settings(&context.node).await,
                 Role::Collector => operator::collect_garbage(&context.node).await,
                 Role::SnapshotCreator => operator::create_snapshot(&context.node).await,
                 Role::SnapshotDeleter => operator::delete_snapshot(&context.node).await,

@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pailfs_engine::format::Format;
 use pailfs_engine::{Options, Volume};
 use pailfs_store::Store;
 use parking_lot::Mutex;
@@ -53,6 +54,12 @@ impl Settings {
             max_inline_entries: random.choose_value(&[0, 2, 8, 32]),
             table_entry_count: random.choose_value(&[4, 16, 100]),
             new_volume_retention: Some(choose_seconds(&[0, 0, 3, 15])),
+            new_volume_format: random.choose_value(&[
+                Format::V1,
+                Format::V2,
+                Format::V2,
+                Format::V2,
+            ]),
             ..Options::default()
         };
         let max_latency = Duration::from_millis(random.choose_value(&[20, 75]));

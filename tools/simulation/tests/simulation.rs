@@ -48,6 +48,11 @@ const REQUIRED_EVENTS: &[&str] = &[
     "stale snapshot during an outage",
     "step of the store's clock",
     "read refused after a takeover",
+    "upgrade",
+    "change of the settings",
+    "reader refused without a minimum age",
+    "superseded snapshot read without a lease",
+    "failed read beyond the minimum age",
 ];
 
 #[test]

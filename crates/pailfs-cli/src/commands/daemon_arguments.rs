@@ -32,6 +32,9 @@ pub struct DaemonArguments {
     pub writer_id_file: Option<PathBuf>,
     #[command(flatten)]
     pub version: VersionArguments,
+    /// Write nothing, for read-only credentials; requires `pailfs retention URL --min-age`
+    #[arg(long, conflicts_with_all = ["writer", "peer_address"])]
+    no_lease: bool,
     /// Stay attached instead of returning once the mount is ready
     #[arg(long)]
     pub foreground: bool,
@@ -107,6 +110,7 @@ impl DaemonArguments {
             memory_limit: check_memory_limit(self.memory_limit)?,
             sync_timeout: self.sync_timeout,
             lease_duration: self.lease_duration,
+            has_reader_lease: !self.no_lease,
             maintenance_interval: self.maintenance_interval,
             new_volume_retention: read_initial_retention()?,
             ..Options::default()

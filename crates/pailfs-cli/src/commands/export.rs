@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pailfs_vfs::transfer::export_files;
 
-use super::transfer_arguments::TransferArguments;
+use super::transfer_arguments::SourceArguments;
 use crate::local_path::create_path_parser;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::run_with_snapshot;
@@ -22,7 +22,7 @@ pub struct Arguments {
     #[command(flatten)]
     version: VersionArguments,
     #[command(flatten)]
-    transfer: TransferArguments,
+    transfer: SourceArguments,
 }
 
 pub async fn run_export(Arguments { url, directory, version, transfer }: Arguments) -> Result<()> {

@@ -18,9 +18,31 @@ pub struct TransferArguments {
 }
 
 impl TransferArguments {
-    pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
+    fn build_options(&self) -> Result<Options> {
         let memory_limit = check_memory_limit(self.memory_limit)?;
-        let options = Options { memory_limit, is_bulk_transfer: true, ..Options::default() };
+        Ok(Options { memory_limit, is_bulk_transfer: true, ..Options::default() })
+    }
+
+    pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
+        connect_with_options(url, self.build_options()?).await
+    }
+}
+
+/// The options of a transfer that only reads its volume.
+#[derive(Args)]
+pub struct SourceArguments {
+    /// Write nothing to the volume, for read-only credentials; requires `pailfs retention URL
+    /// --min-age`
+    #[arg(long)]
+    no_lease: bool,
+    #[command(flatten)]
+    pub transfer: TransferArguments,
+}
+
+impl SourceArguments {
+    pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
+        let options =
+            Options { has_reader_lease: !self.no_lease, ..self.transfer.build_options()? };
         connect_with_options(url, options).await
     }
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pailfs_vfs::transfer::{AffectedRange, VerifyReport, verify_files};
 
-use super::transfer_arguments::TransferArguments;
+use super::transfer_arguments::SourceArguments;
 use crate::output::{TransferBar, format_json, print_text};
 use crate::session::run_with_snapshot;
 use crate::version_arguments::VersionArguments;
@@ -19,7 +19,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    transfer: TransferArguments,
+    transfer: SourceArguments,
 }
 
 pub async fn run_verify(Arguments { url, version, json, transfer }: Arguments) -> Result<()> {

@@ -208,7 +208,7 @@ impl MountStatus {
             freshness.as_ref().and_then(|f| f.staleness_seconds.values().next_back().copied());
         let oldest_open = snapshots.and_then(|snapshots| snapshots.find_oldest_open_snapshot());
         let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader().get_lease_error());
-        let lease_duration = volume.get_options().lease_duration;
+        let lease_duration = snapshot.get_lease_duration();
         let degradation = (lease_error.as_ref().map(ToString::to_string))
             .or_else(|| find_task_failure(volume, pailfs_fuse::RECOVERY_TASK_NAME))
             .or_else(|| find_task_failure(volume, pailfs_fuse::REFUSAL_TASK_NAME))
@@ -221,7 +221,7 @@ impl MountStatus {
             Some(error) => (MountState::Failed, Some(error.to_string())),
             None if is_stale => {
                 let message = match (lease_error, store.get_last_error()) {
-                    (Some(error @ Error::LeaseExpired), Some(cause)) => {
+                    (Some(error @ (Error::LeaseExpired | Error::ProtectionEnded)), Some(cause)) => {
                         Some(format!("{error} ({cause})"))
                     }
                     (error, cause) => error.map(|error| error.to_string()).or(cause),

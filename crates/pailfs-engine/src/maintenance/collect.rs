@@ -7,7 +7,7 @@ use futures::future::join;
 
 use super::{Maintenance, RoundState};
 use crate::collector::{Protection, RoundBasis};
-use crate::format::{ObjectId, PreviousMinAge};
+use crate::format::{Manifest, ObjectId, PreviousMinAge};
 use crate::lease_expiry::LeaseExpiry;
 use crate::writer::Edit;
 use crate::{Error, Result};
@@ -67,8 +67,14 @@ impl Maintenance {
         self.remove_lapsed_min_ages(protection.history.lapsed_min_ages.clone()).await
     }
 
+    /// Also supersedes the head if a lowered minimum age applies to it, since that lapses only then.
     async fn remove_lapsed_min_ages(&self, lapsed: Vec<PreviousMinAge>) -> Result<()> {
-        if !lapsed.is_empty() {
+        let is_head_covered = {
+            let snapshot = self.state.get_snapshot();
+            let Manifest { version, settings, .. } = snapshot.get_manifest();
+            settings.previous_min_ages.iter().any(|previous| previous.last_version == *version)
+        };
+        if is_head_covered || !lapsed.is_empty() {
             let edit = Edit::new(move |manifest| {
                 manifest.settings.previous_min_ages.retain(|previous| !lapsed.contains(previous));
             });

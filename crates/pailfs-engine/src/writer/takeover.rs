@@ -84,10 +84,9 @@ fn create_empty_manifest(volume: &Volume) -> Manifest {
     let mut manifest = Manifest {
         volume_id: VolumeId(volume.generate_random()),
         hash_seed: options.new_volume_hash_seed.unwrap_or(HashSeed(volume.generate_random())),
+        settings: options.create_settings(),
         ..Manifest::default()
     };
-    let settings = &mut manifest.settings;
-    settings.retention = options.new_volume_retention.unwrap_or(settings.retention);
     if options.new_volume_format == Format::V1 {
         manifest.complete_format_1();
     }

@@ -187,11 +187,18 @@ impl SnapshotSet {
         }
     }
 
-    /// A file that is never closed must not grow the bucket without bound, so a superseded snapshot
-    /// is released after the lease validity even if it is in use.
+    /// Returns the time until `entry` is released even if it is in use, or `None` if it is the
+    /// latest. Under a lease, a file that is never closed must not grow the bucket without bound.
+    fn get_time_until_release(&self, entry: &Retained) -> Option<Duration> {
+        let (options, superseded_at) = (self.volume.get_options(), entry.superseded_at?);
+        if !options.has_reader_lease {
+            return entry.directory.get_lease_remaining();
+        }
+        Some((superseded_at + options.get_lease_validity()).saturating_sub(self.volume.get_time()))
+    }
+
     fn release_unused_snapshots(&self) {
-        let (now, max_age) =
-            (self.volume.get_time(), self.volume.get_options().get_lease_validity());
+        let now = self.volume.get_time();
         self.retained.lock().retain(|_, entry| {
             if entry.is_open() {
                 entry.last_used_at = Some(now);
@@ -200,9 +207,9 @@ impl SnapshotSet {
                 .last_used_at
                 .is_some_and(|time| now.saturating_sub(time) < RELEASE_GRACE_PERIOD);
             let is_leased = entry.directory.get_lease_remaining() != Some(Duration::ZERO);
-            let is_retained = entry
-                .superseded_at
-                .is_none_or(|time| is_used && is_leased && now.saturating_sub(time) < max_age);
+            let is_retained = self
+                .get_time_until_release(entry)
+                .is_none_or(|remaining| is_used && is_leased && !remaining.is_zero());
             if !is_retained {
                 entry.directory.release();
             }
@@ -299,14 +306,11 @@ impl SnapshotSet {
     pub fn find_oldest_open_snapshot(&self) -> Option<OpenSnapshot> {
         let retained = self.retained.lock();
         let now = self.volume.get_time();
-        let max_age = self.volume.get_options().get_lease_validity();
         let entry = retained.values().find(|entry| entry.is_open())?;
         Some(OpenSnapshot {
             version: entry.directory.version,
             age: now.saturating_sub(entry.confirmed_at),
-            time_until_release: entry
-                .superseded_at
-                .map(|time| (time + max_age).saturating_sub(now)),
+            time_until_release: self.get_time_until_release(entry),
         })
     }
 

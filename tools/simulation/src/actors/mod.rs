@@ -1,5 +1,6 @@
 //! The programs that simulated processes run. Each checks what the product returns to it.
 
+pub(crate) mod leaseless;
 pub(crate) mod operator;
 pub(crate) mod reader;
 pub(crate) mod writer;

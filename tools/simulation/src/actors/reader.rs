@@ -63,7 +63,7 @@ async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: 
     }
 }
 
-fn check_freshness(node: &Node, version: Version, arrived_at: Duration) {
+pub(super) fn check_freshness(node: &Node, version: Version, arrived_at: Duration) {
     let world = node.get_world();
     let required_at = arrived_at.saturating_sub(MAX_STALENESS);
     let expected = world.checker.lock().get_completed_version(required_at);

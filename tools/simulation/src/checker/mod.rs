@@ -5,6 +5,7 @@ mod index;
 mod manifest;
 mod protection;
 mod restore_points;
+mod settings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -16,7 +17,7 @@ use manifest::DecodedManifest;
 use pailfs_engine::format::{Envelope, Manifest, ObjectId};
 use pailfs_engine::{Epoch, Options, Version};
 use pailfs_store::ETag;
-use pailfs_vfs::Namespace;
+use pailfs_vfs::{Namespace, SnapshotDirectory};
 pub(crate) use protection::HeldSnapshot;
 use protection::LeaseInterval;
 
@@ -32,6 +33,8 @@ pub(crate) struct Checker {
     /// The process that wrote the head.
     pub writer_process_id: u64,
     pub held_snapshots: Vec<Weak<HeldSnapshot>>,
+    pub leaseless_snapshots: Vec<Weak<SnapshotDirectory>>,
+    pub leaseless_process_ids: BTreeSet<u64>,
     /// The version of each confirmed named snapshot, by object key.
     pub named_versions: BTreeMap<String, Version>,
     pub restore_points: restore_points::RestorePoints,
@@ -81,6 +84,7 @@ impl Checker {
             let first_etag = self.object_etags.entry(object_id).or_insert_with(|| etag.clone());
             assert_eq!(first_etag, etag, "repeated name: {key} was written with two bodies");
         }
+        self.check_written_format(bucket, process_id, key);
     }
 
     /// Checks the object `key`, which has just been deleted.
@@ -90,6 +94,7 @@ impl Checker {
             self.check_history_delete(key, now);
         } else if let Some(object_id) = self.parse_key(key) {
             self.check_unreferenced(key, object_id, now);
+            self.check_min_age(key, object_id);
             self.count_event(match self.head.records.contains_key(&object_id) {
                 true => "delete of a retired object",
                 false if object_id.epoch < self.head.manifest.epoch => "delete of an older orphan",
@@ -101,6 +106,9 @@ impl Checker {
     fn check_manifest(&mut self, bucket: &Bucket, process_id: u64) {
         let body = &bucket.objects["manifest"].body;
         let manifest = Manifest::decode("manifest", body).expect("a stored manifest decodes");
+        if self.check_settings(&manifest) {
+            return;
+        }
         let (version, sync_version) = (manifest.version, manifest.sync_version);
         let namespace = Namespace::decode(&manifest).expect("a stored namespace decodes");
         let decoded = DecodedManifest::new(bucket, manifest);

@@ -1,0 +1,87 @@
+//! The period in which a reader relies on the protection of its snapshots.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::options::compute_lease_validity;
+use crate::{Error, Result, Volume};
+
+/// The period in which one lease id is valid. Once it has ended, no renewal extends it.
+pub(crate) struct LeaseTerm {
+    /// `None` for a [reader without a lease](crate::leaseless).
+    pub id: Option<u64>,
+    volume: Arc<Volume>,
+    state: Mutex<TermState>,
+}
+
+struct TermState {
+    /// When the last successful renewal was sent.
+    renewed_at: Duration,
+    /// How long a snapshot must stay readable after it is handed out.
+    duration: Duration,
+    ends_at: Duration,
+}
+
+impl LeaseTerm {
+    /// Starts a term with a request that was sent at `sent_at`.
+    pub fn start(
+        volume: &Arc<Volume>,
+        id: Option<u64>,
+        sent_at: Duration,
+        duration: Duration,
+    ) -> Arc<Self> {
+        let ends_at = sent_at + compute_lease_validity(duration);
+        let state = Mutex::new(TermState { renewed_at: sent_at, duration, ends_at });
+        Arc::new(Self { id, volume: volume.clone(), state })
+    }
+
+    /// Returns how much longer the lease can be relied on without a renewal.
+    pub fn get_remaining(&self) -> Duration {
+        self.state.lock().ends_at.saturating_sub(self.volume.get_time())
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        self.state.lock().duration
+    }
+
+    pub fn get_renewal_time(&self) -> Duration {
+        self.state.lock().renewed_at
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.get_remaining().is_zero()
+    }
+
+    /// Fails if the term has ended.
+    pub fn check_validity(&self) -> Result<()> {
+        match self.id {
+            _ if self.is_valid() => Ok(()),
+            Some(_) => Err(Error::LeaseExpired),
+            None => Err(Error::ProtectionEnded),
+        }
+    }
+
+    /// Whether a snapshot that is handed out now would be protected for the whole lease duration.
+    pub fn has_full_duration(&self) -> bool {
+        self.get_remaining() >= self.get_duration()
+    }
+
+    /// Records a renewal for `duration` that was sent at `sent_at`. Returns false if the term has
+    /// ended, since the renewal may then have landed after the lease expired.
+    pub fn record_renewal(&self, sent_at: Duration, duration: Duration) -> bool {
+        let mut state = self.state.lock();
+        let is_valid = state.ends_at > self.volume.get_time();
+        if is_valid {
+            let ends_at = state.ends_at.max(sent_at + compute_lease_validity(duration));
+            *state = TermState { renewed_at: sent_at, duration, ends_at };
+        }
+        is_valid
+    }
+
+    /// Ends the term now.
+    pub fn end(&self) {
+        self.state.lock().ends_at = Duration::ZERO;
+    }
+}
