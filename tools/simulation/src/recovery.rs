@@ -164,7 +164,8 @@ fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
 
 /// The history of an idle volume converges to one restore point, which has the last sync.
 fn find_history_defect(world: &World) -> Option<String> {
-    let expected_count = usize::from(!world.get_retention().is_zero());
+    let has_metadata = !world.checker.lock().head.manifest.metadata.is_empty();
+    let expected_count = usize::from(has_metadata && !world.get_retention().is_zero());
     let (bucket, checker) = (world.bucket.lock(), world.checker.lock());
     let keys = Vec::from_iter(bucket.objects.keys().filter(|key| key.starts_with("history/")));
     let has_last_sync = |key: &&String| {

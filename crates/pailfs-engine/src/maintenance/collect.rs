@@ -1,6 +1,7 @@
 //! Garbage collection inside the writer. It follows the order that [`crate::collector`] explains,
 //! with the writer's own last manifest, which is at worst older than the store's.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
 use futures::future::join;
@@ -63,6 +64,10 @@ impl Maintenance {
             tracing::info!(object_count = retired.len(), "deleted retired objects");
         }
         self.liveness.lock().await.deleted_objects.extend(retired);
+        // The pending restore point of a replaced writer stays until a newer one is complete.
+        let head_version = self.state.get_snapshot().get_manifest().version;
+        let newest_kept = protection.history.kept_versions.range(..=head_version).next_back();
+        self.min_point_version.fetch_max(newest_kept.map_or(0, |version| version.0), Relaxed);
         volume.store_round_results(protection).await?;
         self.remove_lapsed_min_ages(protection.history.lapsed_min_ages.clone()).await
     }

@@ -61,7 +61,7 @@ impl Maintenance {
             self.flush_index(relocations, flush_delay).await?;
             if has_relocations {
                 let version = self.state.get_snapshot().get_manifest().version;
-                self.compacted_version.store(version.0, Relaxed);
+                self.min_point_version.fetch_max(version.0, Relaxed);
             }
         }
         outcome

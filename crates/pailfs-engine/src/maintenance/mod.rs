@@ -38,8 +38,8 @@ pub(crate) struct Maintenance {
     round: Mutex<RoundState>,
     /// Locked while a restore point is stored. `None` until the history has been listed.
     newest_point: Mutex<Option<restore_points::NewestPoint>>,
-    /// A version that includes the last compaction.
-    compacted_version: AtomicU64,
+    /// The newest restore point must reach this version, which includes the last compaction.
+    min_point_version: AtomicU64,
 }
 
 /// The liveness records, and the deletes that they do not reflect yet.
@@ -65,7 +65,7 @@ impl Maintenance {
             liveness: Arc::default(),
             round: Mutex::default(),
             newest_point: Mutex::default(),
-            compacted_version: AtomicU64::default(),
+            min_point_version: AtomicU64::default(),
         });
         state.volume.spawn_task(&state.shutdown, maintenance.clone().run_periodically());
         state.volume.spawn_task(&state.shutdown, maintenance.clone().flush_on_demand());

@@ -61,7 +61,7 @@ impl Maintenance {
     /// A compaction needs a new point too, or the old one would keep both copies for good.
     fn needs_point(&self, manifest: &Manifest, newest: Option<&NewestPoint>) -> bool {
         let changed_version =
-            manifest.sync_version.max(Version(self.compacted_version.load(Relaxed)));
+            manifest.sync_version.max(Version(self.min_point_version.load(Relaxed)));
         let is_covered = newest.is_some_and(|newest| {
             newest.settings_revision == manifest.settings.revision
                 && newest.version >= changed_version
