@@ -6,11 +6,13 @@ import duckdb
 import pytest
 
 from e2e.commands import run_successfully
+from e2e.support import wait_until
 from golden.generate import compute_digests
 from golden.upload import upload_golden_volume
+from testkit.mount import run_pailfs
 
 
-@pytest.fixture(params=["format-1"])
+@pytest.fixture(params=["format-1", "format-2"])
 def expected_digests(request, store):
     return upload_golden_volume(store, request.param)
 
@@ -30,6 +32,24 @@ def test_maintenance_keeps_every_byte(expected_digests, start_mount, url):
     assert compute_digests(start_mount("latest").latest) == expected_digests["latest"]
     named = start_mount("named", options=["--snapshot=first"])
     assert compute_digests(named.latest) == expected_digests["first"]
+
+
+def test_upgrade_keeps_every_byte(expected_digests, start_mount, url):
+    # A new epoch ends the lease of the volume's last writer.
+    start_mount("writer", writer=True)
+    run_successfully("upgrade", url)
+    assert compute_digests(start_mount("latest").latest) == expected_digests["latest"]
+    named = start_mount("named", options=["--snapshot=first"])
+    assert compute_digests(named.latest) == expected_digests["first"]
+
+
+def test_history_and_settings_of_format_2(store, url, tmp_path):
+    expected_digests = upload_golden_volume(store, "format-2")
+    settings = json.loads(run_successfully("retention", url, "--json"))
+    assert settings == {"retention_seconds": 86400, "min_age_seconds": 3600}
+    # The upload has given the restore points the current time, rounded up to a second.
+    wait_until(lambda: run_pailfs("export", url, tmp_path / "point", "--at=0s").returncode == 0)
+    assert compute_digests(tmp_path / "point") == expected_digests["restore_point"]
 
 
 def test_writer_continues_the_database(expected_digests, open_writer):

@@ -2,7 +2,8 @@
 
 Run it once for each new format version, and never again for an old one. The volume has every kind
 of stored structure that outlives a process: log objects, a table, inline entries and objects,
-deleted ranges, retired objects, hints, a lease, and confirmed and deleted named snapshots.
+deleted ranges, retired objects, hints, a lease, confirmed and deleted named snapshots, and since
+format 2 restore points and a lowered minimum age.
 """
 
 import hashlib
@@ -47,8 +48,8 @@ def run_sql(path, sql):
 def write_volume(store, scratch):
     url, environment = store.get_url(), store.get_environment()
 
-    def run_snapshot_command(action, name):
-        run_pailfs("snapshot", action, url, name, environment=environment).check_returncode()
+    def run_command(*arguments):
+        run_pailfs(*arguments, environment=environment).check_returncode()
 
     with Mount(url, scratch / "first", writer=True, environment=environment) as mount:
         run_sql(mount.latest / "golden.duckdb", FIRST_SESSION)
@@ -59,17 +60,24 @@ def write_volume(store, scratch):
         named_digests = compute_digests(mount.latest)
         mount.unmount()
     for action, name in (("create", "first"), ("create", "gone"), ("delete", "gone")):
-        run_snapshot_command(action, name)
+        run_command("snapshot", action, url, name)
+    for min_age in ("2h", "1h"):
+        run_command("retention", url, f"--min-age={min_age}")
 
     with Mount(url, scratch / "second", writer=True, environment=environment) as mount:
         (mount.latest / "removed").unlink()
         os.truncate(mount.latest / "später sparse", 200 * 262144)
+        point_digests = compute_digests(mount.latest)
         mount.unmount()
     # This writer is killed, and its upload never lands: its commit exists only in the manifest.
-    store.add_rule("black_hole", method="PUT", key_contains="/logs/")
+    for prefix in ("/logs/", "/history/"):
+        store.add_rule("black_hole", method="PUT", key_contains=prefix)
     with Mount(url, scratch / "third", writer=True, environment=environment) as mount:
         run_sql(mount.latest / "golden.duckdb", SECOND_SESSION)
-        return {"latest": compute_digests(mount.latest), "first": named_digests}
+    # A writer mount would recover the WAL when the database file is opened.
+    run_command("export", url, scratch / "latest")
+    latest_digests = compute_digests(scratch / "latest")
+    return {"latest": latest_digests, "first": named_digests, "restore_point": point_digests}
 
 
 def main():

@@ -14,7 +14,7 @@ use pailfs_duckdb::database_file::{BlockLists, read_block_lists};
 use pailfs_engine::format::{
     ChunkRef, ContentHash, Envelope, Format, HashSeed, Index, Key, LeaseRecord, LogIndex,
     MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord,
-    Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
+    SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
@@ -176,6 +176,10 @@ pub fn check_lease(payload: &[u8]) -> bool {
         "a lease would block collection for ever"
     );
     true
+}
+
+pub fn check_snapshot_summary(payload: &[u8]) -> bool {
+    decode_payload::<SnapshotSummary>(payload).is_some()
 }
 
 pub fn check_takeover_notice(payload: &[u8]) -> bool {

@@ -5,14 +5,14 @@ use pailfs_engine::format::{Envelope, Format, LeaseRecord, Manifest, decode_valu
 use pailfs_engine::{Epoch, Version};
 use pailfs_vfs::Namespace;
 
-use crate::samples::{build_lease, build_manifest, build_namespace, list_format_samples};
+use crate::samples::{build_lease, build_manifest, build_namespace, list_tagged_samples};
 
 /// The field 1000, with the bytes `new`.
 const UNKNOWN_FIELD: &[u8] = b"\xc2\x3e\x03new";
 
 #[test]
 fn unknown_field_is_ignored_in_format_2() {
-    for (name, check, payload) in list_format_samples(Format::V2) {
+    for (name, check, payload) in list_tagged_samples() {
         assert!(check(&[&payload, UNKNOWN_FIELD].concat()), "{name}");
     }
     let lease = build_lease(Format::V2);

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use pailfs_engine::format::{
     ChunkRef, ContentHash, Entry, Envelope, Format, HashSeed, Layer, LeaseRecord, Location,
     LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind,
-    ObjectRecord, Settings, Table, TableRef, TakeoverNotice, WriterId, compress_chunk,
-    encode_value,
+    ObjectRecord, Settings, SnapshotSummary, SnapshotSummaryEntry, Table, TableRef, TakeoverNotice,
+    WriterId, compress_chunk, encode_value,
 };
 use pailfs_engine::{ChunkKey, Epoch, FileId, Version};
 use pailfs_vfs::{FileRecord, Grid, Namespace, PrefetchHints};
@@ -95,7 +95,7 @@ pub fn build_lease(format: Format) -> LeaseRecord {
 }
 
 /// Returns the samples of the structures whose encoding depends on the volume's format.
-pub fn list_format_samples(format: Format) -> Vec<Sample> {
+fn list_format_samples(format: Format) -> Vec<Sample> {
     let state = NamedSnapshotState::Confirmed(build_manifest(format));
     let snapshot = NamedSnapshotRecord { format, nonce: [1; 8], state };
     let metadata = build_namespace().encode(format);
@@ -138,7 +138,16 @@ pub fn encode_chain(content: &[u8], slots: &[u64]) -> Vec<u8> {
 }
 
 pub fn list_samples() -> Vec<Sample> {
-    [list_positional_samples(), list_format_samples(Format::V2)].concat()
+    [list_positional_samples(), list_tagged_samples()].concat()
+}
+
+pub fn list_tagged_samples() -> Vec<Sample> {
+    let entry =
+        SnapshotSummaryEntry { key: "snapshots/a".into(), version: 9, ..Default::default() };
+    let summary = SnapshotSummary { entries: vec![entry] };
+    let samples: Vec<Sample> =
+        vec![("snapshot_summary", checks::check_snapshot_summary, summary.encode_payload().1)];
+    [samples, list_format_samples(Format::V2)].concat()
 }
 
 pub fn list_positional_samples() -> Vec<Sample> {
