@@ -12,9 +12,10 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use pailfs_duckdb::database_file::{BlockLists, read_block_lists};
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Envelope, Format, HashSeed, Index, Key, LeaseRecord, LogIndex,
-    MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectRecord,
-    SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId, decode_chunk,
+    ChunkRef, ContentHash, Envelope, Format, HashSeed, Heartbeat, HeartbeatRequest, Index, Key,
+    LeaseRecord, LogIndex, MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState,
+    ObjectId, ObjectRecord, SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId,
+    decode_chunk,
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
@@ -180,6 +181,11 @@ pub fn check_lease(payload: &[u8]) -> bool {
 
 pub fn check_snapshot_summary(payload: &[u8]) -> bool {
     decode_payload::<SnapshotSummary>(payload).is_some()
+}
+
+pub fn check_heartbeat(payload: &[u8]) -> bool {
+    decode_payload::<Heartbeat>(payload).is_some()
+        | decode_payload::<HeartbeatRequest>(payload).is_some()
 }
 
 pub fn check_takeover_notice(payload: &[u8]) -> bool {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Entry, Envelope, Format, HashSeed, Layer, LeaseRecord, Location,
-    LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind,
+    ChunkRef, ContentHash, Entry, Envelope, Format, HashSeed, Heartbeat, Layer, LeaseRecord,
+    Location, LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind,
     ObjectRecord, Settings, SnapshotSummary, SnapshotSummaryEntry, Table, TableRef, TakeoverNotice,
     WriterId, compress_chunk, encode_value,
 };
@@ -145,8 +145,11 @@ pub fn list_tagged_samples() -> Vec<Sample> {
     let entry =
         SnapshotSummaryEntry { key: "snapshots/a".into(), version: 9, ..Default::default() };
     let summary = SnapshotSummary { entries: vec![entry] };
-    let samples: Vec<Sample> =
-        vec![("snapshot_summary", checks::check_snapshot_summary, summary.encode_payload().1)];
+    let heartbeat = Heartbeat { writer_id: 2, nonce: 5, is_closed: true };
+    let samples: Vec<Sample> = vec![
+        ("snapshot_summary", checks::check_snapshot_summary, summary.encode_payload().1),
+        ("heartbeat", checks::check_heartbeat, heartbeat.encode_payload().1),
+    ];
     [samples, list_format_samples(Format::V2)].concat()
 }
 
