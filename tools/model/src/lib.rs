@@ -11,6 +11,7 @@
 //! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
 //! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
+//! | [`reset`] | A reset commit loses no object to a paused collector | `commit`, `flush`, `lease` |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
@@ -22,6 +23,7 @@ pub mod flush;
 pub mod history;
 pub mod lease;
 pub mod leaseless;
+pub mod reset;
 pub mod rollback;
 pub mod standby;
 pub mod sweep;
