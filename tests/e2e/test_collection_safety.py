@@ -32,7 +32,6 @@ def check_that_nothing_continues(store, url, start_mount, evidence_key):
     with pytest.raises(RuntimeError, match=f"rolled back: {evidence_key}"):
         start_mount("refused", writer=True)
     assert f"rolled back: {evidence_key}" in run_expecting_error("gc", url)
-    assert "rolled back" in run_expecting_error("restore", url, "first")
     remaining = {key: body for key, body in read_bucket(store).items() if "/probes/" not in key}
     assert remaining == objects
 

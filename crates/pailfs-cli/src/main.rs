@@ -27,7 +27,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    export, extension_path, gc, import, install_extension, mount, restore, serve, snapshot,
+    export, extension_path, gc, import, install_extension, mount, repair, restore, serve, snapshot,
     unmount, upgrade, verify,
 };
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
@@ -74,8 +74,10 @@ enum Command {
     History(commands::history::Arguments),
     /// Show or set how long history is kept, without fencing the writer
     Retention(commands::retention::Arguments),
-    /// Publish the files of a named snapshot as the newest version
+    /// Publish the files of a named snapshot or a restore point as the newest version
     Restore(restore::Arguments),
+    /// Rebuild the damaged objects that can be derived or have a copy, and name the others
+    Repair(repair::Arguments),
     /// Convert a volume to the newest storage format, which older releases cannot open
     Upgrade(upgrade::Arguments),
     /// Print the path of the DuckDB extension, for LOAD or INSTALL
@@ -99,6 +101,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(arguments) => export::run_export(arguments).await,
         Command::Verify(arguments) => verify::run_verify(arguments).await,
         Command::Restore(arguments) => restore::run_restore(arguments).await,
+        Command::Repair(arguments) => repair::run_repair(arguments).await,
         Command::Serve(arguments) => serve::run_serve(arguments).await,
         Command::ExtensionPath => extension_path::print_extension_path(),
         Command::InstallExtension(arguments) => install_extension::run_install(arguments),

@@ -5,11 +5,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use clap::Args;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Error, Reader, Snapshot, VersionSelector, Volume, Writer};
-use pailfs_vfs::transfer::TransferError;
+use pailfs_vfs::transfer::{Recovery, TransferError};
 use tokio::time::timeout;
 
 use crate::termination::TerminationSignals;
@@ -23,7 +23,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct WriterArguments {
     /// Fence a running writer instead of refusing; all of its later syncs fail
     #[arg(long)]
-    fence_writer: bool,
+    pub fence_writer: bool,
 }
 
 /// Runs `work` on the result of `open`, and then `close`, which is told whether `work` succeeded.
@@ -102,30 +102,26 @@ pub async fn run_with_snapshot<T>(
     .await
 }
 
-/// Runs `prepare` on the version of `selector`, and then `work` on its result, under one lease.
-/// `work` must handle signals itself, as [`run_with_writer`] does.
-pub async fn run_with_prepared_snapshot<P, T>(
+/// Runs `work` on a [`Recovery`] of `volume`.
+pub async fn run_with_recovery<T>(
     volume: &Arc<Volume>,
-    selector: &VersionSelector,
-    prepare: impl AsyncFnOnce(&Snapshot) -> Result<P>,
-    work: impl AsyncFnOnce(P) -> Result<T>,
+    work: impl AsyncFnOnce(&Recovery) -> pailfs_vfs::Result<T>,
 ) -> Result<T> {
-    let (prepared, (snapshot, reader)) = run_session(
-        open_snapshot(volume, selector),
-        async |session| {
-            let prepared = prepare(&session.0).await;
-            Ok((prepared.map_err(|e| attribute_to_expiry(&session.0, e))?, session.clone()))
-        },
-        async |(_, reader), has_succeeded| {
-            if !has_succeeded {
-                reader.close().await;
-            }
-        },
-    )
-    .await?;
-    let result = work(prepared).await.map_err(|error| attribute_to_expiry(&snapshot, error));
-    release_lease(reader.close(), result.is_ok()).await;
-    result
+    let work = async |recovery: &Recovery| match work(recovery).await {
+        Err(pailfs_vfs::Error::Engine(error)) => Err(suggest_fencing(error)),
+        result => Ok(result?),
+    };
+    let open = async { Ok(Recovery::new(volume)) };
+    run_session(open, work, async |recovery, _| recovery.close().await).await
+}
+
+fn suggest_fencing(error: Error) -> anyhow::Error {
+    match error {
+        Error::WriterRunning(_) => {
+            anyhow!("{error}; stop that writer, or pass --fence-writer to fence it")
+        }
+        _ => error.into(),
+    }
 }
 
 /// Runs `work` as the writer of a volume whose manifest `check_manifest` accepts.
@@ -144,10 +140,7 @@ pub async fn run_with_writer<T>(
         if opened.is_err() {
             drop(volume.get_store().wait_for_probe_deletes().await);
         }
-        if let Err(error @ Error::WriterRunning(_)) = &opened {
-            bail!("{error}; stop that writer, or pass --fence-writer to fence it");
-        }
-        Ok(opened?)
+        opened.map_err(suggest_fencing)
     };
     let close = async |writer: &Writer, has_succeeded: bool| {
         // The lease is stored concurrently with `work`, which may have ended first.

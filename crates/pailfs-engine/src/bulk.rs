@@ -1,20 +1,24 @@
 //! Reading many chunks once: in parallel, in bounded memory, and without the caches.
 
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use futures::future::{RemoteHandle, join_all};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pailfs_store::Priority;
 
 use crate::fetch::group_into_requests;
 use crate::format::{ChunkRef, Entry, ObjectId};
 use crate::index::Scan;
-use crate::keys::LOG_PREFIX;
 use crate::{ChunkKey, FileId, Result, Snapshot};
 
 /// The content size of the chunks that one task downloads.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A hole counts as this size, which bounds the number of entries in a batch.
 const HOLE_BYTES: u32 = 1 << 10;
+const CONCURRENT_EXISTENCE_CHECKS: usize = 128;
 
 /// A live entry of the chunk index.
 pub type ChunkEntry = (ChunkKey, ChunkRef);
@@ -55,7 +59,14 @@ fn split_into_batches<T>(
 impl Snapshot {
     /// Returns the chunks of `file_id`, in the order of their indexes.
     pub fn scan_file(&self, file_id: FileId) -> impl Stream<Item = Result<ChunkEntry>> {
-        let range = ChunkKey { file_id, index: 0 }.get_range_to_file_end();
+        self.scan_range(ChunkKey { file_id, index: 0 }.get_range_to_file_end())
+    }
+
+    /// Returns the chunks in `range`, in the order of their keys.
+    pub fn scan_range(
+        &self,
+        range: RangeInclusive<ChunkKey>,
+    ) -> impl Stream<Item = Result<ChunkEntry>> {
         let layers = &self.get_manifest().chunks.layers;
         stream_live_entries(Scan::new(self.get_volume(), layers, Some(range)))
     }
@@ -134,11 +145,22 @@ impl Snapshot {
         }
     }
 
-    /// Returns the ids of the log objects that the bucket lists.
-    pub async fn list_stored_logs(&self) -> Result<Vec<ObjectId>> {
-        let volume = self.get_volume();
-        let objects = volume.store.list(LOG_PREFIX).await?;
-        let parse_key = |key: &str| ObjectId::parse_key(key, volume.get_id());
-        Ok(objects.iter().filter_map(|object| parse_key(&object.key)).collect())
+    /// Fails if the bucket lacks an object of `chunks`. Reads one byte of each object.
+    pub async fn check_objects_exist(
+        &self,
+        chunks: impl Stream<Item = Result<ChunkRef>>,
+    ) -> Result<()> {
+        let add_object = |mut object_ids: BTreeSet<ObjectId>, chunk: ChunkRef| {
+            object_ids.insert(chunk.location.object_id);
+            ready(Ok(object_ids))
+        };
+        let mut object_ids = chunks.try_fold(BTreeSet::new(), add_object).await?;
+        object_ids.retain(|id| !self.get_manifest().inline_objects.contains_key(id));
+        let reads = object_ids.into_iter().map(Ok);
+        stream::iter(reads)
+            .try_for_each_concurrent(CONCURRENT_EXISTENCE_CHECKS, |object_id| {
+                self.get_volume().read_object(object_id, 0..1, Priority::Foreground).map_ok(drop)
+            })
+            .await
     }
 }

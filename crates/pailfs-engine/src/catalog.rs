@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::format::{Manifest, ObjectId, ObjectRecord};
 use crate::index::Scan;
-use crate::{Result, Version, Volume};
+use crate::{Error, Result, Version, Volume};
 
 /// Every object that one manifest knows.
 #[derive(Default)]
@@ -14,6 +14,15 @@ pub(crate) struct Catalog {
     pub records: BTreeMap<ObjectId, ObjectRecord>,
     /// The tables that its layers list. They get a record when they are retired.
     tables: BTreeSet<ObjectId>,
+}
+
+/// Adds the remedy to an error that reports damage of the liveness index.
+pub(crate) fn suggest_repair(error: Error) -> Error {
+    let Error::Corrupt { key, cause } = error else { return error };
+    Error::corrupt(
+        &key,
+        format!("{cause}; run `pailfs repair URL`, which rebuilds the liveness index"),
+    )
 }
 
 impl Catalog {
@@ -29,7 +38,7 @@ impl Catalog {
             self.records.clear();
         }
         let mut scan = Scan::new(volume, &layers[unchanged_count..], None);
-        while let Some((object_id, record)) = scan.read_next().await? {
+        while let Some((object_id, record)) = scan.read_next().await.map_err(suggest_repair)? {
             match record {
                 Some(record) => self.records.insert(object_id, record),
                 None => self.records.remove(&object_id),

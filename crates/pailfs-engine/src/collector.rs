@@ -129,6 +129,7 @@ impl Volume {
         let (manifest, _) = self.read_manifest().await?;
         manifest.check_features(FeatureRole::Collector)?;
         manifest.check_descent(basis.origin)?;
+        manifest.check_no_reset_since(basis.origin)?;
         manifest.check_references(&leases, &snapshots, &history)?;
 
         let history = history.plan_round(&manifest.settings, store_time, basis.origin);

@@ -50,7 +50,7 @@ pub enum Error {
     /// A lease, a named snapshot or a restore point has a version that the manifest does not
     /// continue from.
     #[error(
-        "the manifest was rolled back: {key} refers to version {version}, which is not in the history of the manifest's version {manifest_version}; put the newest manifest back, or delete {key} to give up the later versions"
+        "the manifest was rolled back: {key} refers to version {version}, which is not in the history of the manifest's version {manifest_version}; put the newest manifest back, run `pailfs repair URL`, or delete {key} to give up the later versions"
     )]
     RolledBack {
         /// The key of that object.
@@ -64,7 +64,9 @@ pub enum Error {
     #[error("the restore point of {0} has been deleted")]
     RestorePointDeleted(String),
     /// A new volume would share its prefix with other objects.
-    #[error("cannot create a volume: the prefix is not empty and holds other data, such as {0:?}")]
+    #[error(
+        "cannot create a volume: the prefix is not empty and holds other data, such as {0:?}; if a volume has lost its manifest, run `pailfs repair URL`"
+    )]
     PrefixNotEmpty(String),
     /// A new volume would lie under the prefix of the volume with this URL.
     #[error(

@@ -8,6 +8,7 @@ pub mod history;
 pub mod import;
 pub mod install_extension;
 pub mod mount;
+pub mod repair;
 pub mod restore;
 pub mod retention;
 pub mod serve;

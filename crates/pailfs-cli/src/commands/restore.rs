@@ -2,39 +2,56 @@
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use clap::Args;
-use pailfs_engine::{Snapshot, SnapshotName, VersionSelector};
-use pailfs_vfs::Namespace;
-use pailfs_vfs::transfer::RestoreSource;
+use clap::{ArgGroup, Args};
+use pailfs_engine::{SnapshotName, StoredVersion, TimeSelector, VersionSelector};
+use pailfs_vfs::transfer::RestoreReport;
 
+use super::repair::{format_restore_command, repair_volume};
 use super::transfer_arguments::TransferArguments;
 use crate::output::{TransferBar, print_text, summarize_files};
-use crate::session::{WriterArguments, run_with_prepared_snapshot, run_with_writer};
+use crate::session::{WriterArguments, run_with_recovery};
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("source").required(true).args(["name", "at"])))]
+#[command(override_usage = "pailfs restore [OPTIONS] <URL> <NAME|--at <TIME>>")]
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
     /// The named snapshot whose files replace the current ones
-    name: SnapshotName,
+    name: Option<SnapshotName>,
+    /// Restore the newest restore point at or before TIME: 2027-01-08T09:30:00Z, or an age such as 20m
+    #[arg(long, value_name = "TIME")]
+    at: Option<TimeSelector>,
+    /// End once the files are published, without reading all of them to find and repair damage
+    #[arg(long)]
+    no_verify: bool,
     #[command(flatten)]
     writer: WriterArguments,
     #[command(flatten)]
     transfer: TransferArguments,
 }
 
-pub async fn run_restore(Arguments { url, name, writer, transfer }: Arguments) -> Result<()> {
+pub async fn run_restore(arguments: Arguments) -> Result<()> {
+    let Arguments { url, name, at, no_verify, writer, transfer } = arguments;
+    let selector = name.map(VersionSelector::Named).or(at.map(VersionSelector::At));
+    let selector = selector.expect("the argument group is required");
     let volume = transfer.connect_volume(&url).await?;
-    let selector = VersionSelector::Named(name.clone());
-    let open_source = async |snapshot: &Snapshot| Ok(RestoreSource::open(snapshot.clone()).await?);
-    let restore = run_with_prepared_snapshot(&volume, &selector, open_source, async |source| {
-        let check_manifest = |manifest: &_| Namespace::decode(manifest).map(drop);
-        run_with_writer(&volume, &writer, check_manifest, async |writer| {
-            let copied_bytes = source.restore_files(writer, &TransferBar::new("restoring")).await?;
-            Ok((summarize_files(&writer.get_snapshot())?, ByteSize(copied_bytes)))
-        })
-        .await
+    let restore = run_with_recovery(&volume, async |recovery| {
+        let progress = TransferBar::new("restoring");
+        Ok(recovery.restore_version(&selector, writer.fence_writer, &progress).await?)
     });
-    let (summary, copied_size) = restore.await.with_context(|| format!("cannot restore {url}"))?;
-    print_text(format_args!("restored snapshot {name}: {summary}, {copied_size} copied\n"))
+    let RestoreReport { snapshot, copied_bytes, previous_point } =
+        restore.await.with_context(|| format!("cannot restore {url}"))?;
+    let (summary, copied_size) = (summarize_files(&snapshot)?, ByteSize(copied_bytes));
+    print_text(format_args!("restored {selector}: {summary}, {copied_size} copied\n"))?;
+    if let Some(point) = previous_point {
+        let command = format_restore_command(&url, &StoredVersion::Point(point));
+        print_text(format_args!("to undo it: {command}\n"))?;
+    }
+    if no_verify {
+        return Ok(());
+    }
+    // A writer that runs now has opened the restored version, and must not be fenced.
+    let verified = repair_volume(&volume, &url, false).await;
+    verified.map(drop).with_context(|| format!("{url} is restored, but is not verified as intact"))
 }

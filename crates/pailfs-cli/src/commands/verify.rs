@@ -1,7 +1,8 @@
 //! `pailfs verify`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use pailfs_engine::VersionSelector;
 use pailfs_vfs::transfer::{AffectedRange, VerifyReport, verify_files};
 
 use super::transfer_arguments::SourceArguments;
@@ -30,13 +31,21 @@ pub async fn run_verify(Arguments { url, version, json, transfer }: Arguments) -
     });
     let report = report.await.with_context(|| format!("cannot verify {url}"))?;
     print_text(if json { format_json(&report) } else { format_report(&report) })?;
+    check_report(&report).map_err(|error| match selector {
+        VersionSelector::Latest => anyhow!("{error}; run `pailfs repair URL`"),
+        _ => error,
+    })
+}
+
+/// Fails unless `report` is that of an intact version.
+pub(super) fn check_report(report: &VerifyReport) -> Result<()> {
     let damaged_count = report.damaged_objects.len();
     ensure!(damaged_count == 0, "{damaged_count} of {} objects are damaged", report.object_count);
     ensure!(report.truncated_files.is_empty(), "{:?} is truncated", report.truncated_files[0]);
     Ok(())
 }
 
-fn format_report(report: &VerifyReport) -> String {
+pub(super) fn format_report(report: &VerifyReport) -> String {
     let VerifyReport { version, object_count, chunk_count, damaged_objects, truncated_files } =
         report;
     let mut text = String::new();
@@ -49,7 +58,6 @@ fn format_report(report: &VerifyReport) -> String {
     for file in truncated_files {
         text += &format!("file {file:?} is truncated: it lacks blocks that its header refers to\n");
     }
-    let is_intact = damaged_objects.is_empty() && truncated_files.is_empty();
-    let state = if is_intact { "intact" } else { "damaged" };
+    let state = if report.is_intact() { "intact" } else { "damaged" };
     text + &format!("version {version} is {state}: {chunk_count} chunks, {object_count} objects\n")
 }

@@ -17,6 +17,7 @@ use pailfs_store::Priority;
 use super::liveness::ReferenceChanges;
 use super::merge::MergePlan;
 use super::{LivenessState, Maintenance};
+use crate::catalog::suggest_repair;
 use crate::format::{ChunkRef, Manifest, ObjectId, ObjectKind, ObjectRecord, Usage};
 use crate::writer::{Edit, LogObject, PinSet};
 use crate::{ChunkKey, Error, Result};
@@ -98,7 +99,7 @@ impl Maintenance {
             });
             let key = || object_id.format_key(self.state.volume.get_id());
             let updated = updated.ok_or_else(|| {
-                Error::corrupt(&key(), "its liveness record contradicts the index")
+                suggest_repair(Error::corrupt(&key(), "its liveness record contradicts the index"))
             })?;
             records.insert(*object_id, Some(updated));
         }

@@ -12,7 +12,7 @@ mod restore_points;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
@@ -35,7 +35,7 @@ pub(crate) struct Maintenance {
     /// Locked for a whole flush, so that only one at a time replaces layers.
     liveness: Arc<Mutex<LivenessState>>,
     /// Locked for a whole round.
-    round: Mutex<RoundState>,
+    round: Arc<Mutex<RoundState>>,
     /// Locked while a restore point is stored. `None` until the history has been listed.
     newest_point: Mutex<Option<restore_points::NewestPoint>>,
     /// The newest restore point must reach this version, which includes the last compaction.
@@ -63,7 +63,7 @@ impl Maintenance {
             state: state.clone(),
             uploader: Uploader::new(state, Priority::Background, buffer_bytes),
             liveness: Arc::default(),
-            round: Mutex::default(),
+            round: Arc::default(),
             newest_point: Mutex::default(),
             min_point_version: AtomicU64::default(),
         });
@@ -100,6 +100,17 @@ impl Maintenance {
 
     async fn run_recorded_flush(&self, flush_delay: Duration) -> Result<()> {
         self.state.volume.run_recorded("flush", self.flush_index(Vec::new(), flush_delay)).await
+    }
+
+    /// Waits for the running round and flush, and starts no other until the result is dropped. The
+    /// next version gets a restore point, since it has moved chunks.
+    pub async fn suspend_for_reset(&self) -> Box<dyn Send> {
+        self.state.expedite_edits();
+        let round = self.round.clone().lock_owned().await;
+        let liveness = self.liveness.clone().lock_owned().await;
+        let next_version = self.state.get_snapshot().get_manifest().version.0 + 1;
+        self.min_point_version.fetch_max(next_version, Relaxed);
+        Box::new((round, liveness))
     }
 
     /// Runs only the first step of a round, without delay.

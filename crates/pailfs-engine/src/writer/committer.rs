@@ -46,6 +46,8 @@ impl Edit {
     }
 }
 
+pub(super) type Requests = mpsc::UnboundedReceiver<Request>;
+
 pub(super) enum Request {
     Publish(Edit, oneshot::Sender<Version>),
     /// Ends the wait of a delayed edit.
@@ -105,10 +107,7 @@ impl WriterState {
     }
 }
 
-pub(super) async fn run_committer(
-    state: Arc<WriterState>,
-    mut requests: mpsc::UnboundedReceiver<Request>,
-) {
+pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Requests) {
     // The inline objects of this writer. An inherited one may never be uploaded, and stays inline
     // until compaction has emptied it.
     let mut inline_uploads: BTreeMap<ObjectId, Arc<SetOnce<()>>> = BTreeMap::new();

@@ -17,6 +17,7 @@ mod log_object;
 mod monitor;
 mod notice;
 mod ownership;
+mod reset;
 mod silence;
 mod sorted_batch;
 mod standby;
@@ -36,6 +37,7 @@ pub(crate) use log_object::LogObject;
 pub(crate) use notice::NoticeSender;
 use pailfs_store::{Condition, ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
+pub use reset::ResetSource;
 pub use sorted_batch::SortedBatch;
 pub use standby::check_inactive_version;
 use tokio::sync::{Notify, mpsc};
@@ -88,6 +90,29 @@ pub(crate) struct WriterState {
 }
 
 impl WriterState {
+    fn new(
+        volume: &Arc<Volume>,
+        manifest: Manifest,
+        etag: ETag,
+    ) -> (Arc<Self>, committer::Requests) {
+        let (version_pins, (edits, requests)) = (Arc::default(), mpsc::unbounded_channel());
+        let state = Arc::new(Self {
+            volume: volume.clone(),
+            allocator: ObjectAllocator::new(manifest.epoch, manifest.writer_id),
+            lease: Lease::new(volume, &version_pins, LeaseHolder::Writer(manifest.epoch)),
+            head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
+            version_pins,
+            flush_needed: Notify::new(),
+            shutdown: CancellationToken::new(),
+            failure: OnceLock::new(),
+            confirmed_at: Mutex::default(),
+            confirmation_lock: tokio::sync::Mutex::default(),
+            edits,
+            paused_until: Mutex::new(None),
+        });
+        (state, requests)
+    }
+
     pub fn get_snapshot(&self) -> Snapshot {
         self.head.lock().0.clone()
     }
@@ -169,32 +194,25 @@ impl Writer {
     ) -> Result<Self> {
         let started_at = volume.get_time();
         let (manifest, etag) = takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
-        tracing::info!(epoch = %manifest.epoch, version = %manifest.version, "opened as the writer");
-        let (opened_version, version_pins) = (manifest.version, Arc::default());
-        let (edits, requests) = mpsc::unbounded_channel();
-        let state = Arc::new(WriterState {
-            volume: volume.clone(),
-            allocator: ObjectAllocator::new(manifest.epoch, manifest.writer_id),
-            lease: Lease::new(volume, &version_pins, LeaseHolder::Writer(manifest.epoch)),
-            head: Mutex::new((Snapshot::new(volume, manifest, &version_pins), etag)),
-            version_pins,
-            flush_needed: Notify::new(),
-            shutdown: CancellationToken::new(),
-            failure: OnceLock::new(),
-            confirmed_at: Mutex::new(started_at),
-            confirmation_lock: tokio::sync::Mutex::default(),
-            edits,
-            paused_until: Mutex::new(None),
-        });
+        let (state, requests) = WriterState::new(volume, manifest, etag);
+        state.record_confirmation(started_at);
+        Ok(Self::start(state, requests))
+    }
+
+    /// Starts the tasks of a writer whose head is published.
+    fn start(state: Arc<WriterState>, requests: committer::Requests) -> Self {
+        let (volume, snapshot) = (&state.volume, state.get_snapshot());
+        let (epoch, opened_version) = (state.allocator.epoch, snapshot.get_manifest().version);
+        tracing::info!(%epoch, version = %opened_version, "opened as the writer");
         volume.spawn_task(&state.shutdown, committer::run_committer(state.clone(), requests));
         monitor::start_monitoring(&state);
         let buffer_bytes = volume.options.get_upload_buffer_bytes();
-        Ok(Self {
+        Self {
             uploader: Uploader::new(&state, Priority::Foreground, buffer_bytes),
             maintenance: Maintenance::start(&state),
             state,
             opened_version,
-        })
+        }
     }
 
     /// Returns the last published snapshot.

@@ -1,4 +1,4 @@
-//! Operations on all files of a volume: import, export, restore and verify.
+//! Operations on all files of a volume: import, export, restore, repair and verify.
 //!
 //! Each can be cancelled by dropping its future. Import and restore publish with one commit at their
 //! end, so a reader sees all of their changes or none.
@@ -7,7 +7,11 @@ mod export;
 mod import;
 mod join;
 mod output_file;
+mod recovery;
+mod repair;
+mod repair_plan;
 mod restore;
+mod sessions;
 mod verify;
 
 use std::io;
@@ -15,6 +19,8 @@ use std::path::{Path, PathBuf};
 
 pub use export::export_files;
 pub use import::ImportSource;
+pub use recovery::{Recovery, RestoreReport};
+pub use repair::{RepairOutcome, RepairReport};
 pub use restore::RestoreSource;
 pub use verify::{AffectedRange, DamagedObject, VerifyReport, verify_files};
 

@@ -3,24 +3,23 @@
 //! The snapshot's objects may be retired, so its chunks are copied and never referenced. A file
 //! that changes gets a higher revision, so its id and revision keep identifying its content.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::pin::pin;
 
 use futures::{Stream, TryStreamExt};
-use pailfs_engine::format::{ChunkRef, ObjectId};
-use pailfs_engine::{ChunkKey, Error, Result, Snapshot, SortedBatch, Writer};
+use pailfs_engine::format::ChunkRef;
+use pailfs_engine::{ChunkKey, IndexDifference, Result, Snapshot, SortedBatch, Writer};
 
 use super::Progress;
 use super::join::join_by_index;
 use crate::prefetch::AccessRecorder;
 use crate::{FileRecord, Namespace};
 
-/// A snapshot whose log objects all existed when this value was created.
+/// A snapshot whose files replace those of a writer's version.
 pub struct RestoreSource {
     snapshot: Snapshot,
     namespace: Namespace,
-    stored_logs: BTreeSet<ObjectId>,
 }
 
 /// How a file becomes equal to `source`. The changes are scanned again when they are applied.
@@ -32,28 +31,24 @@ struct FilePlan {
 }
 
 impl RestoreSource {
-    /// Fails if an object of `snapshot` is missing. Fences no one.
-    pub async fn open(snapshot: Snapshot) -> Result<Self> {
-        let namespace = Namespace::decode(snapshot.get_manifest())?;
-        let stored_logs = snapshot.list_stored_logs().await?.into_iter().collect();
-        let source = Self { snapshot, namespace, stored_logs };
-        for record in source.namespace.files.values() {
-            let mut entries = pin!(source.snapshot.scan_file(record.id));
-            while let Some((_, chunk)) = entries.try_next().await? {
-                if !source.is_stored(&source.snapshot, &chunk) {
-                    let volume_id = source.snapshot.get_manifest().volume_id;
-                    let key = chunk.location.object_id.format_key(volume_id);
-                    return Err(Error::report_missing_object(&key));
-                }
-            }
-        }
-        Ok(source)
+    /// Reads no object.
+    pub fn new(snapshot: Snapshot) -> Result<Self> {
+        Ok(Self { namespace: Namespace::decode(snapshot.get_manifest())?, snapshot })
     }
 
-    fn is_stored(&self, snapshot: &Snapshot, chunk: &ChunkRef) -> bool {
-        let object_id = &chunk.location.object_id;
-        self.stored_logs.contains(object_id)
-            || snapshot.get_manifest().inline_objects.contains_key(object_id)
+    /// Fails if an object is missing from which [`Self::restore_files`] would copy into `current`.
+    pub async fn check_objects_exist(&self, current: &Snapshot) -> Result<()> {
+        let published = Namespace::decode(current.get_manifest())?;
+        let mut next_file_id = published.next_file_id;
+        for (name, &source) in &self.namespace.files {
+            let base = self.find_base(&published, name);
+            let base = base.unwrap_or_else(|| FileRecord::allocate(&mut next_file_id));
+            let difference = self.compare_file(source, base, current);
+            let changes = self.scan_changes(source, base, current, &difference);
+            let chunks = changes.try_filter_map(|(_, chunk)| ready(Ok(chunk)));
+            self.snapshot.check_objects_exist(chunks).await?;
+        }
+        Ok(())
     }
 
     /// Publishes the snapshot's files as one version. Returns the number of bytes copied.
@@ -109,7 +104,8 @@ impl RestoreSource {
         let target = FileRecord { size: source.size, grid: source.grid, ..base };
         let mut plan = FilePlan { source, target, copied_bytes: 0 };
         let mut is_changed = target != base;
-        let mut changes = pin!(self.scan_changes(source, target, current));
+        let difference = self.compare_file(source, target, current);
+        let mut changes = pin!(self.scan_changes(source, target, current, &difference));
         while let Some((_, chunk)) = changes.try_next().await? {
             plan.copied_bytes += chunk.map_or(0, |chunk| u64::from(chunk.length));
             is_changed = true;
@@ -120,22 +116,32 @@ impl RestoreSource {
         Ok(plan)
     }
 
-    /// Returns the entries that `target`, which `current` holds, needs to equal `source`, in the
-    /// order of their keys. `None` stands for a hole.
-    fn scan_changes(
+    fn compare_file(
         &self,
         source: FileRecord,
         target: FileRecord,
         current: &Snapshot,
-    ) -> impl Stream<Item = Result<(ChunkKey, Option<ChunkRef>)>> {
+    ) -> IndexDifference {
+        IndexDifference::new((&self.snapshot, source.id), (current, target.id))
+    }
+
+    /// Returns the entries that `target`, which `current` holds, needs to equal `source`, in the
+    /// order of their keys. `None` stands for a hole.
+    fn scan_changes<'a>(
+        &'a self,
+        source: FileRecord,
+        target: FileRecord,
+        current: &'a Snapshot,
+        difference: &'a IndexDifference,
+    ) -> impl Stream<Item = Result<(ChunkKey, Option<ChunkRef>)>> + use<'a> {
         let chunk_count = source.grid.count_chunks(source.size);
-        let find_change = move |(index, expected, actual): (_, Option<ChunkRef>, _)| {
-            let is_equal = expected.zip(actual).is_some_and(|(expected, actual): (_, ChunkRef)| {
-                expected.hash == actual.hash && self.is_stored(current, &actual)
-            });
-            ready(Ok((!is_equal).then_some((target.get_chunk_key(index), expected))))
-        };
-        join_by_index(self.snapshot.scan_file(source.id), current.scan_file(target.id))
+        let find_change =
+            move |(index, expected, actual): (_, Option<ChunkRef>, Option<ChunkRef>)| {
+                let is_equal = expected.map(|chunk| chunk.hash) == actual.map(|chunk| chunk.hash);
+                ready(Ok((!is_equal).then_some((target.get_chunk_key(index), expected))))
+            };
+        let expected = difference.scan_file(&self.snapshot, source.id);
+        join_by_index(expected, difference.scan_file(current, target.id))
             .try_take_while(move |(index, ..)| ready(Ok(*index < chunk_count)))
             .try_filter_map(find_change)
     }
@@ -148,7 +154,8 @@ impl RestoreSource {
         batch: &mut SortedBatch<'_>,
         progress: &impl Progress,
     ) -> Result<AccessRecorder> {
-        let changes = self.scan_changes(plan.source, plan.target, current);
+        let difference = self.compare_file(plan.source, plan.target, current);
+        let changes = self.scan_changes(plan.source, plan.target, current, &difference);
         let mut changes = pin!(self.snapshot.download_in_order(changes));
         let mut recorder = AccessRecorder::default();
         while let Some((key, content)) = changes.try_next().await? {

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_engine::{ChunkKey, Snapshot, Version};
+use pailfs_engine::{ChunkKey, Snapshot, Verification, Version};
 use serde::Serialize;
 
 use super::Progress;
@@ -28,6 +28,19 @@ pub struct VerifyReport {
     /// The databases that are shorter than their headers require. Only checked if no object is
     /// damaged.
     pub truncated_files: Vec<String>,
+}
+
+impl VerifyReport {
+    /// Whether no object is damaged, and no database is truncated.
+    pub fn is_intact(&self) -> bool {
+        self.damaged_objects.is_empty() && self.truncated_files.is_empty()
+    }
+
+    /// Whether the files can be read in full, although derived data may be damaged.
+    pub fn has_intact_files(&self) -> bool {
+        self.truncated_files.is_empty()
+            && self.damaged_objects.iter().all(|object| object.affected_ranges.is_empty())
+    }
 }
 
 /// An object that is missing, or whose bytes are not those that were written.
@@ -54,6 +67,14 @@ pub struct AffectedRange {
 
 /// Checks every object that `snapshot` refers to, and the size of each database.
 pub async fn verify_files(snapshot: &Snapshot, progress: &impl Progress) -> Result<VerifyReport> {
+    Ok(verify_snapshot(snapshot, progress).await?.0)
+}
+
+/// Like [`verify_files`], and also returns the engine's findings.
+pub(super) async fn verify_snapshot(
+    snapshot: &Snapshot,
+    progress: &impl Progress,
+) -> Result<(VerifyReport, Verification)> {
     let namespace = Namespace::decode(snapshot.get_manifest())?;
     progress.set_total_bytes(namespace.files.values().map(|record| record.size).sum());
     let verification = snapshot.verify_objects(|size| progress.add_completed_bytes(size)).await?;
@@ -61,17 +82,18 @@ pub async fn verify_files(snapshot: &Snapshot, progress: &impl Progress) -> Resu
         true => list_truncated_files(snapshot, &namespace).await?,
         false => Vec::new(),
     };
-    let damaged_objects = verification.damaged_objects.into_iter().map(|(key, damage)| {
+    let damaged_objects = verification.damaged_objects.iter().map(|(key, damage)| {
         let affected_ranges = find_affected_ranges(&namespace, &damage.chunks);
-        DamagedObject { key, cause: damage.cause, affected_ranges }
+        DamagedObject { key: key.clone(), cause: damage.cause.clone(), affected_ranges }
     });
-    Ok(VerifyReport {
+    let report = VerifyReport {
         version: snapshot.get_manifest().sync_version,
         object_count: verification.object_count,
         chunk_count: verification.chunk_count,
         damaged_objects: damaged_objects.collect(),
         truncated_files,
-    })
+    };
+    Ok((report, verification))
 }
 
 async fn list_truncated_files(snapshot: &Snapshot, namespace: &Namespace) -> Result<Vec<String>> {

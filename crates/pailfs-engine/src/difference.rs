@@ -1,0 +1,83 @@
+//! Comparing a file of two versions without scanning the index layers that they share.
+
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pailfs_store::Priority;
+
+use crate::bulk::ChunkEntry;
+use crate::format::{ChunkRef, Layer, encode_value};
+use crate::index::Scan;
+use crate::{ChunkKey, FileId, Result, Snapshot};
+
+/// A lookup costs as much as a scan of about this many entries.
+const LOOKUP_COST_IN_ENTRIES: u64 = 32;
+/// How many keys are looked up at once, so that their tables load in parallel.
+const LOOKUP_BATCH_SIZE: usize = 64;
+
+/// The keys at which two files can differ.
+pub struct IndexDifference {
+    /// The layers that only one of the versions has. Below `first_scanned_index`, only their keys
+    /// can differ.
+    unshared_layers: Vec<Arc<Layer<ChunkKey, ChunkRef>>>,
+    /// Any key from this index on can differ. `None` if no unshared layer truncates the file.
+    first_scanned_index: Option<u64>,
+}
+
+impl IndexDifference {
+    /// Compares two files. Only one file in two versions of one volume can have shared layers.
+    pub fn new(left: (&Snapshot, FileId), right: (&Snapshot, FileId)) -> Self {
+        let [left_manifest, right_manifest] = [left.0, right.0].map(Snapshot::get_manifest);
+        let (left_layers, right_layers) =
+            (&left_manifest.chunks.layers, &right_manifest.chunks.layers);
+        let pairs = left_layers.iter().zip(right_layers);
+        let shared_count = pairs.take_while(|(a, b)| encode_value(a) == encode_value(b)).count();
+        let unshared_layers =
+            [&left_layers[shared_count..], &right_layers[shared_count..]].concat();
+        let count_entries = |layers: &[Arc<Layer<_, _>>]| -> u64 {
+            layers.iter().map(|layer| layer.count_entries()).sum()
+        };
+        if (left_manifest.volume_id, left.1) != (right_manifest.volume_id, right.1)
+            || count_entries(&unshared_layers) * LOOKUP_COST_IN_ENTRIES
+                > count_entries(&left_layers[..shared_count])
+        {
+            return Self { unshared_layers: Vec::new(), first_scanned_index: Some(0) };
+        }
+        let first_key = ChunkKey { file_id: left.1, index: 0 };
+        let deleted_ranges = unshared_layers.iter().flat_map(|layer| &layer.deleted_ranges);
+        let first_deleted_key = deleted_ranges
+            .filter(|range| *range.end() >= first_key && range.start().file_id <= left.1)
+            .map(|range| first_key.max(*range.start()))
+            .min();
+        Self { unshared_layers, first_scanned_index: first_deleted_key.map(|key| key.index) }
+    }
+
+    /// Returns the chunks of one of the two files at the keys that can differ, in key order.
+    pub fn scan_file<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        file_id: FileId,
+    ) -> impl Stream<Item = Result<ChunkEntry>> + use<'a> {
+        let get_key = move |index| ChunkKey { file_id, index };
+        let file_range = get_key(0).get_range_to_file_end();
+        let scan = Scan::new(snapshot.get_volume(), &self.unshared_layers, Some(file_range));
+        let is_looked_up = |key: &ChunkKey| self.first_scanned_index.is_none_or(|i| key.index < i);
+        // A batch is complete before it is returned, so no load of a table stays suspended.
+        let batches = stream::try_unfold(scan, move |mut scan| async move {
+            let mut keys = Vec::new();
+            while keys.len() < LOOKUP_BATCH_SIZE
+                && let Some((key, _)) = scan.read_next().await?.filter(|e| is_looked_up(&e.0))
+            {
+                keys.push(key);
+            }
+            let chunks = snapshot.find_chunks(&keys, Priority::Foreground).await?;
+            let has_keys = !keys.is_empty();
+            let entries =
+                keys.into_iter().zip(chunks).filter_map(|(key, chunk)| Some((key, chunk?)));
+            Result::Ok(has_keys.then(|| (stream::iter(entries.map(Ok)), scan)))
+        });
+        let scanned = stream::iter(self.first_scanned_index)
+            .flat_map(move |index| snapshot.scan_range(get_key(index).get_range_to_file_end()));
+        batches.try_flatten().chain(scanned)
+    }
+}

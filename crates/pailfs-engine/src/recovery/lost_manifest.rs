@@ -1,0 +1,155 @@
+//! A manifest that is missing, corrupt or rolled back, and the counters of its replacement.
+
+use futures::future::try_join;
+use pailfs_store::Condition;
+
+use super::StoredVersion;
+use crate::format::{FeatureRole, Format, Manifest, ObjectId, ObjectKind, WriterId};
+use crate::keys::MANIFEST_KEY;
+use crate::rollback::ManifestOrigin;
+use crate::{Epoch, Error, Result, Snapshot, Version, Volume};
+
+/// Nothing in the bucket bounds the lost versions and epochs, so a reset skips this many beyond the
+/// highest that it finds. Half of it is 18 months at 100 commits a second.
+const COUNTER_GAP: u64 = 10_000_000_000;
+
+/// The state of a manifest from which no writer can continue.
+pub struct LostManifest {
+    /// What is wrong with it.
+    pub cause: Error,
+    /// Holds until the object changes.
+    pub(crate) condition: Condition,
+    rolled_back: Option<Box<Manifest>>,
+}
+
+impl Manifest {
+    /// Fails if a lost manifest has been replaced since `basis`, which was read earlier. The
+    /// replacement can refer to objects that `basis` has retired.
+    pub(crate) fn check_no_reset_since(&self, basis: ManifestOrigin) -> Result<()> {
+        if self.epoch.0.saturating_sub(basis.epoch.0) < COUNTER_GAP / 2 {
+            return Ok(());
+        }
+        Err(Error::VolumeReplaced(format!(
+            "its manifest was lost after version {}, and has been rebuilt",
+            basis.version
+        )))
+    }
+}
+
+impl Volume {
+    /// Returns `None` if a writer can continue from the manifest.
+    pub async fn find_lost_manifest(&self) -> Result<Option<LostManifest>> {
+        let Some(object) = self.store.get(MANIFEST_KEY).await? else {
+            let cause = Error::report_missing_object(MANIFEST_KEY);
+            return Ok(Some(LostManifest {
+                cause,
+                condition: Condition::IfAbsent,
+                rolled_back: None,
+            }));
+        };
+        let condition = Condition::IfMatch(object.etag.clone());
+        let (cause, rolled_back) = match self.decode_manifest(Some(object)) {
+            Err(cause @ Error::Corrupt { .. }) => (cause, None),
+            Err(error) => return Err(error),
+            Ok((manifest, _)) => match self.check_rollback(&manifest).await {
+                Err(cause @ Error::RolledBack { .. }) => (cause, Some(Box::new(manifest))),
+                result => return result.map(|()| None),
+            },
+        };
+        Ok(Some(LostManifest { cause, condition, rolled_back }))
+    }
+
+    /// Returns the id and the size of each log object and table in the bucket.
+    pub(crate) async fn list_stored_objects(&self) -> Result<Vec<(ObjectId, u32)>> {
+        let objects = self.store.list("").await?.into_iter();
+        let parse_key = |key: &str| ObjectId::parse_key(key, self.get_id());
+        Ok(objects
+            .filter_map(|object| Some((parse_key(&object.key)?, object.size as u32)))
+            .collect())
+    }
+}
+
+impl LostManifest {
+    /// Describes why `newest`, the newest readable stored version, may lack a commit. Returns `None`
+    /// if no lease, log object or other stored version shows a later one.
+    pub async fn find_later_commit(&self, newest: &Snapshot) -> Result<Option<String>> {
+        let (volume, manifest) = (newest.get_volume(), newest.get_manifest());
+        let (leases, objects) =
+            try_join(volume.read_leases(), volume.list_stored_objects()).await?;
+        let stored = volume.list_stored_versions().await?;
+        let records = volume.read_intact_records(manifest).await?;
+        let later_version = stored.versions.iter().find(|s| s.get_version() > manifest.version);
+        let later_lease = leases.iter().find(|lease| {
+            lease.record.as_ref().map_or(true, |record| {
+                record.version > manifest.version || record.writer_epoch >= Some(manifest.epoch)
+            })
+        });
+        let later_log = objects.iter().find(|(id, _)| {
+            id.kind == ObjectKind::Log && id.epoch >= manifest.epoch && !records.contains_key(id)
+        });
+        let other_branch = self
+            .rolled_back
+            .as_ref()
+            .filter(|rolled_back| manifest.check_descent(rolled_back.get_origin()).is_err());
+        // A commit that only renames, truncates or deletes stores no object. A restore point
+        // follows it when its writer closes, and otherwise that writer's lease remains.
+        let has_point = stored.versions.iter().any(|stored| {
+            matches!(stored, StoredVersion::Point(point) if point.version >= manifest.sync_version)
+        });
+        let descriptions = [
+            other_branch
+                .map(|other| format!("the manifest's version {} is no ancestor", other.version)),
+            stored.damaged_snapshots.first().map(Error::to_string),
+            later_version.map(|stored| format!("{stored} is newer, and unreadable")),
+            later_log.map(|(id, _)| format!("{} is newer", id.format_key(manifest.volume_id))),
+            later_lease
+                .map(|lease| format!("{} shows a later version or an open writer", lease.key)),
+            (!has_point).then(|| "no restore point shows that its files were the last".to_owned()),
+        ];
+        Ok(descriptions.into_iter().flatten().next())
+    }
+
+    /// Returns the replacement, without files. It has the newest known settings, and continues from
+    /// every stored version, since it records no previous writer.
+    pub(crate) async fn create_replacement(
+        &self,
+        source: &Snapshot,
+        objects: &[(ObjectId, u32)],
+    ) -> Result<Manifest> {
+        let volume = source.get_volume();
+        let (leases, stored) =
+            try_join(volume.read_leases(), volume.list_stored_versions()).await?;
+        let mut manifests = vec![source.get_manifest().clone()];
+        manifests.extend(self.rolled_back.as_deref().cloned());
+        for stored_version in &stored.versions {
+            if let Some(reader) = stored_version.open_reader(volume).await? {
+                manifests.push(reader.get_head().snapshot.get_manifest().clone());
+                reader.close().await;
+                break;
+            }
+        }
+        // No manifest has an epoch above its version.
+        let counters = (manifests.iter().map(|manifest| manifest.version.0))
+            .chain(stored.versions.iter().map(|stored| stored.get_version().0))
+            .chain(leases.iter().filter_map(|lease| Some(lease.record.as_ref().ok()?.version.0)))
+            .chain(objects.iter().map(|(id, _)| id.epoch.0));
+        let counter = counters.fold(0, u64::max) + COUNTER_GAP;
+        let newest = manifests.iter().max_by_key(|m| (m.get_format(), m.get_sequence_key()));
+        let newest = newest.expect("the source is among them");
+        newest.check_features(FeatureRole::Writer)?;
+        let mut settings = newest.settings.clone();
+        if stored.versions.iter().any(|stored| matches!(stored, StoredVersion::Point(_))) {
+            settings.format = settings.format.max(Format::V2);
+        }
+        Ok(Manifest {
+            volume_id: newest.volume_id,
+            hash_seed: newest.hash_seed,
+            settings,
+            version: Version(counter),
+            epoch: Epoch(counter),
+            writer_id: WriterId(volume.generate_random()),
+            writer_host: volume.host.clone(),
+            ..Manifest::default()
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! `restore`, whatever is wrong with the newest version.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_engine::format::Format;
+use pailfs_engine::{
+    Error, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot, VersionSelector,
+    Volume, Writer,
+};
+
+use super::repair_plan::ignore_damage;
+use super::sessions::Sessions;
+use super::{Progress, RestoreSource};
+use crate::Namespace;
+
+/// A reset skips a random number of revisions up to this. A file can have had later revisions than
+/// any readable version shows, and its id and revision must keep identifying its content.
+const MAX_REVISION_GAP: u64 = 1 << 44;
+/// The file ids that are skipped after a lost manifest.
+const FILE_ID_GAP: u64 = 1 << 24;
+/// The store's times are in whole seconds.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
+
+/// Restores or repairs one volume. Call [`Recovery::close`] after a failure or a cancellation.
+pub struct Recovery {
+    pub(super) sessions: Sessions,
+}
+
+/// The result of a restore.
+pub struct RestoreReport {
+    /// The new version.
+    pub snapshot: Snapshot,
+    /// The content size of the chunks that were copied.
+    pub copied_bytes: u64,
+    /// The restore point of the version that was replaced, if history is on.
+    pub previous_point: Option<RestorePoint>,
+}
+
+/// Whether `error` reports a table that `current` has, and `source` has not.
+fn is_current_table_damaged(error: &Error, current: &Snapshot, source: &Snapshot) -> bool {
+    let Error::Corrupt { key, .. } = error else { return false };
+    let has_table = |snapshot: &Snapshot| {
+        let manifest = snapshot.get_manifest();
+        manifest
+            .chunks
+            .list_tables()
+            .any(|table| table.object_id.format_key(manifest.volume_id) == *key)
+    };
+    has_table(current) && !has_table(source)
+}
+
+impl Recovery {
+    /// Sends no request.
+    pub fn new(volume: &Arc<Volume>) -> Self {
+        Self { sessions: Sessions::new(volume.clone()) }
+    }
+
+    /// Releases the leases of an operation that has not succeeded.
+    pub async fn close(&self) {
+        self.sessions.close_all(false).await;
+    }
+
+    /// Publishes the files of the version that `selector` chooses. It checks the chunks that it
+    /// copies, and no others. A running writer is refused unless `fences_writer`.
+    pub async fn restore_version(
+        &self,
+        selector: &VersionSelector,
+        fences_writer: bool,
+        progress: &impl Progress,
+    ) -> Result<RestoreReport> {
+        let source =
+            self.sessions.add_reader(Reader::open_version(&self.sessions.volume, selector).await?);
+        let mut previous_point = None;
+        let publish = async {
+            if let Some(lost) = self.sessions.volume.find_lost_manifest().await? {
+                return self.replace_lost_manifest(&lost, &source).await;
+            }
+            self.check_source(&source).await?;
+            let writer = self.sessions.open_writer(fences_writer).await?;
+            previous_point = self.store_previous_point(&writer).await?;
+            let copied_bytes = self.replace_files(&writer, &source, progress).await?;
+            Ok((writer, copied_bytes))
+        };
+        // The objects of an expired snapshot may have been collected, which is not damage.
+        let (writer, copied_bytes) =
+            publish.await.or_else(|error| source.check_lease().and(Err(error)))?;
+        let snapshot = writer.get_snapshot();
+        self.sessions.close_all(true).await;
+        Ok(RestoreReport { snapshot, copied_bytes, previous_point })
+    }
+
+    pub(super) async fn replace_lost_manifest(
+        &self,
+        lost: &LostManifest,
+        source: &Snapshot,
+    ) -> Result<(Arc<Writer>, u64)> {
+        let files = Namespace::decode(source.get_manifest())?;
+        let later =
+            Namespace { next_file_id: files.next_file_id + FILE_ID_GAP, ..Namespace::default() };
+        let create_source = |format| self.create_reset_source(source, files, &later, format);
+        let (writer, copied_bytes) =
+            Writer::replace_lost_manifest(lost, source, create_source).await?;
+        Ok((self.sessions.set_writer(writer), copied_bytes))
+    }
+
+    /// Fails if an object is missing that the restore would copy from, before anyone is fenced.
+    async fn check_source(&self, snapshot: &Snapshot) -> Result<()> {
+        let volume = &self.sessions.volume;
+        // A running writer can delete the tables of `current`, which only skips this check.
+        let current = Snapshot::new_unprotected(volume, volume.read_manifest().await?.0);
+        match RestoreSource::new(snapshot.clone())?.check_objects_exist(&current).await {
+            Err(error) if is_current_table_damaged(&error, &current, snapshot) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns a restore point of the writer's version, once every later one gets a later time.
+    async fn store_previous_point(&self, writer: &Writer) -> Result<Option<RestorePoint>> {
+        let volume = &self.sessions.volume;
+        if writer.get_snapshot().get_manifest().settings.retention.is_zero() {
+            return Ok(None);
+        }
+        writer.store_restore_point().await?;
+        let Some(point) = volume.list_restore_points().await?.pop() else { return Ok(None) };
+        let delay = point.time.duration_since(volume.get_store().read_store_time().await?);
+        tokio::time::sleep(delay.unwrap_or_default().min(TIMESTAMP_RESOLUTION)).await;
+        Ok(Some(point))
+    }
+
+    /// Commits the differences, or makes a reset commit if an index of the writer's version is
+    /// damaged. Returns the number of bytes copied.
+    async fn replace_files(
+        &self,
+        writer: &Writer,
+        snapshot: &Snapshot,
+        progress: &impl Progress,
+    ) -> Result<u64> {
+        let current = writer.get_snapshot();
+        if ignore_damage(current.check_liveness_tables().await)?.is_some() {
+            match RestoreSource::new(snapshot.clone())?.restore_files(writer, progress).await {
+                Err(error) if is_current_table_damaged(&error, &current, snapshot) => {}
+                result => return result,
+            }
+        }
+        let files = Namespace::decode(snapshot.get_manifest())?;
+        let (later, format) =
+            (Namespace::decode(current.get_manifest())?, current.get_manifest().get_format());
+        writer.commit_reset(&self.create_reset_source(snapshot, files, &later, format)).await
+    }
+
+    /// Returns `snapshot` and its files `restored`, with counters above those of `later`.
+    fn create_reset_source(
+        &self,
+        snapshot: &Snapshot,
+        mut restored: Namespace,
+        later: &Namespace,
+        format: Format,
+    ) -> ResetSource {
+        let gap =
+            self.sessions.volume.get_store().get_platform().generate_random() % MAX_REVISION_GAP;
+        for file in restored.files.values_mut() {
+            let same_files = later.files.values().filter(|other| other.id == file.id);
+            file.revision =
+                same_files.map(|other| other.revision).fold(file.revision, u64::max) + gap;
+            file.raise_revision();
+        }
+        restored.next_file_id = restored.next_file_id.max(later.next_file_id);
+        let omitted_files = std::mem::take(&mut restored.unlinked_files);
+        ResetSource {
+            snapshot: snapshot.clone(),
+            metadata: Some(restored.encode(format)),
+            copied_objects: BTreeSet::new(),
+            omitted_files,
+        }
+    }
+}

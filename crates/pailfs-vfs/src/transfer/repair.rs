@@ -1,0 +1,202 @@
+//! `repair`: rebuilding what is derived or has an intact copy, without changing any file.
+
+use std::collections::BTreeSet;
+
+use pailfs_engine::{
+    ChunkKey, Error, LostManifest, Priority, Reader, Snapshot, StoredVersion, Verification,
+};
+
+use super::repair_plan::{RepairPlan, ignore_damage};
+use super::verify::verify_snapshot;
+use super::{Progress, Recovery, VerifyReport};
+use crate::{Namespace, Result};
+
+/// A damaged table hides further damage from one check, so several steps can be needed.
+const MAX_STEP_COUNT: usize = 4;
+
+/// What a repair has done, and what it could not do.
+pub struct RepairReport {
+    /// The keys of the damaged objects that were rebuilt, or that are no longer needed.
+    pub repaired_keys: BTreeSet<String>,
+    /// The state afterwards.
+    pub outcome: RepairOutcome,
+    /// If the volume is not intact, the newest stored version whose files are.
+    pub intact_version: Option<StoredVersion>,
+    /// Why named snapshots cannot be decoded. Each stops garbage collection until it is deleted.
+    pub damaged_snapshots: Vec<Error>,
+}
+
+/// The state of a volume after a repair.
+pub enum RepairOutcome {
+    /// The last check of the newest version.
+    Verified(VerifyReport),
+    /// The manifest is lost, and no stored version is known to have the last commit.
+    ManifestLost {
+        /// What is wrong with the manifest.
+        cause: Error,
+        /// Why it was not rebuilt.
+        reason: String,
+    },
+}
+
+impl RepairOutcome {
+    /// Whether `verify` would succeed.
+    pub fn is_intact(&self) -> bool {
+        matches!(self, Self::Verified(report) if report.is_intact())
+    }
+}
+
+impl Recovery {
+    /// Checks the newest version, and repairs it if that loses nothing. It opens as the writer only
+    /// if it has something to commit, and then refuses a running one unless `fences_writer`.
+    pub async fn repair_volume(
+        &self,
+        fences_writer: bool,
+        progress: &impl Progress,
+    ) -> Result<RepairReport> {
+        let (volume, mut repaired_keys) = (&self.sessions.volume, BTreeSet::new());
+        let mut outcome = None;
+        if let Some(lost) = volume.find_lost_manifest().await? {
+            match self.rebuild_manifest(&lost).await? {
+                Some(reason) => {
+                    outcome = Some(RepairOutcome::ManifestLost { cause: lost.cause, reason })
+                }
+                None => repaired_keys.extend(["manifest".to_owned()]),
+            }
+            self.sessions.close_all(true).await;
+        }
+        let (outcome, verification) = match outcome {
+            Some(outcome) => (outcome, Verification::default()),
+            None => self.repair_objects(fences_writer, &mut repaired_keys, progress).await?,
+        };
+        let stored = volume.list_stored_versions().await?;
+        let mut intact_version = None;
+        for candidate in stored.list_selectable().take_while(|_| !outcome.is_intact()) {
+            if self.has_intact_files(candidate, &verification, progress).await? {
+                intact_version = Some(candidate.clone());
+                break;
+            }
+        }
+        Ok(RepairReport {
+            repaired_keys,
+            outcome,
+            intact_version,
+            damaged_snapshots: stored.damaged_snapshots,
+        })
+    }
+
+    /// Replaces `lost` with the newest stored version, or returns why that may lose a commit.
+    async fn rebuild_manifest(&self, lost: &LostManifest) -> Result<Option<String>> {
+        for stored in self.sessions.volume.list_stored_versions().await?.versions {
+            let Some(newest) = self.sessions.open_stored(&stored).await? else { continue };
+            if let Some(evidence) = lost.find_later_commit(&newest).await? {
+                return Ok(Some(format!("{stored} may lack later commits: {evidence}")));
+            }
+            return match self.replace_lost_manifest(lost, &newest).await {
+                Err(error @ Error::Corrupt { .. }) => {
+                    Ok(Some(format!("{stored} is damaged: {error}")))
+                }
+                result => Ok(result.map(|_| None)?),
+            };
+        }
+        let first_page = self.sessions.volume.get_store().list_page("", None).await;
+        if first_page.map_err(Error::from)?.objects.is_empty() {
+            return Err(Error::VolumeNotFound.into());
+        }
+        Ok(Some("the volume has no readable restore point or named snapshot".into()))
+    }
+
+    /// Alternates checks and repairs, and returns the last check.
+    async fn repair_objects(
+        &self,
+        fences_writer: bool,
+        repaired_keys: &mut BTreeSet<String>,
+        progress: &impl Progress,
+    ) -> Result<(RepairOutcome, Verification)> {
+        let mut step_count = 0;
+        loop {
+            let snapshot = self.sessions.add_reader(Reader::open(&self.sessions.volume).await?);
+            let (report, verification) = verify_snapshot(&snapshot, progress).await?;
+            repaired_keys.extend(verification.damaged_objects.keys().cloned());
+            step_count += 1;
+            let has_changed = !verification.damaged_objects.is_empty()
+                && step_count <= MAX_STEP_COUNT
+                && (rebuild_tables(&snapshot, &verification).await?
+                    || self
+                        .commit_repair(&snapshot, &verification, fences_writer, progress)
+                        .await?);
+            self.sessions.close_all(true).await;
+            if !has_changed {
+                repaired_keys.retain(|key| !verification.damaged_objects.contains_key(key));
+                return Ok((RepairOutcome::Verified(report), verification));
+            }
+        }
+    }
+
+    /// Makes the reset commit that repairs `snapshot`. Returns false if there is none.
+    async fn commit_repair(
+        &self,
+        snapshot: &Snapshot,
+        verification: &Verification,
+        fences_writer: bool,
+        progress: &impl Progress,
+    ) -> Result<bool> {
+        let sessions = &self.sessions;
+        let plan = RepairPlan::build(sessions, snapshot, verification).await?;
+        let Some(mut source) = plan.into_source(sessions, verification) else { return Ok(false) };
+        let writer = sessions.open_writer(fences_writer).await?;
+        let current = writer.get_snapshot();
+        // The takeover is one version. Any other may have changed the index since the check.
+        if current.get_manifest().version.0 > snapshot.get_manifest().version.0 + 1 {
+            let (_, verification) = verify_snapshot(&current, progress).await?;
+            let plan = RepairPlan::build(sessions, &current, &verification).await?;
+            let Some(current_source) = plan.into_source(sessions, &verification) else {
+                return Ok(true);
+            };
+            source = current_source;
+        }
+        writer.commit_reset(&source).await?;
+        Ok(true)
+    }
+
+    /// Whether the files of `stored` can be read in full. `damage` is that of the newest version.
+    async fn has_intact_files(
+        &self,
+        stored: &StoredVersion,
+        damage: &Verification,
+        progress: &impl Progress,
+    ) -> Result<bool> {
+        let Some(snapshot) = self.sessions.open_stored(stored).await? else { return Ok(false) };
+        let is_intact = !shares_damage(&snapshot, damage).await?
+            && verify_snapshot(&snapshot, progress).await?.0.has_intact_files();
+        self.sessions.close_last_reader().await;
+        Ok(is_intact)
+    }
+}
+
+/// Stores the damaged tables of the chunk index that can be derived. Returns whether any could.
+async fn rebuild_tables(snapshot: &Snapshot, verification: &Verification) -> Result<bool> {
+    let files = Namespace::decode(snapshot.get_manifest())?.files;
+    let is_in_file = |key: &ChunkKey| {
+        files
+            .values()
+            .any(|file| file.id == key.file_id && key.index < file.grid.count_chunks(file.size))
+    };
+    Ok(snapshot.rebuild_tables(&verification.damaged_tables, is_in_file).await?)
+}
+
+/// Whether `snapshot` has a table or a chunk of `damage`, which saves reading all of its chunks.
+async fn shares_damage(snapshot: &Snapshot, damage: &Verification) -> Result<bool> {
+    let manifest = snapshot.get_manifest();
+    let is_damaged = |id| damage.damaged_tables.iter().any(|table| table.object_id == id);
+    let keys: Vec<ChunkKey> = damage.damaged_chunks.keys().copied().collect();
+    let Some(chunks) = ignore_damage(snapshot.find_chunks(&keys, Priority::Foreground).await)?
+    else {
+        return Ok(true);
+    };
+    let shares_chunk = damage.damaged_chunks.values().zip(chunks).any(|(damaged, chunk)| {
+        chunk == Some(*damaged)
+            && !manifest.inline_objects.contains_key(&damaged.location.object_id)
+    });
+    Ok(shares_chunk || manifest.chunks.list_tables().any(|table| is_damaged(table.object_id)))
+}

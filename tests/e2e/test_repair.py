@@ -1,0 +1,231 @@
+"""`pailfs repair`, and `pailfs restore` of a damaged volume."""
+
+import json
+import shlex
+
+import duckdb
+import pytest
+
+from e2e.commands import (
+    create_database,
+    export_files,
+    get_status,
+    import_generated_file,
+    invert_byte,
+    list_log_keys,
+    run_expecting_error,
+    run_successfully,
+)
+from e2e.support import count_rows, read_bucket, wait_until, write_file
+from golden.generate import compute_digests
+from golden.upload import upload_golden_volume
+from testkit.mount import run_pailfs
+
+MANIFEST_KEY = "volume/manifest"
+# With blocks of 16 KiB, these rows have more chunks than a manifest lists without a table.
+ROW_COUNT = 600_000
+CREATE_ITEMS = "CREATE OR REPLACE TABLE items AS SELECT hash(range + {}) AS id FROM range({})"
+# A writer can make 1,024 commits without reading its liveness index.
+COMMIT_COUNT = 1100
+
+
+@pytest.fixture
+def items_snapshot(store, url, tmp_path):
+    """Imports a database with the table `items`, and names that version `good`."""
+    statements = CREATE_ITEMS.format(0, ROW_COUNT) + "; CHECKPOINT"
+    create_database(tmp_path / "x.duckdb", statements, "BLOCK_SIZE 16384")
+    run_successfully("import", tmp_path / "x.duckdb", url)
+    run_successfully("snapshot", "create", url, "good")
+
+
+def replace_items(open_writer):
+    with open_writer() as writer:
+        writer.execute(CREATE_ITEMS.format(ROW_COUNT, ROW_COUNT + 1) + "; CHECKPOINT")
+
+
+def delete_live_table(store, url, *, affects_files):
+    """Deletes a table of the newest version's chunk index, or of its liveness index."""
+    for key in sorted(store.list_objects("volume/tables/"), reverse=True):
+        body = store.get_object(key)
+        store.delete_object(key)
+        damage = json.loads(run_pailfs("verify", url, "--json").stdout)["damaged_objects"]
+        if damage and bool(damage[0]["affected_ranges"]) == affects_files:
+            return key.removeprefix("volume/")
+        store.put_object(key, body)
+    raise AssertionError("the newest version has no such table")
+
+
+def run_printed_command(output):
+    """Runs the `pailfs restore` command that `output` suggests."""
+    [line] = [line for line in output.splitlines() if "pailfs restore" in line]
+    return run_successfully(*shlex.split(line[line.index("pailfs restore") :])[1:])
+
+
+def check_items(url, open_writer, expected_count):
+    run_successfully("verify", url)
+    with open_writer() as writer:
+        writer.execute("INSERT INTO items VALUES (999999); CHECKPOINT")
+        query = "SELECT count(DISTINCT id) FROM items"
+        assert writer.execute(query).fetchall() == [(expected_count + 1,)]
+
+
+@pytest.mark.usefixtures("items_snapshot")
+def test_restore_replaces_a_missing_table_of_the_chunk_index(store, url, open_writer, open_reader):
+    replace_items(open_writer)
+    reader = open_reader()
+    assert count_rows(reader) == ROW_COUNT + 1
+    delete_live_table(store, url, affects_files=True)
+    run_successfully("restore", url, "good")
+    wait_until(lambda: count_rows(reader) == ROW_COUNT)
+    check_items(url, open_writer, ROW_COUNT)
+
+
+@pytest.mark.usefixtures("items_snapshot")
+def test_repair_rebuilds_a_table_that_every_version_shares(store, url):
+    expected_objects = read_bucket(store)
+    key = delete_live_table(store, url, affects_files=True)
+    assert f"repaired the damage of {key}" in run_successfully("repair", url)
+    assert read_bucket(store) == expected_objects
+
+
+@pytest.mark.parametrize("command", [["restore", "good"], ["repair"]], ids=["restore", "repair"])
+@pytest.mark.usefixtures("items_snapshot")
+def test_corrupt_log_object_is_replaced_from_the_snapshot(store, url, open_writer, command):
+    replace_items(open_writer)
+    earlier_keys = set(list_log_keys(store))
+    run_successfully("restore", url, "good")
+    key = next(key for key in list_log_keys(store) if key not in earlier_keys)
+    invert_byte(store, key, 100)
+    assert run_pailfs("verify", url).returncode == 1
+    output = run_successfully(command[0], url, *command[1:])
+    assert f"repaired the damage of {key.removeprefix('volume/')}" in output
+    check_items(url, open_writer, ROW_COUNT)
+
+
+def test_missing_table_of_the_liveness_index_loses_nothing(
+    store, url, writer, open_writer, open_reader
+):
+    store.set_network(latency_ms=(0, 0))
+
+    def insert_rows(writer, first_id, row_count):
+        for row_id in range(first_id, first_id + row_count):
+            writer.execute(f"INSERT INTO items VALUES ({row_id})")
+
+    insert_rows(writer, 1, 400)
+    writer.close()
+    key = delete_live_table(store, url, affects_files=False)
+    with open_writer() as writer, pytest.raises(duckdb.Error, match="pailfs repair"):
+        insert_rows(writer, 1000, COMMIT_COUNT)
+    assert "pailfs repair" in run_expecting_error("gc", url)
+    expected_files = get_status(url)["files"]
+    assert key in run_successfully("repair", url, "--fence-writer")
+    assert get_status(url)["files"] == expected_files
+    run_successfully("gc", url)
+    row_count = count_rows(open_reader())
+    assert row_count > 1400
+    check_items(url, open_writer, row_count)
+
+
+def damage_manifest(store, damage, older_manifest):
+    if damage == "missing":
+        store.delete_object(MANIFEST_KEY)
+    elif damage == "corrupt":
+        invert_byte(store, MANIFEST_KEY, 30)
+    else:
+        store.put_object(MANIFEST_KEY, older_manifest)
+
+
+@pytest.mark.parametrize("command", ["restore", "repair"])
+@pytest.mark.parametrize("damage", ["missing", "corrupt", "rolled back"])
+@pytest.mark.usefixtures("items_snapshot")
+def test_lost_manifest_is_replaced(store, url, open_writer, damage, command):
+    older_manifest = store.get_object(MANIFEST_KEY)
+    replace_items(open_writer)
+    run_successfully("snapshot", "create", url, "newer")
+    lost = get_status(url)
+    damage_manifest(store, damage, older_manifest)
+    run_successfully(command, url, *(["good"] if command == "restore" else []))
+    status = get_status(url)
+    assert status["version"] > lost["version"]
+    assert status["epoch"] > lost["epoch"]
+    check_items(url, open_writer, ROW_COUNT + (command == "repair"))
+    run_successfully("gc", url)
+    run_successfully("verify", url, "--snapshot=newer")
+
+
+def test_running_reader_follows_the_restore_of_a_corrupt_manifest(store, url, writer, open_reader):
+    run_successfully("snapshot", "create", url, "old")
+    writer.execute("INSERT INTO items VALUES (1)")
+    writer.close()
+    reader = open_reader()
+    assert count_rows(reader) == 2
+    invert_byte(store, MANIFEST_KEY, 30)
+    run_successfully("restore", url, "old")
+    wait_until(lambda: count_rows(reader) == 1)
+
+
+@pytest.mark.without_history
+def test_repair_does_not_choose_a_manifest_that_lacks_commits(store, url, writer, open_reader):
+    run_successfully("snapshot", "create", url, "it's old")
+    writer.execute("INSERT INTO items VALUES (1)")
+    store.delete_object(MANIFEST_KEY)
+    message = run_expecting_error("repair", url)
+    assert "object manifest is damaged: it is missing" in message
+    assert MANIFEST_KEY not in store.list_objects()
+    run_printed_command(message)
+    with pytest.raises(duckdb.Error):
+        writer.execute("INSERT INTO items VALUES (2)")
+    assert count_rows(open_reader()) == 1
+
+
+def test_lost_chunks_are_named_and_nothing_is_discarded(store, url, start_mount, tmp_path):
+    content = import_generated_file(url, tmp_path, 4)
+    run_successfully("snapshot", "create", url, "good")
+    mount = start_mount("writer", writer=True)
+    write_file(mount.latest / "later", content[::-1] * 2)
+    mount.unmount()
+    key = list_log_keys(store)[0]
+    body = store.get_object(key)
+    store.delete_object(key)
+    expected_objects = read_bucket(store)
+    result = run_pailfs("repair", url)
+    assert result.returncode == 1
+    assert f'affects "later", bytes 0..{2 * len(content)}' in result.stdout
+    assert read_bucket(store) == expected_objects
+
+    output = run_printed_command(result.stderr)
+    assert export_files(url, tmp_path / "restored") == {"x.duckdb": content}
+    run_successfully("gc", url)
+    store.put_object(key, body)
+    run_printed_command(output)
+    assert export_files(url, tmp_path / "undone")["later"] == content[::-1] * 2
+
+
+def test_restore_fails_if_the_result_does_not_verify(store, url, tmp_path):
+    import_generated_file(url, tmp_path, 8)
+    run_successfully("snapshot", "create", url, "shared")
+    invert_byte(store, list_log_keys(store)[0], 100)
+    message = run_expecting_error("restore", url, "shared")
+    assert "no restore point or named snapshot is intact" in message
+    run_successfully("restore", url, "shared", "--no-verify")
+
+
+def test_repair_of_an_intact_volume_fences_no_one(url, writer):
+    assert "is intact" in run_successfully("repair", url, "--fence-writer")
+    writer.execute("INSERT INTO items VALUES (1)")
+
+
+def test_repair_creates_no_volume(store, url):
+    assert "volume does not exist" in run_expecting_error("repair", url)
+    assert store.list_objects() == {}
+
+
+def test_format_1_is_restored_without_its_manifest(store, url, start_mount):
+    expected_digests = upload_golden_volume(store, "format-1")
+    store.delete_object(MANIFEST_KEY)
+    run_printed_command(run_expecting_error("repair", url))
+    assert get_status(url)["format"] == 1
+    assert not store.list_objects("volume/history/")
+    run_successfully("snapshot", "delete", url, "first")
+    run_successfully("gc", url)
+    assert compute_digests(start_mount("reader").latest) == expected_digests["first"]
