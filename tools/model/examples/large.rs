@@ -6,6 +6,7 @@ use pailfs_model::assert_correct;
 use pailfs_model::commit::CommitModel;
 use pailfs_model::flush::FlushModel;
 use pailfs_model::lease::{CORRECT_ORDER, LeaseModel, Role};
+use pailfs_model::reset::ResetModel;
 use pailfs_model::sweep::SweepModel;
 
 const THREAD_COUNT: usize = 8;
@@ -35,6 +36,11 @@ fn main() -> Result<(), &'static str> {
         Some("commit") => check_model!(COMMIT),
         Some("flush") => check_model!(FLUSH),
         Some("sweep") => check_model!(SWEEP),
+        Some("reset") => {
+            for is_format_1 in [false, true] {
+                check_model!(ResetModel { manifest_count: 5, is_format_1, mutation: None });
+            }
+        }
         Some("lease") => {
             check_model!(LEASE);
             check_model!(LeaseModel { role: Role::SnapshotCreator, ..LEASE });
@@ -45,7 +51,7 @@ fn main() -> Result<(), &'static str> {
             let role = Role::RetryingSnapshotCreator;
             check_model!(LeaseModel { role, version_count: 2, ..LEASE });
         }
-        _ => return Err("expected one argument: commit, flush, sweep, lease or snapshot"),
+        _ => return Err("expected one argument: commit, flush, sweep, reset, lease or snapshot"),
     }
     Ok(())
 }

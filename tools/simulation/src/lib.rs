@@ -6,6 +6,7 @@
 mod actors;
 mod bucket;
 mod checker;
+mod damage;
 mod failover;
 mod model;
 mod network;
@@ -18,6 +19,7 @@ mod seeds;
 mod session;
 mod world;
 
+pub use damage::{DamageKind, RecoveryMethod, run_damage_case};
 pub use scenario::run_simulation;
 pub use script::{Step, run_script};
 pub use seeds::{Summary, run_seeds};

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::actors::{Context, leaseless, operator, reader, writer};
+use crate::damage::run_damage_scenario;
 use crate::failover::run_failovers;
 use crate::network::Fault;
 use crate::recovery::check_recovery;
@@ -18,13 +19,15 @@ use crate::world::{Node, Report, World};
 /// The seeds that end with this digit run standbys instead.
 const FAILOVER_SEED_DIGIT: u64 = 5;
 const LEASE_DURATIONS_PER_RUN: u32 = 3;
+/// The seeds that end with this digit recover from damage instead.
+const DAMAGE_SEED_DIGIT: u64 = 3;
 const MAX_ACTION_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_READER_COUNT: usize = 3;
 /// Every process must end within this time after the last fault. It exceeds all sleeps of actors.
 const STOP_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// The probability of each fault for one request, before the run's intensity scales it.
-const FAULT_PROBABILITIES: [(Fault, f64); 11] = [
+pub(crate) const FAULT_PROBABILITIES: [(Fault, f64); 11] = [
     (Fault::Throttling, 0.03),
     (Fault::Conflict, 0.05),
     (Fault::LostRequest, 0.01),
@@ -73,6 +76,9 @@ pub fn run_simulation(seed: u64, prints_trace: bool) -> Report {
         return World::run_main(seed, prints_trace, run_failovers);
     }
     World::run_main(seed, prints_trace, async |world| {
+        if seed % 10 == DAMAGE_SEED_DIGIT {
+            return run_damage_scenario(&world).await.expect("no operation fails without faults");
+        }
         let (open_sessions, mut receiver) = mpsc::unbounded_channel();
         let should_stop = Arc::default();
         let scenario =

@@ -1,5 +1,6 @@
 //! Observes every write and delete as it lands, and panics when an invariant is violated.
 
+mod damage;
 mod history;
 mod index;
 mod manifest;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use damage::DamageState;
 use history::WriterHistory;
 pub(crate) use history::{FlushedFile, FlushedState};
 use manifest::DecodedManifest;
@@ -28,6 +30,8 @@ use crate::world::Coverage;
 #[derive(Default)]
 pub(crate) struct Checker {
     pub coverage: Coverage,
+    /// Ends all checks of writes and deletes.
+    pub is_stopped: bool,
     /// The manifest that landed last.
     pub head: DecodedManifest,
     /// The process that wrote the head.
@@ -40,6 +44,8 @@ pub(crate) struct Checker {
     pub restore_points: restore_points::RestorePoints,
     /// When the first manifest of each epoch landed.
     pub epoch_start_times: BTreeMap<Epoch, Duration>,
+    /// Set from the injection of damage until its repair.
+    damage: Option<DamageState>,
     options: Options,
     required_objects: BTreeMap<Version, BTreeSet<ObjectId>>,
     /// The ETag of every log object and table that was ever written.
@@ -70,7 +76,12 @@ impl Checker {
 
     /// Checks the object `key`, which `process_id` has just written to `bucket`.
     pub fn check_put(&mut self, bucket: &Bucket, process_id: u64, key: &str, now: Duration) {
-        if key == "manifest" {
+        if self.is_stopped {
+            return;
+        }
+        if key == "manifest" && self.damage.is_some() {
+            self.check_manifest_after_damage(bucket);
+        } else if key == "manifest" {
             self.check_manifest(bucket, process_id);
             self.epoch_start_times.entry(self.head.manifest.epoch).or_insert(now);
         } else if key.starts_with("leases/") {
@@ -89,6 +100,9 @@ impl Checker {
 
     /// Checks the object `key`, which has just been deleted.
     pub fn check_delete(&mut self, key: &str, now: Duration) {
+        if self.is_stopped {
+            return;
+        }
         assert!(key != "manifest" && !key.starts_with("snapshots/"), "early delete: {key}");
         if key.starts_with("history/") {
             self.check_history_delete(key, now);
