@@ -19,20 +19,20 @@ from benchmarks.report import Report
 from testkit.memory import parse_peak_rss, read_peak_rss
 
 _DRIVER = Path(__file__).parents[1] / "target/release/pailfs-index-scale"
-_LARGE_CHUNK_COUNT = 8_400_000
-_SMALL_CHUNK_COUNT = 4_000
+LARGE_CHUNK_COUNT = 8_400_000
+SMALL_CHUNK_COUNT = 4_000
 _READ_COUNT = 4_000
 _READ_THREAD_COUNT = 64
 
 
 def measure_engine_shape(context: Context, report: Report) -> None:
     """Mount, sync, poll and maintenance with the index of 2 TB."""
-    large_count = context.options.scale_size(_LARGE_CHUNK_COUNT)
-    for subject, chunk_count in (("pailfs", large_count), ("1 GB", _SMALL_CHUNK_COUNT)):
+    large_count = context.options.scale_size(LARGE_CHUNK_COUNT)
+    for subject, chunk_count in (("pailfs", large_count), ("1 GB", SMALL_CHUNK_COUNT)):
         url = context.store.get_url(f"shape-{chunk_count}")
         context.store.set_network(client="loader", latency_ms=(0, 0))
-        _run_driver(context, "loader", "build", url, chunk_count)
-        result = _run_driver(context, "writer", "measure", url, chunk_count)
+        run_driver(context, "loader", "build", url, chunk_count)
+        result = run_driver(context, "writer", "measure", url, chunk_count)
         object_count = len(context.store.list_objects(f"shape-{chunk_count}/"))
         report.add_sample("chunks", subject, chunk_count, "")
         report.add_sample("objects", subject, object_count, "")
@@ -54,7 +54,8 @@ def measure_engine_shape(context: Context, report: Report) -> None:
         report.add_ratio_target(metric, "1 GB", 1.5)
 
 
-def _run_driver(context: Context, name: str, step: str, url: str, chunk_count: int) -> Any:
+def run_driver(context: Context, name: str, step: str, url: str, chunk_count: int) -> Any:
+    """Run one `step` of `pailfs-index-scale` as the store client `name`."""
     command = [str(_DRIVER), step, url, f"--chunk-count={chunk_count}"]
     environment = os.environ | context.store.get_environment(name)
     return json.loads(subprocess.check_output(command, env=environment))

@@ -81,7 +81,7 @@ def _measure_restore(
     with context.start_mount(url, "writer", writer=True) as mount:
         (mount.latest / file_name).unlink()
         mount.unmount()
-    _measure_command(context, report, "restore", url, "imported", *options)
+    _measure_command(context, report, "restore", url, "imported", "--no-verify", *options)
 
 
 def _empty_bucket(context: Context) -> None:
