@@ -123,6 +123,7 @@ pub(crate) mod ffi {
             is_ordered: bool,
         ) -> Box<ScanWindow>;
         fn record_position(self: &mut ScanWindow, batch_index: u64) -> bool;
+        fn should_unload_blocks(self: &ScanWindow, used_bytes: u64, max_bytes: u64) -> bool;
         fn has_capacity(self: &ScanWindow, batch_index: u64) -> bool;
         fn add_row_group(self: &mut ScanWindow, batch_index: u64, offsets: &[u64]);
         fn send_blocks(self: &mut ScanWindow);

@@ -63,6 +63,10 @@ impl ScanWindow {
         self.0.record_position(batch_index)
     }
 
+    pub fn should_unload_blocks(&self, used_bytes: u64, max_bytes: u64) -> bool {
+        self.0.should_unload_blocks(used_bytes, max_bytes)
+    }
+
     pub fn has_capacity(&self, batch_index: u64) -> bool {
         self.0.has_capacity(batch_index)
     }

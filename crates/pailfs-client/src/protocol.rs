@@ -244,7 +244,9 @@ pub enum Request {
 /// All blocks of one index or one column, which lookups read.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BlockGroup {
-    /// Identifies the index or column across checkpoints.
+    /// The qualified name of its table.
+    pub table: String,
+    /// Identifies the index or column in that table, across checkpoints.
     pub name: String,
     /// Whether it is an index.
     pub is_index: bool,

@@ -21,6 +21,8 @@ const MAX_ROW_GROUP_COUNT: u64 = 1024;
 const MIN_ORDERED_BATCH_INDEX: u64 = 4;
 /// The downloads start once blocks of this size have been listed.
 const REQUEST_BYTES: u64 = 8 << 20;
+/// A scan leaves at least this fraction of DuckDB's buffer pool filled with its blocks.
+const KEPT_POOL_DIVISOR: u64 = 8;
 const MAX_REQUEST_OFFSET_COUNT: usize = 16 << 10;
 
 static NEXT_SCAN_ID: AtomicU64 = AtomicU64::new(0);
@@ -89,6 +91,12 @@ impl ScanWindow {
     pub fn has_capacity(&self, batch_index: u64) -> bool {
         self.pending_bytes < self.get_limit_bytes()
             && batch_index < self.position + MAX_ROW_GROUP_COUNT
+    }
+
+    /// Whether the scan should unload the blocks that it has read from DuckDB's buffer pool, which
+    /// holds `used_bytes` of `max_bytes`. A scan's first blocks stay, so a repeated one ends up cached.
+    pub fn should_unload_blocks(&self, used_bytes: u64, max_bytes: u64) -> bool {
+        self.consumed_bytes > max_bytes / KEPT_POOL_DIVISOR && used_bytes > max_bytes / 4 * 3
     }
 
     /// Adds the blocks at the file `offsets`, which the row group at `batch_index` needs.

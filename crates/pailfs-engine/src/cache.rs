@@ -163,6 +163,11 @@ impl ChunkCache {
         self.memory.get(&hash)
     }
 
+    /// Counts a use of the chunk `hash` toward keeping it on disk.
+    pub fn record_access(&self, hash: ContentHash) {
+        self.disk.as_ref().inspect(|disk| disk.record_access(to_disk_key(hash)));
+    }
+
     /// Counts the read. A transient one has no effect on eviction.
     pub async fn get(
         &self,
@@ -171,9 +176,9 @@ impl ChunkCache {
         admission: Admission,
     ) -> Option<Bytes> {
         let (is_kept, started_at) = (admission == Admission::Normal, Instant::now());
-        if let Some(disk) = self.disk.as_ref().filter(|_| is_kept) {
+        if is_kept {
             // Also on a hit in memory, or the hottest chunks would be the first to leave the disk.
-            disk.record_access(to_disk_key(hash));
+            self.record_access(hash);
         }
         let content = if is_kept { self.memory.get(&hash) } else { self.memory.peek(&hash) };
         if content.is_some() {

@@ -14,7 +14,7 @@ use crate::format::{ChunkRef, Manifest};
 use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
 use crate::options::compute_lease_validity;
-use crate::{ChunkKey, ReadClass, Result, Version, Volume};
+use crate::{Admission, ChunkKey, ReadClass, Result, Version, Volume};
 
 /// The number of live snapshots of each version. The process's lease covers all of them.
 #[derive(Default)]
@@ -209,6 +209,10 @@ impl Snapshot {
         for (&key, chunk) in keys.iter().zip(self.find_chunks(keys, class.priority).await?) {
             let Some(chunk) = chunk else { continue };
             if volume.cache.contains(chunk.hash) {
+                // A client is about to read it, so the other downloads must not evict it.
+                if (class.priority, class.admission) == (Priority::Foreground, Admission::Normal) {
+                    volume.cache.record_access(chunk.hash);
+                }
                 continue;
             }
             match self.read_inline_chunk(&chunk) {

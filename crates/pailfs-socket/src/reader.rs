@@ -152,7 +152,8 @@ pub(crate) fn retain_blocks(
     let file = find_file(&snapshot, file_id)?;
     let kind = if group.is_index { GroupKind::Index } else { GroupKind::Column };
     let indexes = offsets.iter().map(|&offset| file.grid.find_index(offset)).collect();
-    let part = GroupPart { kind, name: group.name, position, total_count, indexes };
+    let part =
+        GroupPart { kind, table: group.table, name: group.name, position, total_count, indexes };
     snapshot.retain_chunks(file, part).map_err(convert_error)
 }
 

@@ -10,7 +10,11 @@ uint64_t GetFileOffset(BlockManager &block_manager, block_id_t block_id) {
 }
 
 bool MissingBlocks::AddBlock(const shared_ptr<BlockHandle> &block) {
-	if (!block || block->BlockId() >= MAXIMUM_BLOCK || block->GetMemory().GetState() == BlockState::BLOCK_LOADED) {
+	if (!block || block->BlockId() >= MAXIMUM_BLOCK) {
+		return false;
+	}
+	if (block->GetMemory().GetState() == BlockState::BLOCK_LOADED) {
+		loaded_blocks.push_back(block);
 		return false;
 	}
 	blocks.push_back(block);
@@ -46,6 +50,12 @@ void MissingBlocks::PrefetchInRounds(ClientContext &context, AttachedDatabase &d
 		}
 		auto offsets = missing.ListOffsets();
 		(*GetDirectory(database))->prefetch_lookup({offsets.data(), offsets.size()});
+		// If these are the oldest in a full pool, each load would evict the next one, which is then read by itself.
+		for (auto &block : missing.loaded_blocks) {
+			if (block->GetMemory().GetState() == BlockState::BLOCK_LOADED) {
+				BufferManager::GetBufferManager(database).Pin(context, block);
+			}
+		}
 		has_progress = false;
 		for (auto &block : missing.dependencies) {
 			if (loaded_ids.insert(block->BlockId()).second) {

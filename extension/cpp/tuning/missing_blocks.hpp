@@ -18,6 +18,9 @@ public:
 	// The same for a block whose content says which further blocks are needed.
 	bool AddDependency(const shared_ptr<BlockHandle> &block);
 	vector<uint64_t> ListOffsets() const;
+	const vector<shared_ptr<BlockHandle>> &GetBlocks() const {
+		return blocks;
+	}
 
 	// Calls `list_blocks`, has the daemon download all of its blocks at once, and loads its dependencies. Repeats that
 	// until there is no new dependency.
@@ -27,6 +30,7 @@ public:
 private:
 	vector<shared_ptr<BlockHandle>> blocks;
 	vector<shared_ptr<BlockHandle>> dependencies;
+	vector<shared_ptr<BlockHandle>> loaded_blocks;
 };
 
 } // namespace pailfs

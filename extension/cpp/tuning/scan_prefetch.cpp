@@ -7,6 +7,7 @@
 #include "duckdb/execution/partition_info.hpp"
 #include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/column_data.hpp"
 #include "duckdb/storage/table/row_group.hpp"
@@ -16,6 +17,7 @@
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/missing_blocks.hpp"
+#include "tuning/scanned_blocks.hpp"
 #include "tuning/zone_scan.hpp"
 
 namespace pailfs {
@@ -62,8 +64,8 @@ public:
 		return order.batch_index;
 	}
 
-	// Returns the file offsets of the blocks that the scan needs from `node`, and that are not in DuckDB's memory.
-	vector<uint64_t> ListMissingBlocks(SegmentNode<RowGroup> &node) {
+	// Returns the blocks that the scan needs from `node`, and that are not in DuckDB's memory.
+	MissingBlocks ListMissingBlocks(SegmentNode<RowGroup> &node) {
 		auto &state = scan.table_state;
 		auto &row_group = node.GetNode();
 		auto end_row = MinValue<idx_t>(node.GetRowStart() + row_group.count, order.max_row);
@@ -81,7 +83,7 @@ public:
 		for (auto &block : prefetch.blocks) {
 			blocks.AddBlock(block);
 		}
-		return blocks.ListOffsets();
+		return blocks;
 	}
 
 private:
@@ -102,8 +104,9 @@ struct PrefetchingScan : GlobalTableFunctionState {
 		return zones.stock_state->MaxThreads();
 	}
 
-	// `batch_index` is that of the row group which the calling thread scans.
-	void PrefetchFrom(ClientContext &context, const TableScanBindData &bind_data, idx_t batch_index) {
+	// `batch_index` is that of the row group which the calling thread scans, with `local_state`.
+	void PrefetchFrom(ClientContext &context, const TableScanBindData &bind_data,
+	                  const LocalTableFunctionState *local_state, idx_t batch_index) {
 		unique_lock<mutex> guard(lock, std::try_to_lock);
 		if (!guard) {
 			return;
@@ -115,7 +118,13 @@ struct PrefetchingScan : GlobalTableFunctionState {
 			window = (*directory)->create_scan_window(block_bytes, is_drained, bind_data.order_options != nullptr);
 		}
 		auto &scan_window = **window;
-		if (!scan_window.record_position(batch_index)) {
+		auto needs_row_groups = scan_window.record_position(batch_index);
+		if (auto previous = std::exchange(batch_indexes[local_state], batch_index); previous != batch_index) {
+			auto &pool = BufferManager::GetBufferManager(context);
+			scanned_blocks.FinishRowGroup(previous,
+			                              scan_window.should_unload_blocks(pool.GetUsedMemory(), pool.GetMaxMemory()));
+		}
+		if (!needs_row_groups) {
 			return;
 		}
 		if (!cursor) {
@@ -127,7 +136,9 @@ struct PrefetchingScan : GlobalTableFunctionState {
 				break;
 			}
 			if (cursor->GetBatchIndex() >= batch_index) {
-				auto offsets = cursor->ListMissingBlocks(*node);
+				auto missing = cursor->ListMissingBlocks(*node);
+				scanned_blocks.AddRowGroup(cursor->GetBatchIndex(), missing.GetBlocks());
+				auto offsets = missing.ListOffsets();
 				scan_window.add_row_group(cursor->GetBatchIndex(), {offsets.data(), offsets.size()});
 			}
 		}
@@ -143,6 +154,9 @@ struct PrefetchingScan : GlobalTableFunctionState {
 	mutex lock;
 	std::optional<rust::Box<ScanWindow>> window;
 	unique_ptr<RowGroupCursor> cursor;
+	// The row group that each thread was last seen to scan.
+	unordered_map<const LocalTableFunctionState *, idx_t> batch_indexes;
+	ScannedBlocks scanned_blocks;
 };
 
 GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
@@ -168,7 +182,7 @@ void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &out
 		auto partition_info = OperatorPartitionInfo::BatchIndex();
 		TableFunctionGetPartitionInput query(input.bind_data, input.local_state, scan.zones.stock_state.get(),
 		                                     partition_info);
-		scan.PrefetchFrom(context, input.bind_data->Cast<TableScanBindData>(),
+		scan.PrefetchFrom(context, input.bind_data->Cast<TableScanBindData>(), input.local_state.get(),
 		                  GetStockScan().get_partition_data(context, query).batch_index);
 	}
 }

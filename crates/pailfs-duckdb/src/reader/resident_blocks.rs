@@ -53,8 +53,8 @@ impl ResidentBlocks {
 
     /// Adds the index `name` to the current table.
     pub fn add_index(&mut self, name: &str, blocks: Vec<u32>) {
-        let name = format!("{} index {name}", self.current_key.0);
-        self.groups.push((BlockGroup { name, is_index: true }, blocks));
+        let (table, name) = (self.current_key.0.clone(), name.to_owned());
+        self.groups.push((BlockGroup { table, name, is_index: true }, blocks));
     }
 
     /// Starts a pass over the current table's column at `position`.
@@ -71,8 +71,9 @@ impl ResidentBlocks {
     /// Adds that column, whose pass is complete, to the current table.
     pub fn finish_column(&mut self) {
         for (suffix, blocks) in ["", " elements"].into_iter().zip(self.get_column().finish_pass()) {
-            let name = format!("{} column {}{suffix}", self.current_key.0, self.current_key.1);
-            self.groups.push((BlockGroup { name, is_index: false }, blocks));
+            let (table, name) =
+                (self.current_key.0.clone(), format!("{}{suffix}", self.current_key.1));
+            self.groups.push((BlockGroup { table, name, is_index: false }, blocks));
         }
     }
 

@@ -138,8 +138,9 @@ impl Prefetcher {
         for (file, hints, metadata) in hinted {
             if !hints.metadata.is_empty() {
                 let indexes: Vec<u64> = metadata.list_indexes().collect();
-                let (kind, name, total_count) = (GroupKind::Metadata, String::new(), indexes.len());
-                let part = GroupPart { kind, name, position: 0, total_count, indexes };
+                let (kind, total_count) = (GroupKind::Metadata, indexes.len());
+                let (table, name) = Default::default();
+                let part = GroupPart { kind, table, name, position: 0, total_count, indexes };
                 self.retain_chunks(snapshot, file, part);
             }
             self.start_preload(snapshot, |shared, snapshot| async move {

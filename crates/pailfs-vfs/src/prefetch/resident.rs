@@ -33,7 +33,9 @@ pub enum GroupKind {
 pub struct GroupPart {
     /// What the group holds.
     pub kind: GroupKind,
-    /// Identifies the group across checkpoints.
+    /// The table of an index or a column.
+    pub table: String,
+    /// Identifies the group in that table, across checkpoints.
     pub name: String,
     /// How many chunks the earlier parts have.
     pub position: usize,
@@ -43,7 +45,8 @@ pub struct GroupPart {
     pub indexes: Vec<u64>,
 }
 
-type GroupKey = (GroupKind, FileId, String);
+/// The last two fields are the table and the name.
+type GroupKey = (GroupKind, FileId, String, String);
 
 #[derive(Default)]
 struct Group {
@@ -64,24 +67,29 @@ pub(super) struct ResidentSet(BTreeMap<GroupKey, Group>);
 impl ResidentSet {
     /// Returns the groups that fit `max_count` chunks: by kind, and then the smallest first.
     fn select_groups(&self, max_count: usize) -> BTreeSet<GroupKey> {
-        let mut groups: Vec<_> = self.0.iter().collect();
-        groups.sort_by_key(|(key, group)| (key.0, group.total_count));
-        let mut remaining_count = max_count;
-        let (mut selected, rejected): (Vec<_>, Vec<_>) =
-            groups.into_iter().partition(|(_, group)| {
-                remaining_count
-                    .checked_sub(group.total_count)
-                    .map(|n| remaining_count = n)
-                    .is_some()
-            });
-        // A lookup waits for its slowest column, so a minority of them would only take the space.
-        let count_columns = |groups: &[(&GroupKey, _)]| {
-            groups.iter().filter(|(key, _)| key.0 == GroupKind::Column).count()
-        };
-        if count_columns(&selected) < count_columns(&rejected) {
-            selected.retain(|(key, _)| key.0 != GroupKind::Column);
+        let mut units = BTreeMap::<_, Vec<(usize, &GroupKey)>>::new();
+        for (key @ (kind, file_id, table, name), group) in &self.0 {
+            // The columns of a table are one unit.
+            let unit = (kind, file_id, table, (*kind != GroupKind::Column).then_some(name));
+            units.entry(unit).or_default().push((group.total_count, key));
         }
-        selected.into_iter().map(|(key, _)| key.clone()).collect()
+        let mut units: Vec<_> = units.into_values().collect();
+        units.iter_mut().for_each(|unit| unit.sort_unstable());
+        units.sort_by_key(|unit| (unit[0].1.0, unit[unit.len() / 2].0));
+        let (mut selected, mut remaining_count) = (BTreeSet::new(), max_count);
+        for unit in units {
+            let fitting = unit.iter().scan(remaining_count, |rest, &(count, key)| {
+                *rest = rest.checked_sub(count)?;
+                Some((key.clone(), *rest))
+            });
+            let (keys, rests): (Vec<GroupKey>, Vec<usize>) = fitting.unzip();
+            // A lookup waits for its slowest column, so a minority of them would only take the space.
+            if keys.len() * 2 >= unit.len() {
+                remaining_count = rests[keys.len() - 1];
+                selected.extend(keys);
+            }
+        }
+        selected
     }
 
     /// Releases the groups that are no longer selected. Returns the chunks of the selected groups
@@ -117,7 +125,7 @@ impl ResidentSet {
             let is_current = (key.1, group.revision) == (file.id, file.revision);
             is_current || now.saturating_sub(group.received_at) < GROUP_LIFETIME
         });
-        let key = (part.kind, file.id, part.name);
+        let key = (part.kind, file.id, part.table, part.name);
         if self.0.len() >= MAX_GROUP_COUNT && !self.0.contains_key(&key) {
             return false;
         }
@@ -204,8 +212,16 @@ mod tests {
         range: std::ops::Range<usize>,
         total_count: usize,
     ) -> GroupPart {
-        let (name, position) = (name.to_owned(), range.start);
-        GroupPart { kind, name, position, total_count, indexes: range.map(|n| n as u64).collect() }
+        let (table, name) =
+            (name.split_once('.').unwrap_or_default().0.to_owned(), name.to_owned());
+        GroupPart {
+            kind,
+            table,
+            name,
+            position: range.start,
+            total_count,
+            indexes: range.map(|n| n as u64).collect(),
+        }
     }
 
     fn list_selected(sizes: &[(GroupKind, &str, usize)]) -> Vec<String> {
@@ -213,7 +229,7 @@ mod tests {
         for &(kind, name, count) in sizes {
             set.add_part(&file, create_part(kind, name, 0..count, count), 100, Duration::ZERO);
         }
-        let names = set.take_pending(&file, 100).into_iter().map(|(key, _)| key.2).collect();
+        let names = set.take_pending(&file, 100).into_iter().map(|(key, _)| key.3).collect();
         assert!(set.take_pending(&file, 100).is_empty());
         names
     }
@@ -225,6 +241,8 @@ mod tests {
         assert_eq!(list_selected(&narrow), ["i", "a", "b"]);
         let wide = [(Column, "a", 30), (Column, "b", 30), (Column, "c", 30), (Index, "i", 60)];
         assert_eq!(list_selected(&wide), ["i"]);
+        let joined = [&wide[..], &[(Column, "small.a", 5), (Column, "small.b", 5)]].concat();
+        assert_eq!(list_selected(&joined), ["i", "small.a", "small.b"]);
     }
 
     #[test]
