@@ -149,6 +149,18 @@ def test_cached_lookups_finish_during_an_index_miss(store, attach_cold, local, i
             assert future.result(timeout=30) == local.execute(query).fetchall()
 
 
+def test_join_does_not_turn_a_lookup_into_a_scan(attach_cold, local):
+    connection = attach_cold()
+    query = f"""
+        SELECT a, texts.id FROM items JOIN texts ON owner = texts.id
+        WHERE items.id IN ({build_key_list([5, 100_007, 300_900])}) ORDER BY a"""
+    rows = connection.execute(query).fetchall()
+    assert rows == local.execute(query).fetchall()
+    assert len(rows) == 2
+    plan = connection.execute(f"EXPLAIN (ANALYZE, FORMAT json) {query}").fetchall()[0][1]
+    assert "Index Scan" in plan
+
+
 def test_lookup_in_memory_sends_no_request_to_the_daemon(attach_cold, local):
     connection = attach_cold()
     query = f"FROM items WHERE id IN ({SPREAD_KEYS}) UNION ALL FROM items WHERE owner = 7"

@@ -6,6 +6,7 @@
 #include "duckdb/main/settings.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/scan_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
@@ -51,6 +52,7 @@ bool VisitScans(LogicalOperator &plan) {
 
 void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
 	VisitScans(*plan);
+	RemoveJoinFiltersOfLookups(*plan);
 	MarkChangedColumns(*plan);
 	AddScanPrefetch(*plan);
 }

@@ -1,5 +1,7 @@
 #include "tuning/index_descent.hpp"
 
+#include "adapter/file_system.hpp"
+#include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/execution/index/art/art.hpp"
 #include "duckdb/execution/index/art/art_key.hpp"
@@ -8,9 +10,11 @@
 #include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/operator/logical_get.hpp"
 #include "duckdb/planner/table_filter_set.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
+#include "duckdb/storage/table_storage_info.hpp"
 #include "private_members.hpp"
 #include "tuning/missing_blocks.hpp"
 
@@ -129,7 +133,41 @@ void ListIndexBlocks(IndexEntry &entry, vector<Value> &keys, MissingBlocks &miss
 	}
 }
 
+bool IsUniqueLookup(LogicalGet &scan, TableCatalogEntry &table) {
+	if (scan.table_filters.FilterCount() != 1) {
+		return false;
+	}
+	for (auto &index : table.GetStorage().GetDataTableInfo()->GetIndexes().GetStorageInfo()) {
+		// Another transaction can have added a column, and an index on it.
+		if (!index.is_unique || index.column_set.size() != 1 ||
+		    *index.column_set.begin() >= table.GetColumns().PhysicalColumnCount()) {
+			continue;
+		}
+		auto &column = table.GetColumns().GetColumn(PhysicalIndex(*index.column_set.begin()));
+		for (idx_t position = 0; position < scan.GetColumnIds().size(); position++) {
+			auto filter = scan.table_filters.TryGetFilterByColumnIndex(ProjectionIndex(position));
+			if (filter && scan.GetColumnIds()[position].ToLogical() == column.Logical()) {
+				return !ListKeys(column, *filter).empty();
+			}
+		}
+	}
+	return false;
+}
+
 } // namespace
+
+void RemoveJoinFiltersOfLookups(LogicalOperator &plan) {
+	if (plan.type == LogicalOperatorType::LOGICAL_GET && plan.Cast<LogicalGet>().dynamic_filters) {
+		auto &scan = plan.Cast<LogicalGet>();
+		auto table = scan.GetTable();
+		if (table && HasPailfsStorage(table->ParentCatalog().GetAttached()) && IsUniqueLookup(scan, *table)) {
+			scan.dynamic_filters.reset();
+		}
+	}
+	for (auto &child : plan.children) {
+		RemoveJoinFiltersOfLookups(*child);
+	}
+}
 
 std::optional<Identifier> DescendIndex(ClientContext &context, TableFunctionInitInput &input) {
 	auto &bind_data = input.bind_data->Cast<TableScanBindData>();

@@ -6,8 +6,13 @@
 
 #include "common.hpp"
 #include "duckdb/function/table_function.hpp"
+#include "duckdb/planner/logical_operator.hpp"
 
 namespace pailfs {
+
+// DuckDB uses an index only for a scan with one filter, and a join adds filters of its own, which only skip rows early.
+// This removes those from each scan in `plan` whose one filter is a set of unique keys.
+void RemoveJoinFiltersOfLookups(LogicalOperator &plan);
 
 // Returns the name of the index that DuckDB tries for the scan `input`. Loads nodes only if the filter is a set of
 // keys.
