@@ -31,6 +31,7 @@ from benchmarks import (
     link_rate,
     load,
     long_queries,
+    peer_throughput,
     reader_overhead,
     recovery,
     scan,
@@ -49,6 +50,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "dashboard": dashboard.measure_dashboard,
     "cache-miss": cache_miss.measure_cache_miss,
     "shared-cache": shared_cache.measure_shared_cache,
+    "peer-throughput": peer_throughput.measure_peer_throughput,
     "small-sync": sync.measure_small_sync,
     "commit": commit.measure_commit,
     "large-sync": sync.measure_large_sync,
@@ -76,6 +78,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "reader-overhead": reader_overhead.measure_reader_overhead,
 }
 _GROUPS = {
+    "cache": ["cache-miss", "shared-cache", "peer-throughput"],
     "readers": [
         "database-shape",
         "scan",

@@ -77,10 +77,11 @@ def measure_cache_miss(context: Context, report: Report) -> None:
     _measure_requests(context, report, cases, subjects)
     p99_values = report.measurements["request p99"]
     for subject in subjects:
-        if not subject.setup.has_scan:
+        if subject.setup.has_scan:
+            if subject.case_name in p99_values:
+                report.add_ratio_target("request p99", subject.case_name, 1.2, subject.name)
+        elif subject.case.p99_limit_ms is not None:
             report.add_limit_target("request p99", subject.case.p99_limit_ms, subject.name)
-        elif subject.case_name in p99_values:
-            report.add_ratio_target("request p99", subject.case_name, 1.2, subject.name)
     for name in cases:
         report.add_limit_target("cold lookup, downloaded over blocks", 1.3, name)
 
@@ -115,7 +116,8 @@ def _build_reader_location(context: Context, name: str, case: Case) -> str:
 
 
 @contextlib.contextmanager
-def _open_query_worker(context: Context, location: str, client_name: str) -> Iterator[ChildProcess]:
+def open_query_worker(context: Context, location: str, client_name: str) -> Iterator[ChildProcess]:
+    """Start a process that runs statements on `location`, as the store client `client_name`."""
     target = Target(location, context.get_cache_directory(client_name), _QUERY_CONFIG)
     environment = context.store.get_environment(client_name)
     with ChildProcess(QueryWorker, target, timeout_seconds=None, environment=environment) as worker:
@@ -124,7 +126,7 @@ def _open_query_worker(context: Context, location: str, client_name: str) -> Ite
 
 
 def _run_on_local_file(context: Context, case: Case, statements: list[str]) -> QueryResult:
-    with _open_query_worker(context, str(case.path), "local") as worker:
+    with open_query_worker(context, str(case.path), "local") as worker:
         result: QueryResult = worker.call_method("run_statements", statements)
     return result
 
@@ -142,7 +144,7 @@ def _measure_cold_lookups(context: Context, report: Report, cases: dict[str, Cas
         case, client_name = cases[name], f"{name}-cold-{index}"
         local = _run_on_local_file(context, case, case.lookups[index])
         location = _build_reader_location(context, name, case)
-        with _open_query_worker(context, location, client_name) as worker:
+        with open_query_worker(context, location, client_name) as worker:
             mount_pid = worker.call_method("get_mount_pid")
             time.sleep(_SETTLE_SECONDS)
             downloaded_before = context.count_traffic(client_name)[2]
@@ -239,7 +241,7 @@ def _run_scans(context: Context, subject: _Subject, window: tuple[float, float])
     location = _build_reader_location(context, subject.case_name, subject.case)
     time.sleep(max(window[0] - read_clock(), 0))
     durations: list[float] = []
-    with _open_query_worker(context, location, _get_client_name(subject)) as worker:
+    with open_query_worker(context, location, _get_client_name(subject)) as worker:
         if worker.call_method("get_mount_pid") != _get_daemon_pid(subject):
             raise RuntimeError(f"the scan of {subject.name} does not share the readers' daemon")
         while not durations or read_clock() < window[1]:

@@ -7,8 +7,9 @@ from pathlib import Path
 
 from benchmarks import synthetic_runner, synthetic_worker
 from benchmarks.context import Options, check_history
-from benchmarks.datasets import prepare_zinfandel_database
-from benchmarks.wide_schema import WideSchema, prepare_wide_database
+from benchmarks.datasets import prepare_sql_database, prepare_zinfandel_database
+from benchmarks.thread_schema import ThreadSchema
+from benchmarks.wide_schema import WideSchema
 from zinfandel import dashboards
 from zinfandel.history import Record
 from zinfandel.workload import DELAY_LAG_COMMITS, Workload
@@ -18,6 +19,7 @@ _CHECKPOINT_ARGUMENT = "--checkpoint-every=6"
 _ZINFANDEL_COMMIT_COUNT = 1_400
 _ZINFANDEL_WORKLOAD = Workload(batch_size=1_000, document_bytes=1_024)
 _WIDE_ROW_COUNT = 6_000_000
+_THREAD_ROW_COUNT = 5_000_000
 
 
 @dataclass(frozen=True)
@@ -35,7 +37,7 @@ class Case:
     scan_query: str
     lookups: list[list[str]]
     check_records: Callable[[list[Record]], None]
-    p99_limit_ms: float
+    p99_limit_ms: float | None
 
 
 def _build_scan_query(table: str, row_count: int) -> str:
@@ -64,24 +66,37 @@ def _prepare_zinfandel(options: Options) -> Case:
     )
 
 
-def _prepare_wide(options: Options) -> Case:
-    schema = WideSchema(options.scale_size(_WIDE_ROW_COUNT))
+def _prepare_synthetic(
+    options: Options, schema: WideSchema | ThreadSchema, table: str, p99_limit_ms: float | None
+) -> Case:
+    name = f"{table}-{schema.row_count}"
     arguments = synthetic_runner.list_schema_arguments(schema)
     interval_argument = f"--interval={COMMIT_INTERVAL_SECONDS}"
     return Case(
-        path=prepare_wide_database(options, schema),
+        path=prepare_sql_database(options, name, schema.list_load_statements()),
         module=synthetic_worker.__name__,
         writer_arguments=[*arguments, interval_argument, _CHECKPOINT_ARGUMENT],
         # Each join needs 16 MiB, and DuckDB cannot evict index blocks.
         reader_arguments=[*arguments, "--interval=0.6", "--set=memory_limit=384MB"],
-        scan_query=_build_scan_query("orders", schema.row_count),
+        scan_query=_build_scan_query(table, schema.row_count),
         lookups=[[schema.build_query(key, 0)] for key in _list_old_keys(schema.row_count)],
         check_records=functools.partial(synthetic_runner.check_answers, schema),
-        p99_limit_ms=700,
+        p99_limit_ms=p99_limit_ms,
     )
+
+
+def _prepare_wide(options: Options) -> Case:
+    schema = WideSchema(options.scale_size(_WIDE_ROW_COUNT))
+    return _prepare_synthetic(options, schema, "orders", 700)
+
+
+def _prepare_threads(options: Options) -> Case:
+    schema = ThreadSchema(options.scale_size(_THREAD_ROW_COUNT))
+    return _prepare_synthetic(options, schema, "messages", None)
 
 
 CASES: dict[str, Callable[[Options], Case]] = {
     "zinfandel": _prepare_zinfandel,
     "wide": _prepare_wide,
+    "threads": _prepare_threads,
 }

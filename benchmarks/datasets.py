@@ -11,7 +11,7 @@ from pathlib import Path
 
 import duckdb
 
-from benchmarks.context import Context, Options
+from benchmarks.context import DUCKDB_THREAD_COUNT, Context, Options
 from zinfandel import ingest, workload
 from zinfandel.workload import DATABASE_FILE_NAME, KeyType
 
@@ -62,6 +62,19 @@ def prepare_zinfandel_database(
     generator += " ".join(writer_arguments)
     name = f"zinfandel-{key_type}-{row_count}-{hashlib.sha256(generator.encode()).hexdigest()[:8]}"
     return prepare_directory(options, name, load_database) / DATABASE_FILE_NAME
+
+
+def prepare_sql_database(options: Options, name: str, statements: list[str]) -> Path:
+    """Return a checkpointed database that `statements` have filled."""
+    script = ";".join(statements)
+
+    def load_database(directory: Path) -> None:
+        config = {"threads": str(DUCKDB_THREAD_COUNT)}
+        with duckdb.connect(directory / DATABASE_FILE_NAME, config={**config}) as connection:
+            connection.execute(script)
+
+    digest = hashlib.sha256((script + duckdb.__version__).encode()).hexdigest()[:8]
+    return prepare_directory(options, f"{name}-{digest}", load_database) / DATABASE_FILE_NAME
 
 
 def copy_zinfandel_database(

@@ -5,54 +5,77 @@ of them gets the requests. A daemon without peers, whose cache has the whole dat
 same requests at the same time: it is the baseline for that host and its load.
 
 After a phase with all peers, the peer that has served most is killed at the start of a second
-phase, and the next one is stopped with SIGSTOP at the start of a third.
+phase, the next one is stopped with SIGSTOP at the start of a third, and the packets from the next
+one's port are dropped from the start of a fourth. That needs a network namespace, and so root.
 """
 
 import contextlib
+import dataclasses
 import json
 import re
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from benchmarks import cache_miss
 from benchmarks.cache_miss_cases import CASES, Case
 from benchmarks.context import MEGABYTE, Context, read_cpu_seconds
+from benchmarks.peer_group import list_member_options, start_peers, wait_for_preload
 from benchmarks.report import Report
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
+from testkit.link import drop_packets_from_port, enter_network_namespace
 from testkit.mount import Mount, run_pailfs
+from testkit.store import Store
 from zinfandel import summary
 from zinfandel.history import read_clock, select_successes
 from zinfandel.process import WorkloadProcess, find_daemon_socket
 from zinfandel.workload import DATABASE_FILE_NAME
 
-_DAEMON_COUNT = 60
-_PEER_OPTION = "--peer-address=127.0.0.1:0"
 _P99_LIMITS_MS = {"zinfandel": 35, "wide": 60}
-# The three readers send 36 and 12 requests a second.
-_RATE_ARGUMENTS = {"zinfandel": "--rate=12", "wide": "--interval=0.25"}
+# The three readers send 36, 12 and 12 requests a second.
+_RATE_ARGUMENTS = {
+    "zinfandel": "--rate=12",
+    "wide": "--interval=0.25",
+    "threads": "--interval=0.25",
+}
 _WARM_UP_SECONDS = 5
-_PHASE_SECONDS = 25
-_PRELOAD_TIMEOUT_SECONDS = 300
-# Longer than a daemon takes to select its share after a change of members.
-_SETTLE_SECONDS = 3
-_PHASES = {"60 peers": None, "one killed": Mount.kill, "one hung": Mount.pause}
+# Each phase has one checkpoint.
+_PHASE_SECONDS = 30
+
+
+def _partition_peer(peer: Mount) -> None:
+    drop_packets_from_port(int(peer.get_status()["peers"]["address"].rpartition(":")[2]))
+
+
+_PHASES = {
+    "60 peers": None,
+    "one killed": Mount.kill,
+    "one hung": Mount.pause,
+    "one partitioned": _partition_peer,
+}
 
 
 def measure_shared_cache(context: Context, report: Report) -> None:
-    """Lookups with a cache of 7% of the database and 60 peers, of which two fail."""
-    for name in _P99_LIMITS_MS:
-        if re.search(context.options.subject_pattern, name):
-            _measure_case(context, report, name, CASES[name](context.options))
+    """Lookups with a cache of 7% of the database and 60 peers, of which three fail (as root)."""
+    options = context.options
+    for name, prepare_case in CASES.items():
+        if re.search(options.subject_pattern, name):
+            with (
+                enter_network_namespace(),
+                Store(
+                    latency_ms=options.latency_ms, data_directories=[options.store_directory]
+                ) as store,
+            ):
+                run_context = dataclasses.replace(context, store=store)
+                _measure_case(run_context, report, name, prepare_case(options))
 
 
 def _measure_case(context: Context, report: Report, name: str, case: Case) -> None:
     cache_miss.import_database(context, name, case)
-    url, options = context.store.get_url(name), [*cache_miss.list_cache_options(case), _PEER_OPTION]
+    url, options = context.store.get_url(name), list_member_options(case)
     context.preload_cache(url, DATABASE_FILE_NAME, f"{name}-floor")
     with contextlib.ExitStack() as cleanup:
         started_at = read_clock()
-        peers = _start_peers(context, cleanup, name, options)
+        peers = start_peers(context, cleanup, name, options)
         runner = cleanup.enter_context(WorkloadRunner(context))
         writer = cache_miss.start_writer(context, runner, name, case)
         readers = {
@@ -70,7 +93,7 @@ def _measure_case(context: Context, report: Report, name: str, case: Case) -> No
         }
         for reader in (*readers["member"], *readers["floor"]):
             reader.wait_for_record("query", timeout_seconds=PROCESS_TIMEOUT_SECONDS)
-        _wait_for_preload(peers)
+        wait_for_preload(peers)
         report.add_sample("start and preload", name, read_clock() - started_at, "s")
         downloaded = context.count_traffic(f"{name}-peers")[2] * MEGABYTE
         ratio = downloaded / context.store.get_usage(f"{name}/").stored_bytes
@@ -86,34 +109,6 @@ def _measure_case(context: Context, report: Report, name: str, case: Case) -> No
         _report_requests(report, name, subject, case, [writer, *processes], windows)
     for path in context.directory.glob(f"{name}-*cache"):
         shutil.rmtree(path)
-
-
-def _start_peers(
-    context: Context, cleanup: contextlib.ExitStack, name: str, options: list[str]
-) -> list[Mount]:
-    url, environment = context.store.get_url(name), context.store.get_environment(f"{name}-peers")
-
-    def start_peer(index: int) -> Mount:
-        mountpoint = context.directory / f"{name}-peer-{index}"
-        return cleanup.enter_context(
-            Mount(url, mountpoint, environment=environment, options=options)
-        )
-
-    with ThreadPoolExecutor(_DAEMON_COUNT) as pool:
-        return list(pool.map(start_peer, range(_DAEMON_COUNT - 1)))
-
-
-def _wait_for_preload(peers: list[Mount]) -> None:
-    """Wait until every peer has had all members and its whole share for `_SETTLE_SECONDS`."""
-    started_at = incomplete_at = read_clock()
-    while read_clock() - incomplete_at < _SETTLE_SECONDS:
-        for status in (peer.get_status()["peers"] for peer in peers):
-            is_loaded = status["preloaded_bytes"] == status["retained_bytes"]
-            if not is_loaded or status["member_count"] != _DAEMON_COUNT:
-                incomplete_at = read_clock()
-                if incomplete_at - started_at > _PRELOAD_TIMEOUT_SECONDS:
-                    raise TimeoutError(f"the preload is incomplete: {status}")
-        time.sleep(0.5)
 
 
 def _get_daemon_counters(pid: int) -> dict[str, int]:
@@ -161,5 +156,6 @@ def _report_requests(
             continue
         report.add_sample("answers checked", column, len(queries), "")
         report.add_percentiles("request", column, latencies)
-        limit_ms = _P99_LIMITS_MS[name] * (2 if _PHASES[phase] else 1)
-        report.add_limit_target("request p99", limit_ms, column)
+        if name in _P99_LIMITS_MS:
+            limit_ms = _P99_LIMITS_MS[name] * (2 if _PHASES[phase] else 1)
+            report.add_limit_target("request p99", limit_ms, column)

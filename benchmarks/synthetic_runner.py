@@ -9,7 +9,6 @@ from benchmarks.context import Context
 from benchmarks.report import Report
 from benchmarks.synthetic_schema import Schema
 from benchmarks.synthetic_shipments import Shipments
-from benchmarks.wide_schema import WideSchema
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
 from zinfandel import summary
 from zinfandel.history import Record, select_successes
@@ -37,7 +36,7 @@ def run_worker(
     check_answers(schema, process.read_records())
 
 
-def list_schema_arguments(schema: Schema | WideSchema | Shipments) -> list[str]:
+def list_schema_arguments(schema: synthetic_worker.AnySchema) -> list[str]:
     """Return the arguments that select `schema` in a worker."""
     return [f"--schema-type={type(schema).__name__}", f"--schema={json.dumps(vars(schema))}"]
 
@@ -86,7 +85,7 @@ def report_commits(report: Report, subject: str, prefix: str, writer: WorkloadPr
     report.add_percentiles(f"{prefix}commit", subject, seconds)
 
 
-def check_answers(schema: Schema | WideSchema | Shipments, records: list[Record]) -> None:
+def check_answers(schema: synthetic_worker.AnySchema, records: list[Record]) -> None:
     """Raise if any operation in `records` failed or returned a wrong answer."""
     for record in records:
         if record["error"]:

@@ -15,15 +15,18 @@ from duckdb import DuckDBPyConnection
 
 from benchmarks.synthetic_schema import Schema
 from benchmarks.synthetic_shipments import Shipments
+from benchmarks.thread_schema import ThreadSchema
 from benchmarks.wide_schema import WideSchema
 from zinfandel import connections
 from zinfandel.connections import SnapshotSource, Target, describe_mount
 from zinfandel.history import HistoryWriter, read_clock
 from zinfandel.workload import DATABASE_FILE_NAME
 
-_SCHEMA_TYPES: dict[str, type[Schema | WideSchema | Shipments]] = {
+AnySchema = Schema | WideSchema | Shipments | ThreadSchema
+_SCHEMA_TYPES: dict[str, type[AnySchema]] = {
     "Schema": Schema,
     "WideSchema": WideSchema,
+    "ThreadSchema": ThreadSchema,
     "Shipments": Shipments,
 }
 _POLL_SECONDS = 0.1

@@ -3,15 +3,7 @@
 Row `n` of each table is a function of `n`, and a commit appends to `orders`.
 """
 
-import hashlib
 from dataclasses import dataclass
-from pathlib import Path
-
-import duckdb
-
-from benchmarks.context import DUCKDB_THREAD_COUNT, Options
-from benchmarks.datasets import prepare_directory
-from zinfandel.workload import DATABASE_FILE_NAME
 
 _NUMBER_COLUMN_COUNT = 26
 _TEXT_COLUMN_COUNT = 4
@@ -118,17 +110,3 @@ class WideSchema:
         last_number = self.row_count + commit_number * self.batch_size - 1
         divisors = range(1, 1 + (_JOIN_KEY_COUNT if self._is_join(key) else 1))
         return sorted({last_number - key // divisor for divisor in divisors})
-
-
-def prepare_wide_database(options: Options, schema: WideSchema) -> Path:
-    """Return a checkpointed database with the content of `schema` at commit 0."""
-    script = ";".join(schema.list_load_statements())
-
-    def load_database(directory: Path) -> None:
-        config = {"threads": str(DUCKDB_THREAD_COUNT)}
-        with duckdb.connect(directory / DATABASE_FILE_NAME, config={**config}) as connection:
-            connection.execute(script)
-
-    digest = hashlib.sha256((script + duckdb.__version__).encode()).hexdigest()[:8]
-    name = f"wide-{schema.row_count}-{digest}"
-    return prepare_directory(options, name, load_database) / DATABASE_FILE_NAME

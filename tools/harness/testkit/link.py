@@ -1,4 +1,4 @@
-"""A network namespace whose loopback device has a limited rate."""
+"""A network namespace whose loopback device has a limited rate, or drops packets."""
 
 import ctypes
 import os
@@ -19,6 +19,11 @@ def _check_result(result: int, name: str) -> None:
         raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
 
 
+def _check_namespace(function_name: str) -> None:
+    if _NAMESPACE_PATH.readlink() == _INITIAL_NAMESPACE:
+        raise RuntimeError(f"{function_name} must be called inside enter_network_namespace")
+
+
 @contextmanager
 def enter_network_namespace() -> Iterator[None]:
     """Moves this thread, and what it starts, to a new namespace. Needs root and iproute2."""
@@ -33,12 +38,19 @@ def enter_network_namespace() -> Iterator[None]:
 
 def set_link_rate(megabits_per_second: int, queue_ms: int = 400) -> None:
     """Limits the current namespace's loopback device. Both directions share the rate."""
-    if _NAMESPACE_PATH.readlink() == _INITIAL_NAMESPACE:
-        raise RuntimeError("set_link_rate must be called inside enter_network_namespace")
+    _check_namespace("set_link_rate")
     burst_bytes = max(megabits_per_second * 1000, _MIN_BURST_BYTES)
     command = ["tc", "qdisc", "replace", "dev", "lo", "root", "tbf", "burst", str(burst_bytes)]
     command += ["rate", f"{megabits_per_second}mbit", "latency", f"{queue_ms}ms"]
     subprocess.run(command, check=True)
+
+
+def drop_packets_from_port(port: int) -> None:
+    """Silently drops the packets from the TCP `port` of the current namespace. Call it once."""
+    _check_namespace("drop_packets_from_port")
+    # The rule for local addresses has the first position, and must follow the new one.
+    for rule in ("add pref 10 lookup local", "del pref 0", f"add pref 5 sport {port} blackhole"):
+        subprocess.run(["ip", "rule", *rule.split()], check=True)
 
 
 def count_link_bytes() -> int:
