@@ -54,6 +54,43 @@ def test_scan_has_more_reads_in_flight_than_threads(store, open_cold_client, is_
         assert future.result() == compute_expected(query)
 
 
+def test_scan_announces_the_pages_of_zstd_strings(store, url, tmp_path, monkeypatch):
+    query = "SELECT bit_xor(hash(body)) FROM texts"
+    parts = " || ".join(f"md5((range * 16 + {index})::VARCHAR)" for index in range(16))
+    script = f"""
+        CREATE TABLE texts (body VARCHAR USING COMPRESSION zstd);
+        INSERT INTO texts SELECT {parts} FROM range(100_000);
+        CHECKPOINT"""
+    # What the loader reads becomes a prefetch hint, so the expected rows come from a local file.
+    with duckdb.connect(tmp_path / "local.duckdb") as local:
+        expected = local.execute(script).execute(query).fetchall()
+        assert ("ZSTD",) in local.sql(
+            "SELECT compression FROM pragma_storage_info('texts')"
+        ).fetchall()
+    with clients.open_client("python", url, tmp_path / "loader", is_writer=True) as loader:
+        loader.connect().execute(script)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("cold"))
+    with (
+        clients.open_client("sql", url, tmp_path / "cold", config=CONFIG) as client,
+        client.connect() as connection,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        with store.add_rule("pause", client="cold", method="GET", key_contains="logs/") as rule:
+            future = executor.submit(lambda: connection.execute(query).fetchall())
+            rule.wait_until_triggered(8)
+        assert future.result() == expected
+
+
+def test_long_scan_does_not_fill_the_buffer_pool(open_cold_client):
+    connection = open_cold_client(config=CONFIG | {"memory_limit": "32MiB"})
+    query = "SELECT bit_xor(a), bit_xor(b) FROM items"
+    assert connection.execute(query).fetchall() == compute_expected(query)
+    [(used_bytes,)] = connection.sql(
+        "SELECT sum(memory_usage_bytes) FROM duckdb_memory()"
+    ).fetchall()
+    assert 4 << 20 < used_bytes < 28 << 20
+
+
 def test_scan_downloads_only_its_columns_and_row_groups(store, open_cold_client):
     connection = open_cold_client()
     # DuckDB derives the filter on `id` from the other side of the join, while the query runs.

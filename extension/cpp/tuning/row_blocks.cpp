@@ -5,7 +5,6 @@
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "duckdb/storage/table/variant_column_data.hpp"
 #include "private_members.hpp"
-#include "tuning/string_blocks.hpp"
 
 namespace pailfs {
 namespace {
@@ -158,6 +157,10 @@ void ListRowBlocks(RowGroupCollection &collection, TransactionData transaction, 
 			}
 		}
 	}
+}
+
+void ListRangeBlocks(ColumnData &column, const StorageIndex &path, RowRange rows, MissingBlocks &missing) {
+	ListColumnBlocks(column, path, {rows}, missing);
 }
 
 } // namespace pailfs

@@ -5,6 +5,7 @@
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/transaction/transaction_data.hpp"
 #include "tuning/missing_blocks.hpp"
+#include "tuning/string_blocks.hpp"
 
 namespace pailfs {
 
@@ -13,5 +14,8 @@ namespace pailfs {
 // are loaded.
 void ListRowBlocks(RowGroupCollection &collection, TransactionData transaction, const row_t *row_ids, idx_t row_count,
                    const vector<StorageIndex> &columns, MissingBlocks &missing);
+
+// Adds the blocks of `column` for `rows`, which is relative to the start of its row group.
+void ListRangeBlocks(ColumnData &column, const StorageIndex &path, RowRange rows, MissingBlocks &missing);
 
 } // namespace pailfs

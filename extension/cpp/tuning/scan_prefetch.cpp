@@ -4,6 +4,7 @@
 #include "adapter/instance_state.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/execution/partition_info.hpp"
 #include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
@@ -17,11 +18,16 @@
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/missing_blocks.hpp"
+#include "tuning/row_blocks.hpp"
 #include "tuning/scanned_blocks.hpp"
 #include "tuning/zone_scan.hpp"
 
 namespace pailfs {
 namespace {
+
+bool IsString(const LogicalType &type) {
+	return type.InternalType() == PhysicalType::VARCHAR;
+}
 
 // Visits the row groups in the order of a scan, with its filters, and reads no data.
 class RowGroupCursor {
@@ -70,16 +76,22 @@ public:
 		auto &row_group = node.GetNode();
 		auto end_row = MinValue<idx_t>(node.GetRowStart() + row_group.count, order.max_row);
 		PrefetchState prefetch;
+		MissingBlocks blocks;
 		if (RowGroupCollection::InitializeScanInRowGroup(context, state, *order.collection, node, 0, end_row) &&
 		    row_group.PrepareScan(ScanOptions(transaction), state)) {
 			auto row_count = row_group.PrefetchRowCount(state);
+			auto start_row = state.vector_index * STANDARD_VECTOR_SIZE;
 			for (idx_t index = 0; index < state.GetColumnIds().size(); index++) {
-				row_group.GetRawColumnData(state.GetColumnIds()[index])
-				    .InitializePrefetch(prefetch, state.column_scans[index], row_count);
+				auto &path = state.GetColumnIds()[index];
+				auto &column = row_group.GetRawColumnData(path);
+				column.InitializePrefetch(prefetch, state.column_scans[index], row_count);
+				// DuckDB's own list omits the pages of a ZSTD segment.
+				if (row_count > 0 && TypeVisitor::Contains(column.type, IsString)) {
+					ListRangeBlocks(column, path, {start_row, start_row + row_count}, blocks);
+				}
 			}
 		}
 		state.ReleasePins();
-		MissingBlocks blocks;
 		for (auto &block : prefetch.blocks) {
 			blocks.AddBlock(block);
 		}

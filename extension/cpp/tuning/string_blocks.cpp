@@ -87,6 +87,11 @@ bool HasOverflowBlocks(ColumnSegment &segment) {
 }
 
 void ListStringBlocks(ColumnSegment &segment, RowRange rows, MissingBlocks &missing) {
+	if (rows.start == 0 && rows.end == segment.count) {
+		missing.AddBlock(segment.GetBlockHandle());
+		OverflowChain(segment).AddBlocks(0, NumericLimits<idx_t>::Maximum(), missing);
+		return;
+	}
 	if (missing.AddDependency(segment.GetBlockHandle())) {
 		return;
 	}

@@ -14,7 +14,7 @@ struct RowRange {
 // Whether the stored `segment` has ZSTD pages or overflow strings.
 bool HasOverflowBlocks(ColumnSegment &segment);
 
-// `rows` is relative to the start of `segment`, whose first block is the dependency of the others.
+// `rows` is relative to the start of `segment`. For a part of it, its first block is the dependency of the others.
 void ListStringBlocks(ColumnSegment &segment, RowRange rows, MissingBlocks &missing);
 
 } // namespace pailfs

@@ -45,7 +45,7 @@ impl Prefetcher {
         let (waiting_count, time) = (self.volume.count_waiting_reads(), self.volume.get_time());
         let is_miss = first_poll.is_pending() && waiting_count > 0;
         let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
-        tracing::trace!(?access, ?client, ?class, "READ");
+        tracing::trace!(?access, ?client, ?class, is_announced, "READ");
         self.confirm_hints(snapshot, *file, &access, class);
         // A scan or a lookup names its own blocks, and a guess would add those of other columns.
         if !is_announced {
