@@ -39,7 +39,13 @@ impl Prefetcher {
             return start_read(Priority::Foreground.into()).await;
         };
         let indexes = first.index..last.index + 1;
-        let (class, is_announced) = self.classify_read(snapshot, file, indexes.clone(), client);
+        let lookup = matches!(client, Client::Session(_))
+            .then(|| self.shared.state.lock().lookup_chunks.record_read(file.id, indexes.clone()))
+            .flatten();
+        let (class, is_announced) = match lookup {
+            Some(_) => (Priority::Foreground.into(), true),
+            None => self.classify_read(snapshot, file, indexes.clone(), client),
+        };
         let mut read = pin!(start_read(class));
         let first_poll = poll!(&mut read);
         let (waiting_count, time) = (self.volume.count_waiting_reads(), self.volume.get_time());
@@ -47,6 +53,9 @@ impl Prefetcher {
         let access = Read { file_id: file.id, indexes, is_miss, waiting_count, time };
         tracing::trace!(?access, ?client, ?class, is_announced, "READ");
         self.confirm_hints(snapshot, *file, &access, class);
+        if let Some(announcement) = lookup.filter(|_| is_miss) {
+            self.repeat_lookup(snapshot, *file, &announcement);
+        }
         // A scan or a lookup names its own blocks, and a guess would add those of other columns.
         if !is_announced {
             self.guess_next_reads(snapshot, *file, &access, client, class.admission);
@@ -57,7 +66,7 @@ impl Prefetcher {
         }
     }
 
-    /// Also returns whether a scan or a lookup has announced the read.
+    /// Also returns whether a scan has announced the read.
     fn classify_read(
         &self,
         snapshot: &Snapshot,
@@ -67,11 +76,6 @@ impl Prefetcher {
     ) -> (ReadClass, bool) {
         let default_class = Priority::Foreground.into();
         match client {
-            Client::Session(_)
-                if self.shared.state.lock().lookup_chunks.record_read(file.id, indexes.clone()) =>
-            {
-                (default_class, true)
-            }
             Client::Session(id) => {
                 let class = self.update_scan(snapshot, *file, |scans, now| {
                     let (chunk, min_count) =
