@@ -88,6 +88,15 @@ def test_repair_rebuilds_a_table_that_every_version_shares(store, url):
     assert read_bucket(store) == expected_objects
 
 
+@pytest.mark.usefixtures("items_snapshot")
+def test_restore_rebuilds_a_table_of_its_snapshot(store, url, open_writer):
+    [key] = store.list_objects("volume/tables/")
+    replace_items(open_writer)
+    store.delete_object(key)
+    run_successfully("restore", url, "good")
+    check_items(url, open_writer, ROW_COUNT)
+
+
 @pytest.mark.parametrize("command", [["restore", "good"], ["repair"]], ids=["restore", "repair"])
 @pytest.mark.usefixtures("items_snapshot")
 def test_corrupt_log_object_is_replaced_from_the_snapshot(store, url, open_writer, command):

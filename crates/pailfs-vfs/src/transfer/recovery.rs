@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::format::Format;
+use pailfs_engine::format::{Format, TableRef};
 use pailfs_engine::{
-    Error, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot, VersionSelector,
-    Volume, Writer,
+    ChunkKey, Error, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot,
+    VersionSelector, Volume, Writer,
 };
 
+use super::repair::rebuild_tables;
 use super::repair_plan::ignore_damage;
 use super::sessions::Sessions;
 use super::{Progress, RestoreSource};
@@ -38,17 +39,15 @@ pub struct RestoreReport {
     pub previous_point: Option<RestorePoint>,
 }
 
-/// Whether `error` reports a table that `current` has, and `source` has not.
-fn is_current_table_damaged(error: &Error, current: &Snapshot, source: &Snapshot) -> bool {
-    let Error::Corrupt { key, .. } = error else { return false };
-    let has_table = |snapshot: &Snapshot| {
-        let manifest = snapshot.get_manifest();
-        manifest
-            .chunks
-            .list_tables()
-            .any(|table| table.object_id.format_key(manifest.volume_id) == *key)
+/// Returns the table of the chunk index of `snapshot` that `error` reports as damaged.
+fn find_damaged_table<'a>(error: &Error, snapshot: &'a Snapshot) -> Option<&'a TableRef<ChunkKey>> {
+    let (Error::Corrupt { key, .. }, manifest) = (error, snapshot.get_manifest()) else {
+        return None;
     };
-    has_table(current) && !has_table(source)
+    manifest
+        .chunks
+        .list_tables()
+        .find(|table| table.object_id.format_key(manifest.volume_id) == *key)
 }
 
 impl Recovery {
@@ -106,14 +105,18 @@ impl Recovery {
     }
 
     /// Fails if an object is missing that the restore would copy from, before anyone is fenced.
+    /// A table of `snapshot` is rebuilt if it can be.
     async fn check_source(&self, snapshot: &Snapshot) -> Result<()> {
         let volume = &self.sessions.volume;
         // A running writer can delete the tables of `current`, which only skips this check.
         let current = Snapshot::new_unprotected(volume, volume.read_manifest().await?.0);
-        match RestoreSource::new(snapshot.clone())?.check_objects_exist(&current).await {
-            Err(error) if is_current_table_damaged(&error, &current, snapshot) => Ok(()),
-            result => result,
-        }
+        let source = RestoreSource::new(snapshot.clone())?;
+        let Err(error) = source.check_objects_exist(&current).await else { return Ok(()) };
+        let is_recoverable = match find_damaged_table(&error, snapshot) {
+            Some(table) => rebuild_tables(snapshot, std::slice::from_ref(table)).await?,
+            None => find_damaged_table(&error, &current).is_some(),
+        };
+        if is_recoverable { Ok(()) } else { Err(error) }
     }
 
     /// Returns a restore point of the writer's version, once every later one gets a later time.
@@ -140,7 +143,7 @@ impl Recovery {
         let current = writer.get_snapshot();
         if ignore_damage(current.check_liveness_tables().await)?.is_some() {
             match RestoreSource::new(snapshot.clone())?.restore_files(writer, progress).await {
-                Err(error) if is_current_table_damaged(&error, &current, snapshot) => {}
+                Err(error) if find_damaged_table(&error, &current).is_some() => {}
                 result => return result,
             }
         }

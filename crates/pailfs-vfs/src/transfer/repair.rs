@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use pailfs_engine::format::TableRef;
 use pailfs_engine::{
     ChunkKey, Error, LostManifest, Priority, Reader, Snapshot, StoredVersion, Verification,
 };
@@ -121,7 +122,7 @@ impl Recovery {
             step_count += 1;
             let has_changed = !verification.damaged_objects.is_empty()
                 && step_count <= MAX_STEP_COUNT
-                && (rebuild_tables(&snapshot, &verification).await?
+                && (rebuild_tables(&snapshot, &verification.damaged_tables).await?
                     || self
                         .commit_repair(&snapshot, &verification, fences_writer, progress)
                         .await?);
@@ -174,15 +175,18 @@ impl Recovery {
     }
 }
 
-/// Stores the damaged tables of the chunk index that can be derived. Returns whether any could.
-async fn rebuild_tables(snapshot: &Snapshot, verification: &Verification) -> Result<bool> {
+/// Stores those of the damaged `tables` that can be derived. Returns whether any could.
+pub(super) async fn rebuild_tables(
+    snapshot: &Snapshot,
+    tables: &[TableRef<ChunkKey>],
+) -> pailfs_engine::Result<bool> {
     let files = Namespace::decode(snapshot.get_manifest())?.files;
     let is_in_file = |key: &ChunkKey| {
         files
             .values()
             .any(|file| file.id == key.file_id && key.index < file.grid.count_chunks(file.size))
     };
-    Ok(snapshot.rebuild_tables(&verification.damaged_tables, is_in_file).await?)
+    snapshot.rebuild_tables(tables, is_in_file).await
 }
 
 /// Whether `snapshot` has a table or a chunk of `damage`, which saves reading all of its chunks.
