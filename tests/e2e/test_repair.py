@@ -115,6 +115,8 @@ def test_missing_table_of_the_liveness_index_loses_nothing(
     store, url, writer, open_writer, open_reader
 ):
     store.set_network(latency_ms=(0, 0))
+    # Each commit's log object then keeps its record, so the records need a table.
+    run_successfully("retention", url, "--min-age=1h")
 
     def insert_rows(writer, first_id, row_count):
         for row_id in range(first_id, first_id + row_count):
