@@ -4,6 +4,7 @@
 all storage work.
 """
 
+from .commands import history, restore, snapshot, status
 from .cursor import Cursor
 from .errors import (
     DatabaseNotFoundError,
@@ -29,6 +30,10 @@ __all__ = [
     "WriterActiveError",
     "WriterCursor",
     "get_extension_path",
+    "history",
     "open_reader",
     "open_writer",
+    "restore",
+    "snapshot",
+    "status",
 ]

@@ -7,7 +7,7 @@ import duckdb
 
 
 class MountError(duckdb.IOException):
-    """The daemon could not be started, or has failed permanently."""
+    """The daemon could not be started, or has failed permanently, or a command has failed."""
 
 
 class DatabaseNotFoundError(duckdb.IOException):

@@ -20,13 +20,18 @@ _VERSION_FIELD_OFFSET = -352
 _VERSION_FIELD_BYTES = 32
 
 
-def get_extension_path() -> str:
-    """Returns the extension's file, for DuckDB's `LOAD`. It is beside the `pailfs` binary."""
+def get_binary_path() -> Path:
+    """Returns the `pailfs` command of this environment."""
     search_path = os.pathsep.join([*_SCRIPT_DIRECTORIES, *os.get_exec_path()])
     name = os.environ.get("PAILFS_BINARY") or "pailfs"
     if (binary := shutil.which(name, path=search_path)) is None:
         raise MountError(f"cannot run the pailfs binary {name!r}: install it, or set PAILFS_BINARY")
-    path = Path(binary).resolve().with_name(_EXTENSION_FILE_NAME)
+    return Path(binary)
+
+
+def get_extension_path() -> str:
+    """Returns the extension's file, for DuckDB's `LOAD`. It is beside the `pailfs` binary."""
+    path = get_binary_path().resolve().with_name(_EXTENSION_FILE_NAME)
     if not path.is_file():
         raise MountError(f"{path} is missing: the extension must be beside the pailfs binary")
     return str(path)

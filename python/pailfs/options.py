@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Mapping, Sequence
+from datetime import datetime, timedelta
 from pathlib import Path
 
 from .extension import check_duckdb_version, get_extension_path
@@ -56,6 +57,19 @@ class Options:
             self.attach_options["cache_directory"] = str(self.cache_directory)
         if database is not None:
             self.attach_options["database"] = os.fspath(database)
+
+
+def format_time(at: datetime | timedelta | str | None) -> str | None:
+    """Returns the text of the option `at`."""
+    if isinstance(at, datetime):
+        if at.utcoffset() is None:
+            raise ValueError(f"at={at} has no time zone; pass at.astimezone() for local time")
+        return at.isoformat()
+    if isinstance(at, timedelta):
+        return f"{abs(at) // timedelta(microseconds=1)}us"
+    if at is None or isinstance(at, str):
+        return at
+    raise TypeError(f"at must be a datetime, a timedelta or a str, not {type(at).__name__}")
 
 
 def _lower_names(values: Mapping[str, SettingValue] | None) -> dict[str, SettingValue]:

@@ -15,7 +15,7 @@ from .attachment import PrepareInstance
 from .cursor import Cursor
 from .errors import MountError
 from .instance_source import InstanceSource
-from .options import Options
+from .options import Options, format_time
 from .sql import SettingValue
 
 _MAX_VERSION = 2**63 - 1
@@ -132,7 +132,7 @@ def open_reader(
         raise ValueError(f"idle_timeout must be a positive number of seconds, not {idle_timeout}")
     options = Options(url, database, cache_directory, config, mount_options, attach_options)
     options.attach_options |= {"idle_timeout": float(idle_timeout), "lease": lease}
-    for name, value in [("snapshot", snapshot), ("at", _format_time(at))]:
+    for name, value in [("snapshot", snapshot), ("at", format_time(at))]:
         if value is not None:
             # With the key, a forked child joins its parent's daemon instead of resolving `value`.
             options.attach_options |= {name: value, "sharing_key": os.urandom(16).hex()}
@@ -143,18 +143,6 @@ def open_reader(
         reader.close()
         raise
     return reader
-
-
-def _format_time(at: datetime | timedelta | str | None) -> str | None:
-    if isinstance(at, datetime):
-        if at.utcoffset() is None:
-            raise ValueError(f"at={at} has no time zone; pass at.astimezone() for local time")
-        return at.isoformat()
-    if isinstance(at, timedelta):
-        return f"{abs(at) // timedelta(microseconds=1)}us"
-    if at is None or isinstance(at, str):
-        return at
-    raise TypeError(f"at must be a datetime, a timedelta or a str, not {type(at).__name__}")
 
 
 def _check_staleness(max_staleness: float) -> float:

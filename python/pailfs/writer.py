@@ -1,11 +1,13 @@
 """The writer: a DuckDB connection on a writer daemon of its own."""
 
 import os
-from collections.abc import Mapping, Sequence
-from typing import Literal
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, Self
 
 import duckdb
 
+from .batching import can_share_transaction
 from .connection import Connection
 from .errors import MountError
 from .instance import Instance
@@ -27,6 +29,40 @@ class WriterCursor(Connection):
     def cursor(self) -> "WriterCursor":
         """Returns a new connection to the same database."""
         return WriterCursor(self._instance)
+
+    def executemany(self, query: duckdb.Statement | str, parameters: object = None) -> Self:
+        """Like DuckDB's, but with one commit instead of one for each row, if no result differs."""
+        if isinstance(parameters, Iterable) and not isinstance(parameters, Mapping | str):
+            parameters = list(parameters)
+            if len(parameters) > 1 and self._try_one_transaction(query, parameters):
+                return self
+        self._call_from(sys._getframe(1), "executemany", query, parameters)
+        return self
+
+    def _try_one_transaction(self, query: duckdb.Statement | str, parameters: list[Any]) -> bool:
+        """Rolls back and returns false if a statement fails, since earlier ones must commit."""
+        if not can_share_transaction(self, query):
+            return False
+        self.begin()
+        try:
+            [(row_count,)] = self._call_from(
+                sys._getframe(), "executemany", query, parameters
+            ).fetchall()
+        except BaseException as error:
+            self.rollback()
+            if isinstance(error, duckdb.Error) and not isinstance(error, duckdb.InterruptException):
+                return False
+            raise
+        try:
+            self.commit()
+        except duckdb.TransactionException as error:
+            # DuckDB has found a conflict with a concurrent commit, and rolled back.
+            if "pailfs: " not in str(error):
+                return False
+            raise
+        # The COMMIT has replaced the result of the last statement.
+        self.execute('SELECT ?::BIGINT AS "Count"', [row_count])
+        return True
 
 
 class Writer(WriterCursor):

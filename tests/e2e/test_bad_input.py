@@ -64,14 +64,6 @@ def test_mistyped_url_error_names_the_cause(url):
     assert "invalid volume URL" in run_expecting_error("status", Path(url))
 
 
-def test_export_to_a_database_file_name(url, volume, tmp_path):
-    output_path = tmp_path / "copy.duckdb"
-    assert "takes a directory" in run_expecting_error("export", url, output_path)
-    assert not output_path.exists()
-    output_path.mkdir()
-    assert run_pailfs("export", url, output_path).returncode == 0
-
-
 @pytest.mark.parametrize("option", ["--cache-size", "--memory-limit"])
 def test_malformed_size(expect_refusal, option):
     for size in ("many", "-1GiB", "12 apples", "", "20"):

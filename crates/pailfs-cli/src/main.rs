@@ -14,6 +14,7 @@ mod output;
 mod peers;
 mod recovery;
 mod session;
+mod single_file;
 mod socket_table;
 mod standby;
 mod startup;
@@ -57,11 +58,17 @@ enum Command {
     /// End a mount; a writer publishes all files first
     #[command(alias = "umount")]
     Unmount(unmount::Arguments),
+    /// Mount a volume, run a command with PAILFS_DIRECTORY set to its files, and unmount
+    Run(commands::run::Arguments),
+    /// Name the volumes in a bucket
+    List(commands::list::Arguments),
+    /// Delete a volume, with its history and snapshots
+    Delete(commands::delete::Arguments),
     /// Show the state of a volume, of a mount, or of all mounts of this user
     Status(commands::status::Arguments),
     /// Copy a local DuckDB database, with its WAL, into a new or empty volume
     Import(import::Arguments),
-    /// Copy the files of a volume into a local directory
+    /// Copy the files of a volume into a local directory, or its database into one file
     Export(export::Arguments),
     /// Read every live object of a volume, and name the damaged ones
     Verify(verify::Arguments),
@@ -89,11 +96,14 @@ enum Command {
     Serve(serve::Arguments),
 }
 
-async fn run_command(command: Command) -> anyhow::Result<()> {
-    if !matches!(command, Command::Mount(_) | Command::Serve(_)) {
+async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    if !matches!(command, Command::Mount(_) | Command::Run(_) | Command::Serve(_)) {
         logging::start_command_logging();
     }
-    match command {
+    let result = match command {
+        Command::Run(arguments) => return Ok(commands::run::run_in_mount(arguments).await?.into()),
+        Command::List(arguments) => commands::list::run_list(arguments).await,
+        Command::Delete(arguments) => commands::delete::run_delete(arguments).await,
         Command::Mount(arguments) => mount::run_mount(arguments).await,
         Command::Unmount(arguments) => unmount::run_unmount(&arguments),
         Command::Status(arguments) => commands::status::run_status(arguments).await,
@@ -110,13 +120,14 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::History(arguments) => commands::history::run_history(arguments).await,
         Command::Retention(arguments) => commands::retention::run_retention(arguments).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
-    }
+    };
+    result.map(|()| ExitCode::SUCCESS)
 }
 
-fn run_in_runtime(command: Command) -> anyhow::Result<()> {
+fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
     // This process only starts another, so it needs no threads.
     if matches!(command, Command::Serve(_)) && !daemon::is_daemon() {
-        return daemon::spawn_socket_daemon();
+        return daemon::spawn_socket_daemon().map(|()| ExitCode::SUCCESS);
     }
     let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -133,7 +144,7 @@ fn main() -> ExitCode {
     allocator::configure_buffer_arena();
     termination::install_panic_handler();
     match run_in_runtime(Arguments::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(exit_code) => exit_code,
         Err(error) => {
             // `eprintln` panics if standard error is a closed pipe.
             drop(writeln!(io::stderr(), "error: {error:#}"));

@@ -1,4 +1,4 @@
-"""Recovers one database of a writer mount through the extension. recovery.rs runs this."""
+"""Checkpoints one database of a volume through the extension. recovery.rs runs this."""
 
 import os
 import sys
@@ -10,8 +10,15 @@ def quote_literal(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 
 
-def recover_database(extension: str, url: str, socket: str, database: str, temporary: str) -> None:
-    options = f"WRITER, SOCKET {quote_literal(socket)}, DATABASE {quote_literal(database)}"
+def recover_database(
+    extension: str, url: str, database: str, temporary: str, socket: str = ""
+) -> None:
+    """Attaches to the mount at `socket`, or else starts a daemon."""
+    options = f"WRITER, DATABASE {quote_literal(database)}, "
+    if socket:
+        options += f"SOCKET {quote_literal(socket)}"
+    else:
+        options += f"CACHE_DIRECTORY {quote_literal(temporary)}, MOUNT_OPTIONS ['--cache-size=0']"
     if key := os.environ.get("PAILFS_ENCRYPTION_KEY"):
         options += f", ENCRYPTION_KEY {quote_literal(key)}"
     with duckdb.connect(

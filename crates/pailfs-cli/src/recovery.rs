@@ -1,11 +1,11 @@
-//! Recovers a database of a writer mount: a child process runs the pinned DuckDB with the
-//! extension, which attaches to the mount's own writer over a private socket, and checkpoints.
+//! Checkpoints a database in a child process, which runs the pinned DuckDB with the extension. For
+//! the recovery on a writer mount, it attaches to the mount's own writer over a private socket.
 
-use std::env;
 use std::path::{Path, PathBuf, absolute};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use pailfs_client::DaemonAddress;
@@ -75,7 +75,12 @@ impl Recovery {
         let address = DaemonAddress::generate()?;
         let listener = bind_socket(&address.name).context("cannot listen on a socket")?;
         let spill_directory = tempfile::tempdir_in(&self.cache_directory)?;
-        let mut command = self.build_command(&request, &address, spill_directory.path())?;
+        let mut command =
+            build_command(&self.python, &self.url, &request.database, spill_directory.path())?;
+        command.arg(&address.name).env(TOKEN_VARIABLE, &address.token);
+        if !request.is_encrypted {
+            command.env_remove(KEY_VARIABLE);
+        }
         // The extension first checks on a snapshot that DuckDB can replay the whole WAL.
         request.directory.sync_directory().await?;
         let directory = request.directory;
@@ -97,37 +102,34 @@ impl Recovery {
             tokio::time::sleep(REQUEST_POLL_INTERVAL).await;
         }
         server.close_role().await;
-        let describe_python = || {
-            format!(
-                "{:?}, which must have pailfs's release of the duckdb package ({PYTHON_VARIABLE} \
-                 selects another interpreter)",
-                self.python
-            )
-        };
-        let output = output.with_context(|| format!("cannot run {}", describe_python()))?;
-        if !output.status.success() {
-            let stderr = String::from_utf8_lossy(&output.stderr);
-            let cause = stderr.lines().next_back().unwrap_or("no message");
-            bail!("{cause} ({}), from {}", output.status, describe_python());
-        }
-        Ok(())
+        check_output(&self.python, output)
     }
+}
 
-    fn build_command(
-        &self,
-        request: &RecoveryRequest,
-        address: &DaemonAddress,
-        spill_directory: &Path,
-    ) -> Result<Command> {
-        let mut command = Command::new(&self.python);
-        command.args(["-c", SCRIPT]).arg(find_extension()?);
-        command.args([&self.url, &address.name, &request.database]).arg(spill_directory);
-        // Python imports from its working directory.
-        command.current_dir(spill_directory).env(TOKEN_VARIABLE, &address.token);
-        if !request.is_encrypted {
-            command.env_remove(KEY_VARIABLE);
-        }
-        command.stdin(Stdio::null()).kill_on_drop(true);
-        Ok(command)
+/// Opens the volume at `url` as its writer, and checkpoints `database`.
+pub async fn checkpoint_database(url: &str, database: &str, work_directory: &Path) -> Result<()> {
+    let python = find_python();
+    check_output(&python, build_command(&python, url, database, work_directory)?.output().await)
+}
+
+fn build_command(python: &Path, url: &str, database: &str, directory: &Path) -> Result<Command> {
+    let mut command = Command::new(python);
+    command.args(["-c", SCRIPT]).arg(find_extension()?).args([url, database]).arg(directory);
+    // Python imports from its working directory.
+    command.current_dir(directory).stdin(Stdio::null()).kill_on_drop(true);
+    Ok(command)
+}
+
+fn check_output(python: &Path, output: io::Result<Output>) -> Result<()> {
+    let description = format!(
+        "{python:?}, which must have pailfs's release of the duckdb package ({PYTHON_VARIABLE} \
+         selects another interpreter)"
+    );
+    let output = output.with_context(|| format!("cannot run {description}"))?;
+    if !output.status.success() {
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let cause = stderr.lines().next_back().unwrap_or("no message");
+        bail!("{cause} ({}), from {description}", output.status);
     }
+    Ok(())
 }

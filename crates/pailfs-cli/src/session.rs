@@ -19,7 +19,7 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A writer that has succeeded runs a last round of maintenance before it releases its lease.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct WriterArguments {
     /// Fence a running writer instead of refusing; all of its later syncs fail
     #[arg(long)]

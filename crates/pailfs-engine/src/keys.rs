@@ -38,6 +38,12 @@ impl ObjectId {
     }
 }
 
+/// Whether `key` is one of the objects that a volume has at most once.
+pub(crate) fn is_fixed_key(key: &str) -> bool {
+    [MANIFEST_KEY, TAKEOVER_KEY, SNAPSHOT_SUMMARY_KEY, HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY]
+        .contains(&key)
+}
+
 /// Whether `key` is `prefix` followed by a random id, as the keys of leases and probes are.
 pub(crate) fn is_random_key(key: &str, prefix: &str) -> bool {
     key.strip_prefix(prefix)

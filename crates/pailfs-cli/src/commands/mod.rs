@@ -1,16 +1,19 @@
 //! One module for each subcommand.
 
 pub mod daemon_arguments;
+pub mod delete;
 pub mod export;
 pub mod extension_path;
 pub mod gc;
 pub mod history;
 pub mod import;
 pub mod install_extension;
+pub mod list;
 pub mod mount;
 pub mod repair;
 pub mod restore;
 pub mod retention;
+pub mod run;
 pub mod serve;
 pub mod snapshot;
 pub mod status;

@@ -84,6 +84,10 @@ impl Entry {
     }
 }
 
+pub(crate) fn is_history_object(object: &ObjectInfo) -> bool {
+    Entry::parse(object.clone()).is_some()
+}
+
 /// One listing of the history, sorted by version.
 #[derive(Default)]
 pub(crate) struct History(Vec<Entry>);

@@ -56,7 +56,8 @@ pub async fn export_files(
     rename_files(renames, output_directory)
 }
 
-fn check_name_unused(output_directory: &Path, name: &str) -> TransferResult<()> {
+/// Fails if `output_directory` has a file `name`, or a write-ahead log for it.
+pub fn check_name_unused(output_directory: &Path, name: &str) -> TransferResult<()> {
     let exists = |path: &Path| match fs::symlink_metadata(path) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) => {
             Ok(false)

@@ -17,7 +17,7 @@ mod verify;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use export::export_files;
+pub use export::{check_name_unused, export_files};
 pub use import::ImportSource;
 pub use recovery::{Recovery, RestoreReport};
 pub use repair::{RepairOutcome, RepairReport};

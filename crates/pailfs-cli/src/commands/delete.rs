@@ -1,0 +1,56 @@
+//! `pailfs delete`.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use pailfs_engine::{Volume, VolumeObjects};
+
+use crate::connection::connect_for_command;
+use crate::output::print_text;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The volume: s3://bucket/prefix
+    url: String,
+    /// Do not ask for a confirmation
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn run_delete(Arguments { url, yes }: Arguments) -> Result<()> {
+    let volume = connect_for_command(&url).await?;
+    let deletion = async {
+        let objects = volume.list_own_objects().await?;
+        if !yes {
+            confirm_deletion(&volume, &url, &objects).await?;
+        }
+        volume.delete_volume().await?;
+        anyhow::Ok(objects)
+    };
+    let objects = deletion.await.with_context(|| format!("cannot delete {url}"))?;
+    print_text(format_args!("deleted {url}: {}\n", describe_objects(&objects)))?;
+    if objects.foreign_count > 0 {
+        print_text(format_args!("kept {} objects that are not pailfs's\n", objects.foreign_count))?;
+    }
+    Ok(())
+}
+
+fn describe_objects(objects: &VolumeObjects) -> String {
+    let size = ByteSize(objects.own.iter().map(|object| object.size).sum());
+    format!("{} objects, {size}", objects.own.len())
+}
+
+async fn confirm_deletion(volume: &Volume, url: &str, objects: &VolumeObjects) -> Result<()> {
+    volume.check_no_live_writer().await?;
+    eprint!(
+        "Delete {url} ({}), with its history and snapshots? This cannot be undone. [y/N] ",
+        describe_objects(objects)
+    );
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer).context("cannot read the answer")?;
+    let is_confirmed = matches!(answer.trim().to_lowercase().as_str(), "y" | "yes");
+    ensure!(is_confirmed, "it was not confirmed; answer y, or pass --yes");
+    Ok(())
+}

@@ -1,0 +1,60 @@
+"""The commands `snapshot create`, `restore`, `history` and `status`, as functions."""
+
+import json
+import subprocess
+from datetime import datetime, timedelta
+from typing import Any
+
+from .errors import MountError
+from .extension import get_binary_path
+from .options import format_time
+
+
+def _run_command(*options: str, operands: list[str]) -> str:
+    result = subprocess.run(
+        [get_binary_path(), *options, "--", *operands],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )
+    if result.returncode != 0:
+        raise MountError(result.stderr.strip().removeprefix("error: "))
+    return result.stdout
+
+
+def snapshot(url: str, name: str) -> None:
+    """Keeps the newest version of the volume at `url` under `name`, until that is deleted."""
+    _run_command("snapshot", "create", operands=[url, name])
+
+
+def restore(
+    url: str,
+    name: str | None = None,
+    *,
+    at: datetime | timedelta | str | None = None,
+    fence_writer: bool = False,
+) -> None:
+    """Publishes an earlier state of the volume at `url` as its newest version.
+
+    Args:
+        url: The volume, as `s3://bucket/prefix`.
+        name: The named snapshot to restore.
+        at: Instead of `name`, restores the newest restore point at or before this time or age.
+        fence_writer: Whether to fence a live writer, instead of raising `MountError`.
+    """
+    if (name is None) == (at is None):
+        raise ValueError(f"restore needs exactly one of name and at, but got {name=} and {at=}")
+    options = ["--fence-writer"] if fence_writer else []
+    options += [] if at is None else [f"--at={format_time(at)}"]
+    _run_command("restore", *options, operands=[url] if name is None else [url, name])
+
+
+def history(url: str) -> list[dict[str, Any]]:
+    """Returns the restore points, oldest first: `time` as a datetime, `version` and `size`."""
+    points = json.loads(_run_command("history", "--json", operands=[url]))
+    return [point | {"time": datetime.fromisoformat(point["time"])} for point in points]
+
+
+def status(url: str) -> dict[str, Any]:
+    """Returns what `pailfs status URL --json` prints."""
+    return dict(json.loads(_run_command("status", "--json", operands=[url])))
