@@ -99,9 +99,9 @@ def test_superseded_version_expires_and_is_collected(start_mount, run_as_reader,
     writer = start_mount("writer", writer=True, options=FAST_MAINTENANCE)
     run_successfully("retention", url, "0s", "--min-age=6s")
     write_file(writer.latest / "a", LARGE_CONTENT)
-    keys = wait_until(lambda: store.list_objects("volume/logs/")).keys()
     reader = start_mount("reader", options=["--no-lease"])
     with (reader.latest / "a").open("rb", buffering=0) as file:
+        keys = wait_until(lambda: store.list_objects("volume/logs/")).keys()
         write_file(writer.latest / "a", b"replaced")
         wait_until(lambda: not keys & store.list_objects("volume/logs/").keys())
         with pytest.raises(OSError, match="Input/output error"):
