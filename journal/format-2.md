@@ -31,6 +31,9 @@ Opening as a writer would have fenced the ingest, for `upgrade` and for `retenti
 - **A manifest with the same version and a higher settings revision.** Chosen. On a 412 the writer finds its own id and either the
   previous version (send again with the new settings) or its own (landed). A busy writer is paused by the takeover notice.
 
+I first forgot that a takeover is such a write too. With a lost reply and new settings on top, the writer took the volume over from
+itself, and its id was recorded as replaced. The simulation found that in 2 of 2,400 runs.
+
 A batch can be encoded before the upgrade and published after it, so the namespace names its own format. Its frame starts with
 bytes that format 1 would read as a file name with a NUL. For the same reason every record of format 1 stays valid, and the upgrade is
 one PUT.

@@ -138,6 +138,22 @@ def test_upgrade_checks_a_writer_that_opens_meanwhile(old_volume, start_mount, c
     write_file(writer.latest / "b", b"second")
 
 
+def test_writer_whose_takeover_has_no_reply_adopts_the_upgrade(old_volume, start_mount, store, url):
+    epoch = get_status(url)["epoch"]
+    # Its second GET of the manifest settles the PUT, and finds the upgraded one.
+    filters = {"client": "writer", "key_contains": "manifest"}
+    with ThreadPoolExecutor() as executor:
+        store.add_rule("apply_then_drop", method="PUT", count=1, **filters)
+        with store.add_rule("pause", method="GET", skip=1, **filters) as rule:
+            opened = executor.submit(start_mount, "writer", writer=True)
+            rule.wait_until_triggered()
+            wait_until(lambda: get_status(url)["epoch"] == epoch + 1)
+            run_successfully("upgrade", url)
+        write_file(opened.result().latest / "b", b"second")
+    status = get_status(url)
+    assert (status["format"], status["epoch"]) == (2, epoch + 1)
+
+
 def test_busy_writer_and_reader_continue(old_volume, open_writer, open_reader, store, url):
     writer = open_writer()
     writer.execute("CREATE TABLE items (id BIGINT PRIMARY KEY)")

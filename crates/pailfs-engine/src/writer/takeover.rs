@@ -44,6 +44,12 @@ pub(super) async fn acquire_epoch(
                 }
             };
         let (competing, etag) = volume.decode_manifest(competing)?;
+        if competing.writer_id == writer_id {
+            // The write landed, its reply was lost, and the settings have been changed since.
+            competing.check_features(FeatureRole::Writer)?;
+            notices.delete_notice();
+            return Ok((competing, etag));
+        }
         if competing.find_last_version(writer_id).is_some() {
             // The write landed, its reply was lost, and a newer writer has opened since.
             return Err(Error::Fenced(competing.epoch));
