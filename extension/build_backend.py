@@ -30,7 +30,10 @@ def build_wheel(
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor() as executor:
         # The C++ compiles while maturin builds the binary.
         extension = executor.submit(_build_extension)
-        name: str = maturin.build_wheel(directory, config_settings, metadata_directory)
+        # Without a value, the option selects the oldest manylinux tag that the binary satisfies.
+        arguments = [*maturin.get_maturin_pep517_args(config_settings), "--compatibility"]
+        settings = {"maturin.build-args": arguments}
+        name: str = maturin.build_wheel(directory, settings, metadata_directory)
         _run_wheel_command("unpack", Path(directory, name), directory)
         [scripts_directory] = Path(directory).glob("*/*.data/scripts")
         shutil.copy(extension.result(), scripts_directory)

@@ -132,3 +132,13 @@ def test_reader_follows_dbt(open_reader, tmp_path):  # noqa: F811
     run_dbt(100)
     wait_until(lambda: reader.execute("FROM totals").fetchall() == [(4950,)])
     assert count_rows(reader, "shipments") == 100
+
+
+def test_reader_follows_dlt(open_reader):  # noqa: F811
+    environment = os.environ | {"RUNTIME__DLTHUB_TELEMETRY": "false", "DLT_DATA_DIR": "dlt-data"}
+    # The second load adds a column, and replaces a row.
+    for rows in ([{"id": 1}, {"id": 2}], [{"id": 2, "weight": 1.5}, {"id": 3, "weight": 4.0}]):
+        source = f"{read_recipe('dlt')}\nload_shipments({rows})"
+        run_program(CLIENT_PROGRAMS / "python", "-c", source, env=environment)
+    rows = open_reader(URL).execute("SELECT id, weight FROM raw.shipments ORDER BY id").fetchall()
+    assert rows == [(1, None), (2, 1.5), (3, 4.0)]

@@ -1,8 +1,8 @@
 """The Python and shell blocks of README.md and docs/ run without an error.
 
 The blocks of one page run in order, each in a new process. A page starts with an empty bucket
-named `bucket`, in a directory that has `shipments.duckdb` and `examples/`. `/mnt/` is replaced by a
-temporary directory, whose mounts are unmounted after each block.
+named `bucket`, in a directory that has `shipments.duckdb` and `examples/`. `/mnt/` and `/tmp/` are
+replaced by temporary directories, and mounts are unmounted after each block.
 
 A block that cannot run here is directly preceded by the line `<!-- not run: REASON -->`.
 """
@@ -47,17 +47,22 @@ def test_marker_excludes_only_the_next_block():
     assert {"README.md", "python.md", "sql.md", "backup.md", "mount.md"} <= PAGES.keys()
 
 
-@pytest.mark.parametrize("page", PAGES)
-def test_page_examples_run(store, tmp_path, page):
+def run_examples(store, directory, page, interpreters, run_command):
     store.s3.create_bucket(Bucket="bucket")
     statement = "CREATE TABLE shipments AS SELECT 'Lyon' AS destination, 1.5::DOUBLE AS weight"
-    create_database(tmp_path / "shipments.duckdb", statement)
-    (tmp_path / "examples").symlink_to(REPOSITORY_ROOT / "examples")
+    create_database(directory / "shipments.duckdb", statement)
+    (directory / "examples").symlink_to(REPOSITORY_ROOT / "examples")
     for language, source in PAGES[page]:
         print(f"This block must succeed, or follow `<!-- not run: REASON -->`:\n{source}")
         try:
-            source = source.replace("/mnt/", f"{tmp_path}/mnt/")
-            run_program(*INTERPRETERS[language], source, cwd=tmp_path)
+            source = re.sub("/(mnt|tmp)/", lambda match: f"{directory}{match[0]}", source)
+            run_command(*interpreters[language], source, cwd=directory)
         finally:
-            for mountpoint in filter(is_mounted, list(tmp_path.glob("mnt/*"))):
+            for mountpoint in filter(is_mounted, list(directory.glob("mnt/*"))):
                 run_successfully("unmount", mountpoint)
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_page_examples_run(store, monkeypatch, tmp_path, page):
+    monkeypatch.setenv("PAILFS_PYTHON", sys.executable)
+    run_examples(store, tmp_path, page, INTERPRETERS, run_program)

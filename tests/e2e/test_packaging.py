@@ -1,4 +1,4 @@
-"""The package installs from a git URL, and runs the README's example outside the checkout."""
+"""A git URL builds a manylinux wheel, which runs the README's examples outside the checkout."""
 
 import os
 import re
@@ -9,31 +9,32 @@ import pytest
 
 import pailfs
 from e2e.support import count_rows
+from e2e.test_documentation import INTERPRETERS, run_examples
 from testkit.mount import REPOSITORY_ROOT, run_pailfs
 
 
 @pytest.mark.packaging
 @pytest.mark.timeout(1200)
 def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
-    readme = (REPOSITORY_ROOT / "README.md").read_text()
-    example = re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1]
     environment = {
         **{name: value for name, value in os.environ.items() if name != "PAILFS_BINARY"},
+        "PATH": f"{tmp_path}/venv/bin{os.pathsep}{os.environ['PATH']}",
         # An unoptimized build in a persistent directory keeps this test short.
         "CARGO_TARGET_DIR": str(REPOSITORY_ROOT / "target/packaging-test"),
         "CARGO_PROFILE_RELEASE_OPT_LEVEL": "0",
         "CARGO_PROFILE_RELEASE_LTO": "off",
     }
 
-    def run_command(*command):
-        result = subprocess.run(
-            command, cwd=tmp_path, env=environment, capture_output=True, text=True
-        )
+    def run_command(*command, cwd=tmp_path):
+        result = subprocess.run(command, cwd=cwd, env=environment, capture_output=True, text=True)
         assert result.returncode == 0, result.stdout + result.stderr
         return result.stdout
 
     run_command(sys.executable, "-m", "venv", "venv")
-    run_command("venv/bin/pip", "install", f"git+{REPOSITORY_ROOT.as_uri()}")
+    run_command("venv/bin/pip", "wheel", "--no-deps", f"git+{REPOSITORY_ROOT.as_uri()}")
+    [wheel_path] = tmp_path.glob("*.whl")
+    assert re.fullmatch(r"pailfs-[\d.]+-py3-none-manylinux_2_\d+_\w+\.whl", wheel_path.name)
+    run_command("venv/bin/pip", "install", wheel_path)
     [site_packages] = tmp_path.glob("venv/lib/python*/site-packages")
     installed = {path.name for path in site_packages.iterdir()}
     assert "pailfs" in installed
@@ -42,9 +43,10 @@ def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
     extension_path = tmp_path / "venv/bin/pailfs.duckdb_extension"
     assert run_command("venv/bin/pailfs", "extension-path") == f"{extension_path}\n"
 
-    store.s3.create_bucket(Bucket="bucket")
-    run_command("venv/bin/python", "-c", example)
-    assert count_rows(open_reader("s3://bucket/shipments"), "shipments") > 0
+    interpreters = INTERPRETERS | {"python": ["venv/bin/python", "-c"]}
+    run_examples(store, tmp_path, "README.md", interpreters, run_command)
+    assert count_rows(open_reader(f"file://{tmp_path}/tmp/pailfs/shipments"), "shipments") == 1000
+    assert (tmp_path / "copy.duckdb").is_file()
 
 
 def test_package_version_equals_the_version_of_the_binary():
