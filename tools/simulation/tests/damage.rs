@@ -37,7 +37,7 @@ fn run_all_cases(seed: u64) -> Vec<Report> {
             let run_case = move |index| run_damage_case(seed, index, kind, method, SYNC_COUNT);
             scope.spawn(move || Vec::from_iter((0..).map_while(run_case)))
         });
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        threads.into_iter().flat_map(|thread| thread.join().expect("each case passes")).collect()
     })
 }
 
