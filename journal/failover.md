@@ -46,3 +46,14 @@ Silence counts only in polls that succeed, at most 0.75 s for each. It takes 6 s
 - The extension opens the database read-only before it fences, which also proves that DuckDB replays the whole WAL. A standby's
   first check can be days old, so it repeats the check between the verdict and the takeover.
 - A mount claims its mountpoint before it fences. A standby would have blocked every `ls` there, so it attaches only to take over.
+
+## Measured
+
+`scripts/benchmark failover --scale 0.3 --time-scale 0.5`: 3 million rows, 50 to 150 ms of latency, a load average of 50 on 32 cores, three runs.
+
+| The writer | To the standby's open | To its first commit |
+|---|---|---|
+| Is killed with its daemon | 7.0 to 7.9 s | 7.3 to 8.1 s |
+| Closes | 1.1 to 1.3 s | 1.3 to 1.5 s |
+
+No takeover followed 20 s of 50% or 90% throttling, of an outage, or of an outage of writes.

@@ -21,10 +21,15 @@ pub fn parse_url(text: &str) -> Result<VolumeUrl> {
 
 /// Resolves the store's configuration, and loads the credentials. Sends no request to the store.
 pub async fn connect_backend(url: &VolumeUrl) -> Result<StoreConnection> {
+    connect_with_profile(url, None).await
+}
+
+/// An AWS `profile` replaces the configuration in the environment.
+async fn connect_with_profile(url: &VolumeUrl, profile: Option<&str>) -> Result<StoreConnection> {
     // Each request in flight has its own connection, which exceeds the usual limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(StoreConnection::open(url, None).await?)
+    Ok(StoreConnection::open(url, profile).await?)
 }
 
 pub fn create_store(connection: StoreConnection) -> Store {
@@ -41,16 +46,20 @@ pub fn create_volume(
 
 /// Like [`connect_with_options`], with the default settings.
 pub async fn connect_for_command(url: &str) -> Result<Arc<Volume>> {
-    connect_with_options(url, Options::default()).await
+    connect_with_options(url, None, Options::default()).await
 }
 
 /// Connects for a command that runs once, without a disk cache. The first request fails fast, to
 /// report a wrong setting. Later ones wait through an outage.
-pub async fn connect_with_options(url: &str, options: Options) -> Result<Arc<Volume>> {
+pub async fn connect_with_options(
+    url: &str,
+    profile: Option<&str>,
+    options: Options,
+) -> Result<Arc<Volume>> {
     let policy =
         RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
-    let store =
-        create_store(connect_backend(&parse_url(url)?).await?).with_deferred_retry_policy(policy);
+    let connection = connect_with_profile(&parse_url(url)?, profile).await?;
+    let store = create_store(connection).with_deferred_retry_policy(policy);
     let options = Options { new_volume_retention: read_initial_retention()?, ..options };
     Ok(Volume::new(store, options, None, describe_process()))
 }

@@ -28,8 +28,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    export, extension_path, gc, import, install_extension, mount, repair, restore, serve, snapshot,
-    unmount, upgrade, verify,
+    copy, export, extension_path, gc, import, install_extension, mount, repair, restore, serve,
+    snapshot, unmount, upgrade, verify,
 };
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
@@ -66,10 +66,12 @@ enum Command {
     Delete(commands::delete::Arguments),
     /// Show the state of a volume, of a mount, or of all mounts of this user
     Status(commands::status::Arguments),
-    /// Copy a local DuckDB database, with its WAL, into a new or empty volume
+    /// Copy local DuckDB databases, with their WALs, into a volume
     Import(import::Arguments),
     /// Copy the files of a volume into a local directory, or its database into one file
     Export(export::Arguments),
+    /// Copy one version of a volume into another volume; a repeat transfers only the changes
+    Copy(copy::Arguments),
     /// Read every live object of a volume, and name the damaged ones
     Verify(verify::Arguments),
     /// Delete the objects that no one can read any more, without fencing the writer
@@ -109,6 +111,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => commands::status::run_status(arguments).await,
         Command::Import(arguments) => import::run_import(arguments).await,
         Command::Export(arguments) => export::run_export(arguments).await,
+        Command::Copy(arguments) => copy::run_copy(arguments).await,
         Command::Verify(arguments) => verify::run_verify(arguments).await,
         Command::Restore(arguments) => restore::run_restore(arguments).await,
         Command::Repair(arguments) => repair::run_repair(arguments).await,

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pailfs_engine::Snapshot;
 use pailfs_vfs::Namespace;
-use pailfs_vfs::transfer::Progress;
+use pailfs_vfs::transfer::{KeptName, Progress, ReplacementReport};
 use serde::Serialize;
 
 const PROGRESS_TEMPLATE: &str =
@@ -35,6 +35,14 @@ pub fn summarize_files(snapshot: &Snapshot) -> Result<String> {
     let size = ByteSize(files.values().map(|record| record.size).sum());
     let noun = if files.len() == 1 { "file" } else { "files" };
     Ok(format!("{} {noun} ({size}) at version {}", files.len(), manifest.sync_version))
+}
+
+/// Returns the end of a sentence about a copy or an import.
+pub fn describe_changes(report: &ReplacementReport) -> String {
+    let note = report.kept_name.as_ref().map(|KeptName { source_name, name }| {
+        format!("; {source_name:?} is stored as {name:?}, the name that readers have open")
+    });
+    format!(", {} changed{}", ByteSize(report.copied_bytes), note.unwrap_or_default())
 }
 
 /// A progress bar that is drawn only on a terminal, and cleared when it is dropped.

@@ -102,6 +102,32 @@ pub async fn run_with_snapshot<T>(
     .await
 }
 
+/// Runs `prepare` on the version of `selector`, and then `work` on its result, under one lease.
+/// `work` must handle signals itself, as [`run_with_writer`] does.
+pub async fn run_with_prepared_snapshot<P, T>(
+    volume: &Arc<Volume>,
+    selector: &VersionSelector,
+    prepare: impl AsyncFnOnce(&Snapshot) -> Result<P>,
+    work: impl AsyncFnOnce(P) -> Result<T>,
+) -> Result<T> {
+    let (prepared, (snapshot, reader)) = run_session(
+        open_snapshot(volume, selector),
+        async |session| {
+            let prepared = prepare(&session.0).await;
+            Ok((prepared.map_err(|e| attribute_to_expiry(&session.0, e))?, session.clone()))
+        },
+        async |(_, reader), has_succeeded| {
+            if !has_succeeded {
+                reader.close().await;
+            }
+        },
+    )
+    .await?;
+    let result = work(prepared).await.map_err(|error| attribute_to_expiry(&snapshot, error));
+    release_lease(reader.close(), result.is_ok()).await;
+    result
+}
+
 /// Runs `work` on a [`Recovery`] of `volume`.
 pub async fn run_with_recovery<T>(
     volume: &Arc<Volume>,

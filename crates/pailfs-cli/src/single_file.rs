@@ -45,7 +45,7 @@ async fn apply_wal(directory: &Path, database: &str, names: &[String]) -> Result
     let segments = segments.map(|name| percent_encode(name.as_bytes(), NON_ALPHANUMERIC));
     let url = segments.fold("file://".to_owned(), |url, segment| format!("{url}/{segment}"));
     let (source, volume) =
-        (ImportSource::open(&directory.join(database))?, connect_for_command(&url).await?);
+        (ImportSource::open(&[directory.join(database)])?, connect_for_command(&url).await?);
     run_with_writer(
         &volume,
         &WriterArguments::default(),

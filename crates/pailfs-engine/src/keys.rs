@@ -8,6 +8,8 @@ pub(crate) const TAKEOVER_KEY: &str = "takeover";
 pub(crate) const SNAPSHOT_SUMMARY_KEY: &str = "snapshot-summary";
 pub(crate) const HEARTBEAT_KEY: &str = "heartbeat";
 pub(crate) const HEARTBEAT_REQUEST_KEY: &str = "standby";
+/// The record that the file layer keeps in the target of a copy.
+pub const COPY_RECORD_KEY: &str = "copy";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
@@ -40,8 +42,15 @@ impl ObjectId {
 
 /// Whether `key` is one of the objects that a volume has at most once.
 pub(crate) fn is_fixed_key(key: &str) -> bool {
-    [MANIFEST_KEY, TAKEOVER_KEY, SNAPSHOT_SUMMARY_KEY, HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY]
-        .contains(&key)
+    [
+        COPY_RECORD_KEY,
+        MANIFEST_KEY,
+        TAKEOVER_KEY,
+        SNAPSHOT_SUMMARY_KEY,
+        HEARTBEAT_KEY,
+        HEARTBEAT_REQUEST_KEY,
+    ]
+    .contains(&key)
 }
 
 /// Whether `key` is `prefix` followed by a random id, as the keys of leases and probes are.

@@ -53,6 +53,7 @@ pub use error::{Error, Result};
 pub use fetch::ReadClass;
 pub use history::RestorePoint;
 pub use ids::{ChunkKey, Epoch, FileId, Version};
+pub use keys::COPY_RECORD_KEY;
 pub use lease::LeaseInfo;
 pub use lease_summary::LeaseSummary;
 pub use misses::detect_miss;

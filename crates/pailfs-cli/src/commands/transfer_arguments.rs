@@ -1,10 +1,11 @@
-//! The options that `import`, `export`, `verify` and `restore` share.
+//! The options that `import`, `export`, `copy`, `verify` and `restore` share.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
+use pailfs_engine::format::HashSeed;
 use pailfs_engine::{Options, Volume};
 
 use super::daemon_arguments::{check_memory_limit, parse_size};
@@ -24,7 +25,7 @@ impl TransferArguments {
     }
 
     pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
-        connect_with_options(url, self.build_options()?).await
+        connect_with_options(url, None, self.build_options()?).await
     }
 }
 
@@ -43,6 +44,18 @@ impl SourceArguments {
     pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
         let options =
             Options { has_reader_lease: !self.no_lease, ..self.transfer.build_options()? };
-        connect_with_options(url, options).await
+        connect_with_options(url, None, options).await
+    }
+
+    /// Connects to the target of a copy, which gets `hash_seed` if it is new.
+    pub async fn connect_target(
+        &self,
+        url: &str,
+        profile: Option<&str>,
+        hash_seed: HashSeed,
+    ) -> Result<Arc<Volume>> {
+        let options =
+            Options { new_volume_hash_seed: Some(hash_seed), ..self.transfer.build_options()? };
+        connect_with_options(url, profile, options).await
     }
 }

@@ -106,10 +106,10 @@ impl Maintenance {
                 chosen.insert(object_id);
             }
         }
-        Ok(chosen
-            .into_iter()
-            .map(|object_id| (object_id, liveness.catalog.records[&object_id]))
-            .collect())
+        let records = &liveness.catalog.records;
+        let mut candidates = chosen.into_iter().map(|id| (id, records[&id])).collect();
+        self.compaction_budget.retain_affordable(&mut candidates);
+        Ok(candidates)
     }
 
     /// Copies the live chunks of `batch` in key order, and appends them to `relocations`.
@@ -139,20 +139,28 @@ impl Maintenance {
         (object_id, record): Candidate,
     ) -> Result<Vec<LiveChunk>> {
         let (volume, manifest) = (&self.state.volume, snapshot.get_manifest());
+        let download = |range| volume.read_object(object_id, range, Priority::Background);
         let body = match manifest.inline_objects.get(&object_id) {
-            Some(body) => body.clone(),
-            None => {
-                volume.read_object(object_id, 0..record.size.into(), Priority::Background).await?
-            }
+            Some(body) => Some(body.clone()),
+            // The dead chunks are not downloaded, at the cost of a request for each live one.
+            None if self.compaction_budget.is_limited() => None,
+            None => Some(download(0..record.size.into()).await?),
         };
-        let frame = body.get(record.data_bytes as usize..).unwrap_or_default();
-        let LogIndex(entries) = LogIndex::decode(&object_id.format_key(manifest.volume_id), frame)?;
+        let frame = match &body {
+            Some(body) => body.slice(body.len().min(record.data_bytes as usize)..),
+            None => download(record.data_bytes.into()..record.size.into()).await?,
+        };
+        let LogIndex(entries) =
+            LogIndex::decode(&object_id.format_key(manifest.volume_id), &frame)?;
         let keys: Vec<ChunkKey> = entries.iter().map(|(key, _)| *key).collect();
         let current_chunks = snapshot.find_chunks(&keys, Priority::Background).await?;
         let mut live_chunks = Vec::new();
         for ((key, chunk), current) in entries.into_iter().zip(current_chunks) {
             if current == Some(chunk) {
-                let stored = chunk.location.slice_from(&body, 0);
+                let stored = match &body {
+                    Some(body) => chunk.location.slice_from(body, 0),
+                    None => Some(download(chunk.location.get_range()).await?),
+                };
                 volume.decode_chunk(&chunk, stored.as_deref())?;
                 live_chunks
                     .extend(stored.map(|stored| (key, chunk, Bytes::copy_from_slice(&stored))));

@@ -5,6 +5,7 @@
 
 mod collect;
 mod compact;
+mod compaction_budget;
 mod flush;
 mod liveness;
 mod merge;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use compaction_budget::CompactionBudget;
 use futures::future::{OptionFuture, join};
 pub(crate) use liveness::ReferenceChanges;
 use pailfs_store::{ListCursor, Priority};
@@ -40,6 +42,7 @@ pub(crate) struct Maintenance {
     newest_point: Mutex<Option<restore_points::NewestPoint>>,
     /// The newest restore point must reach this version, which includes the last compaction.
     min_point_version: AtomicU64,
+    pub compaction_budget: CompactionBudget,
 }
 
 /// The liveness records, and the deletes that they do not reflect yet.
@@ -66,6 +69,7 @@ impl Maintenance {
             round: Arc::default(),
             newest_point: Mutex::default(),
             min_point_version: AtomicU64::default(),
+            compaction_budget: CompactionBudget::default(),
         });
         state.volume.spawn_task(&state.shutdown, maintenance.clone().run_periodically());
         state.volume.spawn_task(&state.shutdown, maintenance.clone().flush_on_demand());

@@ -305,6 +305,11 @@ impl Writer {
         self.state.run_request(self.state.check_ownership()).await
     }
 
+    /// From now on, compaction copies at most `byte_count` live bytes, whatever the space ratio.
+    pub fn limit_compaction(&self, byte_count: u64) {
+        self.maintenance.compaction_budget.set_bytes(byte_count);
+    }
+
     /// Runs one round of flush, compaction and collection now.
     pub async fn run_maintenance(&self) -> Result<()> {
         self.state.run_until_failure(self.maintenance.run_round(Duration::ZERO)).await

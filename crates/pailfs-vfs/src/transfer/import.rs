@@ -1,71 +1,42 @@
-//! Copying a local DuckDB database, with its write-ahead logs, into an empty volume.
+//! Copying local DuckDB databases, with their write-ahead logs, into a volume.
 
-use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 
-use bytes::Bytes;
-use futures::executor::block_on;
-use futures::{StreamExt, stream};
-use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, read_block_lists};
-use pailfs_duckdb::file_names::WAL_SUFFIXES;
-use pailfs_engine::format::{MAX_CHUNK_BYTES, Manifest};
-use pailfs_engine::{SortedBatch, Writer};
-use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
+use pailfs_duckdb::file_names::strip_wal_suffix;
+use pailfs_engine::format::Manifest;
+use pailfs_engine::{Snapshot, Writer};
 
-use super::{Progress, TransferResult, describe_io_error, refuse_path, run_blocking};
-use crate::namespace::{MAX_FILE_BYTES, validate_name};
-use crate::prefetch::AccessRecorder;
-use crate::{Error, FileRecord, Grid, Namespace, PrefetchHints};
-use pailfs_duckdb::database_size::is_truncated_database;
+use super::chunk_output::ChunkOutput;
+use super::database_name::keep_database_name;
+use super::replace::{COMPACTION_DIVISOR, ChunkSource, FilePlan, Replacement};
+use super::source_file::SourceFile;
+use super::{Progress, ReplacementReport, TransferError, TransferResult, refuse_path};
+use crate::{Error, FileRecord, MAX_FILE_COUNT, Namespace};
 
-/// A multiple of every chunk size.
-const READ_BATCH_BYTES: u64 = 4 << 20;
-const CONCURRENT_READS: usize = 8;
-
-/// A local database that DuckDB cannot open for writing while this value exists.
+/// Local databases that DuckDB cannot open for writing while this value exists.
 pub struct ImportSource {
     files: Vec<SourceFile>,
 }
 
-struct SourceFile {
-    /// The name in the volume.
-    name: String,
-    path: PathBuf,
-    /// The process's only descriptor of the file: closing any descriptor releases a POSIX lock.
-    file: Arc<File>,
-    metadata: Metadata,
-}
-
 impl ImportSource {
-    /// Takes a read lock on the database at `path`, and opens its write-ahead logs.
-    pub fn open(path: &Path) -> TransferResult<Self> {
-        // DuckDB keeps the write-ahead logs beside the target of a symbolic link.
-        let resolved_path = fs::canonicalize(path).map_err(describe_io_error("open", path))?;
-        let Some(name) = path.file_name().and_then(|name| name.to_str()) else {
-            return refuse_path(path, "does not end with a UTF-8 file name");
+    /// Takes a read lock on each database in `paths`, and opens its write-ahead logs.
+    pub fn open(paths: &[PathBuf]) -> TransferResult<Self> {
+        let mut files: Vec<SourceFile> = Vec::new();
+        // A shell pattern also matches the write-ahead logs, which come with their database.
+        let is_wal = |path: &PathBuf| {
+            let database = path.to_str().and_then(strip_wal_suffix);
+            database.is_some_and(|database| paths.contains(&database.into()))
         };
-        let database = SourceFile::open(name.to_owned(), resolved_path.clone())?;
-        let header = database.read_header()?;
-        if header.len() < HEADER_BYTES as usize || !is_database_header(&header) {
-            return refuse_path(path, "is not a DuckDB database file");
-        }
-        let read = async |range| read_range(&database.file, range);
-        let is_truncated = block_on(is_truncated_database(database.metadata.len(), read));
-        if is_truncated.map_err(describe_io_error("read", path))? {
-            return refuse_path(path, "is truncated: it lacks blocks that its header refers to");
-        }
-        let mut files = vec![database];
-        for suffix in WAL_SUFFIXES {
-            let wal_path = resolved_path.with_added_extension(&suffix[1..]);
-            match fs::metadata(&wal_path).map_err(|error| error.kind()) {
-                Err(ErrorKind::NotFound | ErrorKind::InvalidFilename) => {}
-                _ => files.push(SourceFile::open(format!("{name}{suffix}"), wal_path)?),
+        for path in paths.iter().filter(|path| !is_wal(path)) {
+            for file in SourceFile::open_database(path)? {
+                if files.iter().any(|other| other.name == file.name) {
+                    return refuse_path(path, "has the same file name as an earlier file");
+                }
+                files.push(file);
             }
+        }
+        if files.len() > MAX_FILE_COUNT {
+            return Err(Error::TooManyFiles.into());
         }
         Ok(Self { files })
     }
@@ -75,126 +46,54 @@ impl ImportSource {
         match Namespace::decode(manifest)?.files.keys().next() {
             None => Ok(()),
             Some(name) => Err(pailfs_engine::Error::InvalidArgument(format!(
-                "the volume already has files, such as {name:?}; import requires an empty volume"
+                "the volume already has files, such as {name:?}; pass --replace to discard them"
             ))),
         }
     }
 
-    /// Copies all files into the empty volume of `writer`, and publishes them as one version.
+    /// Makes these files the only ones in the volume of `writer`, as one version.
     pub async fn import_files(
         &self,
         writer: &Writer,
         progress: &impl Progress,
-    ) -> TransferResult<()> {
-        progress.set_total_bytes(self.files.iter().map(|file| file.metadata.len()).sum());
-        let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
-        let (mut namespace, truncations) = published.delete_all_files();
-        let mut batch = SortedBatch::new(writer, truncations);
+    ) -> TransferResult<ReplacementReport> {
+        writer.limit_compaction(0);
+        let mut files = Namespace::default();
         for file in &self.files {
-            let empty_record = FileRecord::allocate(&mut namespace.next_file_id);
-            let (record, hints) = file.copy_content(empty_record, &mut batch, progress).await?;
-            namespace.files.insert(file.name.clone(), record);
-            namespace.hints.extend(hints.map(|hints| (record.id, hints)));
+            // A file's id is its index in `self.files`.
+            let empty_record = FileRecord::allocate(&mut files.next_file_id);
+            let (record, hints) = file.describe_content(empty_record).await?;
+            files.files.insert(file.name.clone(), record);
+            files.hints.extend(hints.map(|hints| (record.id, hints)));
         }
+        let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
+        let kept_name = keep_database_name(&mut files, &published);
+        let replacement = Replacement::upload_changes(self, &files, writer, progress).await?;
         self.files.iter().try_for_each(SourceFile::check_unmodified)?;
-        batch.commit(namespace.encode(writer.get_snapshot().get_manifest().get_format())).await?;
-        Ok(())
+        let copied_bytes = replacement.commit().await?;
+        writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
+        Ok(ReplacementReport { copied_bytes, kept_name })
     }
 }
 
-impl SourceFile {
-    fn open(name: String, path: PathBuf) -> TransferResult<Self> {
-        validate_name(&name)?;
-        // Opening a FIFO would block.
-        if !fs::metadata(&path).map_err(describe_io_error("open", &path))?.is_file() {
-            return refuse_path(&path, "is not a regular file");
-        }
-        let file = File::open(&path).map_err(describe_io_error("open", &path))?;
-        match fcntl_lock(&file, FlockOperation::NonBlockingLockShared) {
-            Err(Errno::AGAIN | Errno::ACCESS) => {
-                return refuse_path(
-                    &path,
-                    "is open for writing in another process; close it first",
-                );
-            }
-            result => result.map_err(io::Error::from).map_err(describe_io_error("lock", &path))?,
-        }
-        let metadata = file.metadata().map_err(describe_io_error("inspect", &path))?;
-        if metadata.len() > MAX_FILE_BYTES {
-            return Err(Error::FileTooLarge.into());
-        }
-        Ok(Self { name, path, file: Arc::new(file), metadata })
+impl ChunkSource for ImportSource {
+    type Error = TransferError;
+
+    fn has_file_ids_of(&self, _: &Manifest) -> bool {
+        false
     }
 
-    fn read_header(&self) -> TransferResult<Bytes> {
-        let length = self.metadata.len().min(HEADER_BYTES.into());
-        read_range(&self.file, 0..length).map_err(describe_io_error("read", &self.path))
+    async fn count_bytes(&self, plan: FilePlan, _: &Snapshot) -> TransferResult<u64> {
+        Ok(plan.source.size)
     }
 
-    /// Detects a program that has written to the file without taking the lock.
-    fn check_unmodified(&self) -> TransferResult<()> {
-        let current = self.file.metadata().map_err(describe_io_error("inspect", &self.path))?;
-        let get_state = |metadata: &Metadata| (metadata.len(), metadata.modified().ok());
-        if get_state(&current) != get_state(&self.metadata) {
-            return refuse_path(&self.path, "was modified during the import");
-        }
-        Ok(())
-    }
-
-    /// Appends all chunks to `batch`. Returns the file's record, which gets the id of
-    /// `empty_record`, and its prefetch hints.
-    async fn copy_content(
+    async fn write_file(
         &self,
-        empty_record: FileRecord,
-        batch: &mut SortedBatch<'_>,
-        progress: &impl Progress,
-    ) -> TransferResult<(FileRecord, Option<PrefetchHints>)> {
-        let (header, size) = (self.read_header()?, self.metadata.len());
-        // An encrypted header hides the block size, but it divides the size of the rest.
-        let size_divisor =
-            1 << ((size - header.len() as u64) | u64::from(MAX_CHUNK_BYTES)).trailing_zeros();
-        let grid = Grid::choose(&self.name, &header, size_divisor);
-        let (record, chunk_count) =
-            (FileRecord { size, grid, ..empty_record }, grid.count_chunks(size));
-
-        let batch_length = READ_BATCH_BYTES / u64::from(grid.chunk_bytes);
-        let mut reads = stream::iter((0..chunk_count).step_by(batch_length as usize))
-            .map(|first| self.read_chunks(record, first..chunk_count.min(first + batch_length)))
-            .buffered(CONCURRENT_READS);
-        let mut recorder = AccessRecorder::default();
-        while let Some(chunks) = reads.next().await {
-            for (index, content) in chunks.map_err(describe_io_error("read", &self.path))? {
-                let byte_count = content.len() as u64;
-                batch.append_chunk(record.get_chunk_key(index), Some(content)).await?;
-                recorder.record_write(index);
-                progress.add_completed_bytes(byte_count);
-            }
-        }
-
-        let read_block = async |block: u64| {
-            let index = block.checked_add(1).filter(|&index| index < chunk_count)?;
-            Some(self.read_chunks(record, index..index + 1).await.ok()?.pop()?.1)
-        };
-        let lists = read_block_lists(&header, grid.chunk_bytes.into(), read_block).await;
-        recorder.record_checkpoint(is_database_header(&header), lists);
-        Ok((record, recorder.build_hints()))
+        plan: FilePlan,
+        current: &Snapshot,
+        output: &mut ChunkOutput<'_, '_, impl Progress>,
+    ) -> TransferResult<()> {
+        let file = &self.files[plan.source.id.0 as usize];
+        output.write_differences(file.read_all_chunks(plan.source), current).await
     }
-
-    /// Starts to read each chunk into an allocation of its own, which the upload does not copy.
-    fn read_chunks(
-        &self,
-        record: FileRecord,
-        indexes: Range<u64>,
-    ) -> impl Future<Output = io::Result<Vec<(u64, Bytes)>>> {
-        let file = self.file.clone();
-        let read_chunk =
-            move |index| Ok((index, read_range(&file, record.get_chunk_range(index))?));
-        run_blocking(move || indexes.map(read_chunk).collect())
-    }
-}
-
-fn read_range(file: &File, range: Range<u64>) -> io::Result<Bytes> {
-    let mut content = vec![0; (range.end - range.start) as usize];
-    file.read_exact_at(&mut content, range.start)?;
-    Ok(content.into())
 }

@@ -3,14 +3,14 @@
 use std::pin::Pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use pailfs_engine::{ChunkKey, Result};
+use pailfs_engine::ChunkKey;
 
 /// Returns each index of `left` or `right`, with its value in both. They ascend by index, and so
 /// does the result.
-pub(super) fn join_by_index<L, R>(
-    left: impl Stream<Item = Result<(ChunkKey, L)>>,
-    right: impl Stream<Item = Result<(ChunkKey, R)>>,
-) -> impl Stream<Item = Result<(u64, Option<L>, Option<R>)>> {
+pub(super) fn join_by_index<L, R, E>(
+    left: impl Stream<Item = Result<(ChunkKey, L), E>>,
+    right: impl Stream<Item = Result<(ChunkKey, R), E>>,
+) -> impl Stream<Item = Result<(u64, Option<L>, Option<R>), E>> {
     let sides = (Side::new(left), Side::new(right));
     stream::try_unfold(sides, |(mut left, mut right)| async move {
         let indexes = [left.peek_index().await?, right.peek_index().await?];
@@ -24,12 +24,12 @@ struct Side<S, T> {
     next_entry: Option<(ChunkKey, T)>,
 }
 
-impl<S: Stream<Item = Result<(ChunkKey, T)>>, T> Side<S, T> {
+impl<S: Stream<Item = Result<(ChunkKey, T), E>>, T, E> Side<S, T> {
     fn new(entries: S) -> Self {
         Self { entries: Box::pin(entries.fuse()), next_entry: None }
     }
 
-    async fn peek_index(&mut self) -> Result<Option<u64>> {
+    async fn peek_index(&mut self) -> Result<Option<u64>, E> {
         if self.next_entry.is_none() {
             self.next_entry = self.entries.try_next().await?;
         }

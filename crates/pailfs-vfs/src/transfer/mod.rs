@@ -1,8 +1,11 @@
-//! Operations on all files of a volume: import, export, restore, repair and verify.
+//! Operations on all files of a volume: import, export, copy, restore, repair and verify.
 //!
 //! Each can be cancelled by dropping its future. Import and restore publish with one commit at their
 //! end, so a reader sees all of their changes or none.
 
+mod chunk_output;
+mod copy;
+mod database_name;
 mod export;
 mod import;
 mod join;
@@ -10,13 +13,17 @@ mod output_file;
 mod recovery;
 mod repair;
 mod repair_plan;
+mod replace;
 mod restore;
 mod sessions;
+mod source_file;
 mod verify;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use copy::{CopyRecord, CopySource};
+pub use database_name::KeptName;
 pub use export::{check_name_unused, export_files};
 pub use import::ImportSource;
 pub use recovery::{Recovery, RestoreReport};
@@ -30,6 +37,15 @@ pub trait Progress {
     fn set_total_bytes(&self, byte_count: u64);
     /// Reports that `byte_count` further bytes have been processed.
     fn add_completed_bytes(&self, byte_count: u64);
+}
+
+/// What a copy or an import has changed.
+#[derive(Debug)]
+pub struct ReplacementReport {
+    /// The content size of the chunks that differed.
+    pub copied_bytes: u64,
+    /// Set if the database has another name in the volume than in the source.
+    pub kept_name: Option<KeptName>,
 }
 
 /// Why an import or an export failed.

@@ -1,33 +1,24 @@
-//! Making the files of a volume equal to those of an earlier snapshot.
+//! A snapshot as the source of a [`Replacement`], in its own volume or in another one.
 //!
-//! The snapshot's objects may be retired, so its chunks are copied and never referenced. A file
-//! that changes gets a higher revision, so its id and revision keep identifying its content.
+//! The snapshot's objects may be retired, so its chunks are copied and never referenced.
 
-use std::collections::BTreeMap;
 use std::future::ready;
 use std::pin::pin;
 
 use futures::{Stream, TryStreamExt};
-use pailfs_engine::format::ChunkRef;
-use pailfs_engine::{ChunkKey, IndexDifference, Result, Snapshot, SortedBatch, Writer};
+use pailfs_engine::format::{ChunkRef, Manifest};
+use pailfs_engine::{ChunkKey, Error, IndexDifference, Result, Snapshot, Writer};
 
 use super::Progress;
+use super::chunk_output::ChunkOutput;
 use super::join::join_by_index;
-use crate::prefetch::AccessRecorder;
-use crate::{FileRecord, Namespace};
+use super::replace::{ChunkSource, FilePlan, Replacement, plan_files};
+use crate::Namespace;
 
 /// A snapshot whose files replace those of a writer's version.
 pub struct RestoreSource {
     snapshot: Snapshot,
     namespace: Namespace,
-}
-
-/// How a file becomes equal to `source`. The changes are scanned again when they are applied.
-struct FilePlan {
-    source: FileRecord,
-    /// The file in the new version.
-    target: FileRecord,
-    copied_bytes: u64,
 }
 
 impl RestoreSource {
@@ -38,13 +29,9 @@ impl RestoreSource {
 
     /// Fails if an object is missing from which [`Self::restore_files`] would copy into `current`.
     pub async fn check_objects_exist(&self, current: &Snapshot) -> Result<()> {
-        let published = Namespace::decode(current.get_manifest())?;
-        let mut next_file_id = published.next_file_id;
-        for (name, &source) in &self.namespace.files {
-            let base = self.find_base(&published, name);
-            let base = base.unwrap_or_else(|| FileRecord::allocate(&mut next_file_id));
-            let difference = self.compare_file(source, base, current);
-            let changes = self.scan_changes(source, base, current, &difference);
+        for plan in plan_files(self, &self.namespace, current)?.0.into_values() {
+            let difference = self.compare_file(plan, current);
+            let changes = self.scan_changes(plan, current, &difference);
             let chunks = changes.try_filter_map(|(_, chunk)| ready(Ok(chunk)));
             self.snapshot.check_objects_exist(chunks).await?;
         }
@@ -53,84 +40,23 @@ impl RestoreSource {
 
     /// Publishes the snapshot's files as one version. Returns the number of bytes copied.
     pub async fn restore_files(&self, writer: &Writer, progress: &impl Progress) -> Result<u64> {
-        let current = writer.get_snapshot();
-        let published = Namespace::decode(current.get_manifest())?;
-        let (mut restored, mut truncations) = published.delete_all_files();
-        let mut plans = BTreeMap::new();
-        for (name, &source) in &self.namespace.files {
-            let base = self.find_base(&published, name);
-            let base = base.unwrap_or_else(|| FileRecord::allocate(&mut restored.next_file_id));
-            let plan = self.plan_file(source, base, &current).await?;
-            truncations.remove(&base.id);
-            if source.size < base.size {
-                truncations.insert(base.id, source.grid.count_chunks(source.size));
-            }
-            restored.files.insert(name.clone(), plan.target);
-            plans.insert(base.id, plan);
-        }
-        if restored.has_same_files(&published) {
-            return writer.confirm_ownership().await.map(|()| 0);
-        }
-
-        let copied_bytes = plans.values().map(|plan| plan.copied_bytes).sum();
-        progress.set_total_bytes(copied_bytes);
-        let mut batch = SortedBatch::new(writer, truncations);
-        for (file_id, plan) in plans {
-            let recorder = self.copy_file(&plan, &current, &mut batch, progress).await?;
-            let hints = self.namespace.hints.get(&plan.source.id);
-            restored
-                .hints
-                .extend(hints.map(|hints| (file_id, recorder.update_written_hint(hints))));
-        }
-        batch.commit(restored.encode(current.get_manifest().get_format())).await?;
-        Ok(copied_bytes)
+        Replacement::upload_changes(self, &self.namespace, writer, progress).await?.commit().await
     }
 
-    /// Returns the file of `published` whose equal chunks the snapshot's file `name` can keep: the
-    /// same file if it now has a name that the snapshot lacks, or else the one called `name`.
-    fn find_base(&self, published: &Namespace, name: &str) -> Option<FileRecord> {
-        let (files, source) = (&self.namespace.files, self.namespace.files[name]);
-        let mut renamed = published.files.iter().filter(|(name, _)| !files.contains_key(*name));
-        let renamed = renamed.find_map(|(_, record)| (record.id == source.id).then_some(record));
-        renamed.or(published.files.get(name)).filter(|base| base.grid == source.grid).copied()
+    /// If not, only a download shows which chunks differ.
+    fn has_hash_seed_of(&self, current: &Snapshot) -> bool {
+        self.snapshot.get_manifest().hash_seed == current.get_manifest().hash_seed
     }
 
-    async fn plan_file(
-        &self,
-        source: FileRecord,
-        base: FileRecord,
-        current: &Snapshot,
-    ) -> Result<FilePlan> {
-        let target = FileRecord { size: source.size, grid: source.grid, ..base };
-        let mut plan = FilePlan { source, target, copied_bytes: 0 };
-        let mut is_changed = target != base;
-        let difference = self.compare_file(source, target, current);
-        let mut changes = pin!(self.scan_changes(source, target, current, &difference));
-        while let Some((_, chunk)) = changes.try_next().await? {
-            plan.copied_bytes += chunk.map_or(0, |chunk| u64::from(chunk.length));
-            is_changed = true;
-        }
-        if is_changed {
-            plan.target.raise_revision();
-        }
-        Ok(plan)
+    fn compare_file(&self, plan: FilePlan, current: &Snapshot) -> IndexDifference {
+        IndexDifference::new((&self.snapshot, plan.source.id), (current, plan.target.id))
     }
 
-    fn compare_file(
-        &self,
-        source: FileRecord,
-        target: FileRecord,
-        current: &Snapshot,
-    ) -> IndexDifference {
-        IndexDifference::new((&self.snapshot, source.id), (current, target.id))
-    }
-
-    /// Returns the entries that `target`, which `current` holds, needs to equal `source`, in the
-    /// order of their keys. `None` stands for a hole.
+    /// Returns the entries that the target of `plan`, which `current` holds, needs to equal its
+    /// source, in the order of their keys. `None` stands for a hole.
     fn scan_changes<'a>(
         &'a self,
-        source: FileRecord,
-        target: FileRecord,
+        FilePlan { source, target, .. }: FilePlan,
         current: &'a Snapshot,
         difference: &'a IndexDifference,
     ) -> impl Stream<Item = Result<(ChunkKey, Option<ChunkRef>)>> + use<'a> {
@@ -145,25 +71,45 @@ impl RestoreSource {
             .try_take_while(move |(index, ..)| ready(Ok(*index < chunk_count)))
             .try_filter_map(find_change)
     }
+}
 
-    /// Appends the changes of `plan` to `batch`, and returns the record of its writes.
-    async fn copy_file(
-        &self,
-        plan: &FilePlan,
-        current: &Snapshot,
-        batch: &mut SortedBatch<'_>,
-        progress: &impl Progress,
-    ) -> Result<AccessRecorder> {
-        let difference = self.compare_file(plan.source, plan.target, current);
-        let changes = self.scan_changes(plan.source, plan.target, current, &difference);
-        let mut changes = pin!(self.snapshot.download_in_order(changes));
-        let mut recorder = AccessRecorder::default();
-        while let Some((key, content)) = changes.try_next().await? {
-            let byte_count = content.as_ref().map_or(0, |content| content.len() as u64);
-            batch.append_chunk(key, content).await?;
-            recorder.record_write(key.index);
-            progress.add_completed_bytes(byte_count);
+impl ChunkSource for RestoreSource {
+    type Error = Error;
+
+    fn has_file_ids_of(&self, manifest: &Manifest) -> bool {
+        self.snapshot.get_manifest().volume_id == manifest.volume_id
+    }
+
+    async fn count_bytes(&self, plan: FilePlan, current: &Snapshot) -> Result<u64> {
+        if !self.has_hash_seed_of(current) {
+            return Ok(plan.source.size);
         }
-        Ok(recorder)
+        let difference = self.compare_file(plan, current);
+        let add_length = |sum, (_, chunk): (_, Option<ChunkRef>)| {
+            ready(Ok(sum + chunk.map_or(0, |chunk| u64::from(chunk.length))))
+        };
+        self.scan_changes(plan, current, &difference).try_fold(0, add_length).await
+    }
+
+    async fn write_file(
+        &self,
+        plan: FilePlan,
+        current: &Snapshot,
+        output: &mut ChunkOutput<'_, '_, impl Progress>,
+    ) -> Result<()> {
+        if !self.has_hash_seed_of(current) {
+            let entries = self.snapshot.scan_file(plan.source.id);
+            let chunks = self.snapshot.download_in_order(entries.map_ok(|(k, c)| (k, Some(c))));
+            let chunks =
+                chunks.try_filter_map(|(key, content)| ready(Ok(content.map(|c| (key, c)))));
+            return output.write_differences(chunks, current).await;
+        }
+        let difference = self.compare_file(plan, current);
+        let changes = self.scan_changes(plan, current, &difference);
+        let mut changes = pin!(self.snapshot.download_in_order(changes));
+        while let Some((key, content)) = changes.try_next().await? {
+            output.write_change(key.index, content).await?;
+        }
+        Ok(())
     }
 }

@@ -1,0 +1,146 @@
+//! Making the files of a writer's volume equal to those of a source, in one commit that holds only
+//! the chunks that differ. `restore`, `copy` and `import` supply the sources.
+//!
+//! A file that changes gets a higher revision, so its id and revision keep identifying its content.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pailfs_engine::format::Manifest;
+use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Writer};
+
+use super::Progress;
+use super::chunk_output::ChunkOutput;
+use crate::{FileRecord, Namespace};
+
+/// A copy or an import compacts at most this fraction of the bytes that it has changed. Without the
+/// limit, scattered changes made a repeat transfer 3.7 times as much. See `journal/copy.md`.
+pub(super) const COMPACTION_DIVISOR: u64 = 10;
+
+/// A file of the source, and the file of the volume that becomes equal to it.
+#[derive(Clone, Copy)]
+pub(super) struct FilePlan {
+    pub source: FileRecord,
+    /// Has the size and the grid of `source`.
+    pub target: FileRecord,
+    /// The file as it is published, or a new and empty one.
+    base: FileRecord,
+}
+
+/// The content of the files that replace those of a volume.
+pub(super) trait ChunkSource {
+    type Error: From<Error>;
+
+    /// Whether the source's file ids are those of the volume of `manifest`.
+    fn has_file_ids_of(&self, manifest: &Manifest) -> bool;
+
+    /// Returns the bytes that [`Self::write_file`] will pass to its output.
+    async fn count_bytes(&self, plan: FilePlan, current: &Snapshot) -> Result<u64, Self::Error>;
+
+    /// Writes the file of `plan`, whose target `current` holds, to `output`.
+    async fn write_file(
+        &self,
+        plan: FilePlan,
+        current: &Snapshot,
+        output: &mut ChunkOutput<'_, '_, impl Progress>,
+    ) -> Result<(), Self::Error>;
+}
+
+/// The uploaded changes, which no reader sees before [`Replacement::commit`].
+pub(super) struct Replacement<'a> {
+    writer: &'a Writer,
+    /// `None` if the files are equal already.
+    batch: Option<SortedBatch<'a>>,
+    /// The manifest's metadata after the commit.
+    pub metadata: Bytes,
+    copied_bytes: u64,
+}
+
+/// Returns the plan of each file of `files`, by name, and the namespace without any of them.
+pub(super) fn plan_files(
+    source: &impl ChunkSource,
+    files: &Namespace,
+    current: &Snapshot,
+) -> Result<(BTreeMap<String, FilePlan>, Namespace), Error> {
+    let published = Namespace::decode(current.get_manifest())?;
+    let (mut empty, _) = published.delete_all_files();
+    let follows_renames = source.has_file_ids_of(current.get_manifest());
+    let mut plan_file = |name: &String, source: FileRecord| {
+        // The equal chunks of the same file are kept if it now has a name that the source lacks.
+        let renamed = published.files.iter().find(|(name, record)| {
+            follows_renames && record.id == source.id && !files.files.contains_key(*name)
+        });
+        let base = renamed.map(|(_, record)| record).or(published.files.get(name));
+        let base = base.filter(|base| base.grid == source.grid).copied();
+        let base = base.unwrap_or_else(|| FileRecord::allocate(&mut empty.next_file_id));
+        let target = FileRecord { size: source.size, grid: source.grid, ..base };
+        (name.clone(), FilePlan { source, target, base })
+    };
+    let plans = files.files.iter().map(|(name, &source)| plan_file(name, source)).collect();
+    Ok((plans, empty))
+}
+
+/// Returns the truncations that remove the other files of `published`, and the ends of shorter ones.
+fn list_truncations(published: &Namespace, plans: &[(String, FilePlan)]) -> BTreeMap<FileId, u64> {
+    let (_, mut truncations) = published.delete_all_files();
+    for (_, FilePlan { target, base, .. }) in plans {
+        truncations.remove(&base.id);
+        if target.size < base.size {
+            truncations.insert(base.id, target.grid.count_chunks(target.size));
+        }
+    }
+    truncations
+}
+
+impl<'a> Replacement<'a> {
+    /// Uploads what the volume of `writer` needs to hold exactly the `files` of `source`.
+    pub async fn upload_changes<S: ChunkSource>(
+        source: &S,
+        files: &Namespace,
+        writer: &'a Writer,
+        progress: &impl Progress,
+    ) -> Result<Self, S::Error> {
+        let current = writer.get_snapshot();
+        let published = Namespace::decode(current.get_manifest())?;
+        let (plans, mut replaced) = plan_files(source, files, &current)?;
+        let mut plans = Vec::from_iter(plans);
+        // A batch takes its keys in ascending order.
+        plans.sort_by_key(|(_, plan)| plan.target.id);
+        let mut total_bytes = 0;
+        for (_, plan) in &plans {
+            total_bytes += source.count_bytes(*plan, &current).await?;
+        }
+        progress.set_total_bytes(total_bytes);
+
+        let mut batch = SortedBatch::new(writer, list_truncations(&published, &plans));
+        let mut copied_bytes = 0;
+        for (name, mut plan) in plans {
+            let mut output = ChunkOutput::new(&mut batch, plan.target, progress);
+            source.write_file(plan, &current, &mut output).await?;
+            let ChunkOutput { recorder, changed_bytes, is_changed, .. } = output;
+            if is_changed || plan.target != plan.base {
+                plan.target.raise_revision();
+            }
+            let hints = files.hints.get(&plan.source.id);
+            let hints = hints.map(|hints| (plan.target.id, recorder.update_written_hint(hints)));
+            replaced.hints.extend(hints);
+            replaced.files.insert(name, plan.target);
+            copied_bytes += changed_bytes;
+        }
+        let manifest = current.get_manifest();
+        let (batch, metadata) = match replaced.has_same_files(&published) {
+            true => (None, manifest.metadata.clone()),
+            false => (Some(batch), replaced.encode(manifest.get_format())),
+        };
+        Ok(Self { writer, batch, metadata, copied_bytes })
+    }
+
+    /// Publishes the changes as one version, if there are any. Returns the bytes that were copied.
+    pub async fn commit(self) -> Result<u64, Error> {
+        match self.batch {
+            Some(batch) => drop(batch.commit(self.metadata).await?),
+            None => self.writer.confirm_ownership().await?,
+        }
+        Ok(self.copied_bytes)
+    }
+}
