@@ -20,6 +20,7 @@ use tokio::net::unix::pipe::Receiver;
 
 use crate::error::{convert_error, describe_invalid_request};
 use crate::session::{Handle, Session};
+use crate::writer::FileChange;
 use crate::{Server, reader, standby, writer};
 
 /// The kernel's default holds less than one block. It caps this value at `net.core.wmem_max`.
@@ -170,9 +171,7 @@ async fn run_request(
     request: Request,
     payload: Bytes,
 ) -> Reply {
-    let change_file = async |handle, change: writer::FileChange| {
-        change.apply_to(&session.get_file(handle)?).await
-    };
+    let change_file = async |handle, change| apply_change(session, handle, change).await.into();
     match request {
         Request::GetStatus => server.render_status().into(),
         Request::Hello { .. } | Request::CheckSharing { .. } | Request::EndSession { .. } => {
@@ -215,10 +214,7 @@ async fn run_request(
         Request::Read { handle, file_id, offset, length } => Reply::with_payload(
             detect_miss(read_file(server, session, handle, file_id, offset, length as usize)).await,
         ),
-        Request::Close { handle } => match session.remove_handle(handle) {
-            Some(Handle::File(file)) => file.flush().await.map_err(convert_error).into(),
-            _ => Ok(()).into(),
-        },
+        Request::Close { handle } => close_handle(session, handle).await.into(),
         Request::Fence { predecessor, inactive_version } => {
             writer::fence_writers(server, predecessor, inactive_version).await.into()
         }
@@ -231,12 +227,10 @@ async fn run_request(
             writer::open_file(server, session, &name, may_create).into()
         }
         Request::Write { handle, offset } => {
-            change_file(handle, writer::FileChange::Write(offset, payload)).await.into()
+            change_file(handle, FileChange::Write(offset, payload)).await
         }
-        Request::SetSize { handle, size } => {
-            change_file(handle, writer::FileChange::SetSize(size)).await.into()
-        }
-        Request::Sync { handle } => change_file(handle, writer::FileChange::Sync).await.into(),
+        Request::SetSize { handle, size } => change_file(handle, FileChange::SetSize(size)).await,
+        Request::Sync { handle } => change_file(handle, FileChange::Sync).await,
         Request::RemoveFile { name } => writer::remove_file(server, &name).into(),
         Request::RenameFile { name, new_name } => {
             writer::rename_file(server, &name, &new_name).into()
@@ -244,6 +238,17 @@ async fn run_request(
         Request::GetVersion => writer::get_version(server).into(),
         Request::WaitForFailure => writer::wait_for_failure(server).await.into(),
         Request::CloseWriter => writer::close_writer(server).await.into(),
+    }
+}
+
+async fn apply_change(session: &Session, handle: u64, change: FileChange) -> Result<()> {
+    change.apply_to(&session.get_file(handle)?).await
+}
+
+async fn close_handle(session: &Session, handle: u64) -> Result<()> {
+    match session.remove_handle(handle) {
+        Some(Handle::File(file)) => file.flush().await.map_err(convert_error),
+        _ => Ok(()),
     }
 }
 
