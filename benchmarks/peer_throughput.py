@@ -17,7 +17,8 @@ from benchmarks.peer_group import list_member_options, start_peers, wait_for_pre
 from benchmarks.report import Report
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, WorkloadRunner
 from zinfandel import summary
-from zinfandel.history import Record, read_clock, select_successes
+from zinfandel.history import read_clock, select_successes
+from zinfandel.process import WorkloadProcess
 
 _NAME = "zinfandel"
 _CPU_COUNT = 4
@@ -38,7 +39,6 @@ def measure_peer_throughput(context: Context, report: Report) -> None:
     member_location = cache_miss.build_location(context.store.get_url(_NAME), options)
     locations = {"pailfs": member_location, "local": str(case.path)}
     bounds = dict.fromkeys(locations, (0.0, float(_MAX_RATE)))
-    records: list[Record] = []
     with contextlib.ExitStack() as cleanup:
         peers = start_peers(context, cleanup, _NAME, options)
         runner = cleanup.enter_context(WorkloadRunner(context))
@@ -51,12 +51,14 @@ def measure_peer_throughput(context: Context, report: Report) -> None:
         for _ in range(_STEP_COUNT):
             for subject, (lower, upper) in bounds.items():
                 rate = (lower + upper) / 2
-                p99_seconds = _run_step(context, case, (subject, locations[subject]), rate, records)
+                readers = _start_readers(runner, case, subject, locations[subject], rate)
+                p99_seconds = _measure_p99(readers, _STEP_SECONDS * context.options.time_scale)
                 report.add_sample(f"request p99 at {rate:g}/s", subject, 1000 * p99_seconds, "ms")
                 is_met = p99_seconds <= _P99_LIMIT_SECONDS
                 bounds[subject] = (rate, upper) if is_met else (lower, rate)
         writer.request_stop()
-        case.check_records([*writer.wait_for_success(PROCESS_TIMEOUT_SECONDS), *records])
+        writer.wait_for_success(PROCESS_TIMEOUT_SECONDS)
+    case.check_records(runner.read_records())
     for subject, (rate, _) in bounds.items():
         report.add_sample("throughput", subject, rate, "/s")
     # A target is an upper limit, so this one is on the local file's rate.
@@ -78,27 +80,29 @@ def _use_machine_cpus() -> Iterator[None]:
         os.sched_setaffinity(0, all_cpus)
 
 
-def _run_step(
-    context: Context, case: Case, subject: tuple[str, str], rate: float, records: list[Record]
-) -> float:
-    """Return the p99 in seconds of the subject's name and location. Appends to `records`."""
-    (name, location), time_scale = subject, context.options.time_scale
+def _start_readers(
+    runner: WorkloadRunner, case: Case, subject: str, location: str, rate: float
+) -> list[WorkloadProcess]:
     command = ["read", location, *case.reader_arguments, f"--rate={rate / _CPU_COUNT}"]
-    with WorkloadRunner(context) as runner:
-        with _use_machine_cpus():
-            for index in range(_CPU_COUNT):
-                runner.start_client(
-                    f"{name}-{rate:g}-{index}", name, *command, f"--request-seed={index}"
-                )
-        for reader in runner.processes:
-            reader.wait_for_record("query", timeout_seconds=PROCESS_TIMEOUT_SECONDS)
-        started_at = read_clock() + _WARM_UP_SECONDS
-        time.sleep(_WARM_UP_SECONDS + _STEP_SECONDS * time_scale)
-        for reader in runner.processes:
-            reader.request_stop()
-        for reader in runner.processes:
-            reader.wait_for_success(PROCESS_TIMEOUT_SECONDS)
-    step_records = runner.read_records()
-    records += step_records
-    queries = [q for q in select_successes(step_records, "query") if q["arrived_at"] >= started_at]
+    with _use_machine_cpus():
+        return [
+            runner.start_client(
+                f"{subject}-{rate:g}-{seed}", subject, *command, f"--request-seed={seed}"
+            )
+            for seed in range(_CPU_COUNT)
+        ]
+
+
+def _measure_p99(readers: list[WorkloadProcess], duration_seconds: float) -> float:
+    """Let `readers` run for `duration_seconds`, stop them, and return their p99 in seconds."""
+    for reader in readers:
+        reader.wait_for_record("query", timeout_seconds=PROCESS_TIMEOUT_SECONDS)
+    started_at = read_clock() + _WARM_UP_SECONDS
+    time.sleep(_WARM_UP_SECONDS + duration_seconds)
+    for reader in readers:
+        reader.request_stop()
+    records = [
+        record for reader in readers for record in reader.wait_for_success(PROCESS_TIMEOUT_SECONDS)
+    ]
+    queries = [q for q in select_successes(records, "query") if q["arrived_at"] >= started_at]
     return summary.compute_percentile(summary.list_request_latencies(queries), 99)

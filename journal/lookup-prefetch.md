@@ -60,3 +60,5 @@ and of a merge that moves indexed rows; one field of a `VARIANT`; and a batch's 
 A join can add a filter on a second column to a scan by key. DuckDB then uses no index, and scans the table: 117 MB for
 three keys. Such joins made the p99 of `cache-miss`'s first wide schema 2.2 s; Zinfandel's was 165 ms in the same run
 (60 s, load average 113).
+The optimizer extension now removes a join's filters from a scan whose one filter is a set of unique keys, so that such a scan uses the index.
+A test checks the plan. The gain was not timed.

@@ -44,3 +44,11 @@ The blocks of both benchmark databases, compressed with zlib at level 1, in unit
 
 Zinfandel's lookups already wait for only one round trip, and the wide table's indexes would still exceed the whole cache. So neither benchmark would gain, while
 slots of variable size would complicate the quota, and each hit would need a decompression. They would pay for a database whose used indexes take 3.5% to 20% of the file, and compress like Zinfandel's.
+
+An upper bound was measured later. With a cache of 2.5 times the size, as if every block compressed like the wide table's indexes, its p99 was 639 ms,
+against 706 to 779 ms, and it downloaded 8 instead of 11 MB/s. Its columns do not compress, so real slots would gain less than that. They remain unbuilt.
+
+## Columns, for each table
+
+The rule that most columns must fit counted those of all tables together, so a wide table excluded the two columns of the small table that it is joined to.
+It now applies to each table. This was measured only together with other changes ([scan-isolation.md](scan-isolation.md)).

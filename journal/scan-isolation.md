@@ -42,7 +42,7 @@ buffer adds up to 3/16 of `--memory-limit` while lookups fill theirs.
 
 In the first two rows, a scan took 10.8 s on the release, and 9.9 s with isolation, apart from one of 26 s.
 
-**Unexplained: some scans run in a slow mode,** on the release too. Zinfandel's then takes 141 to 199 s instead of 10, and the wide table's 40 s instead of 10.
+**Some scans ran in a slow mode,** on the release too. The last section has its cause. Zinfandel's then takes 141 to 199 s instead of 10, and the wide table's 40 s instead of 10.
 The daemon then sees few reads at a time, and downloads more than the table, which suggests serial reads that nothing has announced. Such a scan would not be isolated,
 which probably explains the wide table's ratio. Zinfandel's 1.02 was measured in this mode, so it shows the resident set more than the isolation.
 One guess was that the daemon evicted a row group before DuckDB read it, and another that DuckDB's `memory_limit` of 600 MB did. The mode remained with the new window, and at 1,000 MB. A run with `read_ahead_depth = 1` was stopped while it waited for its last scan.
@@ -69,3 +69,49 @@ A cold lookup in the wide table downloaded 31 to 43 MB, 3.1 to 4.3 times its blo
 the guesses, and download 8.8 MB. Requiring 64 misses instead of 8 before a session gets read-ahead was built too: the lookup downloaded the same 8.8 MB,
 and the slow mode above, which depends on read-ahead, ran at 20 instead of 41 MB/s. It was dropped, but the rows above with parallel lookups include it. Read-around stays, unmeasured, since a WAL replay and a writer's
 inserts read index blocks that nothing announces.
+
+## The slow mode: DuckDB evicts its own read-ahead
+
+The same cold scans took 10 s with `memory_limit = 4GB`, and 45 s (wide) or 140 s (Zinfandel) with 600 MB. DuckDB's read-ahead loads a row group's blocks
+and does not pin them. A full pool then evicts many before they are decoded, although older blocks exist: its eviction queue is FIFO only for each
+producing thread, which is the likely reason. The decoding thread read those blocks again, one at a time. The daemon took these reads for a dashboard's,
+so they were not isolated either. Overflow strings, the first suspect, played no part: the documents are lists of integers.
+
+| One cold scan, 7% cache, `memory_limit = 600MB`, 2 threads | Wide: s; MB downloaded of 840 | Zinfandel: s; MB of 1,442 |
+|---|---|---|
+| Before | 45; 1,269 | about 140 |
+| `read_ahead_depth = 0` | 18; 927 | 39; 2,031 |
+| The daemon prefetches around a second read | 9; 844, but 54 s beside lookups | 34; 2,349 |
+| **And the scan unloads the row groups that it has finished** | 9; 838, and 9 s beside lookups | 10; 1,447 |
+
+- Without DuckDB's read-ahead, the daemon's window of 24 chunks is the only parallelism, and a top-N query would read a column's blocks serially.
+- The daemon's part stays. It keeps second reads isolated, and covers a pool that was full when the scan began: repeated scans took up to 23 s.
+- Blocks are unloaded only beyond an eighth of the pool, and while it is more than three quarters full. So a small scan is unaffected, but a table
+  between three quarters of `memory_limit` and all of it no longer stays wholly in DuckDB's memory.
+- A second cause of serial scans: DuckDB's prefetch lists only the first block of a ZSTD segment. The extension now lists its pages.
+
+## Lookups that became serial
+
+A few wide lookups took 1.3 to 3.4 s, alone too. Their blocks were in DuckDB's pool or in the daemon's cache when the lookup listed them, and were
+evicted by its other blocks, each just before its read. One run of 96 s each, at load averages near 55:
+
+| Wide, request p99 (max), ms | Alone | Beside a scan |
+|---|---|---|
+| Before | 1,912 (3,110) | 1,143 (2,056) |
+| The lookup counts as a use in both caches; with the unloading above, and columns selected for each table | 706 (763) | 1,443 (3,259) |
+| And a read that misses requests the unread rest again | 779 (915) | 817 (1,105) |
+
+What remains are the joins: three or four index levels, the row, and the other table, in series.
+
+## Which guesses still pay
+
+For a reader through the extension, read-ahead and read-around, and the writer's `read` hints, were each turned off. The three builds ran at the same time.
+
+| | All | No read-ahead or read-around | No `read` hints |
+|---|---|---|---|
+| Zinfandel: p99, ms; MB/s downloaded | 181; 1.49 | 182; 1.58 | 178; 1.61 |
+| Wide: the same | 779; 10.9 | 743; 11.3 | 755; 11.0 |
+| `cold-start --scale 0.03`, medians of three: first aggregation; lookup; commit, s | 0.93; 1.23; 2.17 | 1.08; 1.30; 2.25 | 1.39; 1.76; 3.40 |
+
+The `read` hints pay at a cold start. Read-ahead and read-around neither gain nor cost anything here, since announced reads skip them. Mounts and a writer's inserts
+need that code, and a reader's range filters still announce nothing, so turning it off for readers would only add a condition. Nothing was deleted.

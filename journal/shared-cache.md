@@ -52,7 +52,36 @@ Each figure is one run, at a load average of 76 to 92 from other work, so the fl
 - Up to 104 chunks in a phase came from the bucket. They are probably those of a new checkpoint: an owner without
   clients polls only every 10 s.
 
-Not tried: compressing chunks for the network, and any run between machines.
+## A new checkpoint
+
+An owner preloaded a checkpoint only after its own poll, up to 10 s later if it had no clients. Until then, every reader took its
+blocks from the bucket, on the request path.
+
+| Option | Outcome |
+|---|---|
+| The owner downloads a chunk when it is asked for it | Not built. It loses coalescing, keeps the round trip on the request path, and rules out a short timeout |
+| The daemon withholds a new snapshot until the owners have it | Not built. It would enter the freshness rules |
+| **The first miss under a new checkpoint asks all owners to preload it, and reads of its chunks wait for them, for at most 1 s** | Chosen. An owner that is behind polls once. In a trace, all 14 owners were done after 0.4 s |
+
+Zinfandel with 60 daemons, one run each of 31 s for each phase, at load averages of 24 to 49. The floor has everything cached.
+
+| Request p99 (floor), ms; chunks from the bucket | 60 peers | One killed | One hung |
+|---|---|---|---|
+| Before | 113 (45); 25 | 37 (38); 98 | 40 (31); 89 |
+| The owners' preload alone | 199 (61); 1 | 50 (45); 5 | 86 (49); 1 |
+| With [the reader's wait for its hints](checkpoint-preload.md) | 48 (42); 0 | 42 (41); 0 | 45 (44); 0 |
+
+**The preload alone made the p99 worse.** The guess was that the open, which waits for the owners, would be enough. But all daemons then fetch their hints
+from the same few owners at once, and the reader had already switched, so its requests waited in that burst. The reader's wait was not measured without the preload.
+
+Three further changes came with it, and were not measured separately:
+
+- A request that no client waits for has 1 s more before its hedge and its timeout, so a busy owner neither gets it twice nor counts as failed.
+- Half of the members send such requests to the second owner first.
+- A chunk that the bucket has in at most half of its size is requested compressed. The owner compresses it for each request.
+
+The costs: a checkpoint is served up to 1 s later, which happens while a hung member is not yet marked. Both owners download a checkpoint from the bucket.
+A small import counts as one, so the first preload downloaded 1.65 times the stored bytes instead of 1.23.
 
 ## Clients that are not members
 

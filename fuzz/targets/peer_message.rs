@@ -7,7 +7,13 @@ use pailfs_peer::record::MemberRecord;
 fn write_seeds() {
     let address = ([10, 0, 0, 1], 7400).into();
     let record = MemberRecord { address, is_owner: true, lifetime_seconds: 900 };
-    let paths = [Request::Probe, Request::GetValue([7; 16]), Request::GetCompressedValue([7; 16]), Request::Preload(7)].map(|r| r.format_path().into_bytes());
+    let paths = [
+        Request::Probe,
+        Request::GetValue([7; 16]),
+        Request::GetCompressedValue([7; 16]),
+        Request::Preload(7),
+    ]
+    .map(|r| r.format_path().into_bytes());
     for (index, seed) in paths.into_iter().chain([record.encode()]).enumerate() {
         let path = format!("{}/corpus/peer_message/sample-{index}", env!("CARGO_MANIFEST_DIR"));
         std::fs::write(path, seed).expect("the corpus directory exists");

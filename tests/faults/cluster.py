@@ -27,6 +27,8 @@ CONCURRENT_WORKLOAD = ("--depots=4", "--set=checkpoint_threshold=2MB")
 MOUNT_WRITER_RECIPE = "--set=auto_checkpoint_skip_wal_threshold=1000000000000"
 # Compaction and collection run constantly, with a lease that outlasts every test.
 FAST_MAINTENANCE = ("--maintenance-interval=2s",)
+# With this variable, all mounts of a test share their caches.
+PEER_OPTIONS = ("--peer-address=127.0.0.1:0",) if os.environ.get("PAILFS_TEST_PEERS") else ()
 EIO_MESSAGE = os.strerror(errno.EIO)
 FENCE_NOTICE_SECONDS = 10
 SPACE_FACTOR = 1.3
@@ -82,7 +84,8 @@ class Cluster:
 
         `options` have the form --NAME=VALUE, and replace the `mount_options` of the same name.
         """
-        options_by_name = {item.split("=")[0]: item for item in (*self.mount_options, *options)}
+        options = (*PEER_OPTIONS, *self.mount_options, *options)
+        options_by_name = {item.split("=")[0]: item for item in options}
         mountpoint = self.directory / f"{name}.mount"
         with ExitStack() as stack:
             record = (

@@ -39,7 +39,11 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
 @pytest.mark.parametrize(
     ("name", "metric", "subjects"),
     [
-        ("cache-miss", "request p99", {"zinfandel", "zinfandel+scan", "wide", "wide+scan"}),
+        (
+            "cache-miss",
+            "request p99",
+            {"zinfandel", "zinfandel+scan", "wide", "wide+scan", "threads"},
+        ),
         ("commands", "writer.close", {"tiny", "large"}),
         ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
         ("history-space", "restore points", {"sequential keys", "UUID keys", "scattered updates"}),
