@@ -91,3 +91,21 @@ A review found two ways in which they delayed members. Both have a test that fai
   replaces the oldest one of the source address that has the most.
 - After 256 failed lookups of unknown certificates, a new member was refused until the next refresh, 5 minutes later. Such a refusal now
   causes an early refresh, at most once in 5 s. It does not renew the 256 lookups, so a flood costs one PUT and one LIST in 5 s.
+
+## All schemas and failures
+
+One run each, at load averages of 50 to 73 on 32 cores, so no absolute target could be met. The message threads were added after all tuning.
+
+| Request p99 (floor), ms | 60 peers | One killed | One hung | One partitioned | One daemon; beside a scan |
+|---|---|---|---|---|---|
+| Wide | 135 (86) | 247 (118) | 197 (110) | 201 (72) | 779; 817 |
+| Message threads | 104 (58) | 110 (66) | 89 (53) | 130 (45) | 686; 722 |
+
+After the kill, 94 of the wide table's 3,591 chunks came from the bucket. With so few runs, shares vary widely, so some second copies probably did not fit.
+
+`peer-throughput --time-scale 0.4` was inconclusive at that load, since the local file barely held 50 ms at the lowest rate:
+
+| Request p99, ms, at requests a second | 25 | 50 | 100 | 200 | 400 |
+|---|---|---|---|---|---|
+| pailfs | 59 | 70 | 62 | 209 | 3,450 |
+| Local file | 50 | 59 | 72 | 106 | 552 |
