@@ -1,4 +1,4 @@
-"""A foreign key's check beside a commit whose rows are in the indexes, and which then fails."""
+"""Overlapping transactions at both ends of a foreign key never leave a child without a parent."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +11,7 @@ from extension.attachments import (
     fetch_row,
     pause_daemon,
 )
+from extension.clients import BASE_CONFIG
 
 SCHEMA = """
     CREATE TABLE parents (id INTEGER PRIMARY KEY, text VARCHAR);
@@ -18,12 +19,131 @@ SCHEMA = """
     CREATE TABLE events (id INTEGER); INSERT INTO events VALUES (0)
 """
 COUNT_ROWS = "SELECT (SELECT count(*) FROM parents), (SELECT count(*) FROM children)"
+CONFLICT = r"conflict on a foreign key.*repeat this"
+KEY_SCHEMA = """
+    CREATE TABLE parents (id INTEGER PRIMARY KEY, code VARCHAR UNIQUE, tags INTEGER[]);
+    CREATE TABLE children (id INTEGER REFERENCES parents, code VARCHAR REFERENCES parents (code));
+    INSERT INTO parents SELECT range, 'code ' || range, [] FROM range(5_000);
+    INSERT INTO children VALUES (0, NULL);
+    CREATE TABLE nodes (id INTEGER PRIMARY KEY, parent_id INTEGER REFERENCES nodes (id));
+    INSERT INTO nodes VALUES (1, NULL), (2, NULL);
+    CREATE SCHEMA other;
+    CREATE TABLE other.pairs (a INTEGER, next AS (a + 1), b VARCHAR, PRIMARY KEY (b, a));
+    CREATE TABLE other.uses (x INTEGER, y VARCHAR, FOREIGN KEY (y, x) REFERENCES other.PAIRS);
+    INSERT INTO other.pairs VALUES (1, 'a'), (1, 'b'), (2, 'a')
+"""
+INSERT_CHILD = "INSERT INTO children VALUES (1, NULL)"
+DELETE_PARENT = "DELETE FROM parents WHERE id = 1"
+INSERT_PAIR_CHILD = "INSERT INTO other.uses VALUES (1, 'a')"
+# Each has a change of the child, and one of the parent.
+CONFLICTING_CHANGES = {
+    "delete": (INSERT_CHILD, DELETE_PARENT),
+    "key_update": (INSERT_CHILD, "UPDATE parents SET id = -1 WHERE id = 1"),
+    "child_update": ("UPDATE children SET id = 1", DELETE_PARENT),
+    "unique_key": (
+        "INSERT INTO children VALUES (NULL, 'code 1')",
+        "UPDATE parents SET code = NULL WHERE id = 1",
+    ),
+    "many_rows": (
+        "INSERT INTO children SELECT range, NULL FROM range(2_500)",
+        "DELETE FROM parents WHERE id >= 2_499",
+    ),
+    "last_of_many_rows": (
+        "INSERT INTO children VALUES (4_999, NULL)",
+        "DELETE FROM parents WHERE id % 2 = 1",
+    ),
+    "self_reference": ("INSERT INTO nodes VALUES (3, 1)", "DELETE FROM nodes WHERE id = 1"),
+    "two_columns": (INSERT_PAIR_CHILD, "DELETE FROM other.pairs WHERE a = 1 AND b = 'a'"),
+}
+# Stock DuckDB also accepts the two changes of each pair one after another, in this order.
+COMPATIBLE_CHANGES = {
+    "other_key": (INSERT_CHILD, "DELETE FROM parents WHERE id = 2"),
+    "new_keys": (
+        "INSERT INTO parents (id) VALUES (-1); INSERT INTO children VALUES (-1, NULL), (1, NULL)",
+        "INSERT INTO parents (id) VALUES (-2); INSERT INTO children VALUES (-2, NULL), (1, NULL)",
+    ),
+    "upsert": (
+        "INSERT INTO parents VALUES (1, 'new', [1]) ON CONFLICT (id) DO UPDATE SET tags = [1]",
+        INSERT_CHILD,
+    ),
+    "replacement": (f"{DELETE_PARENT}; INSERT INTO parents (id) VALUES (1)", INSERT_CHILD),
+    "deleted_child": (f"{INSERT_CHILD}; DELETE FROM children WHERE id = 1", DELETE_PARENT),
+    "self_reference": ("INSERT INTO nodes VALUES (3, 1)", "DELETE FROM nodes WHERE id = 2"),
+    "two_columns": (INSERT_PAIR_CHILD, "DELETE FROM other.pairs WHERE a = 2 OR b = 'b'"),
+}
+TABLES = ["parents", "children", "nodes", "other.pairs", "other.uses"]
+in_both_orders = pytest.mark.parametrize("order", [1, -1], ids=["in_order", "reversed"])
 
 
 def begin_transaction(writer, statement):
     cursor = writer.cursor()
     cursor.execute(f"USE db; BEGIN; {statement}").fetchall()
     return cursor
+
+
+def read_tables(connection):
+    return [connection.execute(f"FROM {table} ORDER BY ALL").fetchall() for table in TABLES]
+
+
+def compute_tables(*changes):
+    """Returns the rows of stock DuckDB after `changes` have run one after another."""
+    with duckdb.connect(config=BASE_CONFIG) as connection:
+        return read_tables(connection.execute(";".join([KEY_SCHEMA, *changes])))
+
+
+@in_both_orders
+@pytest.mark.parametrize("case", CONFLICTING_CHANGES)
+def test_later_commit_fails_if_it_would_leave_an_orphan(attach, case, order):
+    writer = attach("writer", writer=True).execute(KEY_SCHEMA)
+    changes = CONFLICTING_CHANGES[case][::order]
+    first, second = (begin_transaction(writer, change) for change in changes)
+    first.execute("COMMIT")
+    with pytest.raises(duckdb.TransactionException, match=CONFLICT):
+        second.execute("COMMIT")
+    assert read_tables(writer) == read_tables(attach("reader")) == compute_tables(changes[0])
+
+
+@in_both_orders
+@pytest.mark.parametrize("case", COMPATIBLE_CHANGES)
+def test_both_commit_if_every_child_keeps_its_parent(attach, case, order):
+    writer = attach("writer", writer=True).execute(KEY_SCHEMA)
+    changes = COMPATIBLE_CHANGES[case]
+    for cursor in [begin_transaction(writer, change) for change in changes[::order]]:
+        cursor.execute("COMMIT")
+    assert read_tables(attach("reader")) == compute_tables(*changes)
+
+
+@pytest.mark.parametrize(
+    ("late_change", "early_change", "schema_change"),
+    [
+        (INSERT_CHILD, DELETE_PARENT, "CREATE MACRO one() AS 1"),
+        (INSERT_CHILD, DELETE_PARENT, "ALTER TABLE children ADD COLUMN added INTEGER"),
+        (DELETE_PARENT, INSERT_CHILD, "ALTER TABLE children RENAME TO renamed"),
+    ],
+    ids=["macro", "added_column", "renamed_child"],
+)
+def test_commit_by_checkpoint_leaves_no_orphan(attach, late_change, early_change, schema_change):
+    writer = attach("writer", writer=True).execute(KEY_SCHEMA)
+    late = begin_transaction(writer, late_change)
+    writer.execute(early_change).fetchall()
+    late.execute(schema_change).fetchall()
+    with pytest.raises(duckdb.TransactionException, match=CONFLICT):
+        late.execute("COMMIT")
+    assert read_tables(attach("reader")) == compute_tables(early_change)
+
+
+def test_delete_fails_if_its_table_got_a_foreign_key(attach):
+    writer = attach("writer", writer=True).execute(
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY); INSERT INTO parents VALUES (1)"
+    )
+    child = begin_transaction(
+        writer,
+        "CREATE TABLE children (id INTEGER REFERENCES parents); INSERT INTO children VALUES (1)",
+    )
+    with pytest.raises(duckdb.TransactionException, match="another transaction"):
+        writer.execute(DELETE_PARENT).fetchall()
+    child.execute("COMMIT")
+    assert fetch_row(attach("reader"), COUNT_ROWS) == (1, 1)
 
 
 @pytest.mark.parametrize("is_parent_saved", [True, False], ids=["saved", "failed"])
@@ -36,6 +156,7 @@ def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
     conflicting_change = "COMMENT ON TABLE events IS 'text'"
     other = begin_transaction(writer, "SELECT 1" if is_parent_saved else conflicting_change)
     child = begin_transaction(writer, "FROM children")
+    unrelated = begin_transaction(writer, "FROM children")
     with ThreadPoolExecutor(1) as executor, pause_daemon(writer):
         commit = executor.submit(parent.execute, "COMMIT")
         wait_until(
@@ -47,11 +168,14 @@ def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
             )
         )
         child.execute("INSERT INTO children VALUES (1)").fetchall()
+        unrelated.execute("INSERT INTO children VALUES (NULL)").fetchall()
     assert (commit.exception() is None) == is_parent_saved
     other.execute("ROLLBACK")
     if is_parent_saved:
         child.execute("COMMIT")
     else:
-        with pytest.raises(duckdb.TransactionException, match=r"foreign key.*repeat this"):
+        with pytest.raises(duckdb.TransactionException, match=CONFLICT):
             child.execute("COMMIT")
     assert fetch_row(attach("reader"), COUNT_ROWS) == (int(is_parent_saved),) * 2
+    unrelated.execute("COMMIT")
+    assert fetch_row(writer, "SELECT count(*) FROM children WHERE id IS NULL") == (1,)

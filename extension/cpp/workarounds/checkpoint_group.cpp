@@ -132,24 +132,17 @@ ErrorData CheckpointGroup::CommitMembers(ClientContext &context) {
 // Ends the member's transaction, whatever the result.
 ErrorData CheckpointGroup::CommitMember(Member &member) {
 	ErrorData refusal;
-	std::optional<ForeignKeyCommit> key_commit;
 	try {
 		CallRust([&] { writer.check_failure(); });
 		CheckCatalogConflicts(member.transaction, true);
 		manager.CheckIndexNames(member.transaction);
-		if (ChangesForeignKeys(member.transaction)) {
-			key_commit.emplace(running_transactions, member.transaction);
-		}
+		CheckForeignKeys(member.transaction);
 	} catch (std::exception &exception) {
 		refusal = ErrorData(exception);
 	}
 	try {
 		if (!refusal.HasError()) {
-			auto error = manager.ReplayManager::CommitTransaction(member.context, member.transaction);
-			if (key_commit && error.HasError()) {
-				key_commit->RecordFailure();
-			}
-			return error;
+			return manager.ReplayManager::CommitTransaction(member.context, member.transaction);
 		}
 		manager.ReplayManager::RollbackTransaction(member.transaction);
 		return refusal;

@@ -1,34 +1,23 @@
-// Keeps a transaction from committing if its foreign key checks can have relied on a commit that has failed.
+// Repeats a transaction's foreign key checks at its commit, while no other commit is in progress.
 //
-// A commit changes the indexes first, and can then fail and revert them. A check reads them without a snapshot, so it
-// can accept a parent that is never saved. Therefore the commits that change foreign keys exclude each other, and one
-// that fails also fails each later one whose transaction was inside a statement meanwhile.
+// DuckDB checks a foreign key only in the statement, against indexes that lack the changes of open transactions and
+// have those of a commit that can still fail. So a child row could commit although its parent is deleted, or never
+// saved. Here the later commit fails. Only keys count: a parent that is deleted and inserted again keeps its children.
 //
-// Reproduction: journal/duckdb-faults/foreign_key_accepts_failed_commit.py
+// Reproductions: journal/duckdb-faults/foreign_key_misses_concurrent_delete.py
+//                journal/duckdb-faults/foreign_key_accepts_failed_commit.py
 #pragma once
 
 #include "common.hpp"
-#include "workarounds/running_transactions.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
 
 namespace pailfs {
 
-// Whether `transaction` inserts into or deletes from a table at either end of a foreign key.
-bool ChangesForeignKeys(DuckTransaction &transaction);
+// Whether `transaction` inserts into a table that has a foreign key, or deletes from one that a foreign key references.
+bool RequiresForeignKeyCheck(DuckTransaction &transaction);
 
-// The commit of such a transaction. The exclusive commit permit must outlive it.
-class ForeignKeyCommit {
-public:
-	// Throws if `transaction` must not commit.
-	ForeignKeyCommit(RunningTransactions &transactions, DuckTransaction &transaction) : transactions(transactions) {
-		transactions.CheckRevertedKeys(transaction);
-	}
-	void RecordFailure() {
-		transactions.RecordRevertedKeys(started_at);
-	}
-
-private:
-	RunningTransactions &transactions;
-	const std::chrono::steady_clock::time_point started_at = std::chrono::steady_clock::now();
-};
+// Throws if the commit of `transaction` would leave a child row without a parent. If RequiresForeignKeyCheck, the
+// caller must hold the exclusive commit permit until that commit has ended.
+void CheckForeignKeys(DuckTransaction &transaction);
 
 } // namespace pailfs

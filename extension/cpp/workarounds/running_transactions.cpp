@@ -41,7 +41,6 @@ RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTrans
 	if (entry != transactions.records.end() && entry->second.transaction == &transaction) {
 		entry->second.CopyTransactionState();
 		entry->second.transaction = nullptr;
-		entry->second.ending_at = Clock::now();
 		id = entry->first;
 	}
 }
@@ -61,30 +60,6 @@ void RunningTransactions::Record::CopyTransactionState() {
 		// The transaction can take a key at any time, so only DuckDB's lock finally decides.
 		has_checkpoint_key = GetCheckpointKey(*transaction) != nullptr;
 		is_read_only = transaction->IsReadOnly();
-	}
-}
-
-Clock::time_point RunningTransactions::Record::GetLastActivity() const {
-	// A thread holds this lock while it executes a statement, or fetches a result.
-	if (transaction && !unique_lock<mutex>(GetContextLock(context), std::try_to_lock)) {
-		activity->active_at = Clock::now();
-	}
-	return activity->active_at;
-}
-
-void RunningTransactions::RecordRevertedKeys(Clock::time_point started_at) {
-	lock_guard<mutex> guard(lock);
-	for (auto &[id, record] : records) {
-		// An autocommit statement begins its commit before it records its end.
-		record.may_have_read_reverted_keys |= std::max(record.GetLastActivity(), record.ending_at) >= started_at;
-	}
-}
-
-void RunningTransactions::CheckRevertedKeys(DuckTransaction &transaction) {
-	lock_guard<mutex> guard(lock);
-	if (records.at(transaction.GetTransactionId()).may_have_read_reverted_keys) {
-		throw TransactionException("pailfs: conflict on a foreign key: this transaction may have checked it against "
-		                           "rows of another transaction, whose commit has failed; repeat this transaction");
 	}
 }
 
@@ -120,9 +95,13 @@ Blocker RunningTransactions::DescribeBlocker(const Record &record) {
 	if (blocker.is_ending) {
 		return blocker;
 	}
+	// A thread holds this lock while it executes a statement, or fetches a result.
+	if (!unique_lock<mutex>(GetContextLock(record.context), std::try_to_lock)) {
+		record.activity->active_at = Clock::now();
+	}
 	blocker.connection_id = record.context.GetConnectionId();
 	blocker.age_microseconds = CountMicrosecondsSince(record.started_at);
-	blocker.idle_microseconds = CountMicrosecondsSince(record.GetLastActivity());
+	blocker.idle_microseconds = CountMicrosecondsSince(record.activity->active_at);
 	auto idle_since = Timestamp::GetCurrentTimestamp().value - NumericCast<int64_t>(blocker.idle_microseconds);
 	blocker.idle_since = Timestamp::ToString(timestamp_t(idle_since - idle_since % Interval::MICROS_PER_SEC));
 	return blocker;

@@ -46,17 +46,10 @@ public:
 	// each other.
 	std::set<transaction_t> RecordAlterWait(DuckTransaction &transaction);
 
-	// Records that a commit which changed foreign keys from `started_at` on has failed. See foreign_key_checks.hpp.
-	void RecordRevertedKeys(std::chrono::steady_clock::time_point started_at);
-	// Throws if such a commit has overlapped a statement of `transaction`.
-	void CheckRevertedKeys(DuckTransaction &transaction);
-
 private:
 	struct Record {
-		// Copies `bound` and the two fields below it from `transaction`, unless it is ending.
+		// Copies the fields below `transaction`, unless it is ending.
 		void CopyTransactionState();
-		// Returns when the connection was last inside a statement.
-		std::chrono::steady_clock::time_point GetLastActivity() const;
 
 		// Valid while `transaction` is set, since a connection ends its transaction before it is destroyed.
 		ClientContext &context;
@@ -64,12 +57,10 @@ private:
 		std::chrono::steady_clock::time_point started_at;
 		// Null once the transaction is ending.
 		DuckTransaction *transaction;
-		std::chrono::steady_clock::time_point ending_at {};
 		VisibilityBound bound {};
 		bool has_checkpoint_key = false;
 		bool is_read_only = true;
 		bool has_alter_wait = false;
-		bool may_have_read_reverted_keys = false;
 	};
 
 	static Blocker DescribeBlocker(const Record &record);

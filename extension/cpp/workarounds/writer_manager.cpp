@@ -81,7 +81,6 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 
 ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &transaction) {
 	std::optional<rust::Box<Permit>> permit;
-	std::optional<ForeignKeyCommit> key_commit;
 	try {
 		CallRust([&] { writer.check_failure(); });
 		row_conflicts.BeginCommit(transaction);
@@ -89,22 +88,18 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		if (auto result = TryCommitByCheckpoint(context, transaction, properties)) {
 			return *result;
 		}
-		auto changes_keys = ChangesForeignKeys(transaction);
-		permit = CallRust([&] { return writer.lock_commits(properties.has_catalog_changes || changes_keys); });
+		auto has_key_check = RequiresForeignKeyCheck(transaction);
+		permit = CallRust([&] { return writer.lock_commits(properties.has_catalog_changes || has_key_check); });
 		CheckCatalogConflicts(transaction, properties.has_catalog_changes);
-		if (changes_keys) {
-			key_commit.emplace(running_transactions, transaction);
+		if (has_key_check) {
+			CheckForeignKeys(transaction);
 		}
 	} catch (std::exception &exception) {
 		permit.reset();
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	auto error = ReplayManager::CommitTransaction(context, transaction);
-	if (key_commit && error.HasError()) {
-		key_commit->RecordFailure();
-	}
-	return error;
+	return ReplayManager::CommitTransaction(context, transaction);
 }
 
 std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
