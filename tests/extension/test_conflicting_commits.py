@@ -40,8 +40,9 @@ def test_alter_fails_if_its_table_got_a_trigger(oracle, change):
     oracle.writer.finish_statement()
     with pytest.raises(StatementError, match=r'NOT NULL constraint failed: items\."label"'):
         oracle.writer.run_statement("INSERT INTO items VALUES (13, NULL)")
-    oracle.run_steps([INSERT])
+    oracle.run_steps([INSERT, USE_SEQUENCE, "DELETE FROM items WHERE label = 'next'"])
     assert oracle.expected['FROM "items"'] == ROWS
+    assert oracle.expected['FROM "deletes"'] == [["1"]]
     oracle.check_takeover()
 
 

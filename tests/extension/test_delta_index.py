@@ -148,12 +148,21 @@ def test_concurrent_lookups_in_an_index_above_memory_limit(attach, key_writer):
     assert uses_index(reader, build_key_lookup(0))
 
 
-def test_lookup_without_the_optimizer(attach, scan_writer):
+@pytest.mark.parametrize(
+    ("config", "has_index_scan"),
+    [
+        ({"enable_optimizer": False}, False),
+        ({"disabled_optimizers": "statistics_propagation"}, True),
+    ],
+    ids=["all", "statistics_propagation"],
+)
+def test_lookup_with_disabled_optimizers(attach, scan_writer, config, has_index_scan):
     scan_writer.execute("CREATE TABLE keys (id INT PRIMARY KEY); INSERT INTO keys VALUES (1)")
     scan_writer.execute("CHECKPOINT; INSERT INTO keys VALUES (2), (3)")
-    reader = attach("reader", config={"enable_optimizer": False})
+    reader = attach("reader", config=config)
     lookups = [f"FROM keys WHERE id = {key}" for key in (1, 2)]
     assert fetch_results(reader, lookups) == [[(1,)], [(2,)]]
+    assert [uses_index(reader, lookup) for lookup in lookups] == [has_index_scan] * 2
 
 
 @pytest.mark.parametrize(("key", "is_built"), [("range", False), ("range % 999_983", True)])

@@ -29,6 +29,7 @@ _WRITER_ALIASES = ("db", "successor", "db")
 _BLOCKED_STATEMENT_SECONDS = 0.3
 # Otherwise they stay idle, and the statement is refused after 10 s.
 _ROLLBACK_PROBABILITY = 0.998
+_SCHEMA_CHANGE = re.compile(r"\b(ALTER|COMMENT|CREATE|DROP)\b")
 _INDEX_BUILD = re.compile(r"CREATE +(UNIQUE )?INDEX|ALTER TABLE \S+ ADD (PRIMARY KEY|UNIQUE)")
 
 
@@ -53,6 +54,8 @@ class Executor:
         self._version: int | None = None
         # The connections whose transaction began before that version, the writer's latest.
         self._outdated_connections: set[int] = set()
+        # The connections whose open transaction has run a schema change.
+        self._schema_changing_connections: set[int] = set()
         # Whether every statement so far has the same result in another process.
         self.is_repeatable = True
         self.writer_answer_count = 0
@@ -74,6 +77,10 @@ class Executor:
         """Return the rows, or None if the writer has correctly refused `statement`."""
         has_other_transactions = bool(self.open_transactions - {connection})
         has_missed_commit = connection in self._outdated_connections
+        self._schema_changing_connections &= self.open_transactions
+        has_open_schema_change = bool(self._schema_changing_connections - {connection})
+        if _SCHEMA_CHANGE.search(statement):
+            self._schema_changing_connections.add(connection)
         outcome, rolled_back_connections = self._run_on_writer(connection, statement)
         refusal = outcome if isinstance(outcome, Refusal) else None
         # The writer ran the statement before or after these rollbacks, which only remove conflicts.
@@ -87,7 +94,7 @@ class Executor:
             self._roll_back_before_local_build(connection)
         if refusal and (
             (has_other_transactions and is_blocked_by_transaction(refusal))
-            or is_conflict_missed_locally(refusal, has_missed_commit, has_other_transactions)
+            or is_conflict_missed_locally(refusal, has_missed_commit, has_open_schema_change)
             or is_index_on_temporary_macro(refusal)
         ):
             self._roll_back_locally([connection])

@@ -18,10 +18,13 @@ from differential.oracle import Answers, DifferenceError, find_difference
 from differential.probes import build_checksum_query
 from differential.routes import StorageOptions
 from differential.tables import Table, read_tables
-from testkit.child_process import ChildError, ChildProcess
+from testkit.child_process import CallError, ChildError, ChildProcess
 
 # A statement and the index of its connection. None stands for the replacement of all connections.
 Event = tuple[int, str] | None
+
+# Any other exception in the child is a fault of this tool, and must not end the comparisons.
+_DUCKDB_FAULTS = ("FatalException", "InternalException", "InterruptException")
 
 
 class LocalFile:
@@ -96,6 +99,8 @@ class LocalFile:
             try:
                 return self._process.call_method(name, *arguments)
             except ChildError as error:
+                if isinstance(error, CallError) and not str(error).startswith(_DUCKDB_FAULTS):
+                    raise
                 self.failure = f"{error} in {name}"
         return None
 

@@ -10,7 +10,9 @@ from differential.tables import TEMPORARY_MACRO_NAME
 # A commit needs a checkpoint, which an idle transaction blocks.
 _IDLE_TRANSACTION = re.compile(r"\bidle\b")
 _BLOCKED_CHECKPOINT = "Cannot CHECKPOINT: there are other write transactions active"
-_MISSED_ROW_CONFLICT = re.compile("would not get the default of|one of the changes would be lost")
+_MISSED_ROW_CONFLICT = re.compile(
+    "would not get the default of|one of the changes would be lost|conflict on a foreign key"
+)
 _MISSED_SCHEMA_CONFLICT = re.compile(
     "has changed its definition|another transaction created an index"
 )
@@ -41,14 +43,15 @@ def is_index_on_temporary_macro(refusal: Refusal) -> bool:
 
 
 def is_conflict_missed_locally(
-    refusal: Refusal, has_missed_commit: bool, has_other_transactions: bool
+    refusal: Refusal, has_missed_commit: bool, has_open_schema_change: bool
 ) -> bool:
     """Whether the writer refused a transaction that a local file commits, with a wrong result.
 
-    `has_missed_commit` says whether another connection has committed since that transaction began.
+    `has_missed_commit` says whether another connection has committed since that transaction began,
+    and `has_open_schema_change` whether another's open transaction has changed the catalog.
     """
     if _MISSED_SCHEMA_CONFLICT.search(refusal.message):
-        return has_missed_commit or has_other_transactions
+        return has_missed_commit or has_open_schema_change
     return has_missed_commit and bool(_MISSED_ROW_CONFLICT.search(refusal.message))
 
 
