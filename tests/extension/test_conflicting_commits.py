@@ -40,7 +40,7 @@ def test_alter_fails_if_its_table_got_a_trigger(oracle, change):
     oracle.writer.finish_statement()
     with pytest.raises(StatementError, match=r'NOT NULL constraint failed: items\."label"'):
         oracle.writer.run_statement("INSERT INTO items VALUES (13, NULL)")
-    oracle.run_steps([INSERT, USE_SEQUENCE, "DELETE FROM items WHERE label = 'next'"])
+    oracle.run_steps([f"{INSERT}, (14, 'd')", "DELETE FROM items WHERE id = 14"])
     assert oracle.expected['FROM "items"'] == ROWS
     assert oracle.expected['FROM "deletes"'] == [["1"]]
     oracle.check_takeover()
