@@ -49,8 +49,7 @@ to drop it. No statement is known to reach that refusal any more. Without the ex
 
 A child's check reads the parent's index, which has the keys of a commit in progress. 365 random races gave no orphan. With a paused
 daemon, the first attempt left a child without a parent in the bucket, and [stock DuckDB does the same](duckdb-faults/foreign_key_accepts_failed_commit.py).
-Commits that insert into or delete from a table with a foreign key now exclude each other. If one fails, so does each such transaction that
-was inside a statement meanwhile. DuckDB's own check cannot be repeated at the commit, where the connection has no transaction any more.
+[foreign-keys.md](foreign-keys.md) has the rule that prevents it.
 
 ## Faults of the test's oracle
 

@@ -146,6 +146,23 @@ def test_delete_fails_if_its_table_got_a_foreign_key(attach):
     assert fetch_row(attach("reader"), COUNT_ROWS) == (1, 1)
 
 
+def test_children_and_their_parents_are_deleted_during_a_checkpoint(attach):
+    writer = attach("writer", writer=True).execute(f"""
+        {SCHEMA}; INSERT INTO parents (id) VALUES (1), (2); INSERT INTO children VALUES (1), (1);
+        SET debug_checkpoint_sleep_ms = 1_000""")
+    # A DELETE that starts after the checkpoint would wait for its vacuum.
+    deletion = begin_transaction(writer, "DELETE FROM children")
+    version = fetch_row(writer, "SELECT pailfs_version('db')")
+    with ThreadPoolExecutor(1) as executor:
+        checkpoint = executor.submit(writer.cursor().execute, "CHECKPOINT db")
+        # A checkpoint saves a marker in the WAL before it sleeps.
+        wait_until(lambda: fetch_row(writer, "SELECT pailfs_version('db')") > version)
+        deletion.execute(f"COMMIT; {DELETE_PARENT}").fetchall()
+    checkpoint.result()
+    writer.execute("RESET debug_checkpoint_sleep_ms")
+    assert fetch_row(attach("reader"), COUNT_ROWS) == (1, 0)
+
+
 @pytest.mark.parametrize("is_parent_saved", [True, False], ids=["saved", "failed"])
 def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
     writer = attach("writer", writer=True).execute(SCHEMA)

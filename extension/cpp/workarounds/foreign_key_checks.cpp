@@ -192,6 +192,18 @@ void CheckDeletedParents(DuckTransaction &transaction, DuckTableEntry &parent, v
 
 } // namespace
 
+void ExcludeCheckpointsIfDeletingChildren(DuckTransaction &transaction) {
+	bool has_child_delete = false;
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		has_child_delete |= type == UndoFlags::DELETE_TUPLE &&
+		                    !ListForeignKeys(*reinterpret_cast<DeleteInfo *>(payload)->table, true).empty();
+	});
+	if (has_child_delete) {
+		// The only effect of this type is a key of the checkpoint lock.
+		transaction.SetModifications(DatabaseModificationType::UPDATE_DATA);
+	}
+}
+
 bool RequiresForeignKeyCheck(DuckTransaction &transaction) {
 	return !ListChildInserts(transaction).empty() || !ListParentDeletes(transaction).empty();
 }

@@ -1,6 +1,7 @@
 #include "workarounds/guarded_writer.hpp"
 
 #include "adapter/cancellation.hpp"
+#include "workarounds/foreign_key_checks.hpp"
 #include "workarounds/replay_isolation.hpp"
 #include "workarounds/sequence_values.hpp"
 
@@ -94,6 +95,7 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 	try {
 		SaveSequenceValues(context, duck_transaction);
 		if (duck_transaction.ChangesMade()) {
+			ExcludeCheckpointsIfDeletingChildren(duck_transaction);
 			EnableCancellation(context);
 			sigint_deferral = defer_sigints();
 			if (IsQueryInterrupted()) {
