@@ -6,6 +6,7 @@ use std::path::Path;
 
 use pailfs_client::Result;
 use pailfs_duckdb::index_policy::{is_index_large, list_order_samples, should_unload_indexes};
+use pailfs_duckdb::zones::count_extremes;
 use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
 use crate::commits::{CheckpointWait, Permit, is_allowed_in_wal};
@@ -306,6 +307,8 @@ pub(crate) mod ffi {
             files: &Directory,
             block_bytes: u32,
         ) -> Box<TableZones>;
+
+        fn count_extremes(row_group_count: usize) -> usize;
 
         type ZoneListBuilder;
         fn create_zone_list(

@@ -143,6 +143,27 @@ def test_filter_loads_no_metadata_of_other_zones(attach):
     assert count_metadata_bytes(reader) < block_count * 16_384 / 2
 
 
+def test_outliers_at_both_ends_of_each_zone_change_no_answer(attach):
+    # Zones have four row groups. Each has an outlier in each direction, in varying row groups.
+    row_group = f"id // {ROW_GROUP_ROWS}"
+    position = f"""CASE WHEN id % {ROW_GROUP_ROWS} > 0 THEN id
+        WHEN {row_group} % 4 = {row_group} // 4 % 4 THEN id + 10_000_000
+        WHEN {row_group} % 4 = ({row_group} // 4 + 1) % 4 THEN -id ELSE id END"""
+    rows = (
+        f"SELECT id, {position} AS position, label, sparse, pair FROM ({build_rows(0, ROW_COUNT)})"
+    )
+    writer = attach("writer", clause=WRITER_CLAUSE)
+    reader = attach("reader")
+    compare_answers(reader, writer.execute(f"CREATE TABLE items AS {rows}; CHECKPOINT"))
+    for query in [
+        "SELECT id FROM items WHERE position > 10_000_000",
+        "SELECT id FROM items WHERE position < 9_000",
+        "SELECT id FROM items WHERE position < 10_000_000 ORDER BY position DESC LIMIT 5000",
+    ]:
+        assert reader.execute(query).fetchall() == writer.execute(query).fetchall(), query
+    compare_answers(reader, writer.execute("UPDATE items SET position = -5 WHERE id % 3001 = 7"))
+
+
 def test_skipped_checkpoints_can_reuse_metadata_pointers(attach, items_writer):
     reader, position = attach("reader"), OUTLIER
     for checkpoint_count in [1, 2, 2, 3, 4]:

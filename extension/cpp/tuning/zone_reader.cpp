@@ -7,17 +7,6 @@ namespace pailfs {
 
 using SharedStatistics = std::shared_ptr<ZoneStatistics>;
 
-MergedStatistics::MergedStatistics(const BaseStatistics &row_group)
-    : statistics(row_group.Copy()),
-      has_all_bounds(row_group.GetStatsType() == StatisticsType::NUMERIC_STATS ? NumericStats::HasMinMax(row_group)
-	                                                                           : StringStats::HasMinMax(row_group)) {
-}
-
-void MergedStatistics::Merge(const MergedStatistics &other) {
-	statistics.Merge(other.statistics, StatsMergeType::EXPAND_BOUNDS);
-	has_all_bounds &= other.has_all_bounds;
-}
-
 ZoneReader::ZoneReader(const TableZones &zones, RowGroupCollection &collection)
     : zones(zones), collection(collection), tree(collection.GetRowGroups()), stream(collection.GetBlockManager()) {
 }
@@ -70,20 +59,15 @@ idx_t ZoneReader::GetTailIndex() const {
 
 SharedStatistics ZoneReader::ReadStored(uint64_t first, uint64_t end, size_t column) const {
 	return CatchError<SharedStatistics>(nullptr, [&] {
-		std::shared_ptr<MergedStatistics> merged;
+		vector<BaseStatistics> row_groups;
 		for (auto index = first; index < end; index++) {
 			// Replicas share the result, so read the stored metadata: a loaded column can have replayed updates.
 			stream.SeekPointer(GetNode(index).GetNode().GetColumnStartPointers()[column]);
 			auto data = ColumnData::Deserialize(collection.GetBlockManager(), collection.GetTableInfo(), column, stream,
 			                                    collection.GetTypes()[column]);
-			MergedStatistics row_group(data->GetStatisticsRef());
-			if (merged) {
-				merged->Merge(row_group);
-			} else {
-				merged = std::make_shared<MergedStatistics>(std::move(row_group));
-			}
+			row_groups.push_back(data->GetStatisticsRef().Copy());
 		}
-		return merged;
+		return MergedStatistics::SummarizeZone(row_groups);
 	});
 }
 
@@ -95,11 +79,8 @@ SharedStatistics ZoneReader::ReadLive(uint64_t row_group, size_t column) const {
 
 SharedStatistics ZoneReader::MergeStatistics(const ZoneStatistics &left, const ZoneStatistics &right) const {
 	return CatchError<SharedStatistics>(nullptr, [&] {
-		auto &first = static_cast<const MergedStatistics &>(left);
-		auto merged = std::make_shared<MergedStatistics>(first.statistics);
-		merged->has_all_bounds = first.has_all_bounds;
-		merged->Merge(static_cast<const MergedStatistics &>(right));
-		return merged;
+		return MergedStatistics::Merge(static_cast<const MergedStatistics &>(left),
+		                               static_cast<const MergedStatistics &>(right));
 	});
 }
 

@@ -4,18 +4,9 @@
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "tuning/metadata_stream.hpp"
+#include "tuning/zone_statistics.hpp"
 
 namespace pailfs {
-
-// The statistics of one column in one or more row groups.
-struct MergedStatistics : ZoneStatistics {
-	explicit MergedStatistics(const BaseStatistics &row_group);
-	void Merge(const MergedStatistics &other);
-
-	BaseStatistics statistics;
-	// Whether every row group has a minimum and a maximum. DuckDB otherwise answers no aggregate from statistics.
-	bool has_all_bounds;
-};
 
 // For one thread at a time.
 class ZoneReader : public ZoneSource {

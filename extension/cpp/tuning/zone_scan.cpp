@@ -1,75 +1,16 @@
 #include "tuning/zone_scan.hpp"
 
-#include "duckdb/planner/filter/expression_filter.hpp"
-#include "duckdb/planner/table_filter_set.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/row_group_reorderer.hpp"
 #include "private_members.hpp"
 #include "tuning/replica_zones.hpp"
-#include "tuning/zone_reader.hpp"
+#include "tuning/zone_filters.hpp"
 #include "workarounds/index_builds.hpp"
 
 #include <queue>
 
 namespace pailfs {
 namespace {
-
-bool IsExcluded(FilterPropagateResult result) {
-	return result == FilterPropagateResult::FILTER_ALWAYS_FALSE ||
-	       result == FilterPropagateResult::FILTER_FALSE_OR_NULL;
-}
-
-// The filters of a scan that zones can evaluate.
-class ZoneFilters {
-public:
-	ZoneFilters(ClientContext &context, ZoneReader &reader, TableFunctionInitInput &input)
-	    : context(context), reader(reader) {
-		if (!input.filters) {
-			return;
-		}
-		auto &table = input.bind_data->Cast<TableScanBindData>().table;
-		for (auto &entry : *input.filters) {
-			auto column = table.GetStorageIndex(input.column_indexes[entry.GetIndex().GetIndex()]);
-			if (column.IsRowIdColumn()) {
-				row_id_filter = &entry.Filter();
-			} else if (reader.HasStatistics(column)) {
-				filters.push_back({column, &ExpressionFilter::GetExpressionFilter(entry.Filter(), "ZoneFilters")});
-			}
-		}
-	}
-
-	// Whether a row of the span `id` can pass. Reads statistics only for a zone that the known ones do not exclude.
-	bool CanMatch(idx_t id, const ZoneSpan &span) {
-		if (row_id_filter && IsExcluded(RowGroup::CheckRowIdFilter(*row_id_filter, span.first_row, span.end_row))) {
-			return false;
-		}
-		auto is_zone = span.first_zone == span.end_zone;
-		for (auto filter = filters.begin(); filter != filters.end(); ++filter) {
-			auto merged = reader.FindStatistics(id, filter->column, is_zone);
-			if (merged && IsExcluded(filter->expression->CheckStatistics(context, merged->statistics))) {
-				reader.zones.record_use(id, filter->column.GetPrimaryIndex(), false);
-				// The next span is probably excluded by the same filter.
-				std::rotate(filters.begin(), filter, filter + 1);
-				return false;
-			}
-		}
-		for (auto filter = filters.begin(); is_zone && filter != filters.end(); ++filter) {
-			reader.zones.record_use(id, filter->column.GetPrimaryIndex(), true);
-		}
-		return true;
-	}
-
-private:
-	struct Filter {
-		StorageIndex column;
-		const ExpressionFilter *expression;
-	};
-
-	ClientContext &context;
-	ZoneReader &reader;
-	optional_ptr<const TableFilter> row_id_filter;
-	vector<Filter> filters;
-};
 
 // A lazily loaded segment tree. `pending` is a queue of regions, zones and row groups, whose first entry is expanded
 // until it is a row group. Filters are evaluated at each expansion, because a top-N filter tightens during the scan.
@@ -90,16 +31,7 @@ protected:
 	optional<LoadedSegment<RowGroup>> LoadSegment() const override {
 		while (!pending.empty() && pending.top().span_id.IsValid()) {
 			context.InterruptCheck();
-			auto id = pending.top().span_id.GetIndex();
-			auto span = reader.zones.get_span(id);
-			vector<Part> parts;
-			if (!filters.CanMatch(id, span)) {
-				skipped_rows += span.row_count;
-			} else if (span.first_zone < span.end_zone) {
-				parts = ListSpans(span.first_zone, span.end_zone);
-			} else {
-				parts = ListRowGroups(span.first_row_group, span.end_row_group);
-			}
+			auto parts = ExpandPart(pending.top());
 			pending.pop();
 			AddParts(std::move(parts));
 		}
@@ -119,6 +51,8 @@ private:
 		idx_t first_row_group;
 		// The first value in the scan's order. NULL if it is unknown, or if there is no order.
 		Value bound;
+		// If set, the part is the zone without these extremes.
+		std::optional<ZoneSplit> split;
 	};
 	struct IsLater {
 		bool operator()(const Part &left, const Part &right) const {
@@ -139,10 +73,69 @@ private:
 		                     : RowGroupReorderer::RetrieveStat(statistics, order->order_by, order->column_type);
 	}
 
+	vector<Part> ExpandPart(const Part &part) const {
+		auto id = part.span_id.GetIndex();
+		auto span = reader.zones.get_span(id);
+		if (part.split) {
+			return ExpandCore(id, span, *part.split);
+		}
+		if (!filters.CanMatchSpan(id, span)) {
+			skipped_rows += span.row_count;
+			return {};
+		}
+		if (span.first_zone < span.end_zone) {
+			return ListSpans(span.first_zone, span.end_zone);
+		}
+		auto split = filters.FindSplit(id);
+		if (!split && order) {
+			split = {order->column_idx.GetPrimaryIndex(), reader.FindStatistics(id, order->column_idx, true)};
+		}
+		auto is_split = split && split->statistics->core;
+		filters.RecordUse(id, !is_split);
+		return is_split ? SplitZone(id, span, *split) : ListRowGroups(span.first_row_group, span.end_row_group);
+	}
+
+	// Returns the zone's core, and those of its extremes that can match.
+	vector<Part> SplitZone(idx_t id, const ZoneSpan &span, const ZoneSplit &split) const {
+		auto has_bounds = order && order->column_idx.GetPrimaryIndex() == split.column;
+		// Only an excluded core is split by another column than the order's.
+		vector<Part> parts {
+		    {id, span.first_row_group, has_bounds ? GetBound(*split.statistics->core) : Value(), split}};
+		for (auto &[offset, statistics] : split.statistics->extremes) {
+			auto index = span.first_row_group + offset;
+			if (!filters.CanMatchValues(split.column, statistics)) {
+				skipped_rows += reader.GetNode(index).GetNode().count;
+			} else {
+				parts.push_back(has_bounds ? Part {{}, index, GetBound(statistics), {}} : CreateRowGroupPart(index));
+			}
+		}
+		return parts;
+	}
+
+	vector<Part> ExpandCore(idx_t id, const ZoneSpan &span, const ZoneSplit &split) const {
+		auto &extremes = split.statistics->extremes;
+		if (!filters.CanMatchValues(split.column, *split.statistics->core) || !filters.CanMatchSpan(id, span)) {
+			auto row_count = span.row_count;
+			for (auto &extreme : extremes) {
+				row_count -= reader.GetNode(span.first_row_group + extreme.first).GetNode().count;
+			}
+			skipped_rows += row_count;
+			return {};
+		}
+		filters.RecordUse(id, true);
+		vector<Part> parts;
+		for (auto index = span.first_row_group; index < span.end_row_group; index++) {
+			if (!extremes.count(index - span.first_row_group)) {
+				parts.push_back(CreateRowGroupPart(index));
+			}
+		}
+		return parts;
+	}
+
 	vector<Part> ListSpans(idx_t first_id, idx_t end_id) const {
 		vector<Part> parts;
 		for (auto id = first_id; id < end_id; id++) {
-			parts.push_back({id, reader.zones.get_span(id).first_row_group, Value()});
+			parts.push_back({id, reader.zones.get_span(id).first_row_group, Value(), {}});
 			if (order) {
 				context.InterruptCheck();
 				parts.back().bound = GetBound(reader.FindStatistics(id, order->column_idx, true)->statistics);
@@ -155,10 +148,14 @@ private:
 	vector<Part> ListRowGroups(idx_t first_index, idx_t end_index) const {
 		vector<Part> parts;
 		for (auto index = first_index; index < end_index; index++) {
-			auto &row_group = reader.GetNode(index).GetNode();
-			parts.push_back({{}, index, order ? GetBound(*row_group.GetStatistics(order->column_idx)) : Value()});
+			parts.push_back(CreateRowGroupPart(index));
 		}
 		return parts;
+	}
+
+	Part CreateRowGroupPart(idx_t index) const {
+		auto &row_group = reader.GetNode(index).GetNode();
+		return {{}, index, order ? GetBound(*row_group.GetStatistics(order->column_idx)) : Value(), {}};
 	}
 
 	void AddParts(vector<Part> parts) const {

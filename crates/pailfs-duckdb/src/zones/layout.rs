@@ -14,8 +14,16 @@ const ZONE_SIZE_RANGE: (f64, f64) = (2.0, 64.0);
 const ZONE_COUNT_FACTOR: f64 = 32.0;
 /// Every query checks each region.
 const MAX_REGION_COUNT: usize = 64;
+/// A zone still prunes well if one in this many of its row groups has an outlier.
+const ROW_GROUPS_PER_EXTREME: usize = 24;
 /// The other bits of a metadata pointer select a slot of the block.
 const BLOCK_ID_MASK: u64 = u64::MAX >> 8;
+
+/// Returns for how many row groups at each end of a zone's range a scan has separate statistics.
+/// At least one row group remains for the others.
+pub fn count_extremes(row_group_count: usize) -> usize {
+    row_group_count.div_ceil(ROW_GROUPS_PER_EXTREME).min(row_group_count.saturating_sub(1) / 2)
+}
 
 /// What a checkpoint says about a table before its row groups are read.
 #[derive(Debug, Clone, Copy)]

@@ -24,7 +24,7 @@ mod warm_up;
 use std::ops::Range;
 
 pub use cache::{CheckpointZones, ZoneCache};
-pub use layout::{Span, TableShape, ZoneListBuilder};
+pub use layout::{Span, TableShape, ZoneListBuilder, count_extremes};
 pub use table::TableZones;
 
 /// Given block ids, returns a digest of each block's content, or `None` after an error.
