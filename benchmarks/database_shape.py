@@ -27,7 +27,7 @@ from benchmarks.synthetic_runner import (
     stop_worker,
     wait_for_first,
 )
-from benchmarks.synthetic_shipments import Shipments, prepare_shipments_database
+from benchmarks.synthetic_shipments import REQUEST_COUNT, Shipments, prepare_shipments_database
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS
 from testkit.memory import read_peak_rss
 from zinfandel.connections import EXTENSION_PREFIX
@@ -115,8 +115,8 @@ class _Run:
             readers = {
                 reader: stack.enter_context(self._run_reader(reader, "warm")) for reader in _READERS
             }
-            for process in readers.values():
-                wait_for_first(process, "query")
+            for reader, process in readers.items():
+                self._add_sample(reader, "slowest first request", _wait_for_warm_up(process), "s")
             window = self._measure_advances(writer, readers)
             self._report.parameters[f"load_average_{self._size}"] = round(os.getloadavg()[0])
             for process in (writer, *readers.values()):
@@ -189,6 +189,18 @@ class _Run:
                 self._add_sample(reader, "advance CPU per commit", commit_cost, "ms")
                 self._add_sample(reader, "advance CPU per checkpoint", checkpoint_cost, "ms")
         return times[0], times[-1]
+
+
+def _wait_for_warm_up(reader: WorkloadProcess) -> float:
+    """Wait for an answer of each kind, whose first reads a column's zones. Return the longest."""
+
+    def wait_for_kind(kind: int) -> float:
+        query = reader.wait_for_record(
+            "query", lambda query: query["key"] % REQUEST_COUNT == kind, PROCESS_TIMEOUT_SECONDS
+        )
+        return float(query["ended_at"] - query["started_at"])
+
+    return max(map(wait_for_kind, range(REQUEST_COUNT)))
 
 
 def _read_cpu_times(reader: _Reader, process: WorkloadProcess) -> tuple[float, float]:

@@ -68,6 +68,7 @@ _REQUESTS = (
     "SELECT id, customer_id, price FROM shipments WHERE id BETWEEN {key} AND {key} + 100",
     "SELECT id, carrier, price FROM shipments WHERE {past} ORDER BY {time} DESC, id LIMIT 100",
 )
+REQUEST_COUNT = len(_REQUESTS)
 
 
 def _build_rows(start: int, stop: int) -> str:
@@ -98,7 +99,7 @@ class Shipments:
         stop, column = self.count_rows(commit_number), self.time_column
         past = "true" if column == "created_at" else f"{column} < {_build_time(stop)}"
         recent = f"{column} >= {_build_time(stop - _WINDOW_ROW_COUNT)} AND {past}"
-        request = _REQUESTS[key % len(_REQUESTS)].format(
+        request = _REQUESTS[key % REQUEST_COUNT].format(
             recent=recent, past=past, time=column, key=stop - _BATCH_SIZE
         )
         return f"SELECT count(*), bit_xor(hash(request)) FROM ({request}) AS request"

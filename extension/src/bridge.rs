@@ -343,6 +343,7 @@ pub(crate) mod ffi {
         fn record_update(self: &TableZones, row_group: u64, column: usize);
         fn record_delete(self: &TableZones, row_group: u64);
         fn record_use(self: &TableZones, id: usize, column: usize, is_scanned: bool);
+        fn record_extreme(self: &TableZones, id: usize, column: usize, index: u64);
         fn warm_up(self: &TableZones, source: &ZoneSource, warm_up: &WarmUp);
     }
 

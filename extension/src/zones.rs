@@ -126,6 +126,10 @@ impl TableZones {
         self.0.record_use((id, column), is_scanned, read_clock());
     }
 
+    pub fn record_extreme(&self, id: usize, column: usize, index: u64) {
+        self.0.record_extreme((id, column), index, read_clock());
+    }
+
     pub fn warm_up(&self, source: &ffi::ZoneSource, warm_up: &WarmUp) {
         self.0.warm_up(source, read_clock(), &|| warm_up.should_stop());
     }

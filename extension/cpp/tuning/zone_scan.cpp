@@ -106,6 +106,7 @@ private:
 			if (!filters.CanMatchValues(split.column, statistics)) {
 				skipped_rows += reader.GetNode(index).GetNode().count;
 			} else {
+				reader.zones.record_extreme(id, split.column, offset);
 				parts.push_back(has_bounds ? Part {{}, index, GetBound(statistics), {}} : CreateRowGroupPart(index));
 			}
 		}

@@ -224,11 +224,12 @@ fn each_delete_changes_the_count() {
 #[test]
 fn warm_up_loads_only_what_recent_queries_have_needed() {
     for (now, read_count, loaded) in
-        [(Duration::ZERO, 5, vec![126, 127]), (USAGE_TIMEOUT, 0, vec![])]
+        [(Duration::ZERO, 5, vec![126, 127, 123]), (USAGE_TIMEOUT, 0, vec![])]
     {
         let (cache, source) = (ZoneCache::default(), Source::default());
         let old_zones = open_table(&cache, FIRST);
         old_zones.record_use((60, 0), false, Duration::ZERO);
+        old_zones.record_extreme((61, 0), 1, Duration::ZERO);
         old_zones.record_use((63, 0), true, Duration::ZERO);
         let zones = open_table(&cache, Checkpoint { iteration: 9, ..FIRST });
         for _ in 0..2 {
