@@ -12,11 +12,13 @@ use crate::wal::CheckpointId;
 /// The stored statistics of one column in one zone. It is freed with the last checkpoint that has it.
 pub(super) type Slot<S> = Arc<OnceLock<S>>;
 
+/// A slot, and the digest of its zone's metadata blocks if that is known.
+type SlotEntry<S> = (Slot<S>, Option<u128>);
+
 struct Checkpoint<S> {
     id: CheckpointId,
     iteration: u64,
-    /// By key. Each has the digest of its zone's metadata blocks, if that is known.
-    slots: Mutex<HashMap<u128, (Slot<S>, Option<u128>)>>,
+    slots: Mutex<HashMap<u128, SlotEntry<S>>>,
 }
 
 type Usages = Mutex<HashMap<(String, Vec<String>), Weak<Mutex<TableUsage>>>>;
