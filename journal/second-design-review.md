@@ -59,4 +59,4 @@ For zone maps, prefetch and each of DuckDB's faults, the description names the d
 
 ## What was mended
 
-Defects 1, 2 and 3, the comments, the dead code, and the names without a noun. The rest is open.
+Defects 1, 2 and 3, a table's qualified name, the comments, the dead code, and the names without a noun. The rest is open.

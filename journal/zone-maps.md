@@ -82,9 +82,36 @@ Each rule was removed in turn.
 The differential test's quick set passed with zones that covered only their first row group: its tables were too small.
 `zone_series` fails with those.
 
+## Skipped checkpoints and takeovers
+
+Each zone now has a digest of the blocks that hold its columns' metadata, from the daemon's chunk hashes. A checkpoint that is not the direct successor keeps
+a zone if its key and that digest are unchanged. Since storage version 1.4, a row group lists the slots in which its metadata continues; an older file gets no digest.
+The rule for a direct successor stays, because it also keeps zones whose blocks have had a free slot reused.
+
+In the test, a query after a takeover and three checkpoints makes 7 reads, against 20 for the first use. A takeover at 160,000 row groups was not timed again.
+
+## Outliers
+
+A profile of the roughly ordered column showed the checks of about 20,000 row groups, and hardly any scanning. So unloading cold columns, the first plan,
+would have changed nothing: every query needed them. A zone now has separate statistics for its three highest and three lowest row groups, and a core for the rest.
+The choice is by rank, so it needs no threshold and no arithmetic on the column's type. A replayed update drops that split. Smaller zones inside a zone were not
+built: they would read its metadata again for each level.
+
+| 160,000 row groups, roughly ordered | Before | With extremes | And their warm-up |
+|---|---|---|---|
+| CPU of a sum; of a top-N, on an idle reader, ms | 48-55; 89-94 | 12; 21 | 17-18; 30-32 |
+| Request p50; p99 during ingest, ms | 85; 1,095 | 49; not valid | 34; 97 |
+| That p99 over the local database's | 1.1 | | 0.08 |
+| Peak RSS, MiB | 1,714 | 1,295 | 1,179 |
+| Load average | 42 | 49 | 68 |
+
+Each column is one run of `database-shape --time-scale 0.3`, with seven readers and a primary key. Without the warm-up, the first queries on each new replica took a second to load
+the outliers' metadata. With it, that second delays the advance: staleness reached 4.6 s, against 3.6 s for the ordered column in the same run.
+
+In the second run, the first use of a column took 13 s and reached into the measured period. The benchmark now waits for it, and reports it. That use takes 1 s of CPU
+in one reader, with or without extremes, but 5 to 13 s for seven at once on this loaded machine. If it spans a checkpoint, a third replica raises the peak RSS: 956 against 776 MiB.
+
 ## Not built
 
-- **Keeping zones across a skipped checkpoint.** It needs the daemon's hashes of the blocks that each zone's metadata
-  is in. Such a reader now reads the used columns again in its warm-up, for about 2 s of CPU each.
 - **Unloading columns from a live replica.** It matters only if checkpoints are rare and commits are not, and it would
   also drop the cached blocks of a report that runs again.
