@@ -124,7 +124,8 @@ impl Maintenance {
     }
 
     /// Runs each step even if another fails, and returns the first error. A flush waits up to
-    /// `flush_delay` for a sync to share its manifest.
+    /// `flush_delay` for a sync to share its manifest. A round without delay also stores a restore
+    /// point.
     pub async fn run_round(&self, flush_delay: Duration) -> Result<()> {
         if flush_delay.is_zero() {
             self.state.expedite_edits();
@@ -141,7 +142,9 @@ impl Maintenance {
             None => volume.store.read_store_time().await,
         };
         let collect = async { self.collect_garbage(&mut round, store_time?).await };
-        let collected = volume.run_recorded("collection", collect).await;
+        // A close then waits no longer for its restore point, which records its own errors.
+        let point = OptionFuture::from(flush_delay.is_zero().then(|| self.store_restore_point()));
+        let (collected, _) = join(volume.run_recorded("collection", collect), point).await;
         flushed.and(compacted).and(collected)
     }
 }

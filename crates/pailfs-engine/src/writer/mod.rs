@@ -310,7 +310,7 @@ impl Writer {
         self.maintenance.compaction_budget.set_bytes(byte_count);
     }
 
-    /// Runs one round of flush, compaction and collection now.
+    /// Runs one round of flush, compaction and collection now, and stores a restore point.
     pub async fn run_maintenance(&self) -> Result<()> {
         self.state.run_until_failure(self.maintenance.run_round(Duration::ZERO)).await
     }
@@ -332,7 +332,7 @@ impl Writer {
             drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
             self.state.volume.run_final_sweep().await;
         }
-        // If this fails, the next writer stores the restore point when it opens.
+        // The round has usually stored it. If this fails too, the next writer does when it opens.
         drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point()).await);
         let (state, failure) = (&self.state, self.state.fail(Error::Closed));
         let probe_deletes = state.volume.store.wait_for_probe_deletes();
