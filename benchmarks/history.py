@@ -21,6 +21,7 @@ _DAY_SECONDS = 24 * 60 * 60
 _STEP_COUNT = 288
 _ROW_COUNT = 1_000_000
 _SNAPSHOT_COUNT = 1000
+_COMMIT_COUNT = 50
 _POINT_TIMEOUT_SECONDS = 60
 _MAX_POINT_COUNT = 72
 # The key's type and expression, and the statement of one step. Each changes 0.1% of the rows.
@@ -139,6 +140,7 @@ def measure_history_maintenance(context: Context, report: Report) -> None:
         for _ in range(context.options.repeat_count):
             for name in ("none", "full"):
                 _time_maintenance(context, report, name)
+                _time_commits(context, report, name)
     for metric in ("gc", "writer.close"):
         report.add_ratio_target(metric, "none", 1.5, "full")
 
@@ -179,3 +181,14 @@ def _time_maintenance(context: Context, report: Report, name: str) -> None:
         writer.execute("INSERT INTO items VALUES (-1)")
         with time_operation("writer.close"):
             writer.close()
+
+
+def _time_commits(context: Context, report: Report, name: str) -> None:
+    """Stores a restore point every second, which is 60 times the default rate."""
+    seconds = []
+    with _open_writer(context, name, "--maintenance-interval=1s") as writer:
+        for index in range(context.options.scale_sample_count(_COMMIT_COUNT)):
+            started_at = time.perf_counter()
+            writer.execute(f"INSERT INTO items VALUES ({index})")
+            seconds.append(time.perf_counter() - started_at)
+    report.add_percentiles("commit", name, seconds)
