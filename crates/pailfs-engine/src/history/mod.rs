@@ -63,10 +63,13 @@ struct Entry {
     time: SystemTime,
 }
 
-/// Returns an upper bound of the time at which `object` was stored. S3 lists whole seconds.
+/// Returns an upper bound of the time at which `object` was stored. S3 lists whole seconds. The
+/// result has whole milliseconds, so that a client's time type does not round it down.
 pub(crate) fn get_latest_write_time(object: &ObjectInfo) -> SystemTime {
     let since_epoch = object.modified_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    object.modified_at + Duration::from_secs((since_epoch.subsec_nanos() == 0).into())
+    let precision_millis = if since_epoch.subsec_nanos() == 0 { 1000 } else { 1 };
+    SystemTime::UNIX_EPOCH
+        + Duration::from_millis(since_epoch.as_millis() as u64 + precision_millis)
 }
 
 impl Entry {

@@ -166,3 +166,13 @@ fn lowered_minimum_age_applies_until_its_versions_have_aged() {
     assert_eq!(timeline.manifest.settings.previous_min_ages, []);
     assert!(timeline.history.0.is_empty());
 }
+
+#[test]
+fn write_time_is_rounded_up_to_the_precision_of_the_store() {
+    for (listed_nanos, expected_millis) in [(7_000_000_000, 8000), (7_250_000_295, 7251)] {
+        let modified_at = SystemTime::UNIX_EPOCH + Duration::from_nanos(listed_nanos);
+        let object = ObjectInfo { key: String::new(), size: 0, etag: None, modified_at };
+        let expected = SystemTime::UNIX_EPOCH + Duration::from_millis(expected_millis);
+        assert_eq!(get_latest_write_time(&object), expected);
+    }
+}
