@@ -14,7 +14,13 @@ A cache keyed by size and time would need no ETag, but a delete and a create wit
 `scripts/benchmark history-maintenance --repeats 5`, at 50 to 150 ms a request and a load average near 50. `full` has 1,000
 named snapshots and a day of history.
 
-FIGURES
+| Median (range) | Neither | `full` | Ratio |
+|---|---|---|---|
+| `pailfs gc` | 1,086 ms (987-1,233) | 1,493 ms (1,332-2,114) | 1.37 |
+| `writer.close()` | 1,651 ms (1,325-1,884) | 1,923 ms (1,818-1,984) | 1.16 |
+| A commit, with a restore point every second | 112 ms (105-116) | 113 ms (104-118) | 1.01 |
+
+A run of `gc` that thins a restore point reads the leases a second time.
 
 **Tombstones stay.** A name is a key that is reused, so a paused collector's DELETE could remove a newer snapshot of that
 name. A notice that blocks the name meanwhile would block it for good after a crash. A conditional DELETE would solve it, but

@@ -50,7 +50,9 @@ impl Checker {
         let later_times = points.completed_at.range(Version(version.0 + 1)..).map(|(_, time)| time);
         let superseded_at = later_times.clone().min();
         let may_be_deleted = superseded_at.is_some_and(|&time| {
-            now - time >= retention
+            // A round deletes a point that it has listed as pending beside a newer complete one.
+            points.completed_at[&version] >= time
+                || now - time >= retention
                 || later_times.count() >= UNTHINNED_POINT_COUNT
                 || points.has_clock_stepped
         });
