@@ -109,3 +109,8 @@ After the kill, 94 of the wide table's 3,591 chunks came from the bucket. With s
 |---|---|---|---|---|---|
 | pailfs | 59 | 70 | 62 | 209 | 3,450 |
 | Local file | 50 | 59 | 72 | 106 | 552 |
+
+## When a failed member loses its share
+
+On 60 machines, a partition of 40 s between two halves moved every share after 30 s. That downloaded 25 GB, and raised the p99 to 200 ms.
+The limit is now 2 minutes, which was not measured. The cost: a dead member's runs have one copy for that long, and runs whose two owners are unreachable come from the bucket.

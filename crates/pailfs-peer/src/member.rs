@@ -25,8 +25,9 @@ const MAX_IDLE_CONNECTION_COUNT: usize = 8;
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 /// Includes the handshake, and the store request with which a peer checks a new member.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A member that has failed for this many probe intervals loses its share.
-const INTERVALS_UNTIL_ABSENT: u32 = 6;
+/// A member that has failed for this many probe intervals loses its share: 2 minutes by default.
+/// A shorter partition or restart moves no data, and the other copy serves meanwhile.
+const INTERVALS_UNTIL_ABSENT: u32 = 24;
 /// Until then, it is probed this many times in each interval.
 const RETRIES_PER_INTERVAL: u32 = 5;
 /// The time from a failed request to the next probe. It doubles until a request succeeds, because
