@@ -31,3 +31,9 @@ Staleness did not rise because this workload checkpoints just after a commit, so
 triggers delays that commit by the download, up to the limit.
 
 The index of 50 million rows is ten times as large, and its download exceeds the limit. Lookups then wait for the blocks that are still missing. That was not measured.
+
+## The warm-up has a staleness limit too
+
+In the cold start of a fleet of 400 readers, staleness reached 13.8 s. There was no trace. The likely cause is the warm-up's timeout of 6 s, which started after a slow open,
+and could apply to two replicas in turn. The warm-up now ends when the served version's staleness is 4 s. After an open that takes that long, the first queries load
+their own metadata. The effect has not been measured.

@@ -9,8 +9,8 @@ use super::clock::read_clock;
 use super::follower::{CHECK_INTERVAL, State};
 use super::{Follower, ReplicaHost};
 
-/// A warm-up delays a new checkpoint's commits by at most this, within the freshness bound.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(6);
+/// A warm-up ends when the current version has this staleness. A later round continues it.
+const MAX_WARM_UP_STALENESS: Duration = Duration::from_secs(4);
 /// The wait for a new checkpoint's blocks ends when the current version has this staleness.
 pub(super) const MAX_PRELOAD_STALENESS: Duration = Duration::from_millis(2500);
 
@@ -18,11 +18,17 @@ fn is_delay_allowed(state: &State) -> bool {
     state.replicas.current.is_some() && state.waiter_count == 0 && !state.is_stopped
 }
 
+fn get_served_staleness(state: &State) -> Duration {
+    state.freshness.get_staleness(state.status.version, read_clock())
+}
+
 impl Follower {
     /// Loads the metadata that recent queries have used into the replica `id`.
     pub(super) fn warm_up_replica(&self, host: &dyn ReplicaHost, id: u64) {
-        let deadline = read_clock() + WARM_UP_TIMEOUT;
-        let should_stop = || !is_delay_allowed(&self.state.lock()) || read_clock() > deadline;
+        let should_stop = || {
+            let state = self.state.lock();
+            !is_delay_allowed(&state) || get_served_staleness(&state) > MAX_WARM_UP_STALENESS
+        };
         if self.state.lock().replicas.current.is_some() {
             host.warm_up_replica(id, &should_stop);
         }
@@ -46,7 +52,7 @@ impl Follower {
     /// Returns how long the next wait may take, or `None` if the new replica must be served now.
     fn find_preload_timeout(&self) -> Option<Duration> {
         let state = self.state.lock();
-        let staleness = state.freshness.get_staleness(state.status.version, read_clock());
+        let staleness = get_served_staleness(&state);
         let remaining =
             MAX_PRELOAD_STALENESS.min(self.options.max_staleness).saturating_sub(staleness);
         (is_delay_allowed(&state) && !remaining.is_zero()).then(|| remaining.min(CHECK_INTERVAL))
