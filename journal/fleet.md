@@ -3,7 +3,7 @@
 Until this run, every test had one machine and a store without a shared link. The first four
 bottlenecks come from what that hides: bytes through a finite link, multiplied by 60 mounts. None was in
 the manifest or lease protocol, where we had expected them. `docs/performance.md` at `2460cd4` has
-the current figures. Each number here is from one run.
+the figures of that time, and [fleet-full-size.md](fleet-full-size.md) has the later runs. Each number here is from one run.
 
 ## The harness
 
@@ -216,9 +216,6 @@ held for the lock under which a shared mount starts, which has no timeout. A chi
 all of the package's locks. POSIX record locks are not inherited, but do not exclude the readers of one
 process from each other, and cannot lock a directory exclusively.
 
-## Open
-
-- The cold start is limited by the store's link before it reaches 5,500 reads a second.
-- No run has had 400 readers, 100 GB and adequate caches at once.
+## The third run on 60 machines
 
 ![60 machines: staleness, latency, bucket size, memory and CPU through the faults](fleet-timeline.png)
