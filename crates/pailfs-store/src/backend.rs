@@ -91,6 +91,6 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Sends each later `If-Match` without the ETag's quotation marks, as Ceph 16 requires.
-    fn omit_etag_quotes(&self) {}
+    /// Sets whether `If-Match` omits the ETag's quotation marks, as Ceph 16 requires.
+    fn set_omits_etag_quotes(&self, _omits_quotes: bool) {}
 }

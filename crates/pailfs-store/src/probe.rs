@@ -93,6 +93,7 @@ impl Store {
         self.start_probe_delete(keys);
         let result: Result<()> = results.into_iter().collect();
         if result.is_err() {
+            self.backend.set_omits_etag_quotes(false);
             drop(self.wait_for_probe_deletes().await);
         }
         result
@@ -111,7 +112,7 @@ impl Store {
         if self.race_writes(key, &condition, "If-Match").await?.is_some() {
             return Ok(());
         }
-        self.backend.omit_etag_quotes();
+        self.backend.set_omits_etag_quotes(true);
         let etag = self.race_writes(key, &condition, "If-Match").await?;
         etag.map(drop).ok_or_else(|| describe_rejection("If-Match"))
     }

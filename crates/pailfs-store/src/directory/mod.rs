@@ -2,6 +2,7 @@
 
 mod staging;
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
@@ -96,13 +97,19 @@ fn read_object(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Obje
 /// is empty or ends with a slash.
 fn list_directory(root: &Path, prefix: &str, mut pending: Vec<String>) -> io::Result<ListPage> {
     let (directory, mut objects) = (pending.pop().unwrap_or_default(), Vec::new());
-    for entry in ignore_missing(fs::read_dir(root.join(&directory)))?.into_iter().flatten() {
-        let entry = entry?;
-        let key = format!("{directory}{}", entry.file_name().to_string_lossy());
-        if !key.starts_with(prefix) || entry.file_name() == staging::STAGING_NAME {
+    // On some file systems, a listing can miss a file that a concurrent rename replaces.
+    let (path, mut names) = (root.join(&directory), BTreeSet::new());
+    for _ in 0..2 {
+        for entry in ignore_missing(fs::read_dir(&path))?.into_iter().flatten() {
+            names.insert(entry?.file_name());
+        }
+    }
+    for name in names {
+        let key = format!("{directory}{}", name.to_string_lossy());
+        if !key.starts_with(prefix) || key == staging::STAGING_NAME {
             continue;
         }
-        match ignore_missing(entry.metadata())? {
+        match ignore_missing(fs::symlink_metadata(path.join(name)))? {
             Some(metadata) if metadata.is_dir() => pending.push(key + "/"),
             Some(metadata) => {
                 let (size, modified_at) = (metadata.len(), metadata.modified()?);

@@ -165,7 +165,7 @@ impl Backend for RemoteBackend {
         self.url.list_ancestors().map(create_backend).collect()
     }
 
-    fn omit_etag_quotes(&self) {
-        self.omits_etag_quotes.store(true, Relaxed);
+    fn set_omits_etag_quotes(&self, omits_quotes: bool) {
+        self.omits_etag_quotes.store(omits_quotes, Relaxed);
     }
 }
