@@ -2,7 +2,10 @@
 
 import os
 import sys
+import threading
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from types import FrameType
 from typing import Any, Literal, Self
 
 import duckdb
@@ -14,9 +17,28 @@ from .instance import Instance
 from .options import Options
 from .sql import SettingValue
 
+# These methods are called from another thread while a statement runs.
+_CONCURRENT_METHODS = frozenset({"interrupt", "query_progress"})
+# These replace the connection's result.
+_STATEMENT_METHODS = frozenset(
+    {"append", "begin", "checkpoint", "commit", "execute", "executemany", "rollback"}
+)
+
 
 class WriterCursor(Connection):
     """A further connection to a writer's database, for another thread or transaction."""
+
+    def __init__(self, instance: Instance) -> None:
+        # Keeps other threads' statements out of the transaction of an `executemany`.
+        self._statement_lock = threading.RLock()
+        self._batch_row_count: int | None = None
+        super().__init__(instance)
+
+    @property
+    def rowcount(self) -> int:
+        """The number of rows that the last statement or `executemany` has changed."""
+        row_count = self._batch_row_count
+        return self.duckdb_connection.rowcount if row_count is None else row_count
 
     @property
     def version(self) -> int:
@@ -32,37 +54,47 @@ class WriterCursor(Connection):
 
     def executemany(self, query: duckdb.Statement | str, parameters: object = None) -> Self:
         """Like DuckDB's, but with one commit instead of one for each row, if no result differs."""
+        is_batch = False
         if isinstance(parameters, Iterable) and not isinstance(parameters, Mapping | str):
             parameters = list(parameters)
-            if len(parameters) > 1 and self._try_one_transaction(query, parameters):
-                return self
-        self._call_from(sys._getframe(1), "executemany", query, parameters)
+            is_batch = len(parameters) > 1
+        self._instance.check_process()
+        with self._statement_lock:
+            if not (is_batch and self._try_one_transaction(query, parameters)):
+                self._call_from(sys._getframe(1), "executemany", query, parameters)
         return self
 
-    def _try_one_transaction(self, query: duckdb.Statement | str, parameters: list[Any]) -> bool:
+    def _try_one_transaction(self, query: duckdb.Statement | str, parameters: object) -> bool:
         """Rolls back and returns false if a statement fails, since earlier ones must commit."""
         if not can_share_transaction(self, query):
             return False
-        self.begin()
         try:
-            [(row_count,)] = self._call_from(
-                sys._getframe(), "executemany", query, parameters
-            ).fetchall()
-        except BaseException as error:
-            self.rollback()
-            if isinstance(error, duckdb.Error) and not isinstance(error, duckdb.InterruptException):
-                return False
-            raise
-        try:
+            self.begin()
+            self._call_from(sys._getframe(), "executemany", query, parameters)
+            row_count, [(last_row_count,)] = self.rowcount, self.fetchall()
             self.commit()
-        except duckdb.TransactionException as error:
-            # DuckDB has found a conflict with a concurrent commit, and rolled back.
-            if "pailfs: " not in str(error):
+        except BaseException as error:
+            with suppress(duckdb.Error):
+                self.rollback()
+            # After an error of pailfs, the outcome of the commit can be unknown.
+            is_repeatable = isinstance(error, duckdb.Error) and "pailfs: " not in str(error)
+            if is_repeatable and not isinstance(error, duckdb.InterruptException):
                 return False
             raise
         # The COMMIT has replaced the result of the last statement.
-        self.execute('SELECT ?::BIGINT AS "Count"', [row_count])
+        self.execute('SELECT ?::BIGINT AS "Count"', [last_row_count])
+        self._batch_row_count = row_count
         return True
+
+    def _call_from(self, caller: FrameType, name: str, /, *args: Any, **kwargs: Any) -> Any:
+        if name in _CONCURRENT_METHODS:
+            return super()._call_from(caller, name, *args, **kwargs)
+        # A forked child can inherit the lock while another thread holds it.
+        self._instance.check_process()
+        with self._statement_lock:
+            if name in _STATEMENT_METHODS:
+                self._batch_row_count = None
+            return super()._call_from(caller, name, *args, **kwargs)
 
 
 class Writer(WriterCursor):

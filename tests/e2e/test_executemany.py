@@ -1,5 +1,7 @@
 """`executemany` commits once, and leaves the rows, the result and the error of a local database."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
 import pytest
 
@@ -15,10 +17,11 @@ NUMBERED_TABLE = "CREATE SEQUENCE s; " + TABLE.replace(
 def run_case(connection, setup, query, parameters, probe):
     connection.execute(setup)
     try:
-        result = connection.executemany(query, iter(parameters)).fetchall(), connection.description
+        connection.executemany(query, iter(parameters))
+        result = connection.rowcount, connection.description, connection.fetchall()
     except duckdb.Error as error:
         result = type(error), str(error)
-    return result, connection.execute(probe).fetchall()
+    return result, connection.execute(probe).fetchall(), connection.rowcount
 
 
 @pytest.mark.parametrize(
@@ -57,3 +60,22 @@ def test_plain_statements_share_one_commit(open_writer):
         writer.cursor().executemany(query, ROWS)
         # A flush of the index can take a version of its own.
         assert 1 <= writer.version - version < len(ROWS) // 4
+
+
+def test_failed_batch_rolls_back_no_statement_of_another_thread(open_writer):
+    writer = open_writer().execute(f"{TABLE}; CREATE TABLE other (id INT)")
+    update = 'UPDATE "my table" SET id = ? WHERE name = ?'
+    writer.execute(INSERT, (0, "present"))
+
+    def run_failing_batches():
+        for _ in range(10):
+            with pytest.raises(duckdb.ConstraintException):
+                writer.executemany(update, [(1, "absent")] * 50 + [(None, "present")])
+
+    with ThreadPoolExecutor() as pool:
+        batches, insert_count = pool.submit(run_failing_batches), 0
+        while not batches.done():
+            writer.execute("INSERT INTO other VALUES (1)")
+            insert_count += 1
+        batches.result()
+    assert writer.execute("SELECT count(*) FROM other").fetchall() == [(insert_count,)]
