@@ -25,6 +25,8 @@ POLLS_BEYOND_TIMEOUT = 16
 STANDBY_SOURCE = """
     os.environ["AWS_ENDPOINT_URL"] = {endpoint!r}
     import signal
+    # A shell's background job inherits an ignored SIGINT.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     try:
         writer = pailfs.open_writer(url, if_active="wait", cache_directory={cache_directory!r})
