@@ -36,7 +36,7 @@ def measure_recovery(context: Context, report: Report) -> None:
         for _ in range(context.options.repeat_count):
             output = _run_command(context, report, subject, "restore", *arguments, "--no-verify")
             _check_copied_size(output)
-            arguments = shlex.split(output.partition("to undo it: pailfs ")[2])
+            arguments = shlex.split(output.partition("to undo it: pailfs ")[2].splitlines()[0])
         _run_command(context, report, subject, "verify", "verify", url)
         context.store.delete_object(f"{prefix}/manifest")
         _run_command(context, report, subject, "lost manifest", *arguments, "--no-verify")

@@ -132,6 +132,22 @@ def test_history_survives_one_step_of_the_clock_and_expires_after_two(
 
 
 @pytest.mark.emulator_only
+@pytest.mark.emulator_only
+def test_listed_time_selects_its_restore_point_after_a_backward_step_of_the_clock(
+    store, url, start_mount, tmp_path
+):
+    older_files, older_option = write_version(start_mount, url)
+    store.set_clock_offset(-60)
+    newer_files, newer_option = write_version(start_mount, url)
+    assert older_option > newer_option
+    assert export_files(url, tmp_path / "older", older_option) == older_files
+    assert export_files(url, tmp_path / "newer", newer_option) == newer_files
+
+
+def test_retention_refuses_a_unit_that_can_mean_minutes_or_months(url, writer):
+    assert "ambiguous" in run_pailfs("retention", url, "6M").stderr
+
+
 def test_minimum_age_protects_without_history_even_after_it_is_lowered(store, url, start_mount):
     write_version(start_mount, url)
     run_successfully("retention", url, "0s", "--min-age=1h")

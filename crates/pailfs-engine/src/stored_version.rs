@@ -111,7 +111,10 @@ impl Volume {
                 (self.read_store_time_as_reader().await? + SAME_TIME_STEP * 999).checked_sub(age)
             }
         };
-        points.into_iter().rfind(|point| Some(point.time) <= time).ok_or_else(|| {
+        // After a backward step of the store's clock, a newer point can have an earlier time.
+        let listed = points.iter().find(|point| Some(point.time) == time);
+        let point = listed.or_else(|| points.iter().rfind(|point| Some(point.time) <= time));
+        point.cloned().ok_or_else(|| {
             Error::InvalidArgument(format!(
                 "there is no restore point at or before {selector}; the oldest is at {}",
                 format_time(oldest_time)

@@ -40,13 +40,18 @@ pub async fn run_restore(arguments: Arguments) -> Result<()> {
         let progress = TransferBar::new("restoring");
         Ok(recovery.restore_version(&selector, writer.fence_writer, &progress).await?)
     });
-    let RestoreReport { snapshot, copied_bytes, previous_point } =
+    let RestoreReport { snapshot, source_version, copied_bytes, previous_point } =
         restore.await.with_context(|| format!("cannot restore {url}"))?;
     let (summary, copied_size) = (summarize_files(&snapshot)?, ByteSize(copied_bytes));
-    print_text(format_args!("restored {selector}: {summary}, {copied_size} copied\n"))?;
+    print_text(format_args!(
+        "restored {selector}, which is version {source_version}: {summary}, {copied_size} copied\n"
+    ))?;
     if let Some(point) = previous_point {
         let command = format_restore_command(&url, &StoredVersion::Point(point));
         print_text(format_args!("to undo it: {command}\n"))?;
+        print_text(
+            "after 15 minutes that restore point can be thinned, and an older one selected\n",
+        )?;
     }
     if no_verify {
         return Ok(());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use humantime::format_duration;
 use pailfs_engine::format::{Manifest, Settings};
@@ -29,6 +29,11 @@ pub struct Arguments {
 }
 
 pub fn parse_retention(text: &str) -> Result<Duration> {
+    // Minutes instead of the intended months would delete the history.
+    ensure!(
+        !text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M"),
+        "the unit M is ambiguous: write m for minutes, or d for days"
+    );
     let duration = humantime::parse_duration(text.trim().to_lowercase().as_str()).ok();
     duration
         .filter(|duration| *duration <= MAX_DURATION)

@@ -45,8 +45,8 @@ impl<S> ZoneCache<S> {
         if let Some(current) = newest.clone().filter(|newest| newest.id == id) {
             return CheckpointZones { current, previous: None, is_successor: false, usages };
         }
-        // A checkpoint overwrites no metadata of the one before it.
         let previous = newest.clone();
+        // A checkpoint overwrites no metadata of the one before it.
         let is_successor = (previous.as_ref())
             .is_some_and(|old| old.iteration + 1 == iteration && id.is_adjacent_to(&old.id));
         // A replica for a held version can have an older checkpoint.

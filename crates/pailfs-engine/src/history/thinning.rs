@@ -34,7 +34,7 @@ pub(super) fn is_point_kept(
     let spacing = get_spacing(clock.get_confirmed_age(superseded_at), retention);
     let spans_multiple =
         get_interval_index(times[index], spacing) != get_interval_index(superseded_at, spacing);
-    // Points of one time are thinned together, since their position among them is part of their time.
+    // Points with equal times are listed with an offset by their index, which thinning must not shift.
     let first_unthinned = times.len().saturating_sub(UNTHINNED_POINT_COUNT);
     let is_recent = index >= first_unthinned || times[index] == times[first_unthinned];
     !clock.has_reached_age(superseded_at, retention) && (spans_multiple || is_recent || index == 0)

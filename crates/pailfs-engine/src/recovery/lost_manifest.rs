@@ -147,7 +147,7 @@ impl LostManifest {
             settings,
             version: Version(counter),
             epoch: Epoch(counter),
-            writer_id: WriterId(volume.generate_random()),
+            writer_id: WriterId::with_heartbeats(volume.generate_random()),
             writer_host: volume.host.clone(),
             ..Manifest::default()
         })

@@ -89,6 +89,7 @@ impl CopySource {
         progress: &impl Progress,
     ) -> Result<ReplacementReport> {
         writer.limit_compaction(0);
+        writer.store_restore_point().await?;
         let current = writer.get_snapshot();
         let target = current.get_manifest();
         let mut files = Namespace::decode(self.snapshot.get_manifest())?;

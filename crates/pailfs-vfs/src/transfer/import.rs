@@ -58,6 +58,7 @@ impl ImportSource {
         progress: &impl Progress,
     ) -> TransferResult<ReplacementReport> {
         writer.limit_compaction(0);
+        writer.store_restore_point().await?;
         let mut files = Namespace::default();
         for file in &self.files {
             // A file's id is its index in `self.files`.

@@ -31,6 +31,8 @@ pub struct Recovery {
 
 /// The result of a restore.
 pub struct RestoreReport {
+    /// The version whose files were restored.
+    pub source_version: pailfs_engine::Version,
     /// The new version.
     pub snapshot: Snapshot,
     /// The content size of the chunks that were copied.
@@ -87,7 +89,8 @@ impl Recovery {
             publish.await.or_else(|error| source.check_lease().and(Err(error)))?;
         let snapshot = writer.get_snapshot();
         self.sessions.close_all(true).await;
-        Ok(RestoreReport { snapshot, copied_bytes, previous_point })
+        let source_version = source.get_manifest().sync_version;
+        Ok(RestoreReport { snapshot, source_version, copied_bytes, previous_point })
     }
 
     pub(super) async fn replace_lost_manifest(
