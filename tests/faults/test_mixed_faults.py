@@ -68,8 +68,11 @@ class FaultInjector:
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(
     "writer_arguments",
-    [(), (*CONCURRENT_WORKLOAD, MOUNT_WRITER_RECIPE)],
-    ids=["one_connection", "five_connections"],
+    [
+        pytest.param((), id="one_connection"),
+        pytest.param((*CONCURRENT_WORKLOAD, MOUNT_WRITER_RECIPE), id="five_connections"),
+        pytest.param((), id="default_retention", marks=pytest.mark.with_history),
+    ],
 )
 def test_random_sequence_of_faults(cluster, seed, writer_arguments):
     cluster.mount_options = ("--maintenance-interval=1s",)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use pailfs_engine::{Retention, Volume};
+use pailfs_engine::{CachePriority, Volume};
 use pailfs_peer::GroupConfig;
 use pailfs_peer::record::GroupName;
 use pailfs_store::Store;
@@ -52,7 +52,7 @@ impl PeerArguments {
             name: self.peer_group.clone(),
             address: listener.local_addr()?,
             listener,
-            is_owner: volume.count_retainable_chunks(Retention::PeerShare) > 0,
+            is_owner: volume.count_retainable_chunks(CachePriority::PeerShare) > 0,
             refresh_interval: volume.get_options().lease_duration / REFRESHES_PER_LEASE_DURATION,
         };
         Ok(Some(SharedCache::new(volume, config)))

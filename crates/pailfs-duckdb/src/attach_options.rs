@@ -81,8 +81,8 @@ fn normalize_url(url: &str) -> Result<String> {
     // A URL with credentials must not reach the daemon's command line, which all users can read.
     if scheme.is_empty() || location.split('/').next().is_some_and(|host| host.contains([':', '@']))
     {
-        let message =
-            "the volume URL must have the form s3://bucket/prefix, with no credentials or port";
+        let message = "the volume URL must have the form s3://bucket/prefix or file:///directory, with no \
+             credentials or port";
         return reject_option(message.into());
     }
     Ok(format!("{}://{}", scheme.to_lowercase(), location.trim_end_matches('/')))

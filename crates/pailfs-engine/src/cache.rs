@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cache_sweep::LiveRoots;
 use crate::format::{ContentHash, HashSeed, MAX_CHUNK_BYTES, ObjectId, Table};
-use crate::retention::RetainedChunks;
+use crate::retained_chunks::RetainedChunks;
 use crate::{Admission, DiskCache, Options, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.

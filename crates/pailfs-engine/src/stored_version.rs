@@ -42,7 +42,7 @@ impl Reader {
             join(volume.read_manifest(), volume.read_named_manifest(name)).await;
         match stored? {
             Some(stored) => {
-                ignore_damage(current)?;
+                ignore_lost_manifest(current)?;
                 Self::open_stored(volume, stored, name.report_missing()).await
             }
             None => Err(current.err().unwrap_or_else(|| name.report_missing())),
@@ -72,7 +72,7 @@ impl Reader {
 }
 
 /// Returns `None` for a missing or corrupt manifest.
-fn ignore_damage(current: Result<(Manifest, ETag)>) -> Result<Option<Manifest>> {
+fn ignore_lost_manifest(current: Result<(Manifest, ETag)>) -> Result<Option<Manifest>> {
     match current {
         Err(Error::VolumeNotFound | Error::VolumeReplaced(_) | Error::Corrupt { .. }) => Ok(None),
         result => Ok(Some(result?.0)),
@@ -85,7 +85,7 @@ impl Volume {
     pub async fn list_history(&self) -> Result<Vec<RestorePoint>> {
         let (current, points) = join(self.read_manifest(), self.list_restore_points()).await;
         if points.as_ref().is_ok_and(|points| !points.is_empty()) {
-            ignore_damage(current)?;
+            ignore_lost_manifest(current)?;
         } else {
             current?.0.require_format_2("history")?;
         }

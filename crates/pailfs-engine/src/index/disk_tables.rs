@@ -7,7 +7,7 @@ use pailfs_store::Priority;
 
 use crate::cache::to_disk_key;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, TableRef};
-use crate::{Admission, ChunkKey, Result, Retention, Volume};
+use crate::{Admission, CachePriority, ChunkKey, Result, Volume};
 
 /// How many tables a preload reads at once.
 pub(crate) const PRELOAD_BATCH_SIZE: usize = 16;
@@ -45,12 +45,12 @@ impl Volume {
         tables: &[&TableRef<ChunkKey>],
     ) -> Result<()> {
         let keys: Vec<_> = tables.iter().flat_map(|table| self.list_part_keys(table)).collect();
-        if keys.len() > self.count_retainable_chunks(Retention::IndexTables) {
+        if keys.len() > self.count_retainable_chunks(CachePriority::IndexTables) {
             return Ok(());
         }
         // The preload of the previous snapshot can be downloading the same tables.
         let _guard = self.table_preload.lock().await;
-        self.set_retained_chunks(Retention::IndexTables, keys);
+        self.set_retained_chunks(CachePriority::IndexTables, keys);
         let store_table = async |table: &TableRef<ChunkKey>| {
             let body = self.download_table_body(table, Priority::Background).await?;
             let parts = body.chunks(MAX_CHUNK_BYTES as usize).map(|part| body.slice_ref(part));

@@ -11,6 +11,7 @@
 mod allocator;
 mod batch;
 mod committer;
+mod failure_detector;
 mod heartbeat;
 mod idle_check;
 mod log_object;
@@ -18,7 +19,6 @@ mod monitor;
 mod notice;
 mod ownership;
 mod reset;
-mod silence;
 mod sorted_batch;
 mod standby;
 mod takeover;

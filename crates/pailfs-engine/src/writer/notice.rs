@@ -42,7 +42,7 @@ impl NoticeSender {
     pub fn request_pause(&mut self, epoch: Epoch, sent_at: Duration) -> Result<()> {
         let (volume, timeout) = (&self.volume, self.volume.options.sync_timeout);
         if self.started_at.elapsed() > timeout {
-            let cause = "the manifest keeps changing".into();
+            let cause = format!("the manifest keeps changing in epoch {epoch}");
             return Err(Error::WriteTimeout { timeout, cause });
         }
         let pause = ((volume.get_time() - sent_at) * ATTEMPTS_PER_PAUSE).max(MIN_PAUSE);

@@ -18,8 +18,8 @@ use pailfs_store::{ETag, Object, StoreError};
 use tokio::time::sleep;
 
 use super::Writer;
+use super::failure_detector::FailureDetector;
 use super::idle_check::LeaseWatch;
-use super::silence::Silence;
 use super::takeover::read_predecessor;
 use crate::format::{Envelope, FeatureRole, Heartbeat, HeartbeatRequest, Manifest, WriterId};
 use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY};
@@ -32,7 +32,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(20);
 const OVERDUE_SILENCE: Duration = Duration::from_millis(1500);
 
 /// What one poll has shown about the writer.
-enum Verdict {
+enum WriterStatus {
     /// The writer of this version has closed or died. Version 0 stands for an absent volume.
     Inactive(Version),
     /// With the evidence, which names the writer's host.
@@ -47,7 +47,7 @@ struct WriterWatch<'a> {
     heartbeat: Option<Object>,
     /// The writer that was last asked for heartbeats, and when.
     last_request: Option<(WriterId, Duration)>,
-    silence: Silence,
+    detector: FailureDetector,
     /// The end of the last successful poll, and the number of failed requests until then.
     last_poll: (Duration, u64),
     lease_watch: LeaseWatch,
@@ -60,7 +60,7 @@ impl<'a> WriterWatch<'a> {
             manifest: None,
             heartbeat: None,
             last_request: None,
-            silence: Silence::default(),
+            detector: FailureDetector::default(),
             last_poll: (volume.get_time(), 0),
             lease_watch: LeaseWatch::default(),
         }
@@ -76,7 +76,7 @@ impl<'a> WriterWatch<'a> {
         let is_requested = self.last_request.is_some_and(|(requested_id, sent_at)| {
             requested_id == writer_id && self.volume.get_time() - sent_at < REQUEST_INTERVAL
         });
-        let is_due = !is_requested || self.silence.get_total() >= OVERDUE_SILENCE;
+        let is_due = !is_requested || self.detector.get_total() >= OVERDUE_SILENCE;
         (is_due && writer_id.sends_heartbeats()).then_some(writer_id)
     }
 
@@ -111,19 +111,19 @@ impl<'a> WriterWatch<'a> {
         let (previous_at, previous_count) =
             std::mem::replace(&mut self.last_poll, (now, fault_count));
         if has_changed {
-            self.silence.record_activity();
+            self.detector.record_activity();
         } else {
-            self.silence.record_silent_poll(now - previous_at, fault_count > previous_count);
+            self.detector.record_silent_poll(now - previous_at, fault_count > previous_count);
         }
     }
 
     async fn poll_writer(
         &mut self,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
-    ) -> Result<Verdict> {
+    ) -> Result<WriterStatus> {
         let previous_version = self.get_version();
         let has_changed = match self.refresh_objects().await {
-            Err(Error::VolumeNotFound) => return Ok(Verdict::Inactive(Version(0))),
+            Err(Error::VolumeNotFound) => return Ok(WriterStatus::Inactive(Version(0))),
             result => result?,
         };
         self.record_poll(has_changed);
@@ -132,7 +132,9 @@ impl<'a> WriterWatch<'a> {
         check_manifest(manifest)?;
         if !manifest.writer_id.sends_heartbeats() {
             let evidence = self.lease_watch.find_live_lease(self.volume, manifest).await?;
-            return Ok(evidence.map_or(Verdict::Inactive(manifest.version), Verdict::Active));
+            return Ok(
+                evidence.map_or(WriterStatus::Inactive(manifest.version), WriterStatus::Active)
+            );
         }
         let heartbeat = self.heartbeat.as_ref().and_then(|object| {
             let heartbeat = Heartbeat::decode(HEARTBEAT_KEY, &object.body).ok()?;
@@ -142,16 +144,16 @@ impl<'a> WriterWatch<'a> {
         let is_alive = previous_version.is_some_and(|version| {
             version != manifest.version || has_changed && heartbeat.is_some()
         });
-        Ok(if is_closed || self.silence.has_timed_out() {
-            Verdict::Inactive(manifest.version)
+        Ok(if is_closed || self.detector.has_timed_out() {
+            WriterStatus::Inactive(manifest.version)
         } else if is_alive {
-            Verdict::Active(describe_writer(manifest))
+            WriterStatus::Active(describe_writer(manifest))
         } else {
             if previous_version.is_none() {
                 // The next poll sends a request, and nothing may be written after a rollback.
                 self.volume.check_rollback(manifest).await?;
             }
-            Verdict::Undecided
+            WriterStatus::Undecided
         })
     }
 }
@@ -178,9 +180,9 @@ impl Volume {
         let mut watch = WriterWatch::new(self);
         loop {
             match watch.poll_writer(&check_manifest).await? {
-                Verdict::Inactive(version) => return Ok(version),
-                Verdict::Active(evidence) => return Err(Error::WriterRunning(evidence)),
-                Verdict::Undecided => sleep(POLL_INTERVAL).await,
+                WriterStatus::Inactive(version) => return Ok(version),
+                WriterStatus::Active(evidence) => return Err(Error::WriterRunning(evidence)),
+                WriterStatus::Undecided => sleep(POLL_INTERVAL).await,
             }
         }
     }
@@ -192,8 +194,8 @@ impl Volume {
             let outcome = watch.poll_writer(|_| Ok(())).await;
             self.record_outcome("standby", &outcome);
             match outcome {
-                Ok(Verdict::Inactive(version)) => return Ok(version),
-                Ok(Verdict::Active(evidence)) if last_evidence.as_ref() != Some(&evidence) => {
+                Ok(WriterStatus::Inactive(version)) => return Ok(version),
+                Ok(WriterStatus::Active(evidence)) if last_evidence.as_ref() != Some(&evidence) => {
                     tracing::info!(writer = evidence, "waiting as a standby");
                     last_evidence = Some(evidence);
                 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pailfs_engine::format::{ContentHash, MAX_CHUNK_BYTES};
-use pailfs_engine::{FileId, Priority, Result, Retention, Snapshot, Volume};
+use pailfs_engine::{CachePriority, FileId, Priority, Result, Snapshot, Volume};
 
 use super::download::list_keys;
 use super::{Prefetcher, Shared};
@@ -165,7 +165,7 @@ impl Prefetcher {
 /// Half of the cache stays for the rows that are in demand.
 fn count_resident_chunks(volume: &Volume) -> usize {
     let half_count = volume.get_cache_capacity() / u64::from(MAX_CHUNK_BYTES) / 2;
-    volume.count_retainable_chunks(Retention::ResidentSet).min(half_count as usize)
+    volume.count_retainable_chunks(CachePriority::ResidentSet).min(half_count as usize)
 }
 
 impl Shared {
@@ -191,7 +191,7 @@ impl Shared {
             return Ok(());
         }
         let hashes = self.state.lock().resident_set.list_hashes();
-        volume.set_retained_chunks(Retention::ResidentSet, hashes);
+        volume.set_retained_chunks(CachePriority::ResidentSet, hashes);
         let indexes: Vec<u64> = pending.into_iter().flat_map(|(_, indexes)| indexes).collect();
         self.resident_downloader.download_chunks(snapshot, file, &indexes).await
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use pailfs_engine::format::{ContentHash, compress_chunk};
-use pailfs_engine::{ChunkKey, Priority, Result, Retention, Version, Volume};
+use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Version, Volume};
 use pailfs_peer::protocol::ValueHash;
 use pailfs_peer::{LocalCache, Ownership};
 use parking_lot::Mutex;
@@ -54,7 +54,7 @@ impl Owner {
         let keys: Vec<ChunkKey> =
             list_checkpoint_keys(&Namespace::decode(snapshot.get_manifest())?)
                 .filter(|&key| ownership.find_own_copy(get_run_id(key)).is_some())
-                .take(self.volume.count_retainable_chunks(Retention::PeerShare))
+                .take(self.volume.count_retainable_chunks(CachePriority::PeerShare))
                 .collect();
         for batch in keys.chunks(count_batch_chunks(&self.volume)) {
             snapshot.prefetch_from_store(batch, Priority::Background).await?;

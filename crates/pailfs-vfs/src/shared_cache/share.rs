@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::format::MAX_CHUNK_BYTES;
-use pailfs_engine::{ChunkKey, Priority, Result, Retention, Snapshot, Volume};
+use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Snapshot, Volume};
 use pailfs_peer::{COPY_COUNT, Ownership};
 use serde::{Deserialize, Serialize};
 
@@ -113,7 +113,7 @@ impl Share {
         } else {
             ownership
         };
-        let max_chunk_count = volume.count_retainable_chunks(Retention::PeerShare);
+        let max_chunk_count = volume.count_retainable_chunks(CachePriority::PeerShare);
         let inputs = Inputs { files, ownership, max_chunk_count };
         let repair_delay = if inputs == self.selected { REPAIR_INTERVAL } else { Duration::ZERO };
         if now - self.selected_at < repair_delay + self.selection_duration * SELECTION_PAUSE_FACTOR
@@ -130,7 +130,7 @@ impl Share {
                 pending.extend((!volume.is_cached(hash)).then_some(owned));
             }
         }
-        volume.set_retained_chunks(Retention::PeerShare, hashes);
+        volume.set_retained_chunks(CachePriority::PeerShare, hashes);
         let retained_bytes = sum_lengths(&retained);
         let preloaded_bytes = retained_bytes - sum_lengths(&pending);
         self.status = ShareStatus { share_bytes, retained_bytes, preloaded_bytes };

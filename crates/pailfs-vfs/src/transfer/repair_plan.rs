@@ -66,11 +66,11 @@ impl RepairPlan {
             if plan.lost_chunks.is_empty() && plan.lost_ranges.is_empty() {
                 break;
             }
-            let Some(donor) = sessions.open_stored(&stored).await? else { continue };
+            let Some(source) = sessions.open_stored(&stored).await? else { continue };
             let (files, count) =
-                (Namespace::decode(donor.get_manifest())?.files, plan.replacements.len());
-            plan.recover_chunks(&donor, &files).await?;
-            plan.recover_ranges(&donor, &files).await?;
+                (Namespace::decode(source.get_manifest())?.files, plan.replacements.len());
+            plan.recover_chunks(&source, &files).await?;
+            plan.recover_ranges(&source, &files).await?;
             if plan.replacements.len() == count {
                 sessions.close_last_reader().await;
             }
@@ -100,48 +100,49 @@ impl RepairPlan {
         Ok(())
     }
 
-    fn add_replacement(&mut self, donor: &Snapshot, key: ChunkKey, chunk: ChunkRef) {
+    fn add_replacement(&mut self, source: &Snapshot, key: ChunkKey, chunk: ChunkRef) {
         let inline_object =
-            donor.get_manifest().inline_objects.get_key_value(&chunk.location.object_id);
+            source.get_manifest().inline_objects.get_key_value(&chunk.location.object_id);
         self.manifest.inline_objects.extend(inline_object.map(|(id, body)| (*id, body.clone())));
         self.replacements.insert(key, chunk);
     }
 
-    /// Replaces the lost chunks that `donor` has at the same index of the same file.
+    /// Replaces the lost chunks that `source` has at the same index of the same file.
     async fn recover_chunks(
         &mut self,
-        donor: &Snapshot,
+        source: &Snapshot,
         files: &BTreeMap<String, FileRecord>,
     ) -> Result<()> {
         let mut file_pairs = BTreeSet::new();
         for (name, file) in &self.namespace.files {
             file_pairs.insert((file.id, file.id));
-            file_pairs.extend(files.get(name).map(|donor_file| (file.id, donor_file.id)));
+            file_pairs.extend(files.get(name).map(|source_file| (file.id, source_file.id)));
         }
 
-        for (file_id, donor_file_id) in file_pairs {
+        for (file_id, source_file_id) in file_pairs {
             let lost_chunks = self.lost_chunks.iter().filter(|(key, _)| key.file_id == file_id);
-            let donor_keys: Vec<_> = lost_chunks
+            let source_keys: Vec<_> = lost_chunks
                 .clone()
-                .map(|(key, _)| ChunkKey { file_id: donor_file_id, ..*key })
+                .map(|(key, _)| ChunkKey { file_id: source_file_id, ..*key })
                 .collect();
-            let found = ignore_damage(donor.find_chunks(&donor_keys, Priority::Foreground).await)?;
+            let found =
+                ignore_damage(source.find_chunks(&source_keys, Priority::Foreground).await)?;
             let mut candidates = Vec::new();
             for ((&key, lost), chunk) in lost_chunks.zip(found.into_iter().flatten()) {
                 let is_inline =
-                    donor.get_manifest().inline_objects.contains_key(&lost.location.object_id);
+                    source.get_manifest().inline_objects.contains_key(&lost.location.object_id);
                 let copy =
                     chunk.filter(|chunk| chunk.hash == lost.hash && (chunk != lost || is_inline));
                 candidates.extend(copy.map(|chunk| Ok((key, chunk))));
             }
-            let mut batches = pin!(donor.download_entries(stream::iter(candidates)));
+            let mut batches = pin!(source.download_entries(stream::iter(candidates)));
             while let Some(batch) = batches.try_next().await? {
                 for ((key, chunk), content) in batch {
                     if ignore_damage(content)?.is_some() {
                         self.lost_chunks.remove(&key);
                         // The object's trailing index can have another key for the chunk.
                         self.copied_objects.insert(chunk.location.object_id);
-                        self.add_replacement(donor, key, chunk);
+                        self.add_replacement(source, key, chunk);
                     }
                 }
             }
@@ -149,17 +150,17 @@ impl RepairPlan {
         Ok(())
     }
 
-    /// Takes the entries of each lost range whose file is unchanged since `donor`.
+    /// Takes the entries of each lost range whose file is unchanged since `source`.
     async fn recover_ranges(
         &mut self,
-        donor: &Snapshot,
+        source: &Snapshot,
         files: &BTreeMap<String, FileRecord>,
     ) -> Result<()> {
         for (file, keys) in std::mem::take(&mut self.lost_ranges) {
             let is_same_file =
                 |other: &FileRecord| (other.id, other.revision) == (file.id, file.revision);
             let entries: Option<Vec<_>> = match files.values().any(is_same_file) {
-                true => ignore_damage(donor.scan_range(keys.clone()).try_collect().await)?,
+                true => ignore_damage(source.scan_range(keys.clone()).try_collect().await)?,
                 false => None,
             };
             let Some(entries) = entries else {
@@ -168,7 +169,7 @@ impl RepairPlan {
             };
             for (key, chunk) in entries {
                 if !self.known_keys.contains(&key) {
-                    self.add_replacement(donor, key, chunk);
+                    self.add_replacement(source, key, chunk);
                 }
             }
         }

@@ -19,7 +19,7 @@ const GAP_FACTOR: u32 = 3;
 const GAP_DECAY: f64 = 0.966;
 
 #[derive(Default)]
-pub(super) struct Silence {
+pub(super) struct FailureDetector {
     total: Duration,
     /// The part of `total` since the last poll with a fault.
     undisturbed: Duration,
@@ -27,7 +27,7 @@ pub(super) struct Silence {
     longest_gap: Duration,
 }
 
-impl Silence {
+impl FailureDetector {
     pub fn get_total(&self) -> Duration {
         self.total
     }
