@@ -61,7 +61,7 @@ namespace pailfs {
 // adapter/writer_catalog.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database, bool)
 
-// adapter/undo_entries.cpp
+// common/undo_entries.cpp
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
@@ -83,7 +83,7 @@ PAILFS_EXPOSE_METHOD(QueuedCleanup, DuckTransactionManager::CleanupTransactions,
 PAILFS_EXPOSE_MEMBER(BoundKeys, BoundIndex, bound_expressions, vector<unique_ptr<Expression>>)
 PAILFS_EXPOSE_MEMBER(KeyExecutor, BoundIndex, executor, ExpressionExecutor)
 
-// adapter/revocation.cpp, and workarounds/idle_results.cpp, which writes `task`
+// common/revocation.cpp, and workarounds/idle_results.cpp, which writes `task`
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
 PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
 PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
@@ -93,6 +93,14 @@ PAILFS_EXPOSE_MEMBER(BufferedBytes, SimpleBufferedData, buffered_count, atomic<i
 // workarounds/replay_isolation.cpp, which writes `is_invalidated`
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
 PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
+
+// workarounds/replay_isolation.cpp, which writes it: the reference `db`, the last member of a ValidChecker. No member
+// pointer can name a reference, so the compiler checks only the size. Overwriting a reference is undefined behaviour;
+// journal/commit-failures.md explains why it works, and why no alternative does.
+static inline DatabaseInstance **LocateSettingsSource(ValidChecker &checker) {
+	static_assert(sizeof(ValidChecker) == sizeof(mutex) + alignof(string) + sizeof(string) + sizeof(void *));
+	return reinterpret_cast<DatabaseInstance **>(&GetInvalidationMessage(checker) + 1);
+}
 
 // workarounds/index_session.cpp, alter_preparation.cpp and checkpoint_group.cpp
 PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)

@@ -6,6 +6,7 @@
 # Actual:   a lower value, or no value if the child has crashed
 #
 # Workaround: extension/cpp/workarounds/sequence_values.hpp
+# Workaround: extension/cpp/workarounds/statement_preparation.hpp
 
 import multiprocessing
 import os

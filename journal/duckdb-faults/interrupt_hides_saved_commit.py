@@ -7,6 +7,7 @@
 #
 # Workaround: extension/cpp/workarounds/commit_statement.hpp
 # Workaround: extension/cpp/workarounds/guarded_writer.hpp
+# Workaround: extension/cpp/workarounds/statement_preparation.hpp
 
 import tempfile
 import threading

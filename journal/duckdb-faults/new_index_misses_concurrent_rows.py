@@ -7,6 +7,7 @@
 # Actual:   False
 #
 # Workaround: extension/cpp/workarounds/commit_exclusion.hpp
+# Workaround: extension/cpp/workarounds/statement_preparation.hpp
 
 from concurrent.futures import ThreadPoolExecutor
 

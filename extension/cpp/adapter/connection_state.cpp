@@ -1,14 +1,14 @@
 #include "adapter/connection_state.hpp"
 
-#include "adapter/attach_lock.hpp"
-#include "adapter/cancellation.hpp"
-#include "adapter/instance_state.hpp"
+#include "adapter/extension_state.hpp"
 #include "adapter/query_reads.hpp"
+#include "common/cancellation.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
+#include "workarounds/attach_lock.hpp"
 #include "workarounds/replay_isolation.hpp"
 #include "workarounds/replay_manager.hpp"
 
@@ -36,7 +36,7 @@ class ConnectionCallback : public ExtensionCallback {
 public:
 	void OnConnectionOpened(ClientContext &context) override {
 		RegisterStates(context);
-		auto &state = InstanceState::Get(*context.db);
+		auto &state = ExtensionState::Get(*context.db);
 		unique_lock<mutex> guard(state.lock);
 		auto main_database = state.main_database;
 		guard.unlock();
@@ -64,7 +64,7 @@ void RegisterConnectionCallback(DatabaseInstance &instance) {
 }
 
 void SetMainDatabase(ClientContext &context, const Identifier &name) {
-	auto &state = InstanceState::Get(*context.db);
+	auto &state = ExtensionState::Get(*context.db);
 	SetSearchPath(context, name);
 	lock_guard<mutex> guard(state.lock);
 	state.main_database = name;

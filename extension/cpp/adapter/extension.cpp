@@ -1,21 +1,24 @@
 // The entry point, and `ATTACH 'pailfs:...'`.
-#include "adapter/attach_lock.hpp"
 #include "adapter/connection_state.hpp"
+#include "adapter/extension_state.hpp"
+#include "adapter/file_system.hpp"
 #include "adapter/main_database.hpp"
-#include "adapter/planner_hook.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
 #include "adapter/sql_functions.hpp"
 #include "adapter/statement_hooks.hpp"
+#include "adapter/verifier_pool.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/extension_manager.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "duckdb/storage/storage_options.hpp"
-#include "workarounds/checkpoint_verifier.hpp"
+#include "tuning/container_limits.hpp"
+#include "workarounds/attach_lock.hpp"
 #include "workarounds/guarded_writer.hpp"
+#include "workarounds/statement_preparation.hpp"
 
 namespace pailfs {
 namespace {
@@ -45,21 +48,6 @@ rust::Box<Options> TakeOptions(DatabaseInstance &instance, const string &path, A
 		entry = options.options.erase(entry);
 	}
 	return CallRust([&] { return parse_options(path, std::move(values), FindExtensionPath(instance)); });
-}
-
-// DuckDB's default `memory_limit` leaves no room for the daemon in a container. Any other value is the user's.
-void FitIntoContainer(DatabaseInstance &instance) {
-	auto &config = instance.config;
-	auto limits = find_resource_limits();
-	auto default_bytes = DBConfig::GetSystemAvailableMemory(*config.file_system) * 8 / 10;
-	if (config.options.maximum_memory != default_bytes || limits.memory_bytes >= default_bytes) {
-		return;
-	}
-	MaxMemorySetting::SetGlobal(&instance, config, Value(to_string(limits.memory_bytes) + "B"));
-	auto thread_count = config.options.maximum_threads;
-	if (thread_count == DBConfig::GetSystemMaxThreads(*config.file_system) && limits.thread_count < thread_count) {
-		ThreadsSetting::SetGlobal(&instance, config, Value::UBIGINT(limits.thread_count));
-	}
 }
 
 // DuckDB would find this only after a writer has fenced.
@@ -164,7 +152,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	using namespace pailfs; // NOLINT(google-build-using-namespace)
 	auto &instance = loader.GetDatabaseInstance();
 	loader.SetDescription("Keeps a DuckDB database in an S3 bucket, with one writer and many readers");
-	auto state = make_shared_ptr<InstanceState>();
+	auto state = make_shared_ptr<ExtensionState>();
 	auto extension = make_shared_ptr<StorageExtension>();
 	extension->attach = AttachVolume;
 	extension->create_transaction_manager = CreateTransactionManager;
@@ -173,7 +161,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	ReplicaPool::RegisterStorageExtension(instance);
 	RegisterFileSystem(instance, *state);
 	RegisterConnectionCallback(instance);
-	RegisterPlannerHook(instance);
+	RegisterStatementPreparation(instance);
 	RegisterStatementHooks(instance);
 	RegisterScanOptimizer(instance);
 	RegisterSqlFunctions(loader);

@@ -1,19 +1,12 @@
 #include "adapter/file_system.hpp"
 
-#include "adapter/replica_pool.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/common/file_system.hpp"
-#include "duckdb/common/random_engine.hpp"
-#include "duckdb/storage/storage_manager.hpp"
 #include "workarounds/guarded_writer.hpp"
 #include "workarounds/replay_manager.hpp"
 
-#include <charconv>
-
 namespace pailfs {
 namespace {
-
-// A path is this prefix, a directory's id, and a WAL's suffix. No text of the user is part of it.
-constexpr const char *PATH_PREFIX = "pailfs-file://databases/";
 
 struct PailfsFileHandle : FileHandle {
 	PailfsFileHandle(FileSystem &file_system, const string &path, const FileOpenFlags &flags, OpenFile *file)
@@ -31,22 +24,6 @@ OpenFile &GetFile(FileHandle &handle) {
 template <class BYTE>
 rust::Slice<BYTE> CreateSlice(void *buffer, int64_t length) {
 	return {static_cast<BYTE *>(buffer), NumericCast<size_t>(length)};
-}
-
-struct Location {
-	std::shared_ptr<rust::Box<Directory>> directory;
-	string suffix;
-};
-
-Location ResolvePath(DirectoryRegistry &registry, const string &path) {
-	idx_t id = 0;
-	auto parsed = std::from_chars(path.data() + strlen(PATH_PREFIX), path.data() + path.size(), id);
-	lock_guard<mutex> guard(registry.lock);
-	auto entry = registry.directories.find(id);
-	if (entry == registry.directories.end()) {
-		throw IOException("pailfs: invalid argument: \"%s\" is not a file of an attached database", path);
-	}
-	return {entry->second, parsed.ptr};
 }
 
 template <class FUNCTION>
@@ -154,25 +131,6 @@ private:
 
 } // namespace
 
-DirectoryRegistration::DirectoryRegistration(DatabaseInstance &instance, rust::Box<Directory> directory)
-    : registry(InstanceState::Get(instance).registry) {
-	lock_guard<mutex> guard(registry->lock);
-	// SQL can open any path with the prefix, so the id must not be predictable.
-	id = RandomEngine().NextRandomInteger64();
-	registry->directories[id] = std::make_shared<rust::Box<Directory>>(std::move(directory));
-}
-
-DirectoryRegistration::~DirectoryRegistration() {
-	unique_lock<mutex> guard(registry->lock);
-	auto entry = registry->directories.extract(id);
-	// Destroying the directory waits for the daemon.
-	guard.unlock();
-}
-
-string DirectoryRegistration::GetPath() const {
-	return PATH_PREFIX + std::to_string(id);
-}
-
 void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state) {
 	instance.GetFileSystem().RegisterSubSystem(make_uniq<PailfsFileSystem>(state.registry));
 	AllowVolumeFiles(instance);
@@ -181,20 +139,6 @@ void RegisterFileSystem(DatabaseInstance &instance, InstanceState &state) {
 void AllowVolumeFiles(DatabaseInstance &instance) {
 	// Replicas and WALs are opened long after the ATTACH, when `enable_external_access` can be false.
 	instance.config.AddAllowedDirectory(PATH_PREFIX);
-}
-
-bool HasPailfsStorage(AttachedDatabase &database) {
-	return database.HasStorageManager() &&
-	       StringUtil::StartsWith(database.GetStorageManager().GetDBPath(), PATH_PREFIX);
-}
-
-std::shared_ptr<rust::Box<Directory>> GetDirectory(AttachedDatabase &database) {
-	// A revoked replica loses its directory while its query can still be running.
-	if (auto replica = ReplicaPool::FindReplicaCatalog(database)) {
-		replica->revocation->ThrowIfRevoked();
-	}
-	auto &registry = *InstanceState::Get(database.GetDatabase()).registry;
-	return ResolvePath(registry, database.GetStorageManager().GetDBPath()).directory;
 }
 
 } // namespace pailfs

@@ -1,8 +1,8 @@
 #include "adapter/proxy_catalog.hpp"
 
-#include "adapter/cancellation.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/process_exit.hpp"
+#include "common/cancellation.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/storage/database_size.hpp"

@@ -1,6 +1,6 @@
 #include "adapter/query_reads.hpp"
 
-#include "adapter/cancellation.hpp"
+#include "common/cancellation.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/client_context_state.hpp"
 

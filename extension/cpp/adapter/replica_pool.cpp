@@ -1,6 +1,7 @@
 #include "adapter/replica_pool.hpp"
 
 #include "adapter/proxy_catalog.hpp"
+#include "adapter/replica_manager.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/main/connection.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
@@ -12,7 +13,6 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "tuning/replica_schema.hpp"
 #include "workarounds/idle_results.hpp"
-#include "workarounds/replay_manager.hpp"
 #include "workarounds/row_group_loading.hpp"
 
 #include <thread>
@@ -26,14 +26,14 @@ constexpr int MAX_RELEASE_WAIT_MILLISECONDS = 100;
 
 atomic<idx_t> last_state_id {0};
 
-ReplayManager &GetReplayManager(AttachedDatabase &replica) {
-	return static_cast<ReplayManager &>(replica.GetTransactionManager());
+ReplicaManager &GetReplicaManager(AttachedDatabase &replica) {
+	return static_cast<ReplicaManager &>(replica.GetTransactionManager());
 }
 
 } // namespace
 
 optional_ptr<CatalogEntry> ReplicaCatalog::CreateSchema(CatalogTransaction transaction, CreateSchemaInfo &info) {
-	auto uses_delta_indexes = GetReplayManager(GetAttached()).uses_delta_indexes;
+	auto uses_delta_indexes = GetReplicaManager(GetAttached()).uses_delta_indexes;
 	auto schema = uses_delta_indexes ? TryCreateReplicaSchema(*this, transaction, info) : nullptr;
 	return schema ? schema : DuckCatalog::CreateSchema(transaction, info);
 }
@@ -51,13 +51,9 @@ void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
 	                       AttachOptions &) -> unique_ptr<Catalog> { return make_uniq<ReplicaCatalog>(database); };
 	extension->create_transaction_manager = [](optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
 	                                           Catalog &) -> unique_ptr<TransactionManager> {
-		return make_uniq<ReplayManager>(database);
+		return make_uniq<ReplicaManager>(database);
 	};
 	StorageExtension::Register(instance.config, REPLICA_TYPE, extension);
-}
-
-optional_ptr<ReplicaCatalog> ReplicaPool::FindReplicaCatalog(AttachedDatabase &database) {
-	return HasPailfsStorage(database) ? dynamic_cast<ReplicaCatalog *>(&database.GetCatalog()) : nullptr;
 }
 
 bool ReplicaPool::RetainInstance() const {
@@ -112,7 +108,7 @@ shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const At
 
 template <class FUNCTION>
 uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
-	auto &manager = GetReplayManager(*replica.database);
+	auto &manager = GetReplicaManager(*replica.database);
 	try {
 		manager.BeginReplay();
 		replay();
@@ -152,7 +148,7 @@ uint64_t ReplicaPool::OpenReplica(uint64_t id, rust::Box<Directory> files) const
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.cache = is_trial ? nullptr : zone_cache;
-	GetReplayManager(*replica.database).uses_delta_indexes = !is_trial;
+	GetReplicaManager(*replica.database).uses_delta_indexes = !is_trial;
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().resident_set = resident_set;
 	auto replayed_bytes = RunReplay(replica, [&] {
 		replica.database->Initialize(context);

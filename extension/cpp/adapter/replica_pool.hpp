@@ -2,17 +2,16 @@
 #pragma once
 
 #include "adapter/catalog_oids.hpp"
-#include "adapter/file_system.hpp"
-#include "adapter/revocation.hpp"
-#include "tuning/replica_zones.hpp"
-#include "tuning/resident_blocks.hpp"
+#include "common/revocation.hpp"
+#include "common/volume_files.hpp"
+#include "tuning/tuned_catalog.hpp"
 #include "workarounds/replay_catalog.hpp"
 
 #include <map>
 
 namespace pailfs {
 
-class ReplicaCatalog : public ReplayCatalog {
+class ReplicaCatalog : public ReplayCatalog, public RevocableCatalog, public TunedCatalog {
 public:
 	using ReplayCatalog::ReplayCatalog;
 	// A prepared statement is bound again unless this is unchanged, so no plan outlives its replica or its version.
@@ -24,9 +23,6 @@ public:
 
 	// Unique in the process, and replaced by each replay.
 	atomic<idx_t> state_id {0};
-	ReplicaZones zones;
-	std::shared_ptr<Revocation> revocation = std::make_shared<Revocation>();
-	std::shared_ptr<ResidentSet> resident_set;
 };
 
 class ReplicaPool : public ReplicaHost {
@@ -58,8 +54,6 @@ public:
 	void CloseAllReplicas() const;
 
 	static void RegisterStorageExtension(DatabaseInstance &instance);
-	// Returns the catalog of `database` if it is a replica.
-	static optional_ptr<ReplicaCatalog> FindReplicaCatalog(AttachedDatabase &database);
 
 	// Whether the last replay included a schema change whose values another replay might not repeat.
 	mutable bool has_unreliable_wal = false;

@@ -1,6 +1,7 @@
 #include "adapter/scan_optimizer.hpp"
 
-#include "adapter/file_system.hpp"
+#include "adapter/table_scan.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/main/settings.hpp"
@@ -8,7 +9,6 @@
 #include "duckdb/planner/planner_extension.hpp"
 #include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
-#include "tuning/scan_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
 #include "workarounds/scan_pruning.hpp"
 
@@ -54,7 +54,7 @@ void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &
 	VisitScans(*plan);
 	RemoveJoinFiltersOfLookups(*plan);
 	MarkChangedColumns(*plan);
-	AddScanPrefetch(*plan);
+	WrapTableScans(*plan);
 }
 
 } // namespace

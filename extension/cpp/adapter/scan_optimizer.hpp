@@ -1,4 +1,4 @@
-// Corrects and records each planned scan of a replica's or a writer's table.
+// Applies the workarounds and the tuning to each planned scan of a replica's or a writer's table.
 #pragma once
 
 #include "common.hpp"

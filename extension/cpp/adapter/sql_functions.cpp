@@ -1,10 +1,10 @@
 #include "adapter/sql_functions.hpp"
 
-#include "adapter/cancellation.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/query_reads.hpp"
 #include "adapter/writer_catalog.hpp"
+#include "common/cancellation.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/database_manager.hpp"
 

@@ -1,13 +1,15 @@
 #include "adapter/statement_hooks.hpp"
 
-#include "adapter/attach_lock.hpp"
+#include "adapter/file_system.hpp"
 #include "adapter/proxy_catalog.hpp"
+#include "adapter/writer_catalog.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/database_path_and_type.hpp"
 #include "duckdb/parser/statement/set_statement.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_attach.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "workarounds/attach_lock.hpp"
 
 namespace pailfs {
 namespace {
@@ -50,6 +52,7 @@ void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
 }
 
 void InspectPlan(PlannerExtensionInput &input, BoundStatement &statement) {
+	WriterCatalog::RequireRebindIfUnregistered(input.binder.GetStatementProperties());
 	if (statement.plan && statement.plan->type == LogicalOperatorType::LOGICAL_ATTACH) {
 		PrepareAttach(input, *statement.plan->Cast<LogicalAttach>().info);
 	}

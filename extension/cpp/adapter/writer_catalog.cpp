@@ -1,8 +1,8 @@
 #include "adapter/writer_catalog.hpp"
 
+#include "adapter/verifier_pool.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "private_members.hpp"
-#include "workarounds/checkpoint_verifier.hpp"
 #include "workarounds/outdated_rows.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/writer_manager.hpp"

@@ -1,7 +1,7 @@
 // A writer's catalog: an ordinary DuckDB database on the extension's file system.
 #pragma once
 
-#include "adapter/file_system.hpp"
+#include "common/volume_files.hpp"
 #include "workarounds/replay_catalog.hpp"
 
 namespace pailfs {

@@ -1,12 +1,12 @@
 #include "tuning/checkpoint_prefetch.hpp"
 
-#include "adapter/file_system.hpp"
+#include "common/tables.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "private_members.hpp"
 #include "tuning/missing_blocks.hpp"
-#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "tuning/delta_index.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/storage/data_table.hpp"

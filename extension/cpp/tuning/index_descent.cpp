@@ -1,6 +1,6 @@
 #include "tuning/index_descent.hpp"
 
-#include "adapter/file_system.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/execution/index/art/art.hpp"

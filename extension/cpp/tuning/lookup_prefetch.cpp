@@ -1,6 +1,6 @@
 #include "tuning/lookup_prefetch.hpp"
 
-#include "adapter/replica_pool.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/execution/operator/scan/physical_table_scan.hpp"
@@ -13,6 +13,7 @@
 #include "private_members.hpp"
 #include "tuning/index_descent.hpp"
 #include "tuning/row_blocks.hpp"
+#include "tuning/tuned_catalog.hpp"
 
 namespace pailfs {
 namespace {
@@ -84,7 +85,7 @@ void LookupPrefetch::PrefetchRows(ClientContext &context, const GlobalTableFunct
 	auto &scan = reinterpret_cast<const IndexScanLayout &>(state);
 	auto &database = table.ParentCatalog().GetAttached();
 	auto start = scan.next_batch_index * STANDARD_VECTOR_SIZE;
-	if (auto replica = ReplicaPool::FindReplicaCatalog(database); replica && index_name && start == 0) {
+	if (auto replica = TunedCatalog::FindCatalog(database); replica && index_name && start == 0) {
 		replica->resident_set->RecordLookup(table, *index_name, scan.column_ids);
 	}
 	if (start >= scan.row_id_count) {

@@ -1,6 +1,6 @@
 #include "tuning/missing_blocks.hpp"
 
-#include "adapter/file_system.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 
 namespace pailfs {

@@ -1,19 +1,23 @@
 #include "tuning/replica_zones.hpp"
 
-#include "adapter/replica_pool.hpp"
+#include "common/tables.hpp"
+#include "common/undo_entries.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/transaction/delete_info.hpp"
+#include "duckdb/transaction/update_info.hpp"
 #include "tuning/row_group_list.hpp"
 #include "tuning/table_names.hpp"
+#include "tuning/tuned_catalog.hpp"
 #include "tuning/zone_reader.hpp"
-#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
 
 void ReplicaZones::LoadTables(AttachedDatabase &database) {
-	auto replica = ReplicaPool::FindReplicaCatalog(database);
+	auto replica = TunedCatalog::FindCatalog(database);
 	if (!replica || !replica->zones.cache) {
 		return;
 	}
@@ -42,13 +46,34 @@ void ReplicaZones::LoadTables(AttachedDatabase &database) {
 }
 
 optional_ptr<const TableZones> ReplicaZones::FindZones(TableCatalogEntry &table) {
-	auto replica = ReplicaPool::FindReplicaCatalog(table.ParentCatalog().GetAttached());
+	auto replica = TunedCatalog::FindCatalog(table.ParentCatalog().GetAttached());
 	if (!replica) {
 		return nullptr;
 	}
 	auto &tables = replica->zones.tables;
 	auto entry = tables.find(table.GetStorage().GetRowGroupCollection().get());
 	return entry == tables.end() || entry->second.collection.expired() ? nullptr : &*entry->second.zones;
+}
+
+void ReplicaZones::RecordChanges(DuckTransaction &transaction) {
+	auto find_row_group = [](DuckTableEntry &table, idx_t row_id) {
+		return FindRowGroup(*table.GetStorage().GetRowGroupCollection(), row_id);
+	};
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::UPDATE_TUPLE) {
+			auto &update = *reinterpret_cast<UpdateInfo *>(payload);
+			auto zones = FindZones(*update.table);
+			if (auto node = zones ? find_row_group(*update.table, update.row_group_start) : nullptr) {
+				zones->record_update(node->GetIndex(), update.column_index);
+			}
+		} else if (type == UndoFlags::DELETE_TUPLE) {
+			auto &deletion = *reinterpret_cast<DeleteInfo *>(payload);
+			auto zones = FindZones(*deletion.table);
+			if (auto node = zones ? find_row_group(*deletion.table, deletion.base_row) : nullptr) {
+				zones->record_delete(node->GetIndex());
+			}
+		}
+	});
 }
 
 void ReplicaZones::WarmUpTables(const WarmUp &warm_up) const {

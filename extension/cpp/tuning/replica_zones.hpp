@@ -4,6 +4,7 @@
 #include "common.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
 
 namespace pailfs {
 
@@ -14,6 +15,8 @@ public:
 	static void LoadTables(AttachedDatabase &database);
 	// Returns null unless `table` is in a replica and has zones. It has none after a replayed change of its columns.
 	static optional_ptr<const TableZones> FindZones(TableCatalogEntry &table);
+	// Records the updates and deletes of a replayed `transaction` in its tables' zones. To be called before its commit.
+	static void RecordChanges(DuckTransaction &transaction);
 
 	// Loads what recent queries have needed in any replica. After an error, the queries load it, and report it.
 	void WarmUpTables(const WarmUp &warm_up) const;

@@ -1,6 +1,7 @@
 #include "tuning/resident_blocks.hpp"
 
-#include "adapter/file_system.hpp"
+#include "common/tables.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/common/serializer/binary_deserializer.hpp"
 #include "duckdb/execution/index/art/art.hpp"
@@ -9,7 +10,6 @@
 #include "private_members.hpp"
 #include "tuning/stored_indexes.hpp"
 #include "tuning/table_names.hpp"
-#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,5 +1,6 @@
 #include "tuning/row_blocks.hpp"
 
+#include "common/tables.hpp"
 #include "duckdb/storage/table/geo_column_data.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
@@ -134,17 +135,11 @@ RowRanges FindVisibleRows(RowGroup &row_group, TransactionData transaction, cons
 
 void ListRowBlocks(RowGroupCollection &collection, TransactionData transaction, const row_t *row_ids, idx_t row_count,
                    const vector<StorageIndex> &columns, MissingBlocks &missing) {
-	auto tree = collection.GetRowGroups();
 	for (idx_t position = 0; position < row_count;) {
-		optional_ptr<SegmentNode<RowGroup>> node;
-		{
-			auto lock = tree->Lock();
-			idx_t index = 0;
-			if (!tree->TryGetSegmentIndex(lock, NumericCast<idx_t>(row_ids[position]), index)) {
-				position++;
-				continue;
-			}
-			node = tree->GetSegmentByIndex(lock, NumericCast<int64_t>(index));
+		auto node = FindRowGroup(collection, NumericCast<idx_t>(row_ids[position]));
+		if (!node) {
+			position++;
+			continue;
 		}
 		vector<idx_t> rows;
 		do {

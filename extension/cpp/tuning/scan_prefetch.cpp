@@ -1,13 +1,10 @@
 #include "tuning/scan_prefetch.hpp"
 
-#include "adapter/file_system.hpp"
-#include "adapter/instance_state.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/common/type_visitor.hpp"
-#include "duckdb/execution/partition_info.hpp"
 #include "duckdb/function/table/table_scan.hpp"
-#include "duckdb/planner/operator/logical_get.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/column_data.hpp"
@@ -16,11 +13,8 @@
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
-#include "tuning/lookup_prefetch.hpp"
 #include "tuning/missing_blocks.hpp"
 #include "tuning/row_blocks.hpp"
-#include "tuning/scanned_blocks.hpp"
-#include "tuning/zone_scan.hpp"
 
 namespace pailfs {
 namespace {
@@ -28,6 +22,8 @@ namespace {
 bool IsString(const LogicalType &type) {
 	return type.InternalType() == PhysicalType::VARCHAR;
 }
+
+} // namespace
 
 // Visits the row groups in the order of a scan, with its filters, and reads no data.
 class RowGroupCursor {
@@ -105,158 +101,50 @@ private:
 	TableScanState scan;
 };
 
-// Wraps the state of DuckDB's scan. A scan that never waits for a block does no further work.
-struct PrefetchingScan : GlobalTableFunctionState {
-	PrefetchingScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
-	    : lookup(context, input), zones(context, input), columns(input.column_indexes), filters(input.filters),
-	      is_drained(is_drained) {
-	}
-
-	idx_t MaxThreads() const override {
-		return zones.stock_state->MaxThreads();
-	}
-
-	// `batch_index` is that of the row group which the calling thread scans, with `local_state`.
-	void PrefetchFrom(ClientContext &context, const TableScanBindData &bind_data,
-	                  const LocalTableFunctionState *local_state, idx_t batch_index) {
-		unique_lock<mutex> guard(lock, std::try_to_lock);
-		if (!guard) {
-			return;
-		}
-		if (!window) {
-			auto &table = bind_data.table;
-			auto block_bytes = table.GetStorage().GetRowGroupCollection()->GetBlockManager().GetBlockAllocSize();
-			auto directory = GetDirectory(table.ParentCatalog().GetAttached());
-			window = (*directory)->create_scan_window(block_bytes, is_drained, bind_data.order_options != nullptr);
-		}
-		auto &scan_window = **window;
-		auto needs_row_groups = scan_window.record_position(batch_index);
-		if (auto previous = std::exchange(batch_indexes[local_state], batch_index); previous != batch_index) {
-			auto &pool = BufferManager::GetBufferManager(context);
-			scanned_blocks.FinishRowGroup(previous,
-			                              scan_window.should_unload_blocks(pool.GetUsedMemory(), pool.GetMaxMemory()));
-		}
-		if (!needs_row_groups) {
-			return;
-		}
-		if (!cursor) {
-			cursor = make_uniq<RowGroupCursor>(context, bind_data, columns, filters, zones);
-		}
-		while (scan_window.has_capacity(cursor->GetBatchIndex())) {
-			auto node = cursor->GetNextRowGroup();
-			if (!node) {
-				break;
-			}
-			if (cursor->GetBatchIndex() >= batch_index) {
-				auto missing = cursor->ListMissingBlocks(*node);
-				scanned_blocks.AddRowGroup(cursor->GetBatchIndex(), missing.GetBlocks());
-				auto offsets = missing.ListOffsets();
-				scan_window.add_row_group(cursor->GetBatchIndex(), {offsets.data(), offsets.size()});
-			}
-		}
-		scan_window.send_blocks();
-	}
-
-	const LookupPrefetch lookup;
-	ZoneScan zones;
-	const vector<ColumnIndex> columns;
-	const optional_ptr<TableFilterSet> filters;
-	const bool is_drained;
-	atomic<bool> has_blocked {false};
-	mutex lock;
-	std::optional<rust::Box<ScanWindow>> window;
-	unique_ptr<RowGroupCursor> cursor;
-	// The row group that each thread was last seen to scan.
-	unordered_map<const LocalTableFunctionState *, idx_t> batch_indexes;
-	ScannedBlocks scanned_blocks;
-};
-
-GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
-	return state->Cast<PrefetchingScan>().zones.stock_state.get();
+ScanPrefetch::ScanPrefetch(const TableFunctionInitInput &input, const ZoneScan &zones, bool is_drained)
+    : zones(zones), columns(input.column_indexes), filters(input.filters), is_drained(is_drained) {
 }
 
-template <bool IS_DRAINED>
-unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, TableFunctionInitInput &input) {
-	InstanceState::Get(*context.db).stored_indexes.PrepareScan(context, input);
-	return make_uniq<PrefetchingScan>(context, input, IS_DRAINED);
-}
+ScanPrefetch::~ScanPrefetch() = default;
 
-void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
-	auto &scan = input.global_state->Cast<PrefetchingScan>();
-	scan.lookup.PrefetchRows(context, *scan.zones.stock_state);
-	input.global_state = scan.zones.stock_state.get();
-	GetStockScan().function(context, input, output);
-	input.global_state = &scan;
-	if (input.async_result.GetResultType() == AsyncResultType::BLOCKED) {
-		scan.has_blocked = true;
+void ScanPrefetch::PrefetchFrom(ClientContext &context, const TableScanBindData &bind_data,
+                                const LocalTableFunctionState *local_state, idx_t batch_index) {
+	unique_lock<mutex> guard(lock, std::try_to_lock);
+	if (!guard) {
+		return;
 	}
-	if (scan.has_blocked) {
-		auto partition_info = OperatorPartitionInfo::BatchIndex();
-		TableFunctionGetPartitionInput query(input.bind_data, input.local_state, scan.zones.stock_state.get(),
-		                                     partition_info);
-		scan.PrefetchFrom(context, input.bind_data->Cast<TableScanBindData>(), input.local_state.get(),
-		                  GetStockScan().get_partition_data(context, query).batch_index);
+	if (!window) {
+		auto &table = bind_data.table;
+		auto block_bytes = table.GetStorage().GetRowGroupCollection()->GetBlockManager().GetBlockAllocSize();
+		auto directory = GetDirectory(table.ParentCatalog().GetAttached());
+		window = (*directory)->create_scan_window(block_bytes, is_drained, bind_data.order_options != nullptr);
 	}
-}
-
-// Replaces every callback of the table scan that receives the global state.
-void WrapScan(BoundTableFunction &function, bool is_drained) {
-	function.init_global = is_drained ? CreateScanState<true> : CreateScanState<false>;
-	function.function = ScanTable;
-	function.init_local = [](ExecutionContext &context, TableFunctionInitInput &input,
-	                         GlobalTableFunctionState *state) {
-		return GetStockScan().init_local(context, input, GetStockState(state));
-	};
-	function.table_scan_progress = [](ClientContext &context, const FunctionData *bind_data,
-	                                  const GlobalTableFunctionState *state) {
-		return GetStockScan().table_scan_progress(context, bind_data, GetStockState(state));
-	};
-	function.get_partition_data = [](ClientContext &context, TableFunctionGetPartitionInput &input) {
-		auto stock_input = input;
-		stock_input.global_state = GetStockState(input.global_state.get());
-		return GetStockScan().get_partition_data(context, stock_input);
-	};
-	function.get_metrics = [](TableFunctionGetMetricsInput &input) {
-		auto stock_input = input;
-		stock_input.global_state = GetStockState(input.global_state.get());
-		GetStockScan().get_metrics(stock_input);
-	};
-}
-
-// `is_drained` says whether the parent reads all rows of `plan`.
-void WrapScans(LogicalOperator &plan, bool is_drained) {
-	switch (plan.type) {
-	case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
-	case LogicalOperatorType::LOGICAL_ORDER_BY:
-	case LogicalOperatorType::LOGICAL_CREATE_TABLE:
-	case LogicalOperatorType::LOGICAL_INSERT:
-	case LogicalOperatorType::LOGICAL_UPDATE:
-	case LogicalOperatorType::LOGICAL_DELETE:
-	case LogicalOperatorType::LOGICAL_COPY_TO_FILE:
-		is_drained = true;
-		break;
-	case LogicalOperatorType::LOGICAL_LIMIT:
-	case LogicalOperatorType::LOGICAL_TOP_N:
-		is_drained = false;
-		break;
-	case LogicalOperatorType::LOGICAL_GET:
-		if (auto &scan = plan.Cast<LogicalGet>(); scan.function.function == GetStockScan().function &&
-		                                          HasPailfsStorage(scan.GetTable()->ParentCatalog().GetAttached())) {
-			WrapScan(scan.function, is_drained);
+	auto &scan_window = **window;
+	auto needs_row_groups = scan_window.record_position(batch_index);
+	if (auto previous = std::exchange(batch_indexes[local_state], batch_index); previous != batch_index) {
+		auto &pool = BufferManager::GetBufferManager(context);
+		scanned_blocks.FinishRowGroup(previous,
+		                              scan_window.should_unload_blocks(pool.GetUsedMemory(), pool.GetMaxMemory()));
+	}
+	if (!needs_row_groups) {
+		return;
+	}
+	if (!cursor) {
+		cursor = make_uniq<RowGroupCursor>(context, bind_data, columns, filters, zones);
+	}
+	while (scan_window.has_capacity(cursor->GetBatchIndex())) {
+		auto node = cursor->GetNextRowGroup();
+		if (!node) {
+			break;
 		}
-		break;
-	default:
-		break;
+		if (cursor->GetBatchIndex() >= batch_index) {
+			auto missing = cursor->ListMissingBlocks(*node);
+			scanned_blocks.AddRowGroup(cursor->GetBatchIndex(), missing.GetBlocks());
+			auto offsets = missing.ListOffsets();
+			scan_window.add_row_group(cursor->GetBatchIndex(), {offsets.data(), offsets.size()});
+		}
 	}
-	for (auto &child : plan.children) {
-		WrapScans(*child, is_drained);
-	}
-}
-
-} // namespace
-
-void AddScanPrefetch(LogicalOperator &plan) {
-	WrapScans(plan, false);
+	scan_window.send_blocks();
 }
 
 } // namespace pailfs

@@ -1,12 +1,38 @@
 // Tells the daemon which blocks a table scan will read next. See journal/scan-prefetch.md.
 #pragma once
 
-#include "common.hpp"
-#include "duckdb/planner/logical_operator.hpp"
+#include "tuning/scanned_blocks.hpp"
+#include "tuning/zone_scan.hpp"
+
+#include <optional>
 
 namespace pailfs {
 
-// Adds the prefetch to each scan of a replica's or a writer's table in `plan`.
-void AddScanPrefetch(LogicalOperator &plan);
+class RowGroupCursor;
+
+// The prefetch of one scan. All threads of that scan use it.
+class ScanPrefetch {
+public:
+	// `is_drained` says whether the query reads all rows of the scan `input`.
+	ScanPrefetch(const TableFunctionInitInput &input, const ZoneScan &zones, bool is_drained);
+	~ScanPrefetch();
+
+	// `batch_index` is that of the row group which the calling thread scans, with `local_state`.
+	void PrefetchFrom(ClientContext &context, const TableScanBindData &bind_data,
+	                  const LocalTableFunctionState *local_state, idx_t batch_index);
+
+private:
+	const ZoneScan &zones;
+	const vector<ColumnIndex> columns;
+	const optional_ptr<TableFilterSet> filters;
+	const bool is_drained;
+	// Guards the members below.
+	mutex lock;
+	std::optional<rust::Box<ScanWindow>> window;
+	unique_ptr<RowGroupCursor> cursor;
+	// The row group that each thread was last seen to scan.
+	unordered_map<const LocalTableFunctionState *, idx_t> batch_indexes;
+	ScannedBlocks scanned_blocks;
+};
 
 } // namespace pailfs

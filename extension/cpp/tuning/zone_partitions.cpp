@@ -1,12 +1,12 @@
 #include "tuning/zone_partitions.hpp"
 
+#include "common/stock_scan.hpp"
 #include "duckdb/function/partition_stats.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "tuning/replica_zones.hpp"
 #include "tuning/zone_reader.hpp"
-#include "tuning/zone_scan.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,11 +1,11 @@
 #include "tuning/zone_scan.hpp"
 
+#include "common/stock_scan.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/row_group_reorderer.hpp"
 #include "private_members.hpp"
 #include "tuning/replica_zones.hpp"
 #include "tuning/zone_filters.hpp"
-#include "workarounds/index_builds.hpp"
 
 #include <queue>
 
@@ -191,15 +191,11 @@ optional_ptr<const TableZones> FindUsableZones(TableFunctionInitInput &input) {
 
 } // namespace
 
-const TableFunction &GetStockScan() {
-	static const auto function = TableScanFunction::GetFunction();
-	return function;
-}
-
-ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input) {
+ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input,
+                   table_function_init_global_t initialize_without_zones) {
 	auto zones = FindUsableZones(input);
 	if (!zones) {
-		stock_state = IndexBuilds::InitializeScan(context, input);
+		stock_state = initialize_without_zones(context, input);
 		return;
 	}
 	// With an order, DuckDB would load its column in every row group.

@@ -7,11 +7,11 @@
 
 namespace pailfs {
 
-const TableFunction &GetStockScan();
-
 // The global state of DuckDB's table scan, with or without zones.
 struct ZoneScan {
-	ZoneScan(ClientContext &context, TableFunctionInitInput &input);
+	// `initialize_without_zones` creates `stock_state` if the scan cannot use zones.
+	ZoneScan(ClientContext &context, TableFunctionInitInput &input,
+	         table_function_init_global_t initialize_without_zones);
 
 	// If the scan uses zones, the copy of its bind data that `stock_state` refers to. It has no scan order.
 	unique_ptr<FunctionData> unordered_bind_data;

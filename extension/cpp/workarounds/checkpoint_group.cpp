@@ -1,5 +1,6 @@
 #include "workarounds/checkpoint_group.hpp"
 
+#include "common/tables.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/data_table.hpp"

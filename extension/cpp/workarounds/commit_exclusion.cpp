@@ -1,7 +1,6 @@
 #include "workarounds/commit_exclusion.hpp"
 
-#include "adapter/cancellation.hpp"
-#include "adapter/writer_catalog.hpp"
+#include "common/cancellation.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
@@ -18,10 +17,10 @@
 namespace pailfs {
 namespace {
 
-// Returns the catalog that the transaction of `context` changes, if it is a writer's.
-optional_ptr<WriterCatalog> FindModifiedWriter(ClientContext &context) {
+// Returns the manager of the database that the transaction of `context` changes, if that is a writer.
+optional_ptr<WriterManager> FindModifiedWriter(ClientContext &context) {
 	auto database = context.ActiveTransaction().ModifiedDatabase();
-	return database ? dynamic_cast<WriterCatalog *>(&database->GetCatalog()) : nullptr;
+	return database ? dynamic_cast<WriterManager *>(&database->GetTransactionManager()) : nullptr;
 }
 
 // A CREATE INDEX IF NOT EXISTS has another operator if the index exists.
@@ -39,14 +38,13 @@ public:
 	// `alter` is null for a CREATE INDEX, and `indexed_table` for a statement that builds no index.
 	void BeginSchemaChange(ClientContext &context, optional_ptr<const AlterInfo> alter,
 	                       optional_ptr<DuckTableEntry> indexed_table) {
-		auto catalog = FindModifiedWriter(context);
-		if (!catalog) {
+		auto manager = FindModifiedWriter(context);
+		if (!manager) {
 			return;
 		}
-		auto &transaction = DuckTransaction::Get(context, *catalog);
-		auto &manager = static_cast<WriterManager &>(transaction.manager);
+		auto &transaction = DuckTransaction::Get(context, manager->GetDB());
 		if (alter && !alter_wait && ShouldWaitForBlockers(transaction, *alter)) {
-			alter_wait = manager.WaitBeforeAlter(transaction, HasGeneratedUpdate(context, *alter));
+			alter_wait = manager->WaitBeforeAlter(transaction, HasGeneratedUpdate(context, *alter));
 		}
 		LockCommits(context);
 		if (alter) {
@@ -55,7 +53,7 @@ public:
 		}
 		if (indexed_table) {
 			CheckTableIsNewest(*indexed_table);
-			manager.index_builds.BeginBuild(transaction, *indexed_table);
+			manager->index_builds.BeginBuild(transaction, *indexed_table);
 		}
 	}
 
@@ -84,9 +82,9 @@ public:
 
 private:
 	void LockCommits(ClientContext &context) {
-		if (auto catalog = FindModifiedWriter(context); catalog && !permit) {
+		if (auto manager = FindModifiedWriter(context); manager && !permit) {
 			EnableCancellation(context);
-			permit = CallRust([&] { return catalog->writer->lock_commits(true); });
+			permit = CallRust([&] { return manager->writer.lock_commits(true); });
 		}
 	}
 

@@ -1,6 +1,6 @@
 #include "workarounds/commit_statement.hpp"
 
-#include "adapter/file_system.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/execution/operator/helper/physical_transaction.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"

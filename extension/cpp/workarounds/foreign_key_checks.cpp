@@ -1,6 +1,6 @@
 #include "workarounds/foreign_key_checks.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/common/types/conflict_manager.hpp"

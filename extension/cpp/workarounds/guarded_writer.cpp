@@ -1,6 +1,6 @@
 #include "workarounds/guarded_writer.hpp"
 
-#include "adapter/cancellation.hpp"
+#include "common/cancellation.hpp"
 #include "workarounds/foreign_key_checks.hpp"
 #include "workarounds/replay_isolation.hpp"
 #include "workarounds/sequence_values.hpp"
@@ -110,10 +110,10 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 }
 
 ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes) {
-	auto may_save = has_changes && !HasFailed(guarded_writer);
-	WriteScope scope(db.GetDatabase(), guarded_writer);
+	auto may_save = has_changes && !HasFailed(writer);
+	WriteScope scope(db.GetDatabase(), writer);
 	auto error = scope.RunOperation([&] { return WriterManager::CommitTransaction(context, transaction); });
-	if (!error.HasError() || !may_save || !HasFailed(guarded_writer)) {
+	if (!error.HasError() || !may_save || !HasFailed(writer)) {
 		return error;
 	}
 	auto outcome =
@@ -123,19 +123,19 @@ ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transactio
 }
 
 void GuardedWriterManager::RollbackTransaction(Transaction &transaction) {
-	WriteScope scope(db.GetDatabase(), guarded_writer);
+	WriteScope scope(db.GetDatabase(), writer);
 	auto error = scope.RunOperation([&] {
 		WriterManager::RollbackTransaction(transaction);
 		return ErrorData();
 	});
 	// A failed writer saves nothing more, which is all that a rollback promises.
-	if (error.HasError() && !HasFailed(guarded_writer)) {
+	if (error.HasError() && !HasFailed(writer)) {
 		error.Throw();
 	}
 }
 
 void GuardedWriterManager::Checkpoint(ClientContext &context, bool force) {
-	WriteScope scope(db.GetDatabase(), guarded_writer);
+	WriteScope scope(db.GetDatabase(), writer);
 	auto error = scope.RunOperation([&] {
 		WriterManager::Checkpoint(context, force);
 		return ErrorData();

@@ -18,9 +18,7 @@ namespace pailfs {
 
 class GuardedWriterManager : public WriterManager {
 public:
-	GuardedWriterManager(AttachedDatabase &database, const Writer &writer)
-	    : WriterManager(database, writer), guarded_writer(writer) {
-	}
+	using WriterManager::WriterManager;
 
 	ErrorData CommitTransaction(ClientContext &context, Transaction &transaction) override;
 	void RollbackTransaction(Transaction &transaction) override;
@@ -28,8 +26,6 @@ public:
 
 private:
 	ErrorData CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes);
-
-	const Writer &guarded_writer;
 };
 
 // The file system reports these for the calling thread.

@@ -1,6 +1,6 @@
 #include "workarounds/index_build_scan.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"

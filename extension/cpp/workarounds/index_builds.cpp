@@ -1,12 +1,12 @@
 #include "workarounds/index_builds.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/stock_scan.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/delete_info.hpp"
 #include "private_members.hpp"
-#include "tuning/zone_scan.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {

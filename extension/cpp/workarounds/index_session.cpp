@@ -1,10 +1,8 @@
 #include "workarounds/index_session.hpp"
 
-#include "adapter/undo_entries.hpp"
 #include "duckdb/catalog/catalog_entry/scalar_macro_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
-#include "duckdb/catalog/duck_catalog.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
 #include "duckdb/function/scalar_macro_function.hpp"
 #include "duckdb/main/client_data.hpp"
@@ -103,39 +101,11 @@ void RebindExpressions(ClientContext &context, LogicalCreateIndex &index) {
 	}
 }
 
+} // namespace
+
 bool IsMacroOrType(CatalogType type) {
 	return type == CatalogType::MACRO_ENTRY || type == CatalogType::TYPE_ENTRY;
 }
-
-// A stored dependency has the alias of the writer that created it, so `LogicalDependencyList::Contains` can miss it.
-bool HasDependency(DuckIndexEntry &index, CatalogEntry &entry) {
-	auto expected = LogicalDependency(entry).entry;
-	auto &dependencies = index.dependencies.Set();
-	return std::any_of(dependencies.begin(), dependencies.end(),
-	                   [&](auto &dependency) { return dependency.entry == expected; });
-}
-
-// Returns the indexes that `committer` has created, and the committed ones if it has created a macro or a type.
-vector<reference<DuckIndexEntry>> ListAffectedIndexes(DuckTransaction &committer) {
-	vector<reference<DuckIndexEntry>> indexes;
-	auto add_index = [&](CatalogEntry &entry) {
-		if (entry.type == CatalogType::INDEX_ENTRY) {
-			indexes.push_back(entry.Cast<DuckIndexEntry>());
-		}
-	};
-	bool has_new_name = false;
-	ScanCatalogEntries(committer, [&](CatalogEntry &old_entry, data_ptr_t) {
-		has_new_name |= IsMacroOrType(old_entry.Parent().type);
-		add_index(old_entry.Parent());
-	});
-	if (has_new_name) {
-		committer.manager.GetDB().GetCatalog().Cast<DuckCatalog>().ScanSchemas(
-		    [&](SchemaCatalogEntry &schema) { schema.Scan(CatalogType::INDEX_ENTRY, add_index); });
-	}
-	return indexes;
-}
-
-} // namespace
 
 void IndexSession::SetView(const SnapshotView &view) {
 	auto &transaction = DuckTransaction::Get(*context, database);
@@ -144,7 +114,7 @@ void IndexSession::SetView(const SnapshotView &view) {
 }
 
 ErrorData IndexSession::RunBinding(DataTableInfo &table, const LogicalDependencyList &dependencies,
-                                   const std::function<void()> &bind) {
+                                   const std::function<void(ClientContext &)> &bind) {
 	lock_guard<mutex> guard(lock);
 	if (!context) {
 		context = CreateContext(database.GetDatabase());
@@ -163,7 +133,7 @@ ErrorData IndexSession::RunBinding(DataTableInfo &table, const LogicalDependency
 	ErrorData error;
 	try {
 		Transaction::Get(*context, database);
-		bind();
+		bind(*context);
 	} catch (std::exception &exception) {
 		error = ErrorData(exception);
 	}
@@ -184,7 +154,8 @@ void IndexSession::BindStoredIndexes(DataTableInfo &table) {
 	for (auto &entry : entries) {
 		entry->SetBindState(IndexBindState::UNBOUND);
 		auto dependencies = GetDependencies(*entry);
-		auto error = RunBinding(table, dependencies, [&] { table.BindIndexes(*context, string("ART")); });
+		auto error =
+		    RunBinding(table, dependencies, [&](ClientContext &session) { table.BindIndexes(session, string("ART")); });
 		if (!error.HasError()) {
 			continue;
 		}
@@ -202,67 +173,18 @@ void IndexSession::BindStoredIndexes(DataTableInfo &table) {
 }
 
 ErrorData IndexSession::RebindNewIndex(DuckTransaction &creator, LogicalCreateIndex &index) {
-	auto error = RunBinding(*index.table.GetStorage().GetDataTableInfo(), index.info->dependencies, [&] {
-		// The index can use macros and types that `creator` has not committed.
-		SetView(creator.view);
-		RebindExpressions(*context, index);
-	});
+	auto error =
+	    RunBinding(*index.table.GetStorage().GetDataTableInfo(), index.info->dependencies, [&](ClientContext &session) {
+		    // The index can use macros and types that `creator` has not committed.
+		    SetView(creator.view);
+		    RebindExpressions(session, index);
+	    });
 	if (!error.HasError()) {
 		return {};
 	}
 	return ErrorData(BinderException("pailfs: other processes could not compute the keys of index %s, so it may use "
 	                                 "only default settings, and macros and types that are stored in its database: %s",
 	                                 index.info->GetIndexName(), error.RawMessage()));
-}
-
-Identifier IndexSession::FindShadowingEntry(DuckTransaction &committer, DuckIndexEntry &index,
-                                            TableCatalogEntry &table) {
-	Identifier name;
-	// The binding can fail because of that entry, or because the index needs an absent extension.
-	RunBinding(index.GetDataTableInfo(), index.dependencies, [&] {
-		SetView({committer.GetTransactionId(), VisibilityBound::AllCommitted()});
-		vector<ColumnIndex> column_ids;
-		auto &columns = table.GetColumns();
-		vector<LogicalType> types;
-		vector<Identifier> names;
-		for (auto &column : columns.Logical()) {
-			types.push_back(column.Type());
-			names.push_back(column.Name());
-		}
-		auto binder = Binder::CreateBinder(*context);
-		binder->bind_context.AddBaseTable(TableIndex(0), Identifier(), names, types, column_ids, table);
-		IndexBinder index_binder(*binder, *context);
-		index_binder.SetCatalogLookupCallback([&](CatalogEntry &entry) {
-			if (IsMacroOrType(entry.type) && &entry.ParentCatalog() == &table.ParentCatalog() &&
-			    entry.timestamp.load() >= committer.view.visibility_bound && !HasDependency(index, entry)) {
-				name = entry.name;
-			}
-		});
-		for (auto &expression : index.parsed_expressions) {
-			auto copy = expression->Copy();
-			index_binder.Bind(copy);
-		}
-	});
-	return name;
-}
-
-ErrorData IndexSession::FindShadowedIndex(DuckTransaction &committer) {
-	CatalogTransaction view(database.GetDatabase(), committer.GetTransactionId(), VisibilityBound::AllCommitted());
-	for (DuckIndexEntry &index : ListAffectedIndexes(committer)) {
-		auto table = index.schema.GetEntry(view, CatalogType::TABLE_ENTRY, index.GetTableName());
-		// `committer` can have dropped either.
-		if (!table || table->type != CatalogType::TABLE_ENTRY ||
-		    index.schema.GetEntry(view, CatalogType::INDEX_ENTRY, index.name).get() != &index) {
-			continue;
-		}
-		auto name = FindShadowingEntry(committer, index, table->Cast<TableCatalogEntry>());
-		if (!name.empty()) {
-			return ErrorData(TransactionException("pailfs: the macro or type %s would change the keys of index %s, "
-			                                      "which uses that name; choose another name, or drop the index first",
-			                                      name, index.name));
-		}
-	}
-	return {};
 }
 
 } // namespace pailfs

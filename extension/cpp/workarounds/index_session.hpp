@@ -3,10 +3,8 @@
 // DuckDB binds an index in whichever session creates or first uses it. The keys then depend on that session's settings,
 // search path and temporary macros, and a function such as `list_sort` keeps a reference to the session after its end.
 // This session has default settings, searches the schemas that the index depends on, and lives as long as the database.
-// Each process resolves an index's names again, so a commit is refused if it would shadow one of them.
 //
 // Reproduction: journal/duckdb-faults/index_depends_on_session.py
-// Reproduction: journal/duckdb-faults/later_macro_changes_index_keys.py
 #pragma once
 
 #include "common.hpp"
@@ -16,6 +14,9 @@
 #include "duckdb/transaction/duck_transaction.hpp"
 
 namespace pailfs {
+
+// Whether an index can depend on an entry of `type`, besides its table.
+bool IsMacroOrType(CatalogType type);
 
 class IndexSession {
 public:
@@ -31,20 +32,13 @@ public:
 	// Replaces the expressions of `index`, which `creator` has bound, by this session's. Returns an error if they
 	// differ.
 	ErrorData RebindNewIndex(DuckTransaction &creator, LogicalCreateIndex &index);
-	// Returns an error if, once `committer` has committed, a macro or a type would replace a name that an index uses.
-	// No other transaction may commit meanwhile.
-	ErrorData FindShadowedIndex(DuckTransaction &committer);
-
-private:
-	// Returns the name of a macro or a type that is newer than the snapshot of `committer`, and that `index` would use
-	// although it does not depend on it. Returns an empty name if there is none.
-	Identifier FindShadowingEntry(DuckTransaction &committer, DuckIndexEntry &index, TableCatalogEntry &table);
 	// Makes the running binding see what `view` sees.
 	void SetView(const SnapshotView &view);
 	// Runs `bind` in a transaction whose search path is that of an index of `table` with `dependencies`.
 	ErrorData RunBinding(DataTableInfo &table, const LogicalDependencyList &dependencies,
-	                     const std::function<void()> &bind);
+	                     const std::function<void(ClientContext &)> &bind);
 
+private:
 	AttachedDatabase &database;
 	mutex lock;
 	shared_ptr<ClientContext> context;

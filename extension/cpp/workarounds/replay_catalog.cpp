@@ -1,5 +1,6 @@
 #include "workarounds/replay_catalog.hpp"
 
+#include "common/tables.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"

@@ -1,6 +1,6 @@
 #include "workarounds/replay_isolation.hpp"
 
-#include "adapter/file_system.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/main/valid_checker.hpp"
@@ -23,11 +23,9 @@ DatabaseInstance &GetMaskingInstance() {
 // Setting `disable_database_invalidation` on `instance` would also let the host's failed transactions commit. So only
 // the instance's own ValidChecker gets the setting, through the reference that is its last member.
 void MaskInvalidation(DatabaseInstance &instance, bool is_masked) {
-	auto settings_source =
-	    reinterpret_cast<DatabaseInstance **>(&GetInvalidationMessage(ValidChecker::Get(instance)) + 1);
-	static_assert(sizeof(ValidChecker) == sizeof(mutex) + alignof(string) + sizeof(string) + sizeof(void *));
+	auto settings_source = LocateSettingsSource(ValidChecker::Get(instance));
 	auto expected = is_masked ? &instance : &GetMaskingInstance();
-	// With another layout this finds another value, and writes nothing.
+	// If the layout has changed, the comparison fails and nothing is written.
 	__atomic_compare_exchange_n(settings_source, &expected, is_masked ? &GetMaskingInstance() : &instance, false,
 	                            __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
 }

@@ -8,7 +8,7 @@
 // Reproduction: journal/duckdb-faults/failed_replay_invalidates_instance.py
 #pragma once
 
-#include "adapter/instance_state.hpp"
+#include "common/instance_state.hpp"
 
 namespace pailfs {
 

@@ -1,19 +1,17 @@
 #include "workarounds/replay_manager.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/tables.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
-#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
-#include "duckdb/catalog/duck_catalog.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "private_members.hpp"
-#include "tuning/delta_index.hpp"
-#include "tuning/replayed_rows.hpp"
-#include "tuning/replica_zones.hpp"
+#include "tuning/replayed_deletes.hpp"
 #include "workarounds/append_mode.hpp"
 #include "workarounds/replay_isolation.hpp"
+#include "workarounds/shadowed_names.hpp"
 
 namespace pailfs {
 namespace {
@@ -38,18 +36,6 @@ ErrorData RunIsolated(DatabaseInstance &instance, OPERATION operation) {
 }
 
 } // namespace
-
-vector<reference<DuckTableEntry>> ListCommittedTables(AttachedDatabase &database) {
-	vector<reference<DuckTableEntry>> tables;
-	database.GetCatalog().Cast<DuckCatalog>().ScanSchemas([&](SchemaCatalogEntry &schema) {
-		schema.Scan(CatalogType::TABLE_ENTRY, [&](CatalogEntry &entry) {
-			if (entry.type == CatalogType::TABLE_ENTRY) {
-				tables.push_back(entry.Cast<DuckTableEntry>());
-			}
-		});
-	});
-	return tables;
-}
 
 optional_ptr<AttachedDatabase> ReplayManager::GetReplayedDatabase() {
 	return replayed_database;
@@ -78,19 +64,19 @@ void ReplayManager::FinishReplay() {
 
 void ReplayManager::PrepareTables() {
 	if (!std::exchange(has_loaded_tables, true)) {
-		ReplicaZones::LoadTables(db);
+		OnCheckpointLoaded();
 		for (auto &table : ListCommittedTables(db)) {
 			PreventAppendsToCheckpointedRowGroups(table);
 			changed_tables.push_back(table.get().GetStorage().GetDataTableInfo());
 		}
 	}
 	for (auto &table : std::exchange(changed_tables, {})) {
-		if (uses_delta_indexes) {
-			AttachDeltas(*table, [&] { index_session.BindStoredIndexes(*table); });
-		} else {
-			index_session.BindStoredIndexes(*table);
-		}
+		BindIndexes(*table);
 	}
+}
+
+void ReplayManager::BindIndexes(DataTableInfo &table) {
+	index_session.BindStoredIndexes(table);
 }
 
 void ReplayManager::RunInIndexSession(const std::function<ErrorData()> &operation) {
@@ -113,7 +99,7 @@ void ReplayManager::RebindNewIndex(ClientContext &context, LogicalCreateIndex &i
 }
 
 void ReplayManager::CheckIndexNames(DuckTransaction &committer) {
-	RunInIndexSession([&] { return index_session.FindShadowedIndex(committer); });
+	RunInIndexSession([&] { return FindShadowedIndex(index_session, committer); });
 }
 
 Transaction &ReplayManager::StartTransaction(ClientContext &context) {
@@ -166,24 +152,15 @@ ErrorData ReplayManager::CommitTransaction(ClientContext &context, Transaction &
 	if (!IsReplaying()) {
 		return DuckTransactionManager::CommitTransaction(context, transaction);
 	}
-	ReplayedRows rows(duck_transaction);
+	ReplayedDeletes deletes(duck_transaction);
 	auto error = RunIsolated(db.GetDatabase(), [&] { return CommitReplayedTransaction(context, duck_transaction); });
 	if (!error.HasError()) {
-		rows.CompressDeletes(LowestVisibilityBound());
+		deletes.CompressDeletes(LowestVisibilityBound());
 	}
 	return error;
 }
 
 ErrorData ReplayManager::CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction) {
-	std::optional<HiddenIndexes> hidden_indexes;
-	try {
-		if (uses_delta_indexes) {
-			hidden_indexes.emplace(transaction);
-		}
-	} catch (...) {
-		DuckTransactionManager::RollbackTransaction(transaction);
-		throw;
-	}
 	return DuckTransactionManager::CommitTransaction(context, transaction);
 }
 

@@ -16,8 +16,6 @@
 
 namespace pailfs {
 
-vector<reference<DuckTableEntry>> ListCommittedTables(AttachedDatabase &database);
-
 class ReplayManager : public DuckTransactionManager {
 public:
 	using DuckTransactionManager::DuckTransactionManager;
@@ -39,18 +37,23 @@ public:
 
 	// See IndexSession::RebindNewIndex. Throws its error.
 	void RebindNewIndex(ClientContext &context, LogicalCreateIndex &index);
-	// See IndexSession::FindShadowedIndex. Throws its error.
+	// See FindShadowedIndex. Throws its error.
 	void CheckIndexNames(DuckTransaction &committer);
 
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
 	// Whether CatalogOids::AssignOids must run: true after the load, and after each replayed schema change.
 	bool has_new_catalog_entries = true;
-	// Set for a reader's replica. A writer's trial must fail if the writer's recovery would. See delta_index.hpp.
-	bool uses_delta_indexes = false;
 
 protected:
 	bool IsReplaying() const;
+	// Runs once, after the checkpoint's tables are loaded and before the first replayed commit.
+	virtual void OnCheckpointLoaded() {
+	}
+	// Binds the indexes of `table`, which is new or has been changed by the last replayed commit.
+	virtual void BindIndexes(DataTableInfo &table);
+	// Ends `transaction`, whatever the result.
+	virtual ErrorData CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction);
 
 private:
 	// Prepares the checkpoint's tables at the first call, and then those that the last replayed commit has changed.
@@ -58,7 +61,6 @@ private:
 	// Throws the error of `operation`, which uses `index_session`.
 	void RunInIndexSession(const std::function<ErrorData()> &operation);
 	void RecordChangedTables(DuckTransaction &transaction);
-	ErrorData CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction);
 
 	bool has_loaded_tables = false;
 	vector<shared_ptr<DataTableInfo>> changed_tables;

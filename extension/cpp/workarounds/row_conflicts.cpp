@@ -1,6 +1,6 @@
 #include "workarounds/row_conflicts.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/delete_info.hpp"

@@ -1,12 +1,12 @@
 #include "workarounds/row_group_loading.hpp"
 
+#include "common/tables.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/table/row_group_collection.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "private_members.hpp"
-#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "workarounds/unreplayable_alters.hpp"
 
-#include "adapter/undo_entries.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/common/file_system.hpp"
 #include "duckdb/common/serializer/binary_deserializer.hpp"

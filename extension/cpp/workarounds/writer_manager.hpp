@@ -33,6 +33,7 @@ public:
 		return checkpoints.WaitBeforeAlter(transaction, is_destructive);
 	}
 
+	const Writer &writer;
 	IndexBuilds index_builds;
 
 protected:
@@ -47,7 +48,6 @@ private:
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
 	void RollbackChanges(DuckTransaction &transaction);
 
-	const Writer &writer;
 	RunningTransactions running_transactions;
 	RowConflicts row_conflicts;
 	SharedCheckpoints checkpoints;

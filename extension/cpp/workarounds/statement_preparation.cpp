@@ -1,7 +1,6 @@
-#include "adapter/planner_hook.hpp"
+#include "workarounds/statement_preparation.hpp"
 
-#include "adapter/file_system.hpp"
-#include "adapter/writer_catalog.hpp"
+#include "common/volume_files.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/planner_extension.hpp"
@@ -16,7 +15,6 @@ namespace {
 void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 	DeferCommitStatement(statement.plan);
 	auto &properties = input.binder.GetStatementProperties();
-	WriterCatalog::RequireRebindIfUnregistered(properties);
 	for (auto &[name, change] : properties.modified_databases) {
 		auto database = DatabaseManager::Get(input.context).GetDatabase(input.context, name);
 		if (!database || database->IsReadOnly() || !HasPailfsStorage(*database)) {
@@ -36,7 +34,7 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 
 } // namespace
 
-void RegisterPlannerHook(DatabaseInstance &instance) {
+void RegisterStatementPreparation(DatabaseInstance &instance) {
 	PlannerExtension extension;
 	extension.post_bind_function = PrepareStatement;
 	PlannerExtension::Register(instance.config, std::move(extension));

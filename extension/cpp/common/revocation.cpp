@@ -1,4 +1,4 @@
-#include "adapter/revocation.hpp"
+#include "common/revocation.hpp"
 
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"

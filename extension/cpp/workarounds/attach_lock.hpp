@@ -1,5 +1,7 @@
 // Serializes the attaches of volumes in one instance. DuckDB evaluates IF NOT EXISTS before it calls the extension, and
 // takes the name only afterwards, so a pool's concurrent attaches would fail, or open several writers.
+//
+// Reproduction: journal/duckdb-faults/concurrent_attach_if_not_exists_fails.py
 #pragma once
 
 #include "common.hpp"

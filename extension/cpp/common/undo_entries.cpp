@@ -1,4 +1,4 @@
-#include "adapter/undo_entries.hpp"
+#include "common/undo_entries.hpp"
 
 #include "duckdb/storage/buffer_manager.hpp"
 #include "private_members.hpp"

@@ -1,4 +1,4 @@
-#include "adapter/cancellation.hpp"
+#include "common/cancellation.hpp"
 
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"

@@ -1,6 +1,6 @@
-#include "adapter/attach_lock.hpp"
+#include "workarounds/attach_lock.hpp"
 
-#include "adapter/instance_state.hpp"
+#include "common/instance_state.hpp"
 #include "duckdb/main/client_context_state.hpp"
 
 #include <thread>

@@ -23,6 +23,11 @@ private:
 	atomic<bool> is_revoked {false};
 };
 
+// A base class of a replica's catalog.
+struct RevocableCatalog {
+	std::shared_ptr<Revocation> revocation = std::make_shared<Revocation>();
+};
+
 // Makes the tasks of the context's transaction check `revocation`. Fails if that transaction has been revoked.
 void ObserveRevocation(ClientContext &context, std::shared_ptr<Revocation> revocation);
 

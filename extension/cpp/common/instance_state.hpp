@@ -1,9 +1,8 @@
-// The extension's state in one DuckDB instance.
+// The part of the extension's state in one DuckDB instance that the lower directories use.
 #pragma once
 
 #include "common.hpp"
 #include "duckdb/storage/storage_extension.hpp"
-#include "tuning/stored_indexes.hpp"
 
 #include <map>
 
@@ -21,10 +20,7 @@ struct InstanceState : StorageExtensionInfo {
 	}
 
 	std::shared_ptr<DirectoryRegistry> registry = std::make_shared<DirectoryRegistry>();
-	StoredIndexes stored_indexes;
 	mutex lock;
-	// The attachment with `main_database=true`, which starts the search path of each new connection.
-	Identifier main_database;
 	// Held by a connection from the check of its name to the end of its ATTACH.
 	std::weak_ptr<ClientContext *> attach_token;
 	// The number of existing InvalidationMasks, and of the invalidations that they have withdrawn.

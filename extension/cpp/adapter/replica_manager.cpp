@@ -1,0 +1,35 @@
+#include "adapter/replica_manager.hpp"
+
+#include "tuning/delta_index.hpp"
+#include "tuning/replica_zones.hpp"
+
+namespace pailfs {
+
+void ReplicaManager::OnCheckpointLoaded() {
+	ReplicaZones::LoadTables(db);
+}
+
+void ReplicaManager::BindIndexes(DataTableInfo &table) {
+	if (uses_delta_indexes) {
+		AttachDeltas(table, [&] { ReplayManager::BindIndexes(table); });
+	} else {
+		ReplayManager::BindIndexes(table);
+	}
+}
+
+ErrorData ReplicaManager::CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction) {
+	std::optional<HiddenIndexes> hidden_indexes;
+	try {
+		ReplicaZones::RecordChanges(transaction);
+		if (uses_delta_indexes) {
+			hidden_indexes.emplace(transaction);
+		}
+	} catch (...) {
+		// NOLINTNEXTLINE(bugprone-parent-virtual-call): the caller has already masked the invalidation.
+		DuckTransactionManager::RollbackTransaction(transaction);
+		throw;
+	}
+	return ReplayManager::CommitReplayedTransaction(context, transaction);
+}
+
+} // namespace pailfs

@@ -1,0 +1,21 @@
+// A replica's transaction manager. It adds zone maps and delta indexes to the replay.
+#pragma once
+
+#include "workarounds/replay_manager.hpp"
+
+namespace pailfs {
+
+class ReplicaManager : public ReplayManager {
+public:
+	using ReplayManager::ReplayManager;
+
+	// Set for a reader's replica. A writer's trial must fail if the writer's recovery would. See delta_index.hpp.
+	bool uses_delta_indexes = false;
+
+protected:
+	void OnCheckpointLoaded() override;
+	void BindIndexes(DataTableInfo &table) override;
+	ErrorData CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction) override;
+};
+
+} // namespace pailfs

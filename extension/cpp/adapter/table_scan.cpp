@@ -1,0 +1,122 @@
+#include "adapter/table_scan.hpp"
+
+#include "adapter/extension_state.hpp"
+#include "common/stock_scan.hpp"
+#include "common/volume_files.hpp"
+#include "duckdb/catalog/catalog.hpp"
+#include "duckdb/execution/partition_info.hpp"
+#include "duckdb/planner/operator/logical_get.hpp"
+#include "tuning/lookup_prefetch.hpp"
+#include "tuning/scan_prefetch.hpp"
+#include "workarounds/index_builds.hpp"
+
+namespace pailfs {
+namespace {
+
+// Wraps the global state of DuckDB's scan.
+struct WrappedScan : GlobalTableFunctionState {
+	WrappedScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
+	    : lookup(context, input), zones(context, input, IndexBuilds::InitializeScan),
+	      prefetch(input, zones, is_drained) {
+	}
+
+	idx_t MaxThreads() const override {
+		return zones.stock_state->MaxThreads();
+	}
+
+	const LookupPrefetch lookup;
+	ZoneScan zones;
+	ScanPrefetch prefetch;
+	// A scan that never waits for a block does not use `prefetch`.
+	atomic<bool> has_blocked {false};
+};
+
+GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
+	return state->Cast<WrappedScan>().zones.stock_state.get();
+}
+
+template <bool IS_DRAINED>
+unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, TableFunctionInitInput &input) {
+	ExtensionState::Get(*context.db).stored_indexes.PrepareScan(context, input);
+	return make_uniq<WrappedScan>(context, input, IS_DRAINED);
+}
+
+void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
+	auto &scan = input.global_state->Cast<WrappedScan>();
+	scan.lookup.PrefetchRows(context, *scan.zones.stock_state);
+	input.global_state = scan.zones.stock_state.get();
+	GetStockScan().function(context, input, output);
+	input.global_state = &scan;
+	if (input.async_result.GetResultType() == AsyncResultType::BLOCKED) {
+		scan.has_blocked = true;
+	}
+	if (scan.has_blocked) {
+		auto partition_info = OperatorPartitionInfo::BatchIndex();
+		TableFunctionGetPartitionInput query(input.bind_data, input.local_state, scan.zones.stock_state.get(),
+		                                     partition_info);
+		scan.prefetch.PrefetchFrom(context, input.bind_data->Cast<TableScanBindData>(), input.local_state.get(),
+		                           GetStockScan().get_partition_data(context, query).batch_index);
+	}
+}
+
+// Replaces every callback of the table scan that receives the global state.
+void WrapScan(BoundTableFunction &function, bool is_drained) {
+	function.init_global = is_drained ? CreateScanState<true> : CreateScanState<false>;
+	function.function = ScanTable;
+	function.init_local = [](ExecutionContext &context, TableFunctionInitInput &input,
+	                         GlobalTableFunctionState *state) {
+		return GetStockScan().init_local(context, input, GetStockState(state));
+	};
+	function.table_scan_progress = [](ClientContext &context, const FunctionData *bind_data,
+	                                  const GlobalTableFunctionState *state) {
+		return GetStockScan().table_scan_progress(context, bind_data, GetStockState(state));
+	};
+	function.get_partition_data = [](ClientContext &context, TableFunctionGetPartitionInput &input) {
+		auto stock_input = input;
+		stock_input.global_state = GetStockState(input.global_state.get());
+		return GetStockScan().get_partition_data(context, stock_input);
+	};
+	function.get_metrics = [](TableFunctionGetMetricsInput &input) {
+		auto stock_input = input;
+		stock_input.global_state = GetStockState(input.global_state.get());
+		GetStockScan().get_metrics(stock_input);
+	};
+}
+
+// `is_drained` says whether the parent reads all rows of `plan`.
+void WrapScans(LogicalOperator &plan, bool is_drained) {
+	switch (plan.type) {
+	case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
+	case LogicalOperatorType::LOGICAL_ORDER_BY:
+	case LogicalOperatorType::LOGICAL_CREATE_TABLE:
+	case LogicalOperatorType::LOGICAL_INSERT:
+	case LogicalOperatorType::LOGICAL_UPDATE:
+	case LogicalOperatorType::LOGICAL_DELETE:
+	case LogicalOperatorType::LOGICAL_COPY_TO_FILE:
+		is_drained = true;
+		break;
+	case LogicalOperatorType::LOGICAL_LIMIT:
+	case LogicalOperatorType::LOGICAL_TOP_N:
+		is_drained = false;
+		break;
+	case LogicalOperatorType::LOGICAL_GET:
+		if (auto &scan = plan.Cast<LogicalGet>(); scan.function.function == GetStockScan().function &&
+		                                          HasPailfsStorage(scan.GetTable()->ParentCatalog().GetAttached())) {
+			WrapScan(scan.function, is_drained);
+		}
+		break;
+	default:
+		break;
+	}
+	for (auto &child : plan.children) {
+		WrapScans(*child, is_drained);
+	}
+}
+
+} // namespace
+
+void WrapTableScans(LogicalOperator &plan) {
+	WrapScans(plan, false);
+}
+
+} // namespace pailfs

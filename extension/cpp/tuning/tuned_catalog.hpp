@@ -1,0 +1,21 @@
+// A base class of a replica's catalog, with the state that this directory keeps for that replica.
+#pragma once
+
+#include "common/volume_files.hpp"
+#include "duckdb/catalog/catalog.hpp"
+#include "tuning/replica_zones.hpp"
+#include "tuning/resident_blocks.hpp"
+
+namespace pailfs {
+
+struct TunedCatalog {
+	// Returns null unless `database` is a replica.
+	static optional_ptr<TunedCatalog> FindCatalog(AttachedDatabase &database) {
+		return HasPailfsStorage(database) ? dynamic_cast<TunedCatalog *>(&database.GetCatalog()) : nullptr;
+	}
+
+	ReplicaZones zones;
+	std::shared_ptr<ResidentSet> resident_set;
+};
+
+} // namespace pailfs

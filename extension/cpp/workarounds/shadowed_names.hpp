@@ -1,0 +1,15 @@
+// Refuses a commit whose macro or type would shadow a name that an index uses. Each process resolves an index's names
+// again, and would compute other keys than the stored ones.
+//
+// Reproduction: journal/duckdb-faults/later_macro_changes_index_keys.py
+#pragma once
+
+#include "workarounds/index_session.hpp"
+
+namespace pailfs {
+
+// Returns an error if, once `committer` has committed, a macro or a type would replace a name that an index uses.
+// No other transaction may commit meanwhile.
+ErrorData FindShadowedIndex(IndexSession &session, DuckTransaction &committer);
+
+} // namespace pailfs
