@@ -27,6 +27,10 @@ the same key, checks its condition, and renames. A paused change finds its body 
 An ETag made of the inode, size and modification time was rejected: a rename frees the inode for the next file, and the
 clock advances only every few milliseconds, so two manifests could get one ETag. It is a hash of the content.
 
+A rename is visible before the writer has synced its directory. The first version documented that a power loss in between could
+undo a commit that a reader had seen, which breaks guarantees 1 and 2. A reader now syncs the directory itself before it returns
+a whole object that is new to it. A poll that finds the known ETag syncs nothing.
+
 ## Regions
 
 Following a redirect's `Location` sent the session token to any host. A refusal now supplies only a region's name, from

@@ -93,6 +93,20 @@ fn read_object(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Obje
     Ok(Some(Object { body: body.into(), etag, modified_at: metadata.modified()? }))
 }
 
+/// Makes the rename that created `path` durable. Its writer does that only after the file is
+/// visible, so a power loss could otherwise undo a commit that a reader has seen.
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    match File::open(path.parent().unwrap_or(path))?.sync_all() {
+        // A read-only file system has no pending rename.
+        Err(error)
+            if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
 /// Lists the last of the `pending` directories, and replaces it by its subdirectories. Each of them
 /// is empty or ends with a slash.
 fn list_directory(root: &Path, prefix: &str, mut pending: Vec<String>) -> io::Result<ListPage> {
@@ -130,7 +144,17 @@ impl Backend for DirectoryBackend {
         range: Option<Range<u64>>,
         known_etag: Option<&ETag>,
     ) -> Result<Object> {
-        match self.run_operation(key, |root, key| read_object(&root.join(key), range)).await? {
+        let durable_etag = known_etag.cloned();
+        let read = move |root: &Path, key: &str| {
+            // A range is read only from an immutable object that a durable manifest refers to.
+            let (path, is_whole) = (root.join(key), range.is_none());
+            let object = read_object(&path, range)?;
+            if is_whole && object.as_ref().is_some_and(|o| Some(&o.etag) != durable_etag.as_ref()) {
+                ignore_missing(sync_parent_directory(&path))?;
+            }
+            Ok(object)
+        };
+        match self.run_operation(key, read).await? {
             None => Err(StoreError::NotFound(key.into())),
             Some(object) if Some(&object.etag) == known_etag => {
                 Err(StoreError::NotModified(key.into()))
