@@ -115,6 +115,14 @@ def test_reader_mount_rejects_changes(start_mount):
     assert (directory / "file").read_bytes() == b"saved"
 
 
+def test_status_explains_a_writer_path_without_latest(start_mount):
+    mount = start_mount("writer", writer=True)
+    with pytest.raises(OSError) as raised:
+        write_file(mount.mountpoint / "x.duckdb", b"")
+    assert raised.value.errno == errno.EROFS
+    assert "MOUNTPOINT/latest/" in run_pailfs("status", mount.mountpoint).stdout
+
+
 def test_second_process_cannot_open_the_database_for_writing(start_mount):
     database = start_mount("writer", writer=True).latest.resolve() / "x.duckdb"
     with duckdb.connect(database):

@@ -103,6 +103,11 @@ def test_path_option_as_a_setting_names_the_sqlalchemy_spelling(url, sql_writer,
         connection.execute("SET VARIABLE writer = 'true'")
 
 
+def test_reader_of_a_missing_volume_names_the_writer_option(url, install_config):
+    with pytest.raises(duckdb.Error, match=r"volume does not exist.*\?writer=true.*%3Fwriter=true"):
+        duckdb.connect(f"pailfs:{url}", config=install_config)
+
+
 def test_forked_child_opens_the_path_of_its_parent(sql_writer, install_config, start_python):
     process = start_python(f"""
         import duckdb

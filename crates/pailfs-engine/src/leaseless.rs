@@ -28,7 +28,8 @@ fn compute_term_duration(manifest: &Manifest) -> Result<Duration> {
         if manifest.get_format() == Format::V1 { "`pailfs upgrade URL` and " } else { "" };
     Err(Error::InvalidArgument(format!(
         "a reader without a lease requires a minimum age of at least {LOWEST_MIN_AGE:?}, and the \
-         volume's is {min_age:?}; with write access, run {upgrade}`pailfs retention URL --min-age 1h`"
+         volume's is {}s; with write access, run {upgrade}`pailfs retention URL --min-age 1h`",
+        min_age.as_secs()
     )))
 }
 

@@ -189,15 +189,18 @@ impl Mount {
         })
     }
 
-    /// Returns the writer's directory if `parent` is it.
+    /// Returns the writer's directory if `parent` is it. A writer reports a refusal in its status.
     fn get_writable_directory(
         &self,
         parent: Node,
     ) -> FuseResult<&std::sync::Arc<WritableDirectory>> {
-        match (parent, self.get_role()) {
-            (Node::Directory(_), Role::Writer(directory)) => Ok(directory),
-            _ => Err(Errno::EROFS.into()),
-        }
+        let Role::Writer(directory) = self.get_role() else { return Err(Errno::EROFS.into()) };
+        let result = match parent {
+            Node::Directory(_) => Ok(directory),
+            _ => Err("a path lacks latest/: only the files in MOUNTPOINT/latest/ are writable"),
+        };
+        self.get_volume().record_outcome("write_path", &result);
+        result.map_err(|_| Errno::EROFS.into())
     }
 
     /// Also returns a volume's file as open, since an idle publish omits it only while it is.

@@ -51,7 +51,8 @@ pub async fn run_export(
         anyhow::Ok(summary)
     };
     let summary = export.await.with_context(|| format!("cannot export {url}"))?;
-    print_text(format_args!("exported {summary} to {destination:?}\n"))
+    let preposition = if work_directory.is_some() { "into the single file" } else { "to" };
+    print_text(format_args!("exported {summary} {preposition} {destination:?}\n"))
 }
 
 /// Returns a temporary directory beside `destination`, if that names a database file.

@@ -57,13 +57,28 @@ pub async fn run_serve(arguments: Arguments) -> Result<()> {
     let mut client = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let (reply, daemon) = match find_or_start_daemon(arguments).await {
         Ok((address, daemon)) => (Ok(address), daemon),
-        Err(error) => (Err(Error::new(ErrorKind::DaemonFailed, format!("{error:#}"))), None),
+        Err(error) => (Err(Error::new(ErrorKind::DaemonFailed, describe_failure(&error))), None),
     };
     let is_client_waiting = client.write_all(&encode_frame(&reply, 0)).is_ok();
     if let Some(daemon) = daemon {
         daemon.serve_sessions(is_client_waiting).await;
     }
     Ok(())
+}
+
+/// SQLAlchemy strips `?writer=true` from its URL, so an intended writer can start as a reader.
+fn describe_failure(error: &anyhow::Error) -> String {
+    let engine_error = match error.downcast_ref() {
+        Some(pailfs_vfs::Error::Engine(engine_error)) => Some(engine_error),
+        _ => error.downcast_ref(),
+    };
+    match engine_error {
+        Some(pailfs_engine::Error::VolumeNotFound) => format!(
+            "{error:#}; only a writer creates one: call open_writer, or end the path with \
+             ?writer=true (in a SQLAlchemy URL, %3Fwriter=true)"
+        ),
+        _ => format!("{error:#}"),
+    }
 }
 
 /// Also returns the daemon, if it is this process.
