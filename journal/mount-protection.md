@@ -12,7 +12,7 @@
 | Refuse to list it with `EACCES` | Python's `TemporaryDirectory` answers that error with `chmod` and a retry |
 | **Refuse to list it with `EOPNOTSUPP`** | Chosen. No recursive delete follows `latest`. The cost: `ls -R`, `du` and `find` report that directory |
 
-Only the last was built. All six recursive deletes of `test_tidying.py` fail on `69b2e59`, and pass now.
+Only the last was built. All six recursive deletes of `test_local_deletes.py` fail on `69b2e59`, and pass now.
 
 ## An open database
 

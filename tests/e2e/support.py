@@ -39,7 +39,7 @@ def get_extension_status(connection):
     return json.loads(connection.execute(query).fetchall()[0][0])
 
 
-def get_mount_pid(connection):
+def get_daemon_pid(connection):
     return get_extension_status(connection)["daemon"]["pid"]
 
 

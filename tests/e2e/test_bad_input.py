@@ -13,7 +13,7 @@ from e2e.commands import flip_bits, list_log_keys, run_expecting_error
 from e2e.support import (
     count_rows,
     find_mount_processes,
-    get_mount_pid,
+    get_daemon_pid,
     is_mounted,
     read_bucket,
     write_file,
@@ -245,7 +245,7 @@ def test_credentials_appear_in_no_output(
     pids = find_mount_processes(tmp_path)
     assert len(pids) == 2
     outputs = [Path(f"/proc/{pid}/cmdline").read_bytes() for pid in pids]
-    for target in (url, find_daemon_socket(get_mount_pid(writer))):
+    for target in (url, find_daemon_socket(get_daemon_pid(writer))):
         result = run_pailfs("status", target, "--json")
         outputs.append((result.stdout + result.stderr).encode())
     open_writer()

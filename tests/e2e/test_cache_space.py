@@ -192,7 +192,8 @@ def test_cache_recovers_from_a_recursive_delete(start_mount, disk):
 
     check_content(reader.latest / "data", content)
     wait_until(lambda: count_misses(reader, reader.latest / "data", content) == 0)
-    assert get_cache_usage(cache_directory) >= len(content)
+    # A read returns before its chunk has been written to the disk cache.
+    wait_until(lambda: get_cache_usage(cache_directory) >= len(content))
 
 
 def test_short_lived_writers_leave_only_the_last_version_in_the_cache(open_writer, tmp_path):

@@ -174,14 +174,14 @@ def test_reader_terminates_during_an_outage(store, writer, start_mount):
 def test_pool_workers_share_one_mount(writer, url, tmp_path, start_method):
     (tmp_path / "pool.py").write_text("""if True:
         import multiprocessing, sys, pailfs
-        from e2e.support import count_rows, get_mount_pid
+        from e2e.support import count_rows, get_daemon_pid
 
         def open_reader(url):
             global reader
             reader = pailfs.open_reader(url)
 
         def query(_):
-            return count_rows(reader), get_mount_pid(reader)
+            return count_rows(reader), get_daemon_pid(reader)
 
         if __name__ == "__main__":
             context = multiprocessing.get_context(sys.argv[2])

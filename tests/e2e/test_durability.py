@@ -8,7 +8,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.support import count_rows, get_extension_status, get_mount_pid, wait_until, write_file
+from e2e.support import count_rows, get_daemon_pid, get_extension_status, wait_until, write_file
 from testkit.mount import run_pailfs
 from zinfandel.process import find_daemon_socket, is_running
 
@@ -23,7 +23,7 @@ INGEST_SOURCE = """
         CREATE INDEX items_by_weight ON items (weight);
         CREATE VIEW totals AS SELECT count(*) AS row_count, max(id) AS max_id FROM items;
         INSERT INTO customers VALUES (1)''')
-    print(get_mount_pid(writer))
+    print(get_daemon_pid(writer))
     for start in range(0, 10**9, 1000):
         writer.execute("INSERT INTO items SELECT range, 1, 1 + range FROM range(?, ?)",
                        [start, start + 1000])
@@ -62,7 +62,7 @@ def test_commits_survive_sigkill_and_loss_of_local_files(
     ["INSERT INTO items VALUES (-1)", "INSERT INTO items FROM range(-500_000, 0)", "CHECKPOINT"],
 )
 def test_takeover_fences_the_old_writer(writer, open_writer, open_reader, tmp_path, statement):
-    old_socket = find_daemon_socket(get_mount_pid(writer))
+    old_socket = find_daemon_socket(get_daemon_pid(writer))
     new_writer = open_writer()
     epoch = get_extension_status(new_writer)["daemon"]["epoch"]
     message = f"fenced by epoch {epoch}"

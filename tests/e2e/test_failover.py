@@ -12,7 +12,7 @@ from e2e.commands import get_status, run_expecting_error, start_command
 from e2e.support import (
     count_rows,
     find_mount_processes,
-    get_mount_pid,
+    get_daemon_pid,
     is_mounted,
     wait_until,
     write_file,
@@ -75,7 +75,7 @@ def test_one_standby_replaces_a_killed_writer_and_the_other_a_closed_one(
     wait_for_polls(store, *standbys, poll_count=POLLS_BEYOND_TIMEOUT)
     assert get_status(url)["epoch"] == 1
     writer.execute("INSERT INTO items VALUES (1)")
-    os.kill(get_mount_pid(writer), signal.SIGKILL)
+    os.kill(get_daemon_pid(writer), signal.SIGKILL)
 
     winner = standbys.pop(get_writer_name(store, *standbys))
     [(loser_name, loser)] = standbys.items()
@@ -114,13 +114,13 @@ def test_standby_downloads_the_wal_before_it_takes_over(store, writer, start_sta
         return sum(row.response_bytes for row in rows)
 
     wait_until(lambda: count_downloaded_bytes() > 4_500_000)
-    os.kill(get_mount_pid(writer), signal.SIGKILL)
+    os.kill(get_daemon_pid(writer), signal.SIGKILL)
     assert standby.read_line() == "2"
     assert count_downloaded_bytes() < 6_000_000
 
 
 def test_error_names_the_live_writer_on_each_route(url, writer, tmp_path):
-    host = f"{os.uname().nodename} pid {get_mount_pid(writer)}"
+    host = f"{os.uname().nodename} pid {get_daemon_pid(writer)}"
     with pytest.raises(pailfs.WriterActiveError, match=host):
         pailfs.open_writer(url, if_active="error")
     with pytest.raises(duckdb.IOException, match=f"writer active: .*{host}"):

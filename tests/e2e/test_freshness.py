@@ -13,8 +13,8 @@ from e2e.support import (
     FRESHNESS_BOUND_SECONDS,
     count_open_snapshots,
     count_rows,
+    get_daemon_pid,
     get_extension_status,
-    get_mount_pid,
     wait_until,
 )
 
@@ -106,7 +106,7 @@ def test_zero_max_staleness_sees_every_earlier_commit(writer, open_reader):
 
 def test_request_does_not_access_the_mount(writer, open_reader):
     reader = open_reader()
-    pid = get_mount_pid(reader)
+    pid = get_daemon_pid(reader)
     assert count_rows(reader) == 1
     with ThreadPoolExecutor(1) as executor:
         os.kill(pid, signal.SIGSTOP)
@@ -118,7 +118,7 @@ def test_request_does_not_access_the_mount(writer, open_reader):
 
 def test_request_waits_for_a_paused_mount(writer, open_reader):
     reader = open_reader(idle_timeout=60)
-    pid = get_mount_pid(reader)
+    pid = get_daemon_pid(reader)
     assert count_rows(reader) == 1
     with ThreadPoolExecutor(1) as executor:
         os.kill(pid, signal.SIGSTOP)
@@ -150,7 +150,7 @@ def test_first_request_after_a_process_pause_is_fresh(writer, start_python):
 
 def test_idle_reader_holds_nothing_and_resumes_at_the_newest_snapshot(writer, open_reader):
     reader = open_reader(idle_timeout=1)
-    pid = get_mount_pid(reader)
+    pid = get_daemon_pid(reader)
     wait_until(lambda: count_open_snapshots(pid) == 0)
     for index in range(1, 4):
         time.sleep(1)
@@ -161,7 +161,7 @@ def test_idle_reader_holds_nothing_and_resumes_at_the_newest_snapshot(writer, op
 
 def test_snapshots_open_in_the_background_and_close_after_their_last_cursor(writer, open_reader):
     reader = open_reader()
-    pid = get_mount_pid(reader)
+    pid = get_daemon_pid(reader)
     old_cursor = reader.cursor()
     writer.execute("INSERT INTO items VALUES (1)")
     wait_until(lambda: count_rows(reader) == 2)
@@ -217,7 +217,7 @@ def test_commits_and_checkpoints_advance_one_instance(writer, open_reader):
 
 
 def test_new_reader_polls_although_its_daemon_has_a_snapshot(store, writer, open_reader):
-    pid = get_mount_pid(open_reader(idle_timeout=0.1))
+    pid = get_daemon_pid(open_reader(idle_timeout=0.1))
     wait_until(lambda: count_open_snapshots(pid) == 0)
     with ThreadPoolExecutor(1) as executor:
         with store.add_rule("pause", client="reader", key_contains="manifest") as rule:
@@ -225,4 +225,4 @@ def test_new_reader_polls_although_its_daemon_has_a_snapshot(store, writer, open
             future = executor.submit(open_reader)
             rule.wait_until_triggered()
         reader = future.result()
-    assert (count_rows(reader), get_mount_pid(reader)) == (2, pid)
+    assert (count_rows(reader), get_daemon_pid(reader)) == (2, pid)

@@ -132,7 +132,6 @@ def test_history_survives_one_step_of_the_clock_and_expires_after_two(
 
 
 @pytest.mark.emulator_only
-@pytest.mark.emulator_only
 def test_listed_time_selects_its_restore_point_after_a_backward_step_of_the_clock(
     store, url, start_mount, tmp_path
 ):
@@ -148,6 +147,7 @@ def test_retention_refuses_a_unit_that_can_mean_minutes_or_months(url, writer):
     assert "ambiguous" in run_pailfs("retention", url, "6M").stderr
 
 
+@pytest.mark.emulator_only
 def test_minimum_age_protects_without_history_even_after_it_is_lowered(store, url, start_mount):
     write_version(start_mount, url)
     run_successfully("retention", url, "0s", "--min-age=1h")

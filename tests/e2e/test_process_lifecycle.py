@@ -9,7 +9,7 @@ import pytest
 import pailfs
 from e2e.support import (
     count_rows,
-    get_mount_pid,
+    get_daemon_pid,
     wait_until,
 )
 from zinfandel.process import is_running
@@ -20,9 +20,9 @@ def test_concurrent_readers_share_one_mount_until_the_last_exits(writer, start_p
         print("ready")
         input()
         reader = pailfs.open_reader(url + "/" * (os.getpid() % 2))
-        print(get_mount_pid(reader))
+        print(get_daemon_pid(reader))
         for _ in sys.stdin:
-            print(count_rows(reader, max_staleness=0), get_mount_pid(reader))
+            print(count_rows(reader, max_staleness=0), get_daemon_pid(reader))
     """
     processes = [start_python(source) for _ in range(5)]
     assert [process.read_line() for process in processes] == ["ready"] * 5
@@ -38,9 +38,9 @@ def test_concurrent_readers_share_one_mount_until_the_last_exits(writer, start_p
 
 
 def test_different_settings_do_not_share_a_mount(writer, open_reader, monkeypatch, tmp_path):
-    pid = get_mount_pid(open_reader())
-    assert get_mount_pid(open_reader(config={"threads": 1})) == pid
-    assert get_mount_pid(open_reader(cache_directory=tmp_path / "other")) != pid
+    pid = get_daemon_pid(open_reader())
+    assert get_daemon_pid(open_reader(config={"threads": 1})) == pid
+    assert get_daemon_pid(open_reader(cache_directory=tmp_path / "other")) != pid
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "incorrect")
     with pytest.raises(pailfs.MountError):
         open_reader()
@@ -62,7 +62,7 @@ def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpoint
     """An open cursor continues on its own snapshot, which the new daemon reopens."""
     writer.execute("INSERT INTO items FROM range(1, 500_000)").checkpoint()
     readers = [open_reader(), open_reader()]
-    pid = get_mount_pid(readers[0])
+    pid = get_daemon_pid(readers[0])
     cursor = open_reader().cursor()
     os.kill(pid, signal.SIGSTOP)
     if has_checkpointed:
@@ -76,11 +76,11 @@ def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpoint
     assert cursor.execute("SHOW TABLES").fetchall() == [("items",)]
     writer.execute("INSERT INTO items VALUES (-1)")
     assert [count_rows(reader, min_version=writer.version) for reader in readers] == [500_001] * 2
-    assert get_mount_pid(readers[0]) == get_mount_pid(readers[1]) != pid
+    assert get_daemon_pid(readers[0]) == get_daemon_pid(readers[1]) != pid
 
 
 def test_reader_recovers_when_the_daemon_is_killed_during_an_open(writer, open_reader):
-    pid = get_mount_pid(open_reader())
+    pid = get_daemon_pid(open_reader())
 
     def kill_daemon(_):
         os.kill(pid, signal.SIGKILL)
@@ -88,11 +88,11 @@ def test_reader_recovers_when_the_daemon_is_killed_during_an_open(writer, open_r
 
     reader = open_reader(prepare_instance=kill_daemon)
     assert count_rows(reader) == 1
-    assert get_mount_pid(reader) != pid
+    assert get_daemon_pid(reader) != pid
 
 
 def test_writer_reports_a_killed_mount(writer, open_reader):
-    pid = get_mount_pid(writer)
+    pid = get_daemon_pid(writer)
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not is_running(pid))
     with pytest.raises(duckdb.Error, match="daemon process has exited"):
@@ -106,7 +106,7 @@ def test_writer_mount_ends_with_its_process(start_python, open_reader, ending):
     process = start_python(f"""
         writer = pailfs.open_writer(url)
         writer.execute("CREATE TABLE items AS FROM range(3)")
-        print(get_mount_pid(writer))
+        print(get_daemon_pid(writer))
         {ending}
     """)
     pid = process.read_line()
@@ -123,13 +123,13 @@ def test_reader_works_in_forked_children_while_it_advances(start_python, hook):
         reader = pailfs.open_reader(url, prepare_instance={hook})
 
         def query(version):
-            return count_rows(reader, min_version=version), get_mount_pid(reader)
+            return count_rows(reader, min_version=version), get_daemon_pid(reader)
 
         for index in range(1, 9):
             writer.execute("INSERT INTO items VALUES (?)", [index])
             with multiprocessing.get_context("fork").Pool(2) as pool:
                 results = pool.map(query, [writer.version] * 4)
-            assert set(results) == {{(index, get_mount_pid(reader))}}
+            assert set(results) == {{(index, get_daemon_pid(reader))}}
         print(count_rows(reader, min_version=writer.version))
     """)
     assert process.read_line() == "8"
@@ -162,7 +162,7 @@ def test_child_holds_no_mount_or_snapshot_of_its_parent(start_python):
     process = start_python("""
         writer = pailfs.open_writer(url).execute("CREATE TABLE items (id BIGINT)")
         reader = pailfs.open_reader(url)
-        print(get_mount_pid(writer), get_mount_pid(reader))
+        print(get_daemon_pid(writer), get_daemon_pid(reader))
         if os.fork() == 0:
             print(os.getpid())
         sys.stdin.read()

@@ -15,8 +15,8 @@ import pailfs
 from e2e.commands import create_database, run_successfully
 from e2e.support import (
     count_rows,
+    get_daemon_pid,
     get_extension_status,
-    get_mount_pid,
     wait_until,
 )
 from testkit.mount import REPOSITORY_ROOT, run_pailfs
@@ -79,7 +79,7 @@ def test_relation_outlives_its_writer_and_reader_objects(url):
     gc.collect()
     relation.insert([5])
     reader = pailfs.open_reader(url, idle_timeout=0.1)
-    pid = get_mount_pid(reader)
+    pid = get_daemon_pid(reader)
     relation = reader.sql("SELECT count(*) FROM items")
     del reader
     gc.collect()
@@ -190,7 +190,7 @@ def test_directories_are_private(writer, open_reader, tmp_path):
 @pytest.mark.parametrize(("user_id", "has_reply"), [(0, True), (65534, False)])
 def test_daemons_answer_only_their_own_user(writer, open_reader, start_python, user_id, has_reply):
     for connection in (writer, open_reader()):
-        address = find_daemon_socket(get_mount_pid(connection)).replace("@", "\0")
+        address = find_daemon_socket(get_daemon_pid(connection)).replace("@", "\0")
         process = start_python(f"""
             import socket, struct
             os.setuid({user_id})

@@ -88,7 +88,7 @@ def test_frozen_writer_answers_nothing_after_a_takeover(store, start_python, ope
     process = start_python("""
         writer = pailfs.open_writer(url)
         writer.execute("CREATE TABLE items AS SELECT 'old' AS label")
-        print(get_mount_pid(writer))
+        print(get_daemon_pid(writer))
         sys.stdin.readline()
         try:
             print(writer.execute("FROM items").fetchall())

@@ -4,7 +4,7 @@ import os
 import signal
 from contextlib import contextmanager
 
-from e2e.support import get_mount_pid
+from e2e.support import get_daemon_pid
 
 FAULT_SECONDS = 6
 MAX_STALENESS_SECONDS = 2
@@ -13,7 +13,7 @@ MAX_STALENESS_SECONDS = 2
 @contextmanager
 def pause_mount(reader):
     with reader.cursor() as cursor:
-        pid = get_mount_pid(cursor)
+        pid = get_daemon_pid(cursor)
     os.kill(pid, signal.SIGSTOP)
     try:
         yield

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pailfs
-from e2e.support import count_open_snapshots, find_daemons, get_mount_pid, wait_until
+from e2e.support import count_open_snapshots, find_daemons, get_daemon_pid, wait_until
 from faults.cluster import TESTS_DIRECTORY, build_import_environment
 from promises.checks import FRESHNESS_SECONDS
 from zinfandel.history import select_successes
@@ -95,7 +95,7 @@ def test_idle_reader_resumes_with_every_acknowledged_commit(cluster, monkeypatch
     ingest = cluster.start_writer("ingest", "--commit-interval=0.2")
     cluster.wait_for_progress(ingest)
     client = ExecuteClient(cluster, monkeypatch, ingest, idle_timeout=1)
-    pid = get_mount_pid(client.reader)
+    pid = get_daemon_pid(client.reader)
     cluster.store.add_rule(
         "delay_response", client="shared", key_contains="manifest", delay_ms=2000
     )
