@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, IfActive, Result};
+use pailfs_duration::parse_duration;
 use percent_encoding::percent_decode_str;
 
 use crate::MemoryBudget;
@@ -52,12 +53,12 @@ fn parse_boolean(name: &str, value: &str) -> Result<bool> {
 }
 
 /// Parses a number of seconds, or a duration such as `90s`.
-fn parse_duration(name: &str, value: &str) -> Result<Duration> {
+fn parse_seconds_or_duration(name: &str, value: &str) -> Result<Duration> {
     let duration = match value.trim().parse::<f64>() {
         Ok(seconds) if seconds >= 0.0 => {
             Duration::try_from_secs_f64(seconds).ok().or(Some(Duration::MAX))
         }
-        _ => humantime::parse_duration(value.trim()).ok(),
+        _ => parse_duration(value),
     };
     let message = format!("{name} must be at least 0 seconds, such as 2.5 or 90s, not '{value}'");
     duration.map_or_else(|| reject_option(message), Ok)
@@ -174,8 +175,8 @@ impl AttachOptions {
                 reject_option(format!("database must be a file name, not '{value}'"))?;
             }
             "database" => self.database = Some(value),
-            "max_staleness" => self.max_staleness = parse_duration(name, &value)?,
-            "idle_timeout" => self.idle_timeout = parse_duration(name, &value)?,
+            "max_staleness" => self.max_staleness = parse_seconds_or_duration(name, &value)?,
+            "idle_timeout" => self.idle_timeout = parse_seconds_or_duration(name, &value)?,
             "max_replicas" => match value.trim().parse() {
                 Ok(count @ MIN_REPLICAS..) => self.max_replicas = Some(count),
                 _ => {

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use chrono::{DateTime, NaiveDateTime, SecondsFormat, Utc};
+use pailfs_duration::parse_duration;
 
 use crate::{Error, Result, SnapshotName};
 
@@ -44,7 +45,7 @@ impl FromStr for TimeSelector {
     fn from_str(text: &str) -> Result<Self> {
         let lowercase = text.trim().to_lowercase();
         let age_text = lowercase.trim_end_matches("ago").trim_start_matches('-');
-        if let Ok(age) = humantime::parse_duration(age_text.replace("now", "0s").trim()) {
+        if let Some(age) = parse_duration(&age_text.replace("now", "0s")) {
             return Ok(Self::Age(age));
         }
         let time_text = lowercase.replace("utc", "z").replace('t', " ");

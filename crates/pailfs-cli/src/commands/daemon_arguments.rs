@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use pailfs_duration::parse_duration;
 use pailfs_engine::Options;
 
 use crate::connection::read_initial_retention;
@@ -49,13 +50,13 @@ pub struct DaemonArguments {
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     memory_limit: ByteSize,
     /// How long a sync, a write or a read waits for the store before it fails
-    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_daemon_duration)]
     sync_timeout: Duration,
     /// How long a snapshot stays readable after it is superseded or the store is unreachable
-    #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_daemon_duration)]
     lease_duration: Duration,
     /// How often a writer compacts and collects garbage
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_daemon_duration)]
     maintenance_interval: Duration,
     /// Give all users of this machine full access to the mount
     #[arg(long)]
@@ -87,11 +88,9 @@ pub(super) fn parse_size(text: &str) -> Result<ByteSize> {
     size.ok_or_else(|| anyhow!("expected a size such as 512MiB or 20GiB, of at most {MAX_SIZE}"))
 }
 
-fn parse_duration(text: &str) -> Result<Duration> {
+fn parse_daemon_duration(text: &str) -> Result<Duration> {
     let valid_range = Duration::from_millis(100)..=Options::MAX_LEASE_DURATION;
-    let duration = humantime::parse_duration(&text.to_lowercase())
-        .ok()
-        .filter(|duration| valid_range.contains(duration));
+    let duration = parse_duration(text).filter(|duration| valid_range.contains(duration));
     duration.ok_or_else(|| anyhow!("expected a duration such as 90s or 5m, from 100ms to 24h"))
 }
 
@@ -99,7 +98,8 @@ impl DaemonArguments {
     pub fn build_options(&self) -> Result<Options> {
         ensure!(
             self.lease_duration >= Duration::from_secs(3),
-            "--lease-duration must be at least 3s"
+            "--lease-duration must be at least 3s, not {:?}",
+            self.lease_duration
         );
         ensure!(
             self.cache_size.as_u64() == 0 || self.cache_size >= MIN_CACHE_SIZE,

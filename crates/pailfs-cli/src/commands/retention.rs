@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use humantime::format_duration;
+use pailfs_duration::{has_ambiguous_unit, parse_duration};
 use pailfs_engine::format::{Manifest, Settings};
 use serde_json::json;
 
@@ -29,13 +30,12 @@ pub struct Arguments {
 }
 
 pub fn parse_retention(text: &str) -> Result<Duration> {
-    // Minutes instead of the intended months would delete the history.
+    // If `6M` was meant as months, reading it as minutes would delete the history.
     ensure!(
-        !text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M"),
+        !has_ambiguous_unit(text),
         "the unit M is ambiguous: write m for minutes, or d for days"
     );
-    let duration = humantime::parse_duration(text.trim().to_lowercase().as_str()).ok();
-    duration
+    parse_duration(text)
         .filter(|duration| *duration <= MAX_DURATION)
         .ok_or_else(|| anyhow!("expected a duration such as 24h or 7d, from 0s to 3650d"))
 }
@@ -63,7 +63,8 @@ pub async fn run_retention(Arguments { url, duration, min_age, json }: Arguments
     ))
 }
 
-/// Writes whole hours as such, since the alternative is `1day` or `1month 14days 13h 26m 24s`.
+/// Formats a whole number of hours as `24h`, where humantime would print `1day`, or `1month 14days
+/// 13h 26m 24s`.
 fn format_setting(duration: Duration) -> String {
     match duration.as_secs() / 3600 {
         hours @ 1.. if duration == Duration::from_secs(hours * 3600) => format!("{hours}h"),
