@@ -22,4 +22,10 @@ auto CallRust(FUNCTION function) -> decltype(function()) {
 	}
 }
 
+// Throws an error in the format of the Rust library, from which the Python package reads `kind`.
+template <class... ARGUMENTS>
+[[noreturn]] void ThrowError(ErrorKind kind, const string &format, const ARGUMENTS &...arguments) {
+	throw IOException(string(format_error(kind, rust::String::lossy(StringUtil::Format(format, arguments...)))));
+}
+
 } // namespace pailfs

@@ -65,7 +65,7 @@ PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database,
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
-// workarounds/append_mode.cpp, which writes the second, row_conflicts.cpp and tuning/wal_bytes.cpp
+// workarounds/append_mode.cpp, which writes CanAppendToCheckpoint, row_conflicts.cpp and tuning/wal_bytes.cpp
 PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
@@ -121,6 +121,13 @@ PAILFS_EXPOSE_MEMBER(FinishedTransactions, DuckTransactionManager, recently_comm
                      vector<unique_ptr<DuckTransaction>>)
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
 
+// workarounds/running_transactions.cpp, which reads both atomically while another thread can write them
+PAILFS_EXPOSE_MEMBER(ReadOnlyFlag, Transaction, is_read_only, bool)
+static inline StorageLockKey *const &GetCheckpointKeyPointer(DuckTransaction &transaction) {
+	static_assert(sizeof(unique_ptr<StorageLockKey>) == sizeof(void *));
+	return reinterpret_cast<StorageLockKey *const &>(GetCheckpointKey(transaction));
+}
+
 // tuning/row_group_list.cpp, which also writes `current_row_group`
 PAILFS_EXPOSE_MEMBER(StoredCount, RowGroupSegmentTree, max_row_group, idx_t)
 
@@ -171,7 +178,7 @@ PAILFS_EXPOSE_MEMBER(Deltas, IndexEntry, deltas, IndexDeltas)
 PAILFS_EXPOSE_MEMBER(ScannedDelta, IndexDeltas, deleted_rows_in_use, unique_ptr<BoundIndex>)
 PAILFS_EXPOSE_MEMBER(UnboundStorageInfo, UnboundIndex, storage_info, IndexStorageInfo)
 
-// tuning/stored_indexes.cpp, which writes the last two, and index_descent.cpp and resident_blocks.cpp
+// tuning/stored_indexes.cpp, which writes PinnedBuffer and SourceBlock, and index_descent.cpp and resident_blocks.cpp
 PAILFS_EXPOSE_MEMBER(EntryLock, IndexEntry, lock, StorageLock)
 PAILFS_EXPOSE_MEMBER(Buffers, FixedSizeAllocator, buffers, unordered_map<idx_t, unique_ptr<FixedSizeBuffer>>)
 PAILFS_EXPOSE_MEMBER(StoredBlock, FixedSizeBuffer, block_pointer, BlockPointer)
@@ -184,7 +191,7 @@ namespace duckdb {
 // tuning/index_descent.cpp: table_scan.cpp defines this function, and no header declares it.
 vector<unique_ptr<Expression>> ExtractFilterExpressions(const ColumnDefinition &col, const TableFilter &filter,
                                                         idx_t storage_idx);
-// workarounds/index_builds.cpp: likewise. It initializes a scan that uses no index.
+// workarounds/index_builds.cpp: no header declares this function either. It initializes a scan that uses no index.
 struct TableScanBindData;
 unique_ptr<GlobalTableFunctionState> DuckTableScanInitGlobal(ClientContext &context, TableFunctionInitInput &input,
                                                              DataTable &storage, const TableScanBindData &bind_data);

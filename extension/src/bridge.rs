@@ -2,18 +2,21 @@
 
 #![expect(unsafe_code, reason = "cxx generates `extern` functions")]
 
-use std::path::Path;
-
-use pailfs_client::Result;
+use pailfs_duckdb::database_file::get_block_offset;
 use pailfs_duckdb::index_policy::{is_index_large, list_order_samples, should_unload_indexes};
+use pailfs_duckdb::reader::should_discard_absent_oids;
+use pailfs_duckdb::writer::{
+    count_thresholds, should_cancel_idle_results, should_wait_before_alter,
+};
 use pailfs_duckdb::zones::count_extremes;
-use pailfs_duckdb::{AttachOptions, MemoryBudget, Secret};
 
-use crate::commits::{CheckpointWait, Permit, is_allowed_in_wal};
+use crate::commits::{CheckpointWait, Permit, get_idle_result_timeout_seconds, is_allowed_in_wal};
 use crate::files::{Directory, OpenFile, ScanWindow, get_max_leaf_node_count};
+use crate::format_error;
 use crate::interrupts::{
     SigintDeferral, count_sigints, defer_sigints, deliver_deferred_sigint, install_sigint_observer,
 };
+use crate::options::{Options, find_resource_limits, is_option_name, parse_options};
 use crate::prefetch::{
     LookupUsage, ResidentBlocks, RewrittenBlocks, create_lookup_usage, create_resident_blocks,
     create_rewritten_blocks, find_merges,
@@ -32,18 +35,16 @@ pub(crate) mod ffi {
         value: String,
     }
 
-    /// The upper bounds of DuckDB's defaults. See [`MemoryBudget`].
+    /// The upper bounds of DuckDB's defaults. See [`pailfs_duckdb::MemoryBudget`].
     struct ResourceLimits {
         memory_bytes: u64,
         thread_count: u64,
     }
 
-    /// When a result that is not being fetched is cancelled for a writer's checkpoint.
-    struct IdleResultLimits {
-        /// The time without a fetch.
-        timeout_seconds: u64,
-        /// The WAL's size in multiples of `checkpoint_threshold`, for a checkpoint that can wait.
-        wal_factor: u64,
+    /// The values of [`pailfs_client::ErrorKind`] with which C++ creates errors.
+    enum ErrorKind {
+        InvalidArgument,
+        Storage,
     }
 
     unsafe extern "C++" {
@@ -79,7 +80,9 @@ pub(crate) mod ffi {
         fn deliver_deferred_sigint();
         fn find_resource_limits() -> ResourceLimits;
 
-        fn get_idle_result_limits() -> IdleResultLimits;
+        fn format_error(kind: ErrorKind, message: &str) -> String;
+        fn get_block_offset(block_id: u64, block_bytes: u64) -> u64;
+        fn should_discard_absent_oids(absent_count: usize) -> bool;
 
         fn is_index_large(buffer_count: u64) -> bool;
         fn list_order_samples(row_group_count: u64) -> Vec<u64>;
@@ -219,7 +222,7 @@ pub(crate) mod ffi {
         fn stop_readers();
         fn start(self: &Reader, host: SharedPtr<ReplicaHost>) -> Result<()>;
         fn stop(self: &Reader);
-        fn wake(self: &Reader);
+        fn request_poll(self: &Reader);
         fn get_database(self: &Reader) -> &str;
         /// A negative `max_staleness` stands for that of the attachment.
         fn pin_newest(self: &Reader, min_version: u64, max_staleness: f64) -> Result<Box<Pin>>;
@@ -276,7 +279,6 @@ pub(crate) mod ffi {
     }
 
     unsafe extern "C++" {
-
         /// See [`pailfs_duckdb::zones::StatisticsSource`]. Null and -1 stand for `None`.
         type ZoneSource;
         fn ReadStored(&self, first: u64, end: u64, column: usize) -> SharedPtr<ZoneStatistics>;
@@ -388,6 +390,14 @@ pub(crate) mod ffi {
 
     extern "Rust" {
         fn is_allowed_in_wal(old_entry: &EntryDescription, new_entry: &EntryDescription) -> bool;
+        fn count_thresholds(wal_bytes: u64, threshold_bytes: u64) -> u32;
+        fn should_wait_before_alter(is_rename: bool, has_catalog_changes: bool) -> bool;
+        fn should_cancel_idle_results(
+            is_required: bool,
+            wal_bytes: u64,
+            threshold_bytes: u64,
+        ) -> bool;
+        fn get_idle_result_timeout_seconds() -> u64;
 
         type Permit;
         fn enter_transaction(self: &Writer) -> Result<Box<Permit>>;
@@ -406,64 +416,6 @@ pub(crate) mod ffi {
         fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
         fn start_pause(self: &mut CheckpointWait);
         fn end_pause(self: &mut CheckpointWait);
-    }
-}
-
-pub(crate) struct Options(pub AttachOptions);
-
-fn find_resource_limits() -> ffi::ResourceLimits {
-    let budget = MemoryBudget::find();
-    ffi::ResourceLimits {
-        memory_bytes: budget.map_or(u64::MAX, |budget| budget.duckdb_bytes),
-        thread_count: budget.map_or(u64::MAX, |budget| budget.max_thread_count),
-    }
-}
-
-fn get_idle_result_limits() -> ffi::IdleResultLimits {
-    ffi::IdleResultLimits { timeout_seconds: 5, wal_factor: 4 }
-}
-
-fn is_option_name(name: &str) -> bool {
-    AttachOptions::NAMES.contains(&name)
-}
-
-fn parse_options(
-    path: &str,
-    values: Vec<ffi::OptionValue>,
-    extension_path: &str,
-) -> Result<Box<Options>> {
-    let values = values.into_iter().map(|option| (option.name, option.value)).collect();
-    let options =
-        crate::contain_panic(|| AttachOptions::parse(path, values, Path::new(extension_path)))?;
-    Ok(Box::new(Options(options)))
-}
-
-impl Options {
-    fn is_writer(&self) -> bool {
-        self.0.is_writer()
-    }
-
-    fn is_main_database(&self) -> bool {
-        self.0.is_main_database
-    }
-
-    fn apply_secret(
-        &mut self,
-        name: &str,
-        provider: &str,
-        values: Vec<ffi::OptionValue>,
-    ) -> Result<()> {
-        let parameters = values.into_iter().map(|option| (option.name, option.value)).collect();
-        Secret { name: name.into(), provider: provider.into(), parameters }
-            .apply_to(&mut self.0.command)
-    }
-
-    fn get_spill_path(&self) -> String {
-        self.0.get_spill_path().to_string_lossy().into_owned()
-    }
-
-    fn get_url(&self) -> &str {
-        &self.0.command.url
     }
 }
 

@@ -21,6 +21,10 @@ pub(crate) fn is_allowed_in_wal(old: &ffi::EntryDescription, new: &ffi::EntryDes
     writer::is_allowed_in_wal(convert_entry(old), convert_entry(new))
 }
 
+pub(crate) fn get_idle_result_timeout_seconds() -> u64 {
+    writer::IDLE_RESULT_TIMEOUT.as_secs()
+}
+
 fn convert_entry(entry: &ffi::EntryDescription) -> EntryDescription {
     let kind = match entry.kind {
         ffi::EntryKind::Absent => EntryKind::Absent,

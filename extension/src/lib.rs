@@ -4,6 +4,7 @@ mod bridge;
 mod commits;
 mod files;
 mod interrupts;
+mod options;
 mod prefetch;
 mod reader;
 mod timeouts;
@@ -26,6 +27,15 @@ fn contain_panic<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(call))
         .unwrap_or_else(|payload| Err(convert_panic(&*payload)))
         .inspect_err(|error| FIRST_ERROR_KIND.set(FIRST_ERROR_KIND.get().or(Some(error.kind))))
+}
+
+/// Returns the text of an error that C++ throws, in the format of those that Rust returns.
+fn format_error(kind: bridge::ffi::ErrorKind, message: &str) -> String {
+    let kind = match kind {
+        bridge::ffi::ErrorKind::InvalidArgument => ErrorKind::InvalidArgument,
+        _ => ErrorKind::Storage,
+    };
+    Error::new(kind, message).to_string()
 }
 
 fn convert_panic(payload: &(dyn Any + Send)) -> Error {

@@ -8,8 +8,9 @@ use pailfs_client::{Error, Result};
 use pailfs_duckdb::reader::{self, Follower, ReplicaFiles, Requirements};
 use parking_lot::Mutex;
 
-use crate::bridge::{Options, ffi};
+use crate::bridge::ffi;
 use crate::files::Directory;
+use crate::options::Options;
 use crate::timeouts::check_reader_wait;
 use crate::{contain_panic, run_replay};
 
@@ -48,8 +49,8 @@ impl Reader {
         self.0.stop();
     }
 
-    pub fn wake(&self) {
-        self.0.wake();
+    pub fn request_poll(&self) {
+        self.0.request_poll();
     }
 
     pub fn get_database(&self) -> &str {

@@ -8,8 +8,9 @@ use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_duckdb::DatabaseFiles;
 use pailfs_duckdb::writer::{self, CheckpointGate, VerifiedFiles};
 
-use crate::bridge::{Options, ffi};
+use crate::bridge::ffi;
 use crate::files::Directory;
+use crate::options::Options;
 use crate::timeouts::{check_writer_wait, run_with_timeout};
 use crate::{contain_panic, run_replay};
 

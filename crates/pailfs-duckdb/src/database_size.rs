@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::database_file::{
-    BLOCK_SIZE_OFFSET, HEADER_BYTES, find_database_header, is_database_header, read_block_lists,
-    read_field,
+    BLOCK_SIZE_OFFSET, HEADER_BYTES, find_database_header, get_block_offset, is_database_header,
+    read_block_lists, read_field,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -46,7 +46,7 @@ pub async fn is_truncated_database<E, F: Future<Output = Result<Bytes, E>>>(
             *outcome.lock() = Ok(true);
             return None;
         }
-        let start = u64::from(HEADER_BYTES) + block * block_bytes;
+        let start = get_block_offset(block, block_bytes);
         let content = read_range(start..start + block_bytes).await;
         content.map_err(|error| *outcome.lock() = Err(error)).ok()
     };

@@ -3,7 +3,7 @@
 /// Building an index of this many buffers takes about 20 ms, after each checkpoint.
 const LARGE_INDEX_BUFFER_COUNT: u64 = 8192;
 const SAMPLE_PAIR_COUNT: u64 = 16;
-/// An ordered key's range in one row group can overlap that of the next, but not that of the second.
+/// An ordered key's range in row group `n` can overlap that in `n + 1`, but not that in `n + 2`.
 const SAMPLE_PAIR_DISTANCE: u64 = 2;
 /// Index buffers can grow by `memory_limit` divided by this.
 const MEMORY_LIMIT_DIVISOR: u64 = 8;

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::DatabaseFiles;
 
-/// Must stay ahead of DuckDB's own reads, which only its memory limits, so that the daemon knows
-/// them as a scan's. The daemon downloads a smaller window.
+/// The window must exceed DuckDB's own read-ahead, which only `memory_limit` bounds, so that the
+/// daemon attributes those reads to the scan. The daemon downloads a smaller window.
 const MAX_WINDOW_BYTES: u64 = 8 << 30;
 /// The first window of a scan that can end early. It grows by `GROWTH_FACTOR` times what is read.
 const INITIAL_WINDOW_BYTES: u64 = 32 << 20;

@@ -7,8 +7,6 @@
 namespace pailfs {
 
 void CatalogOids::AssignOids(AttachedDatabase &replica) {
-	// An older replica, which a hold has reopened, lacks the newer objects. So absent names are kept for a while.
-	constexpr idx_t MAX_ABSENT_NAME_COUNT = 10000;
 	vector<string> keys;
 	auto assign_oid = [&](CatalogEntry &entry, string key) {
 		auto [stored, is_new] = oids.try_emplace(key);
@@ -29,7 +27,7 @@ void CatalogOids::AssignOids(AttachedDatabase &replica) {
 			});
 		}
 	});
-	if (oids.size() > keys.size() + MAX_ABSENT_NAME_COUNT) {
+	if (oids.size() > keys.size() && should_discard_absent_oids(oids.size() - keys.size())) {
 		auto old_oids = std::exchange(oids, {});
 		for (auto &key : keys) {
 			oids.insert(old_oids.extract(key));

@@ -50,7 +50,7 @@ rust::Box<Options> TakeOptions(DatabaseInstance &instance, const string &path, A
 	return CallRust([&] { return parse_options(path, std::move(values), FindExtensionPath(instance)); });
 }
 
-// DuckDB would find this only after a writer has fenced.
+// DuckDB would detect a name conflict only after a writer has fenced.
 void CheckNameIsFree(ClientContext &context, const Identifier &name, const AttachInfo &info) {
 	if (info.on_conflict != OnCreateConflict::REPLACE_ON_CONFLICT && DatabaseManager::Get(context).GetDatabase(name)) {
 		throw BinderException("Failed to attach database: database with name %s already exists", name);
@@ -117,7 +117,8 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	if (options.is_main_database) {
 		SetDefaultSpillPath(*context.db, string(parsed->get_spill_path()));
 	}
-	// The statement hooks have not named the main database, nor one whose ATTACH has loaded the extension.
+	// The statement hooks derive a default name, but do not run for the main database, nor for an ATTACH that loads the
+	// extension.
 	if (database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, FileSystem::GetFileSystem(context))) {
 		database.SetName(DeriveDatabaseName(context, string(parsed->get_url())));
 	}
@@ -126,7 +127,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 		context.InterruptCheck();
 	}
 	CheckNameIsFree(context, database.GetName(), info);
-	// Any other instance has databases of the host, whose limits are not the extension's to change.
+	// Only a main database changes the limits. Otherwise the instance is the host's, which has its own databases.
 	if (options.is_main_database || parsed->is_main_database()) {
 		FitIntoContainer(*context.db);
 	}

@@ -66,7 +66,7 @@ public:
 			if (flags.ReturnNullIfNotExists()) {
 				return nullptr;
 			}
-			throw IOException("pailfs: storage error: the file \"%s\" does not exist", path);
+			ThrowError(ErrorKind::Storage, "the file \"%s\" does not exist", path);
 		}
 		auto handle = make_uniq<PailfsFileHandle>(*this, path, flags, file);
 		if (flags.OverwriteExistingFile()) {

@@ -28,7 +28,7 @@ ProxyTransaction &GetProxyTransaction(ClientContext &context, Catalog &catalog) 
 
 // A query such as `duckdb_tables()` accesses each database in turn, and would wait for one idle reader's poll after
 // another. So a transaction's third reader makes all others poll at once.
-void WakeReadersIfMany(ClientContext &context) {
+void RequestPollsIfManyReaders(ClientContext &context) {
 	auto find_proxy = [](AttachedDatabase &database) { return dynamic_cast<ProxyCatalog *>(&database.GetCatalog()); };
 	auto &opened = MetaTransaction::Get(context).OpenedTransactions();
 	if (std::count_if(opened.begin(), opened.end(), find_proxy) != 2) {
@@ -36,7 +36,7 @@ void WakeReadersIfMany(ClientContext &context) {
 	}
 	for (auto &database : DatabaseManager::Get(context).GetDatabases()) {
 		if (auto proxy = find_proxy(*database)) {
-			proxy->reader->wake();
+			proxy->reader->request_poll();
 		}
 	}
 }
@@ -55,7 +55,7 @@ public:
 		if (replayed_database && replayed_database->GetName() == db.GetName()) {
 			replica = replayed_database->shared_from_this();
 		} else {
-			WakeReadersIfMany(context);
+			RequestPollsIfManyReaders(context);
 			while (!replica) {
 				transaction->pin = PinReplica(context);
 				replica = catalog.pool->GetPinnedReplica((*transaction->pin)->get_replica_id(), db);

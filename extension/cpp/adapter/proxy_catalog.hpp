@@ -54,7 +54,7 @@ public:
 private:
 	Catalog &GetReplicaCatalog(ClientContext &context);
 
-	// As the ATTACH gave it. Its parameters can be secret, so only the URL is shown.
+	// The path of the ATTACH. Its parameters can be secret, so only `url` is shown.
 	string path;
 	string url;
 };

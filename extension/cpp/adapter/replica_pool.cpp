@@ -193,7 +193,7 @@ void ReplicaPool::CloseReplica(uint64_t id) const {
 	unique_lock<mutex> guard(lock);
 	auto entry = replicas.extract(id);
 	guard.unlock();
-	// The last reference runs the destructor, which can take a second, so it must not be a query's.
+	// The destructor can take a second. Wait for the queries' references, so that it runs on this thread.
 	for (int count = 0; entry && entry.mapped().database.use_count() > 1 && count < MAX_RELEASE_WAIT_MILLISECONDS;
 	     count++) {
 		std::this_thread::sleep_for(std::chrono::milliseconds(1));

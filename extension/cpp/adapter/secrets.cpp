@@ -6,8 +6,8 @@
 namespace pailfs {
 namespace {
 
-// A manager refuses every setting after its first use, and has no other way to tell.
-bool IsUsed(SecretManager &manager) {
+// Returns whether `manager` is initialized. It has no getter for that, but then refuses every setting.
+bool IsInitialized(SecretManager &manager) {
 	try {
 		manager.SetEnablePersistentSecrets(manager.PersistentSecretsEnabled());
 		return false;
@@ -16,7 +16,7 @@ bool IsUsed(SecretManager &manager) {
 	}
 }
 
-// Considers the types that httpfs and the azure extension consider.
+// Searches the same secret types as httpfs and the azure extension.
 SecretMatch FindBestMatch(ClientContext &context, SecretManager &manager, const string &path) {
 	SecretMatch best_match;
 	for (auto type : {"s3", "r2", "gcs", "aws", "azure"}) {
@@ -30,7 +30,7 @@ SecretMatch FindBestMatch(ClientContext &context, SecretManager &manager, const 
 
 SecretMatch FindSecret(ClientContext &context, const string &path) {
 	auto &manager = SecretManager::Get(context);
-	if (IsUsed(manager)) {
+	if (IsInitialized(manager)) {
 		return FindBestMatch(context, manager, path);
 	}
 	// Only persistent secrets exist. A lookup in the host's manager would forbid a later `SET secret_directory`.

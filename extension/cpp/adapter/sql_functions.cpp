@@ -11,7 +11,7 @@
 namespace pailfs {
 namespace {
 
-// One row of a call.
+// The arguments in one row of a call of an SQL function, and the attachment that they name.
 struct Call {
 	ProxyCatalog &GetProxy() const {
 		auto proxy = dynamic_cast<ProxyCatalog *>(&database->GetCatalog());

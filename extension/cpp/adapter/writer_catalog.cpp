@@ -61,8 +61,8 @@ void WriterCatalog::RequireRebindIfUnregistered(StatementProperties &properties)
 	}
 }
 
-// A lookup that finds nothing does not wait, because that of every built-in
-// function, such as `pailfs_status`, passes through the default database.
+// A lookup that finds nothing does not wait for the epoch, because DuckDB searches the default database for every
+// built-in function, such as `pailfs_status`.
 CatalogEntryLookup WriterCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
                                                          const EntryLookupInfo &lookup) {
 	auto result = ReplayCatalog::TryLookupEntryInternal(transaction, lookup);

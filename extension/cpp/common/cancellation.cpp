@@ -34,7 +34,8 @@ struct CancellationState : ClientContextState {
 		task_depth -= task_depth > 0 ? 1 : 0;
 	}
 
-	// A later SIGINT cancels the query, on all threads that work for it, if the main thread has started it.
+	// The SIGINT count at the query's start. If the main thread has started it, a later SIGINT cancels it on all
+	// threads.
 	atomic<uint64_t> initial_sigint_count {UINT64_MAX};
 	const std::shared_ptr<atomic<idx_t>> exemption_count = std::make_shared<atomic<idx_t>>(0);
 };

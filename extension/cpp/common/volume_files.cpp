@@ -15,7 +15,7 @@ Location ResolvePath(DirectoryRegistry &registry, const string &path) {
 	lock_guard<mutex> guard(registry.lock);
 	auto entry = registry.directories.find(id);
 	if (entry == registry.directories.end()) {
-		throw IOException("pailfs: invalid argument: \"%s\" is not a file of an attached database", path);
+		ThrowError(ErrorKind::InvalidArgument, "\"%s\" is not a file of an attached database", path);
 	}
 	return {entry->second, parsed.ptr};
 }

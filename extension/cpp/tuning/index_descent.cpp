@@ -1,5 +1,6 @@
 #include "tuning/index_descent.hpp"
 
+#include "common/stock_scan.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
@@ -7,7 +8,6 @@
 #include "duckdb/execution/index/art/art_key.hpp"
 #include "duckdb/execution/index/art/const_prefix_handle.hpp"
 #include "duckdb/execution/index/index_lock.hpp"
-#include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/planner/expression/bound_comparison_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
@@ -172,35 +172,29 @@ void RemoveJoinFiltersOfLookups(LogicalOperator &plan) {
 std::optional<Identifier> DescendIndex(ClientContext &context, TableFunctionInitInput &input) {
 	auto &bind_data = input.bind_data->Cast<TableScanBindData>();
 	auto &info = *bind_data.table.GetStorage().GetDataTableInfo();
+	auto position = FindOnlyFilter(input);
 	// These are the conditions of TableScanInitGlobal.
-	if (!input.filters || input.filters->FilterCount() != 1 || bind_data.partitions_to_scan || input.sample_options ||
-	    info.GetIndexes().Empty()) {
+	if (!position.IsValid() || bind_data.partitions_to_scan || input.sample_options || info.GetIndexes().Empty()) {
 		return std::nullopt;
 	}
 	info.BindIndexes(context, ART::TYPE_NAME);
-	for (idx_t position = 0; position < input.column_indexes.size(); position++) {
-		auto filter = input.filters->TryGetFilterByColumnIndex(ProjectionIndex(position));
-		if (!filter || input.column_indexes[position].IsVirtualColumn()) {
-			continue;
-		}
-		auto &column = bind_data.table.GetColumn(input.column_indexes[position].ToLogical());
-		std::optional<Identifier> index_name;
-		vector<Value> keys;
-		MissingBlocks::PrefetchInRounds(context, info.GetDB(), [&](MissingBlocks &missing) {
-			// DROP INDEX destroys an index once it has left the list, which this loop locks.
-			for (auto entry : info.GetIndexes().IndexEntries()) {
-				if (HasKeyColumn(*entry, column)) {
-					if (!std::exchange(index_name, entry->GetName())) {
-						keys = ListKeys(column, *filter);
-					}
-					ListIndexBlocks(*entry, keys, missing);
-					return;
+	auto filter = input.filters->TryGetFilterByColumnIndex(ProjectionIndex(position.GetIndex()));
+	auto &column = bind_data.table.GetColumn(input.column_indexes[position.GetIndex()].ToLogical());
+	std::optional<Identifier> index_name;
+	vector<Value> keys;
+	MissingBlocks::PrefetchInRounds(context, info.GetDB(), [&](MissingBlocks &missing) {
+		// DROP INDEX destroys an index once it has left the list, which this loop locks.
+		for (auto entry : info.GetIndexes().IndexEntries()) {
+			if (HasKeyColumn(*entry, column)) {
+				if (!std::exchange(index_name, entry->GetName())) {
+					keys = ListKeys(column, *filter);
 				}
+				ListIndexBlocks(*entry, keys, missing);
+				return;
 			}
-		});
-		return index_name;
-	}
-	return std::nullopt;
+		}
+	});
+	return index_name;
 }
 
 } // namespace pailfs

@@ -18,7 +18,7 @@ public:
 	void SeekPointer(MetaBlockPointer pointer) {
 		if (!pointer.IsValid() || pointer.GetBlockIndex() >= MetadataManager::METADATA_BLOCK_COUNT ||
 		    pointer.offset > slot_bytes) {
-			throw IOException("pailfs: storage error: the metadata pointer %llu is invalid", pointer.block_pointer);
+			ThrowError(ErrorKind::Storage, "the metadata pointer %llu is invalid", pointer.block_pointer);
 		}
 		if (pointer.GetBlockId() != loaded_id) {
 			loaded_id = INVALID_BLOCK;

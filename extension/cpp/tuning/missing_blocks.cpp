@@ -5,10 +5,6 @@
 
 namespace pailfs {
 
-uint64_t GetFileOffset(BlockManager &block_manager, block_id_t block_id) {
-	return 3 * Storage::FILE_HEADER_SIZE + NumericCast<idx_t>(block_id) * block_manager.GetBlockAllocSize();
-}
-
 bool MissingBlocks::AddBlock(const shared_ptr<BlockHandle> &block) {
 	if (!block || block->BlockId() >= MAXIMUM_BLOCK) {
 		return false;
@@ -33,7 +29,8 @@ vector<uint64_t> MissingBlocks::ListOffsets() const {
 	vector<uint64_t> offsets;
 	offsets.reserve(blocks.size());
 	for (auto &block : blocks) {
-		offsets.push_back(GetFileOffset(block->GetBlockManager(), block->BlockId()));
+		offsets.push_back(
+		    get_block_offset(NumericCast<uint64_t>(block->BlockId()), block->GetBlockManager().GetBlockAllocSize()));
 	}
 	return offsets;
 }

@@ -7,15 +7,13 @@
 
 namespace pailfs {
 
-uint64_t GetFileOffset(BlockManager &block_manager, block_id_t block_id);
-
 // It holds the handles, and DuckDB does not reuse a freed block while its handle exists. So the blocks can be loaded
 // after every lock has been released.
 class MissingBlocks {
 public:
 	// Adds `block` if it is stored and not loaded, and returns whether it is.
 	bool AddBlock(const shared_ptr<BlockHandle> &block);
-	// The same for a block whose content says which further blocks are needed.
+	// Like AddBlock, for a block whose content says which further blocks are needed.
 	bool AddDependency(const shared_ptr<BlockHandle> &block);
 	vector<uint64_t> ListOffsets() const;
 	const vector<shared_ptr<BlockHandle>> &GetBlocks() const {

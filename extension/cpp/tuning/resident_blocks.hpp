@@ -9,7 +9,7 @@
 
 namespace pailfs {
 
-// One for all replicas of an attachment.
+// All replicas of an attachment share one ResidentSet.
 class ResidentSet {
 public:
 	void RecordLookup(TableCatalogEntry &table, const Identifier &index_name,

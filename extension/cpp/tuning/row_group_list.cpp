@@ -33,7 +33,7 @@ uint64_t ReadVarint(MetadataStream &stream) {
 			return value;
 		}
 	}
-	throw IOException("pailfs: storage error: a varint in a list of row groups is longer than 10 bytes");
+	ThrowError(ErrorKind::Storage, "a varint in a list of row groups is longer than 10 bytes");
 }
 
 bool TryParsePointers(MetadataStream &stream, vector<MetaBlockPointer> &pointers) {

@@ -1,8 +1,7 @@
 #include "tuning/stored_indexes.hpp"
 
+#include "common/stock_scan.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
-#include "duckdb/function/table/table_scan.hpp"
-#include "duckdb/planner/table_filter_set.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table_io_manager.hpp"
@@ -11,20 +10,6 @@
 
 namespace pailfs {
 namespace {
-
-// Returns the physical column of the scan's only filter. DuckDB uses an index for no other scan.
-optional_idx FindFilteredColumn(TableCatalogEntry &table, const TableFunctionInitInput &input) {
-	if (!input.filters || input.filters->FilterCount() != 1) {
-		return {};
-	}
-	for (idx_t position = 0; position < input.column_indexes.size(); position++) {
-		auto &column = input.column_indexes[position];
-		if (input.filters->HasFilter(ProjectionIndex(position)) && !column.IsVirtualColumn()) {
-			return table.GetStorageIndex(column).GetPrimaryIndex();
-		}
-	}
-	return {};
-}
 
 vector<shared_ptr<IndexEntry>> ListDeltasOnColumn(DataTable &table, idx_t column) {
 	vector<shared_ptr<IndexEntry>> entries;
@@ -104,11 +89,12 @@ void BuildIndexIfNeeded(DataTable &table, IndexEntry &entry) {
 
 void StoredIndexes::PrepareScan(ClientContext &context, const TableFunctionInitInput &input) {
 	auto &table = input.bind_data->Cast<TableScanBindData>().table;
-	auto column = FindFilteredColumn(table, input);
-	if (!column.IsValid()) {
+	auto position = FindOnlyFilter(input);
+	if (!position.IsValid()) {
 		return;
 	}
-	for (auto &entry : ListDeltasOnColumn(table.GetStorage(), column.GetIndex())) {
+	auto column = table.GetStorageIndex(input.column_indexes[position.GetIndex()]).GetPrimaryIndex();
+	for (auto &entry : ListDeltasOnColumn(table.GetStorage(), column)) {
 		BuildIndexIfNeeded(table.GetStorage(), *entry);
 		if (RecordLookup(BufferManager::GetBufferManager(context), entry)) {
 			auto entry_lock = GetEntryLock(*entry).GetExclusiveLock();

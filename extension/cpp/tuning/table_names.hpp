@@ -8,7 +8,7 @@
 
 namespace pailfs {
 
-// Includes all parent schemas, and not the database.
+// Returns the name of `table` with all of its parent schemas, and without the database.
 inline string GetQualifiedName(TableCatalogEntry &table) {
 	string name;
 	for (auto &schema : table.GetStorage().GetDataTableInfo()->GetSchemaPath()) {

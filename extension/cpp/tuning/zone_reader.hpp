@@ -8,7 +8,7 @@
 
 namespace pailfs {
 
-// For one thread at a time.
+// This class is not thread-safe.
 class ZoneReader : public ZoneSource {
 public:
 	ZoneReader(const TableZones &zones, RowGroupCollection &collection);

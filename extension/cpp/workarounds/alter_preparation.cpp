@@ -32,10 +32,8 @@ bool HasRowsAfterSnapshot(DuckTransaction &transaction, DataTable &table) {
 bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter) {
 	auto is_of_table =
 	    alter.type == AlterType::SET_COLUMN_COMMENT || alter.GetCatalogType() == CatalogType::TABLE_ENTRY;
-	// A RENAME usually commits through the WAL, and needs no checkpoint. If `transaction` has already changed the
-	// catalog, other transactions conflict with it for as long as it waits.
-	return is_of_table && !HasAlterType(alter, AlterTableType::RENAME_TABLE) &&
-	       transaction.catalog_version < TRANSACTION_ID_START;
+	return is_of_table && should_wait_before_alter(HasAlterType(alter, AlterTableType::RENAME_TABLE),
+	                                               transaction.catalog_version >= TRANSACTION_ID_START);
 }
 
 bool HasGeneratedUpdate(ClientContext &context, const AlterInfo &alter) {

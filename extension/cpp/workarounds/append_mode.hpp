@@ -18,8 +18,9 @@ namespace pailfs {
 // called at the load, and at each commit that creates or alters `table`, before another transaction can append to it.
 void PreventAppendsToCheckpointedRowGroups(DuckTableEntry &table);
 
-// The same for the rows that `transaction` has inserted. DuckDB writes the row groups of a large insert before its
-// commit, and an ALTER resets their append mode too. To be called before each statement that changes the database.
+// Keeps appends out of the row groups that `transaction` has written. DuckDB writes the row groups of a large insert
+// before its commit, and an ALTER resets their append mode too. To be called before each statement that changes the
+// database.
 void PreventAppendsToWrittenRowGroups(DuckTransaction &transaction);
 
 } // namespace pailfs

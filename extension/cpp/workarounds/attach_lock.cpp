@@ -8,6 +8,9 @@
 namespace pailfs {
 namespace {
 
+// How often a connection that waits for the lock checks it, and checks for an interrupt.
+constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(10);
+
 // The number of nested tasks that this thread is running, now and when it took `attach_token`.
 thread_local idx_t task_depth = 0;
 thread_local idx_t attach_depth = 0;
@@ -62,7 +65,7 @@ void AcquireAttachLock(ClientContext &context) {
 			return;
 		}
 		guard.unlock();
-		std::this_thread::sleep_for(std::chrono::milliseconds(10));
+		std::this_thread::sleep_for(INTERRUPT_CHECK_INTERVAL);
 		guard.lock();
 	}
 	if (!attach_token) {

@@ -28,7 +28,7 @@ public:
 		ClientContext &context;
 		DuckTransaction &transaction;
 		bool is_destructive;
-		// Whether it cannot commit to the WAL instead.
+		// Whether the transaction needs the checkpoint, because it must not commit to the WAL.
 		bool is_required;
 		bool has_joined = false;
 		std::optional<ErrorData> result;

@@ -92,7 +92,8 @@ private:
 	optional_ptr<TableCatalogEntry> altered_table;
 };
 
-// Is in no pipeline. DuckDB builds the pipelines once for each execution, before any scan has counted its rows.
+// This operator joins no pipeline, and acts only while they are built. DuckDB builds them once for each execution,
+// before any scan has counted its rows.
 struct PhysicalCommitExclusion : PhysicalOperator {
 	PhysicalCommitExclusion(PhysicalPlan &plan, PhysicalOperator &change, unique_ptr<AlterInfo> alter)
 	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, change.types, change.estimated_cardinality),

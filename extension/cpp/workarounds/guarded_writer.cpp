@@ -47,7 +47,7 @@ struct WriteScope {
 
 	DatabaseInstance &instance;
 	const Writer &writer;
-	// A read that times out would end the writer.
+	// `max_execution_time` is suspended, because a read that times out would fail the writer.
 	const TimeoutExemption timeout_exemption;
 	std::optional<InvalidationMask> mask;
 	// The message of the first I/O error in this scope.

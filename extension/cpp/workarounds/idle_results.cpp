@@ -181,12 +181,12 @@ void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const 
 	IdleResults results(writer, own_context);
 	results.ReleaseCompleteResults();
 	results.RetainBlockers(blockers);
-	auto limits = get_idle_result_limits();
+	auto timeout_seconds = get_idle_result_timeout_seconds();
 	auto threshold_bytes = DBConfig::Get(writer).options.checkpoint_wal_size;
-	if (is_checkpoint_required || writer.GetStorageManager().GetWALSize() / limits.wal_factor >= threshold_bytes) {
-		results.FailStalledResults(std::chrono::seconds(limits.timeout_seconds),
+	if (should_cancel_idle_results(is_checkpoint_required, writer.GetStorageManager().GetWALSize(), threshold_bytes)) {
+		results.FailStalledResults(std::chrono::seconds(timeout_seconds),
 		                           StringUtil::Format("it was idle for %d s and prevented a checkpoint of database %s",
-		                                              limits.timeout_seconds, writer.GetName()));
+		                                              timeout_seconds, writer.GetName()));
 	}
 }
 

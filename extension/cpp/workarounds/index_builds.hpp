@@ -1,4 +1,4 @@
-// Starts the history of a table's indexes anew at each index build: no earlier snapshot or commit uses them again.
+// Keeps the snapshots and commits that precede an index build from using the indexes of its table.
 //
 // All versions of a table share one list of indexes, which has no versions itself. So DuckDB looks up rows of an old
 // snapshot or an old definition in a new index, and removes rows from it that were deleted before it existed.
@@ -31,7 +31,7 @@ public:
 	static unique_ptr<GlobalTableFunctionState> InitializeScan(ClientContext &context, TableFunctionInitInput &input);
 
 private:
-	// A scan holds it shared while it reads the indexes.
+	// Guards `preceding_commits`. A scan holds a shared lock while it reads the indexes.
 	StorageLock lock;
 	// The last commit before each table's last build, as long as a snapshot can precede that commit.
 	std::map<DataTableInfo *, transaction_t> preceding_commits;

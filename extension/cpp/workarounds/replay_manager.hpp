@@ -32,7 +32,7 @@ public:
 	static optional_ptr<AttachedDatabase> GetReplayedDatabase();
 	// Whether this thread is replaying the WAL's entries in `context`.
 	bool IsReplayContext(const ClientContext &context) const;
-	// Ends the replay of this thread, however it went.
+	// Ends the replay of this thread, after a success or a failure.
 	static void ClearReplay();
 
 	// See IndexSession::RebindNewIndex. Throws its error.

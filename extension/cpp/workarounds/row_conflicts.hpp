@@ -34,7 +34,8 @@ private:
 	static void CheckDisjoint(const RowSet &own_rows, const RowSet &other_rows);
 
 	mutex lock;
-	// By transaction id during a commit, and then by commit id. No snapshot sees the former, which sort last.
+	// The key is the transaction id during a commit, and then the commit id. Transaction ids sort after all commit ids,
+	// so no snapshot sees them.
 	std::map<transaction_t, ChangedRows> commits;
 };
 

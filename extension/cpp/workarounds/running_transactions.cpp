@@ -23,6 +23,15 @@ uint64_t CountMicrosecondsSince(Clock::time_point time) {
 	return NumericCast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - time).count());
 }
 
+// The transaction's own thread changes its fields without a lock that another thread could wait for. An atomic load
+// returns the old or the new value. Both are acceptable, since DuckDB's checkpoint lock makes the final decision.
+template <class VALUE>
+VALUE LoadRelaxed(const VALUE &field) {
+	VALUE value;
+	__atomic_load(&field, &value, __ATOMIC_RELAXED);
+	return value;
+}
+
 } // namespace
 
 void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction &transaction) {
@@ -56,10 +65,9 @@ RunningTransactions::Ending::~Ending() {
 
 void RunningTransactions::Record::CopyTransactionState() {
 	if (transaction) {
-		bound = transaction->view.visibility_bound;
-		// The transaction can take a key at any time, so only DuckDB's lock finally decides.
-		has_checkpoint_key = GetCheckpointKey(*transaction) != nullptr;
-		is_read_only = transaction->IsReadOnly();
+		bound = LoadRelaxed(transaction->view.visibility_bound);
+		has_checkpoint_key = LoadRelaxed(GetCheckpointKeyPointer(*transaction)) != nullptr;
+		is_read_only = LoadRelaxed(GetReadOnlyFlag(*transaction));
 	}
 }
 

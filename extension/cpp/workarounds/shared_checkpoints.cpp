@@ -19,9 +19,8 @@ SharedCheckpoints::SharedCheckpoints(ReplayManager &manager, const Writer &write
 }
 
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
-	auto threshold = MaxValue<idx_t>(DBConfig::Get(database).options.checkpoint_wal_size, 1);
-	auto count = (database.GetStorageManager().GetWALSize() + added_wal_bytes) / threshold;
-	return NumericCast<uint32_t>(ClampValue<idx_t>(count, 1, UINT32_MAX));
+	return count_thresholds(database.GetStorageManager().GetWALSize() + added_wal_bytes,
+	                        DBConfig::Get(database).options.checkpoint_wal_size);
 }
 
 std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckTransaction &transaction,

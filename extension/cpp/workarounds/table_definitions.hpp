@@ -21,11 +21,12 @@ namespace pailfs {
 // Throws if another transaction has altered or dropped `table`, the version that the caller's transaction sees.
 void CheckTableIsNewest(TableCatalogEntry &table);
 
-// The same for the table that `alter` names, if any. Also throws if that table has an index that `context` cannot see.
-// Returns that table.
+// Calls CheckTableIsNewest for the table that `alter` names, if any, and returns that table. Also throws if it has an
+// index that `context` cannot see.
 optional_ptr<TableCatalogEntry> CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter);
 
-// Follows a failed ALTER of that `table`. A CREATE TABLE or a DROP takes no permit, and can have changed it meanwhile.
+// Makes the storage of `table` writable again after a failed ALTER. A CREATE TABLE or a DROP takes no permit, and can
+// have changed it meanwhile.
 void RestoreStorage(ClientContext &context, TableCatalogEntry &table);
 
 } // namespace pailfs

@@ -111,7 +111,7 @@ ReplayRisk AssessAlter(TableCatalogEntry &old_table, TableCatalogEntry &new_tabl
 		    SkipCast(expression).GetExpressionClass() == ExpressionClass::COLUMN_REF) {
 			return ReplayRisk::POSSIBLE;
 		}
-		// The name of an enum is unbound, but here it is that of the column's type.
+		// A cast to an enum has an unbound type name. It is skipped, since it names the column's new type.
 		if (type.id() == LogicalTypeId::ENUM) {
 			return std::max(ReplayRisk::POSSIBLE, AssessExpression(old_table, SkipCast(expression)));
 		}

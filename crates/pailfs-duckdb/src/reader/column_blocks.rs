@@ -6,8 +6,8 @@ use std::collections::HashMap;
 /// A part with more blocks, 256 GiB of the default size, is too large for a resident set.
 const MAX_BLOCK_COUNT: usize = 1 << 20;
 
-/// A column's row-level data, and its list elements and overflow strings. The first often fits a
-/// cache that the second does not.
+/// Two values for one column: one for its row-level blocks, and one for the blocks of its list
+/// elements and overflow strings. A cache often fits only the former.
 pub type Parts<T> = [T; 2];
 
 /// The first row of a row group, and the metadata pointer of its column. DuckDB can reuse a pointer
@@ -23,7 +23,7 @@ pub struct ColumnBlocks {
 }
 
 struct Entry {
-    /// `None` for a part that came after `MAX_BLOCK_COUNT`.
+    /// The block numbers of each part. `None` if the part had already exceeded `MAX_BLOCK_COUNT`.
     blocks: Parts<Option<Box<[u32]>>>,
     is_visited: bool,
 }

@@ -145,7 +145,7 @@ impl Follower {
     }
 
     /// Makes an idle reader poll and advance in the background, for a request that is expected.
-    pub fn wake(&self) {
+    pub fn request_poll(&self) {
         if let Ok(mut state) = self.lock_state()
             && state.replicas.current.is_none()
         {

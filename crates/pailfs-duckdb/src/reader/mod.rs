@@ -15,6 +15,7 @@
 //! - The current version never decreases.
 //! - A request that the current replica satisfies does not access the daemon.
 
+mod catalog_oids;
 mod clock;
 mod column_blocks;
 mod follower;
@@ -33,6 +34,7 @@ mod worker;
 
 use std::sync::Arc;
 
+pub use catalog_oids::should_discard_absent_oids;
 pub use follower::{Follower, Hold, Pin, ReaderStatus};
 pub use freshness::Requirements;
 pub use lookup_usage::{LookupUsage, UsedTable};

@@ -7,7 +7,8 @@ use super::clock::read_clock;
 use super::follower::MAX_FAILURE_COUNT;
 
 impl Follower {
-    /// Tells the daemon what queries get, for its status and its health check.
+    /// Sends the daemon this reader's version, staleness and failures, for its status and health
+    /// check.
     pub(super) fn send_report(&self) {
         let (state, now) = (self.state.lock(), read_clock());
         let current = state.replicas.current.as_ref().filter(|_| !self.source.is_named_snapshot());

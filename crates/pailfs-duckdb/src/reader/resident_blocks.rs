@@ -20,13 +20,14 @@ const MAX_ENTRY_COUNT: u64 = 1 << 20;
 /// What is known of the blocks of one attachment's tables.
 #[derive(Default)]
 pub struct ResidentBlocks {
-    /// By table and column position.
+    /// The block list of each column, by table name and column position.
     columns: HashMap<(String, u64), ColumnBlocks>,
     /// The table and column that are being listed.
     current_key: (String, u64),
     /// The groups of the current table. The daemon selects among all, so they are sent together.
     groups: Vec<(BlockGroup, Vec<u32>)>,
-    /// Counts from the first read of metadata, so that every round makes progress.
+    /// The end of the round. It is set at the first read of metadata, so that every round makes
+    /// progress.
     deadline: Option<Duration>,
 }
 

@@ -38,7 +38,7 @@ pub(super) fn parse_alter(bytes: &mut &[u8]) -> Option<Alter> {
     if alter_type != ALTER_TABLE {
         return OTHER_ALTERS.contains(&alter_type).then_some(Alter::Other);
     }
-    // The table's name in three parts, two flags, and the name as a path.
+    // These fields are the table's name in three parts, two flags, and the name as a path.
     (201..=203).try_for_each(|field_id| skip_string_field(bytes, field_id))?;
     parse_field(bytes, 204)?;
     parse_field(bytes, 205);
@@ -60,7 +60,7 @@ fn parse_expression_class(bytes: &mut &[u8]) -> Option<u64> {
     let class = parse_field(bytes, 100)?;
     parse_field(bytes, 101)?;
     skip_string_field(bytes, 102)?;
-    // The location in the statement.
+    // Field 103 is the expression's location in the statement.
     parse_field(bytes, 103);
     parse_field(bytes, 104);
     Some(class)
@@ -77,7 +77,7 @@ fn has_constant_default(bytes: &mut &[u8]) -> Option<bool> {
     if parse_expression_class(bytes)? != CONSTANT {
         return Some(false);
     }
-    // A literal, or before storage format 2.0 a value.
+    // A constant is a literal in field 201. Before storage format 2.0, it is a value instead.
     let is_null = if skip_field_id(bytes, 201).is_some() {
         parse_field(bytes, 100)? == NULL_LITERAL
     } else {

@@ -78,7 +78,8 @@ impl CheckpointGate {
         Ok(self.create_permit(state, Role::SharedCommit))
     }
 
-    /// Returns an exclusive commit permit, whatever the interrupts: they are what rolls back.
+    /// Returns an exclusive commit permit. It ignores interrupts, because an interrupted query must
+    /// still roll back.
     pub fn lock_commits_for_rollback(self: &Arc<Self>) -> Result<Permit> {
         self.lock_commits_exclusively(|_| Ok(()))
     }

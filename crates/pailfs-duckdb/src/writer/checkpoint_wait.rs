@@ -33,7 +33,8 @@ const ALTER_IDLE_LIMIT: Duration = Duration::from_millis(100);
 pub enum CheckpointReason {
     /// The WAL has, or with a large commit would have, this many times `checkpoint_threshold` bytes.
     WalSize(u32),
-    /// The same, at the end of a query: beside back-to-back reports, no commit finds a gap.
+    /// Like `WalSize`, but requested at the end of a query. If long queries run back to back, one
+    /// of them blocks every commit's attempt.
     QueryEnd(u32),
     /// A `CHECKPOINT` statement.
     Statement,
@@ -54,7 +55,7 @@ pub struct Blocker {
     pub age: Duration,
     /// The time since its connection was last inside a statement.
     pub idle_duration: Duration,
-    /// That moment, for an error message.
+    /// The time at which the connection became idle, formatted for an error message.
     pub idle_since: String,
     /// Whether it has run no statement that writes.
     pub is_read_only: bool,
@@ -67,6 +68,19 @@ enum Decision {
     PauseAndRetry,
     Retry,
     GiveUp,
+}
+
+/// Returns the argument of [`CheckpointReason::WalSize`] for a WAL of `wal_bytes`. It is at least 1.
+pub fn count_thresholds(wal_bytes: u64, threshold_bytes: u64) -> u32 {
+    u32::try_from(wal_bytes / threshold_bytes.max(1)).unwrap_or(u32::MAX).max(1)
+}
+
+/// Returns whether the `ALTER` of a table waits for the blockers of a checkpoint before it executes.
+///
+/// A rename usually commits through the WAL, and needs no checkpoint. If the transaction already
+/// `has_catalog_changes`, other transactions conflict with it for as long as it waits.
+pub fn should_wait_before_alter(is_rename: bool, has_catalog_changes: bool) -> bool {
+    !is_rename && !has_catalog_changes
 }
 
 /// One caller's wait for a checkpoint. It ends its pause when it is dropped.
@@ -84,7 +98,8 @@ impl CheckpointWait {
         Self { gate, reason, started_at: Instant::now(), seen_end_count: 0, pause: None }
     }
 
-    /// Whether to make a first attempt. A query pays for a checkpoint only if it is overdue.
+    /// Whether to make a first attempt. At the end of a query, only an overdue checkpoint is
+    /// attempted.
     pub fn should_attempt(&self) -> bool {
         !matches!(self.reason, CheckpointReason::QueryEnd(..OVERDUE_THRESHOLD_COUNT))
     }

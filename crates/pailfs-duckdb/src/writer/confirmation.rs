@@ -15,7 +15,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Confirmation {
     session: Arc<Session>,
-    /// A [`read_clock`] time.
+    /// The [`read_clock`] time at which the last confirmation expires.
     deadline_milliseconds: AtomicU64,
 }
 
@@ -46,7 +46,7 @@ impl Confirmation {
     }
 
     fn renew_deadline(&self, may_wait: bool) -> Result<()> {
-        // Counted from the request, so that a reply that is handled late extends nothing.
+        // The validity counts from the request, so that a delayed reply does not extend it.
         let sent_at = read_clock();
         let validity: Duration = self.session.call_daemon(&Request::ConfirmEpoch { may_wait })?;
         self.deadline_milliseconds.fetch_max((sent_at + validity).as_millis() as u64, SeqCst);

@@ -11,6 +11,7 @@ mod acquisition;
 mod checkpoint_gate;
 mod checkpoint_wait;
 mod confirmation;
+mod idle_results;
 mod merge_plan;
 mod registry;
 mod rewritten_blocks;
@@ -24,8 +25,11 @@ use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableF
 
 use self::acquisition::acquire_volume;
 pub use self::checkpoint_gate::{CheckpointGate, Permit};
-pub use self::checkpoint_wait::{Blocker, CheckpointReason, CheckpointWait};
+pub use self::checkpoint_wait::{
+    Blocker, CheckpointReason, CheckpointWait, count_thresholds, should_wait_before_alter,
+};
 use self::confirmation::Confirmation;
+pub use self::idle_results::{IDLE_RESULT_TIMEOUT, should_cancel_idle_results};
 pub use self::merge_plan::find_merges;
 use self::registry::Registration;
 pub use self::rewritten_blocks::RewrittenBlocks;

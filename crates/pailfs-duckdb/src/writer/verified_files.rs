@@ -98,7 +98,7 @@ fn describe_failure(error: Error) -> Error {
 }
 
 impl DatabaseFiles for PendingCheckpoint {
-    /// The WAL's commits are in the checkpoint.
+    /// Opens no WAL, because the checkpoint already contains its commits.
     fn open_file(self: Arc<Self>, suffix: &str, _: bool) -> Result<Option<Box<dyn File>>> {
         Ok(suffix.is_empty().then(|| Box::new(Arc::unwrap_or_clone(self)) as _))
     }

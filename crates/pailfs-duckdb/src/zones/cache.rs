@@ -26,7 +26,8 @@ type Usages = Mutex<HashMap<(String, Vec<String>), Weak<Mutex<TableUsage>>>>;
 /// The state that outlives replicas.
 pub struct ZoneCache<S> {
     newest: Mutex<Option<Arc<Checkpoint<S>>>>,
-    /// By table name and column types. A replica that has the table keeps its entry alive.
+    /// The usage of each table, by its name and column types. A replica that has the table keeps
+    /// its entry alive.
     usages: Arc<Usages>,
 }
 
@@ -72,14 +73,14 @@ pub struct CheckpointZones<S> {
 }
 
 impl<S: Clone> CheckpointZones<S> {
-    /// `table_name` only selects what a warm-up loads.
+    /// Creates the zones of one table. `table_name` only selects the usage that a warm-up loads.
     pub fn add_table(
         &self,
         table_name: String,
         builder: ZoneListBuilder,
         digest_blocks: DigestBlocks,
     ) -> TableZones<S> {
-        let layout = builder.finish();
+        let layout = builder.build_layout();
         let digests = layout.digest_zones(digest_blocks);
         let previous_slots = self.previous.as_ref().map(|checkpoint| checkpoint.slots.lock());
         let mut shared_slots = self.current.slots.lock();

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::DigestBlocks;
 
-/// A smaller table has no zones.
+/// A table with fewer row groups has no zones.
 const MIN_ROW_GROUP_COUNT: u64 = 4;
 /// The limits of the row groups that a zone should have. A scan loads all of a zone that matches.
 const ZONE_SIZE_RANGE: (f64, f64) = (2.0, 64.0);
@@ -67,7 +67,7 @@ pub struct Span {
 }
 
 impl Span {
-    fn extend(&mut self, next: &Self) {
+    fn append_span(&mut self, next: &Self) {
         (self.rows.end, self.row_groups.end) = (next.rows.end, next.row_groups.end);
         self.row_count += next.row_count;
         self.has_deletes |= next.has_deletes;
@@ -128,7 +128,7 @@ impl ZoneListBuilder {
             Some(zone)
                 if zone.rows.start / self.zone_rows == row_group.rows.start / self.zone_rows =>
             {
-                zone.extend(&row_group);
+                zone.append_span(&row_group);
             }
             _ => {
                 self.finish_zone();
@@ -162,7 +162,7 @@ impl ZoneListBuilder {
         }
     }
 
-    pub(super) fn finish(mut self) -> Layout {
+    pub(super) fn build_layout(mut self) -> Layout {
         self.finish_zone();
         let zone_count = self.zones.len();
         let region_size = zone_count.div_ceil(MAX_REGION_COUNT).max(1);
@@ -170,7 +170,7 @@ impl ZoneListBuilder {
             let first_zone = index * region_size;
             let mut region =
                 Span { zones: first_zone..first_zone + zones.len(), ..zones[0].clone() };
-            zones[1..].iter().for_each(|zone| region.extend(zone));
+            zones[1..].iter().for_each(|zone| region.append_span(zone));
             region
         });
         let spans = self.zones.iter().cloned().chain(regions).collect();
@@ -186,7 +186,7 @@ pub(super) struct Layout {
     /// The number of zones in each region but the last.
     pub region_size: usize,
     pub column_types: Vec<String>,
-    /// By zone, and then by column.
+    /// The cache keys of the statistics, ordered by zone and then by column.
     pub keys: Vec<u128>,
     /// For each zone, the ascending ids of all blocks with metadata of its columns, if they are known.
     metadata_blocks: Vec<Option<Vec<u64>>>,

@@ -20,7 +20,7 @@ pub struct TableZones<S> {
     zone_count: usize,
     region_size: usize,
     column_count: usize,
-    /// By zone, and then by column.
+    /// The stored statistics, ordered by zone and then by column.
     slots: Vec<Slot<S>>,
     pub(super) usage: Arc<Mutex<TableUsage>>,
     pub(super) progress: Mutex<WarmUpProgress>,
@@ -33,7 +33,7 @@ struct State<S> {
     updated_row_groups: HashMap<Cell, BTreeSet<u64>>,
     /// The statistics of regions, and of updated zones.
     merged_statistics: HashMap<Cell, S>,
-    /// For spans with deletes.
+    /// The number of rows that are not deleted, for each span that has deletes.
     visible_counts: HashMap<usize, u64>,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-/// What no query has needed for this long is not loaded again.
+/// A warm-up skips the statistics and columns that no query has needed for this long.
 pub(super) const USAGE_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
@@ -66,7 +66,8 @@ impl TableUsage {
         self.generation += u64::from(is_new);
     }
 
-    /// Forgets what has expired, and returns the rest.
+    /// Removes the uses that are older than `USAGE_TIMEOUT` at `now`, and returns the remaining
+    /// ones by column.
     pub fn list_columns(&mut self, now: Duration) -> BTreeMap<usize, ColumnUsage> {
         self.columns.retain(|_, usage| {
             usage.scanned_at.retain(|_, scanned_at| now < *scanned_at + USAGE_TIMEOUT);

@@ -32,7 +32,8 @@ impl<S: Clone> TableZones<S> {
         self.usage.lock().record_extreme(column, first_row, index, now);
     }
 
-    /// Returns `None` if it has not finished. The next call then continues.
+    /// Loads what recent queries have used. Returns `None` if it stops early; the next call then
+    /// continues.
     pub fn warm_up(
         &self,
         source: &impl StatisticsSource<S>,
