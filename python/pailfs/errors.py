@@ -27,6 +27,7 @@ class FencedError(duckdb.TransactionException, duckdb.FatalException, duckdb.IOE
 
 
 # The extension reports an error as `pailfs: <kind>: <message>`. See `ErrorKind` in pailfs-client.
+_PREFIX = "pailfs: "
 _CLASSES_BY_KIND: dict[str, type[duckdb.Error]] = {
     "invalid argument": MountError,
     "daemon failed": MountError,
@@ -36,9 +37,14 @@ _CLASSES_BY_KIND: dict[str, type[duckdb.Error]] = {
     "database not found": DatabaseNotFoundError,
     "stale snapshot": StaleSnapshotError,
 }
-_KIND_PATTERN = re.compile(f"pailfs: ({'|'.join(_CLASSES_BY_KIND)}): ")
+_KIND_PATTERN = re.compile(f"{_PREFIX}({'|'.join(_CLASSES_BY_KIND)}): ")
 # DuckDB reports a failed file operation as one of these. Others can quote a query or a value.
 STORAGE_ERRORS = FencedError.__bases__
+
+
+def is_storage_error(error: BaseException) -> bool:
+    """Returns whether the extension has failed a file operation or a commit with `error`."""
+    return isinstance(error, STORAGE_ERRORS) and _PREFIX in str(error)
 
 
 def raise_converted(error: duckdb.Error) -> NoReturn:
@@ -50,4 +56,4 @@ def raise_converted(error: duckdb.Error) -> NoReturn:
     # The class of a failed commit tells the caller the state of its transaction and instance.
     if error_class is not FencedError and not isinstance(error, duckdb.IOException):
         raise error
-    raise error_class(str(error).replace(match[0], "pailfs: ")) from None
+    raise error_class(str(error).replace(match[0], _PREFIX)) from None

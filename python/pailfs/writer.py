@@ -12,7 +12,7 @@ import duckdb
 
 from .batching import can_share_transaction
 from .connection import Connection
-from .errors import MountError
+from .errors import MountError, is_storage_error
 from .instance import Instance
 from .options import Options
 from .sql import SettingValue
@@ -76,8 +76,8 @@ class WriterCursor(Connection):
         except BaseException as error:
             with suppress(duckdb.Error):
                 self.rollback()
-            # After an error of pailfs, the outcome of the commit can be unknown.
-            is_repeatable = isinstance(error, duckdb.Error) and "pailfs: " not in str(error)
+            # After a storage error, the outcome of the commit can be unknown.
+            is_repeatable = isinstance(error, duckdb.Error) and not is_storage_error(error)
             if is_repeatable and not isinstance(error, duckdb.InterruptException):
                 return False
             raise

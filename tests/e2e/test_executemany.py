@@ -29,6 +29,12 @@ def run_case(connection, setup, query, parameters, probe):
     [
         (TABLE, INSERT, ROWS, 'FROM "my table"'),
         (TABLE, INSERT, DUPLICATE_ROWS, 'FROM "my table"'),
+        (
+            TABLE.replace("name TEXT", "name TEXT UNIQUE"),
+            INSERT,
+            [(1, "pailfs: value"), (2, "pailfs: value")],
+            'FROM "my table"',
+        ),
         (TABLE, f"{INSERT} RETURNING name", ROWS[:3], 'FROM "my table"'),
         (f"{TABLE}; BEGIN", INSERT, ROWS, 'ROLLBACK; FROM "my table"'),
         (NUMBERED_TABLE, INSERT, DUPLICATE_ROWS, 'FROM "my table"'),
@@ -45,7 +51,16 @@ def run_case(connection, setup, query, parameters, probe):
             'SELECT count(DISTINCT name) FROM "my table"',
         ),
     ],
-    ids=["plain", "duplicate", "returning", "transaction", "sequence", "timestamp", "function"],
+    ids=[
+        "plain",
+        "duplicate",
+        "prefix",
+        "returning",
+        "transaction",
+        "sequence",
+        "timestamp",
+        "function",
+    ],
 )
 def test_outcome_is_that_of_a_local_database(open_writer, setup, query, parameters, probe):
     case = setup, query, parameters, probe
