@@ -168,7 +168,8 @@ impl ChunkCache {
         self.disk.as_ref().inspect(|disk| disk.record_access(to_disk_key(hash)));
     }
 
-    /// Counts the read. A transient one has no effect on eviction.
+    /// Returns the cached chunk `hash`, and counts the read. A transient read has no effect on
+    /// eviction.
     pub async fn get(
         &self,
         seed: HashSeed,
@@ -177,7 +178,8 @@ impl ChunkCache {
     ) -> Option<Bytes> {
         let (is_kept, started_at) = (admission == Admission::Normal, Instant::now());
         if is_kept {
-            // Also on a hit in memory, or the hottest chunks would be the first to leave the disk.
+            // A hit in memory counts on disk too. Otherwise the disk cache would evict the most
+            // used chunks first.
             self.record_access(hash);
         }
         let content = if is_kept { self.memory.get(&hash) } else { self.memory.peek(&hash) };

@@ -29,9 +29,10 @@ const INTERVAL_PER_ENTRY: Duration = Duration::from_micros(100);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// A sweep holds snapshots, and must not keep their objects from being collected during an outage.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(30);
-/// A closing writer waits this long for its last sweep...
+/// A closing writer waits this long for its last sweep.
 const FINAL_SWEEP_TIMEOUT: Duration = Duration::from_secs(1);
-/// ...which it starts only if it has made one insert for this many entries of the chunk index.
+/// A closing writer sweeps only if it has made at least one insert for this many entries of the
+/// chunk index.
 const ENTRIES_PER_FINAL_INSERT: u64 = 1024;
 
 /// Weak references to everything that keeps a cached chunk live.

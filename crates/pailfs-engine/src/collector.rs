@@ -88,7 +88,7 @@ impl Protection {
 /// The manifest that a round read after the store's time.
 pub(crate) struct RoundBasis {
     pub store_time: SystemTime,
-    /// A [`Volume::get_time`] before the round reads the leases.
+    /// The [`Volume::get_time`] just before the round read the leases.
     pub started_at: Duration,
     pub origin: ManifestOrigin,
     /// The manifest's version, or an older one that the collecting process itself still uses.

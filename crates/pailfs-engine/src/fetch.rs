@@ -206,7 +206,8 @@ impl Volume {
         let results = self.download_from_peers_or_store(&chunks, priority).await;
         for (download, result) in downloads.iter().zip(&results) {
             match result {
-                // Its readers find it in the download, and then on disk.
+                // A transient chunk skips the memory cache. Its readers find it in this download,
+                // and later on disk.
                 Ok(_) if download.is_transient.load(Relaxed) && self.cache.has_large_disk() => {}
                 Ok(content) => self.cache.insert_in_memory(download.chunk.hash, content.clone()),
                 Err(_) => drop(self.downloads.in_progress.lock().remove(&download.chunk.hash)),

@@ -37,7 +37,7 @@ pub(crate) struct LeaseExpiry {
     obsolete_marker_keys: Vec<String>,
     /// The markers of the leases that are overdue and still protect, which no sweep may delete.
     pub needed_marker_keys: BTreeSet<String>,
-    /// Those of them that are absent, or belong to an earlier renewal.
+    /// The keys in `needed_marker_keys` whose marker is absent, or belongs to an earlier renewal.
     missing_marker_keys: Vec<String>,
 }
 

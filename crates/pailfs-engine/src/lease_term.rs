@@ -81,7 +81,7 @@ impl LeaseTerm {
     }
 
     /// Ends the term now.
-    pub fn end(&self) {
+    pub fn mark_expired(&self) {
         self.state.lock().ends_at = Duration::ZERO;
     }
 }

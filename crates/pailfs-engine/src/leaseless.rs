@@ -15,7 +15,8 @@ use crate::format::{Format, Manifest};
 use crate::lease::LeaseTerm;
 use crate::{Error, Result, Snapshot};
 
-/// A snapshot is handed out within 1/8 of the minimum age after a poll, which must fit in that.
+/// The lowest usable minimum age. A snapshot is handed out within 1/8 of the minimum age after its
+/// poll was sent, so a poll's round trip must fit in that time.
 const LOWEST_MIN_AGE: Duration = Duration::from_secs(4);
 
 /// Returns the lease duration that the minimum age of `manifest` stands for.

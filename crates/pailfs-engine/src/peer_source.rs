@@ -45,7 +45,8 @@ impl Snapshot {
         let volume = self.get_volume();
         if let Some(source) = volume.peer_source.get() {
             let keys: Vec<ChunkKey> = chunks.iter().filter_map(|(key, _)| *key).collect();
-            // Before the downloads start, since they hold buffers, and other reads join them.
+            // This wait precedes the downloads, because they hold buffers and other reads wait for
+            // them.
             if !keys.is_empty() {
                 source.wait_for_owners(self, &keys).await;
             }

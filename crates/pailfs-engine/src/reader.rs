@@ -472,7 +472,7 @@ impl Poller {
             _ if is_unchanged => Ok(()),
             Some(term) => {
                 if !self.volume.options.has_reader_lease {
-                    term.end();
+                    term.mark_expired();
                 }
                 term.check_validity()
             }

@@ -49,7 +49,7 @@ impl Volume {
             Ok(_) => self.replace_settings(current, etag, change).await,
             Err(error) => Err(error),
         };
-        // A probe that stays behind is swept.
+        // The error is ignored, because a later sweep deletes any probe object that remains.
         drop(self.store.wait_for_probe_deletes().await);
         result
     }

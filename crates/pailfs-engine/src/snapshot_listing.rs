@@ -41,7 +41,7 @@ pub struct NamedSnapshotInfo {
 /// The records of the last listing.
 #[derive(Default)]
 pub(crate) struct KnownSnapshots {
-    /// By key.
+    /// The summary entry of each record, by its key.
     entries: BTreeMap<String, SnapshotSummaryEntry>,
     /// How many records this process has downloaded since it last stored the summary.
     download_count: usize,

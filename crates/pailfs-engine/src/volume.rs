@@ -175,8 +175,12 @@ impl Volume {
     /// Binds this connection to the volume that `manifest` belongs to, or checks that it is.
     pub(crate) fn accept_manifest(&self, manifest: Manifest) -> Result<Manifest> {
         let identity = (manifest.volume_id, manifest.hash_seed);
-        if *self.identity.get_or_init(|| identity) != identity {
-            return Err(Error::VolumeReplaced("its manifest has another volume id".into()));
+        let expected = *self.identity.get_or_init(|| identity);
+        if identity != expected {
+            return Err(Error::VolumeReplaced(format!(
+                "its manifest has another volume id or hash seed: {} and {}, instead of {} and {}",
+                identity.0, identity.1, expected.0, expected.1
+            )));
         }
         let mut format = self.format.lock();
         *format = manifest.get_format().max(*format);

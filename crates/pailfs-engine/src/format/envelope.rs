@@ -34,7 +34,9 @@ pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
 pub fn decode_value<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
-        Ok(_) => Err(Error::corrupt(key, "its payload has trailing bytes")),
+        Ok((_, rest)) => {
+            Err(Error::corrupt(key, format!("its payload has {} trailing bytes", rest.len())))
+        }
         Err(error) => Err(Error::corrupt(key, error)),
     }
 }
@@ -63,7 +65,7 @@ pub trait Envelope: Sized {
 
     /// Verifies and parses `frame`, which comes from the object `key`.
     fn decode(key: &str, frame: &[u8]) -> Result<Self> {
-        let truncated = || Error::corrupt(key, "it is truncated");
+        let truncated = || Error::corrupt(key, format!("it is truncated to {} bytes", frame.len()));
         let (content, checksum) = frame.split_last_chunk::<16>().ok_or_else(truncated)?;
         let content_after_magic = content
             .strip_prefix(Self::MAGIC)

@@ -144,7 +144,7 @@ impl Envelope for Manifest {
             }
             Format::V2 => decode_manifest(key, payload)?,
         };
-        manifest.validate(key)?;
+        manifest.check_consistency(key)?;
         Ok(manifest)
     }
 }
@@ -157,14 +157,20 @@ impl Manifest {
     }
 
     /// Checks what the manifest's users rely on and its syntax does not ensure.
-    pub(super) fn validate(&self, key: &str) -> Result<()> {
+    pub(super) fn check_consistency(&self, key: &str) -> Result<()> {
         let counters_are_valid = self.sync_version <= self.version
             && self.epoch.0 <= self.version.0
             && self.version.0.max(self.settings.revision) < u64::MAX / 2;
         if counters_are_valid && self.chunks.is_well_formed() && self.objects.is_well_formed() {
             Ok(())
         } else {
-            Err(Error::corrupt(key, "its counters or index layers are inconsistent"))
+            let Self { version, sync_version, epoch, .. } = self;
+            Err(Error::corrupt(
+                key,
+                format!(
+                    "its counters or index layers are inconsistent (version {version}, sync version {sync_version}, epoch {epoch})"
+                ),
+            ))
         }
     }
 

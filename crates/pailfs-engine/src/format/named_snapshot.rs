@@ -63,7 +63,7 @@ impl Envelope for NamedSnapshotRecord {
             let (nonce, mut state) = decode_value(key, payload)?;
             if let Pending(manifest) | Confirmed(manifest) = &mut state {
                 manifest.complete_format_1();
-                manifest.validate(key)?;
+                manifest.check_consistency(key)?;
             }
             return Ok(Self { format, nonce, state });
         }

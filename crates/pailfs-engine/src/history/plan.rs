@@ -18,9 +18,9 @@ const MARKS_PER_LIMIT: u32 = 16;
 pub(crate) struct HistoryPlan {
     /// The versions of the restore points that stay.
     pub kept_versions: BTreeSet<Version>,
-    /// The versions of those that are deleted.
+    /// The versions of the restore points that are deleted.
     pub thinned_versions: BTreeSet<Version>,
-    /// The keys of those, and of the time marks that are no longer needed.
+    /// The keys of the deleted restore points, and of the time marks that are no longer needed.
     pub obsolete_keys: BTreeSet<String>,
     /// The minimum age protects this version and every later one.
     pub oldest_version: Version,

@@ -13,9 +13,9 @@ use super::clock::{HistoryClock, get_interval_index};
 /// This many of the newest restore points are not thinned before they expire.
 const UNTHINNED_POINT_COUNT: usize = 16;
 const MIN_SPACING_SECONDS: u64 = 64;
-/// The spacing is at most this fraction of the age...
+/// The spacing of restore points is at most their age divided by this.
 const AGE_DIVISOR: u32 = 4;
-/// ...and this fraction of the retention.
+/// The spacing of restore points is at most the retention divided by this.
 const RETENTION_DIVISOR: u32 = 16;
 
 fn get_spacing(age: Duration, retention: Duration) -> Duration {

@@ -99,7 +99,8 @@ impl Maintenance {
             });
             let key = || object_id.format_key(self.state.volume.get_id());
             let updated = updated.ok_or_else(|| {
-                suggest_repair(Error::corrupt(&key(), "its liveness record contradicts the index"))
+                let cause = format!("its liveness record contradicts the index, which changes its live bytes by {change}");
+suggest_repair(Error::corrupt(&key(), cause))
             })?;
             records.insert(*object_id, Some(updated));
         }

@@ -142,7 +142,8 @@ impl Maintenance {
             None => volume.store.read_store_time().await,
         };
         let collect = async { self.collect_garbage(&mut round, store_time?).await };
-        // A close then waits no longer for its restore point, which records its own errors.
+        // The restore point is stored concurrently, so that it does not lengthen a close. It
+        // records its own errors.
         let point = OptionFuture::from(flush_delay.is_zero().then(|| self.store_restore_point()));
         let (collected, _) = join(volume.run_recorded("collection", collect), point).await;
         flushed.and(compacted).and(collected)

@@ -17,7 +17,7 @@ use crate::{Result, Version};
 
 /// The writer checks this often in each maintenance interval whether a restore point is due.
 const CHECKS_PER_INTERVAL: u32 = 12;
-/// It counts as idle after this many checks without a sync: 10 s by default.
+/// The writer counts as idle after this many checks without a sync, which is 10 s by default.
 const CHECKS_UNTIL_IDLE: u32 = 2;
 
 /// The version of the newest restore point, or 0 if there is none.
@@ -58,7 +58,8 @@ impl Maintenance {
         self.state.volume.run_recorded("history", self.store_head(&mut newest)).await
     }
 
-    /// A compaction needs a new point too, or the old one would keep both copies for good.
+    /// Whether `manifest` needs a restore point. It does after a compaction too, because the old
+    /// point would permanently protect the replaced objects.
     fn needs_point(&self, manifest: &Manifest, newest: Option<&NewestPoint>) -> bool {
         let changed_version =
             manifest.sync_version.max(Version(self.min_point_version.load(Relaxed)));

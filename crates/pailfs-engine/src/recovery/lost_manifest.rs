@@ -17,7 +17,7 @@ const COUNTER_GAP: u64 = 10_000_000_000;
 pub struct LostManifest {
     /// What is wrong with it.
     pub cause: Error,
-    /// Holds until the object changes.
+    /// The condition for replacing the manifest, which holds until its object changes.
     pub(crate) condition: Condition,
     rolled_back: Option<Box<Manifest>>,
 }
@@ -104,7 +104,12 @@ impl LostManifest {
             later_log.map(|(id, _)| format!("{} is newer", id.format_key(manifest.volume_id))),
             later_lease
                 .map(|lease| format!("{} shows a later version or an open writer", lease.key)),
-            (!has_point).then(|| "no restore point shows that its files were the last".to_owned()),
+            (!has_point).then(|| {
+                format!(
+                    "no restore point shows that version {} has the last files",
+                    manifest.sync_version
+                )
+            }),
         ];
         Ok(descriptions.into_iter().flatten().next())
     }
@@ -135,7 +140,7 @@ impl LostManifest {
             .chain(objects.iter().map(|(id, _)| id.epoch.0));
         let counter = counters.fold(0, u64::max) + COUNTER_GAP;
         let newest = manifests.iter().max_by_key(|m| (m.get_format(), m.get_sequence_key()));
-        let newest = newest.expect("the source is among them");
+        let newest = newest.expect("`manifests` has the manifest of `source`");
         newest.check_features(FeatureRole::Writer)?;
         let mut settings = newest.settings.clone();
         if stored.versions.iter().any(|stored| matches!(stored, StoredVersion::Point(_))) {

@@ -19,9 +19,9 @@ pub enum StoredVersion {
 
 /// One listing of the stored versions.
 pub struct StoredVersions {
-    /// Newest first.
+    /// The stored versions, newest first.
     pub versions: Vec<StoredVersion>,
-    /// Why each other named snapshot cannot be decoded.
+    /// The error of each named snapshot that cannot be decoded.
     pub damaged_snapshots: Vec<Error>,
 }
 

@@ -102,7 +102,10 @@ impl WriterState {
         } else if manifest.epoch > self.allocator.epoch {
             Err(Error::Fenced(manifest.epoch))
         } else {
-            Err(Error::VolumeReplaced("its manifest has an older epoch than before".into()))
+            Err(Error::VolumeReplaced(format!(
+                "its manifest has epoch {} and writer {}, and this is writer {} of epoch {}",
+                manifest.epoch, manifest.writer_id, self.allocator.writer_id, self.allocator.epoch
+            )))
         }
     }
 }
@@ -196,9 +199,13 @@ async fn replace_manifest(
         }
         (manifest.settings, etag) = (current.settings, current_etag);
     };
-    let replaced =
-        || Error::VolumeReplaced("its manifest was overwritten with an older one".into());
-    let failure = state.check_owner(&current).err().unwrap_or_else(replaced);
+    let create_replaced_error = || {
+        Error::VolumeReplaced(format!(
+            "its manifest was overwritten with version {}, while this writer was publishing version {}",
+            current.version, manifest.version
+        ))
+    };
+    let failure = state.check_owner(&current).err().unwrap_or_else(create_replaced_error);
     let is_published = current.find_last_version(manifest.writer_id) == Some(manifest.version);
     if is_published {
         state.head.lock().0 = Snapshot::new(&state.volume, manifest, &state.version_pins);

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 /// A writer is dead after this silence, if the store has served the standby without a fault.
 const MIN_TIMEOUT: Duration = Duration::from_secs(6);
-/// Applies whatever the store's faults are. It takes 40 successful polls.
+/// A writer is dead after this silence even if the store has had faults. Reaching it takes 40
+/// successful polls.
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
-/// What one poll adds at most, so that a slow store lengthens the timeouts.
+/// One poll adds at most this much silence, so that a slow store lengthens the timeouts.
 const MAX_SILENCE_PER_POLL: Duration = Duration::from_millis(750);
 /// A poll that ends later than this after the previous one has met an outage or a pause.
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
-/// A writer with late heartbeats, from throttling or a full link, gets this multiple of its gaps.
+/// If throttling or a full link delays a writer's heartbeats, its timeout is this multiple of its
+/// longest gap.
 const GAP_FACTOR: u32 = 3;
 /// The longest gap loses half of its weight in 20 heartbeats.
 const GAP_DECAY: f64 = 0.966;

@@ -15,7 +15,8 @@ use crate::{Error, Result};
 
 /// The interval of heartbeats, and of the polls for a request.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A standby repeats its request before these have been sent.
+/// The number of heartbeats that answer one request. A standby repeats its request before the last
+/// one.
 const HEARTBEATS_PER_REQUEST: usize = 60;
 
 pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {

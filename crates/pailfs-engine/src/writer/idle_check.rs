@@ -22,7 +22,7 @@ pub(super) struct LeaseWatch(Option<LiveLease>);
 struct LiveLease {
     key: String,
     epoch: Epoch,
-    /// Names the holder.
+    /// The description of the lease for an error message, which names its holder.
     evidence: String,
     found_at: Duration,
 }

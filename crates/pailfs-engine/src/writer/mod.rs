@@ -332,7 +332,8 @@ impl Writer {
             drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
             self.state.volume.run_final_sweep().await;
         }
-        // The round has usually stored it. If this fails too, the next writer does when it opens.
+        // The last round has usually stored the restore point. If this attempt fails too, the next
+        // writer stores it.
         drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point()).await);
         let (state, failure) = (&self.state, self.state.fail(Error::Closed));
         let probe_deletes = state.volume.store.wait_for_probe_deletes();

@@ -22,7 +22,7 @@ const ENTRY_BATCH_SIZE: usize = 4096;
 
 /// What a reset commit installs.
 pub struct ResetSource {
-    /// Has the chunks. Its objects must be protected until the commit has ended.
+    /// The snapshot that has the chunks. Its objects must be protected until the commit has ended.
     pub snapshot: Snapshot,
     /// The metadata of the new version. `None` keeps the current files, whose chunks `snapshot`
     /// must have; an object that is missing then stays referenced.
@@ -59,7 +59,8 @@ impl ResetBuilder<'_> {
         self.source.snapshot.get_manifest().inline_objects.contains_key(object_id)
             || self.source.copied_objects.contains(object_id)
             || self.referable_objects.as_ref().is_some_and(|ids| !ids.contains(object_id))
-            // The copy fails, and names the missing object.
+            // A chunk of a missing object is copied too, so that the reset fails with that object's
+            // name.
             || (self.source.metadata.is_some() && !self.liveness.is_listed(object_id))
     }
 
@@ -87,7 +88,9 @@ impl ResetBuilder<'_> {
         Ok(entries)
     }
 
-    async fn prepare(mut self) -> Result<PreparedReset<impl FnOnce(&mut Manifest) + Send + use<>>> {
+    async fn prepare_reset(
+        mut self,
+    ) -> Result<PreparedReset<impl FnOnce(&mut Manifest) + Send + use<>>> {
         let (state, source) = (self.state, self.source);
         let (volume, manifest) = (&*state.volume, source.snapshot.get_manifest());
         self.liveness.add_older_records(volume.read_intact_records(manifest).await?);
@@ -167,7 +170,7 @@ impl Writer {
             copied_bytes: 0,
         };
         let PreparedReset { apply, log_objects, table_pins, copied_bytes } =
-            builder.prepare().await?;
+            builder.prepare_reset().await?;
         let mut edit = Edit::new(apply);
         (edit.log_objects, edit.table_pins, edit.guard) = (log_objects, table_pins, Some(guard));
         state.run_with_timeout(state.publish(edit)).await?;
@@ -200,19 +203,20 @@ impl Writer {
             new_objects: BTreeMap::new(),
             copied_bytes: 0,
         };
-        let reset = builder.prepare().await?;
+        let reset = builder.prepare_reset().await?;
         (reset.apply)(&mut manifest);
         snapshot.check_lease()?;
         let (store, sent_at) = (volume.get_persistent_store(Priority::Control), volume.get_time());
-        let etag = match store
-            .put_if(MANIFEST_KEY, manifest.encode(), lost.condition.clone())
-            .await?
-        {
-            PutOutcome::Applied(etag) => etag,
-            PutOutcome::Superseded(_) => {
-                return Err(Error::VolumeReplaced("another process has stored a manifest".into()));
-            }
-        };
+        let etag =
+            match store.put_if(MANIFEST_KEY, manifest.encode(), lost.condition.clone()).await? {
+                PutOutcome::Applied(etag) => etag,
+                PutOutcome::Superseded(_) => {
+                    return Err(Error::VolumeReplaced(format!(
+                        "another process has stored a manifest while version {} was being rebuilt",
+                        snapshot.get_manifest().version
+                    )));
+                }
+            };
         *state.head.lock() = (Snapshot::new(volume, manifest, &state.version_pins), etag);
         state.record_confirmation(sent_at);
         cancel_uploads.disarm();
