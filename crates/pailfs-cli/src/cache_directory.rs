@@ -68,7 +68,8 @@ pub async fn open_disk_cache(
     arguments: &DaemonArguments,
 ) -> Result<DiskCache> {
     let owner = CacheOwner {
-        // A mount of an older version would sweep the chunks of all other versions from a cache.
+        // The key includes the selected version, or its mount would sweep the chunks of all other
+        // versions from a shared cache.
         volume: match arguments.version.get_selector() {
             VersionSelector::Named(name) => format!("{url}\n{name}"),
             VersionSelector::At(_) => format!("{url}\n/history"),

@@ -22,7 +22,8 @@ use tokio::sync::OnceCell;
 
 /// Clients that cannot use the daemon of one name share the daemon of the next.
 const SHARED_NAME_COUNT: u8 = 4;
-/// A name is also bound just before its daemon listens, and just after it has decided to exit.
+/// A connection is retried, because a name is also bound just before its daemon listens, and just
+/// after it has decided to exit.
 const MAX_ATTEMPTS_PER_NAME: usize = 5;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 

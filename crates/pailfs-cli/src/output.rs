@@ -37,7 +37,7 @@ pub fn summarize_files(snapshot: &Snapshot) -> Result<String> {
     Ok(format!("{} {noun} ({size}) at version {}", files.len(), manifest.sync_version))
 }
 
-/// Returns the end of a sentence about a copy or an import.
+/// Describes the changes in `report`, as the end of the summary of a copy or an import.
 pub fn describe_changes(report: &ReplacementReport) -> String {
     let note = report.kept_name.as_ref().map(|KeptName { source_name, name }| {
         format!("; {source_name:?} is stored as {name:?}, the name that readers have open")

@@ -64,6 +64,9 @@ async fn apply_wal(directory: &Path, database: &str, names: &[String]) -> Result
     })
     .await?;
     let has_wal = names[1..].iter().any(|name| directory.join(name).exists());
-    ensure!(!has_wal, "the checkpoint has left a WAL; export the volume to a directory");
+    ensure!(
+        !has_wal,
+        "the checkpoint of {database} has left a WAL; export the volume to a directory"
+    );
     Ok(())
 }

@@ -30,7 +30,8 @@ struct State {
 pub(crate) struct Call<'a> {
     pool: &'a ConnectionPool,
     is_read: bool,
-    /// An idle connection at the start. One that is here at the end can serve later calls.
+    /// Starts as an idle connection, if the pool had one. A connection that is left here returns to
+    /// the pool when the call is dropped.
     pub connection: Option<Connection>,
 }
 

@@ -61,7 +61,8 @@ pub enum DaemonRole {
     Reader,
     /// Shows one named snapshot. Not shared by default, since the name can move to another version.
     NamedSnapshot(String),
-    /// Shows the restore point at this time or age. Not shared by default, for the same reason.
+    /// Shows the restore point at this time or age. Clients share its daemon only if they have the
+    /// same `sharing_key`.
     RestorePoint(String),
     /// Writes, for one client.
     Writer,

@@ -113,7 +113,8 @@ pub enum Request {
     },
     /// Returns the newest version, a `u64`, if its writer has closed or died. Fences no one.
     FindInactiveVersion {
-        /// Whether to wait for that, instead of failing with [`ErrorKind::WriterActive`].
+        /// Whether to wait until the writer is inactive, instead of failing with
+        /// [`ErrorKind::WriterActive`].
         may_wait: bool,
     },
     /// Returns how much longer the writer may answer statements, as a `Duration`.
@@ -206,7 +207,7 @@ pub enum Request {
     ReopenSnapshot {
         /// The version of the snapshot.
         version: u64,
-        /// What the earlier daemon returned last.
+        /// The last [`SnapshotSource`] that the earlier daemon returned for this snapshot.
         source: SnapshotSource,
     },
     /// Returns a snapshot's [`SnapshotSource`] as an `Option`, which is `None` if it is unchanged.
@@ -236,7 +237,7 @@ pub enum Request {
     /// Waits for the downloads of the writer's hints and of [`Request::RetainBlocks`]. Returns
     /// whether they have ended, as a `bool`.
     WaitForPreloads {
-        /// The longest wait.
+        /// The maximum time to wait.
         timeout: Duration,
     },
 }
@@ -336,7 +337,7 @@ pub struct SnapshotSource {
     pub lease_id: u64,
 }
 
-/// What the queries of one attached reader get.
+/// The state of one attached reader, as its queries see it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ReaderReport {
     /// The reader's process, in its own PID namespace.
@@ -345,13 +346,13 @@ pub struct ReaderReport {
     pub version: u64,
     /// The staleness of that version. `None` while it is idle, and for a named snapshot.
     pub staleness_seconds: Option<f64>,
-    /// All its failed advances.
+    /// The total number of advances that have failed.
     pub failure_count: u64,
     /// The last error, if its advances keep failing.
     pub error: Option<String>,
-    /// Its open replicas.
+    /// The number of open replicas.
     pub replica_count: usize,
-    /// The replicas whose transactions it has failed at its replica limit.
+    /// The number of replicas whose transactions were failed at the replica limit.
     pub revocation_count: u64,
     /// The age of its oldest query or transaction, if it has one.
     pub oldest_transaction_seconds: Option<f64>,

@@ -99,7 +99,8 @@ impl Session {
         let is_first_failure = self.failure.set(Error::create_detach_error()).is_ok();
         let is_fenced = self.failure.get().is_some_and(|error| error.kind == ErrorKind::Fenced);
         if (is_first_failure || is_fenced) && !self.is_inherited() {
-            // A daemon that has exited needs no request, and a paused one finds the disconnection.
+            // The error is ignored: an exited daemon has no session, and a paused one later detects
+            // the disconnection.
             end_session(&self.address, self.id).unwrap_or(());
         }
         self.disconnect();

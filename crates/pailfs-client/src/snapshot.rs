@@ -11,7 +11,7 @@ use crate::protocol::{
 };
 use crate::{Error, ErrorKind, Result, Session};
 
-/// For a call whose daemons exit before they answer.
+/// The number of times that one call reopens its snapshot, if each daemon exits before it answers.
 const MAX_REOPEN_COUNT: usize = 2;
 
 /// Keeps a [`Request::RetainBlocks`] below the limit on a message.
@@ -37,7 +37,7 @@ pub type Reconnect = Box<dyn Fn() -> Result<Arc<Session>> + Send + Sync>;
 /// A snapshot that the daemon retains until this value is dropped.
 pub struct Snapshot {
     info: SnapshotInfo,
-    /// The error is that of a reopen which cannot succeed later either.
+    /// The snapshot's current handle, or the error of a reopen that has failed permanently.
     handle: Mutex<Result<Arc<SnapshotHandle>>>,
     reconnect: OnceLock<Reconnect>,
 }
@@ -114,7 +114,9 @@ impl Snapshot {
             Ok(SnapshotInfo { volume_id, writer_id, .. })
                 if (volume_id, writer_id) != (self.info.volume_id, self.info.writer_id) =>
             {
-                Err("the volume has been replaced".to_owned())
+                Err(format!(
+                    "the volume has been replaced: version {version} now belongs to volume {volume_id:016x} and writer {writer_id:016x}"
+                ))
             }
             Ok(mut info) => Ok(SnapshotHandle::new(session, &mut info)),
             Err(Error { kind: ErrorKind::SnapshotExpired, message }) => Err(message),

@@ -117,7 +117,7 @@ impl LockedDirectory {
         // Relative to the descriptor: after a recursive delete, `path` can have another owner.
         let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
         let status = statat(&self.lock, name, AtFlags::SYMLINK_NOFOLLOW);
-        // Another user may have such a file open already.
+        // A file that another user owns is replaced, because that user can still have it open.
         if status.is_ok_and(|status| status.st_uid != geteuid().as_raw()) {
             unlinkat(&self.lock, name, AtFlags::empty())?;
         }

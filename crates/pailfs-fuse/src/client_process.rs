@@ -64,7 +64,7 @@ impl ClientProcess {
         Ok(process)
     }
 
-    pub fn kill(&self) -> io::Result<()> {
+    pub fn kill_process(&self) -> io::Result<()> {
         Ok(pidfd_send_signal(&self.pidfd, Signal::KILL)?)
     }
 }

@@ -48,12 +48,13 @@ enum Content {
     Empty,
     /// The process is `None` once it has closed the handle, or has been killed.
     Database(FileId, Option<ClientProcess>),
-    /// Has the database, and the inspector with the offset that it has reached.
+    /// A WAL's handle, with the id of its database, and its inspector with the offset that it has
+    /// reached.
     Wal(FileId, Option<(u64, WalInspector)>),
 }
 
 impl GuardedHandles {
-    fn insert(&self, number: FileHandle, content: Content) {
+    fn add_handle(&self, number: FileHandle, content: Content) {
         self.0.lock().insert(number, GuardedHandle { content, published_revision: None });
     }
 
@@ -102,7 +103,7 @@ impl GuardedHandles {
             if let Content::Database(_, process) = &mut handle.content
                 && let Some(process) = process.take()
             {
-                let result = process.kill();
+                let result = process.kill_process();
                 tracing::error!(
                     process_id = process.id,
                     cause,
@@ -132,12 +133,12 @@ impl Mount {
             strip_wal_suffix(file_name).map(|name| directory.find_file(name))
             && handles.has_database(database.id)
         {
-            handles.insert(number, Content::Wal(database.id, None));
+            handles.add_handle(number, Content::Wal(database.id, None));
         } else if *access_mode == OpenAccMode::O_RDWR {
             let file_id = directory.find_file(file_name)?.id;
             let header = read_header(directory, file_id).await?;
             if header.is_empty() {
-                handles.insert(number, Content::Empty);
+                handles.add_handle(number, Content::Empty);
             } else if is_database_header(&header) {
                 self.admit_client(directory, number, file_id, &header, *thread_id)?;
             }
@@ -165,9 +166,10 @@ impl Mount {
                 "the mount must be able to kill the client after a failed sync, and {cause}"
             ))
         })?;
-        self.guarded_handles.insert(number, Content::Database(file_id, Some(process)));
+        self.guarded_handles.add_handle(number, Content::Database(file_id, Some(process)));
         self.record_accepted_use();
-        // After the insert, so that a concurrent failure is seen either here or by `kill_clients`.
+        // This check follows the insert, so that either it or `kill_clients` sees a concurrent
+        // failure.
         directory.get_writer().check_failure().map_err(|_| {
             self.guarded_handles.record_release(number);
             Errno::EIO.into()

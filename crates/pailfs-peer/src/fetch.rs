@@ -20,14 +20,17 @@ use crate::protocol::Request;
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// An owner that has not sent the whole value after this time has failed.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
-/// Both times are this much longer while no client waits for the value. All members prefetch a new
-/// version's values at once, and a busy owner must neither get its requests twice nor count as failed.
+/// `HEDGE_DELAY` and `REQUEST_TIMEOUT` are this much longer while no client waits for the value.
+/// All members prefetch a new version's values at once, and a busy owner must neither get its
+/// requests twice nor count as failed.
 const BACKGROUND_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// An owner's preload takes about three round trips to the store.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(1);
-/// This many values of 256 KiB arrive within the timeout on a link of 100 MB/s.
+/// The limit of requests in flight. This many values of 256 KiB arrive within the timeout on a link
+/// of 100 MB/s.
 const MAX_REQUEST_COUNT: usize = 64;
-/// How many of those can belong to scans, and how many can have background priority.
+/// The limit of requests in flight for scans, and the separate limit for those with background
+/// priority.
 const MAX_LOW_PRIORITY_COUNT: usize = 16;
 
 /// Bounds the requests in flight.
@@ -106,7 +109,8 @@ impl PeerGroup {
                 decode,
                 has_replied.clone(),
             );
-            // A task of its own, so that a hung owner reaches its timeout after another has replied.
+            // The request runs in its own task, so that a hung owner reaches its timeout after
+            // another has replied.
             requests.push(tokio::spawn(reply));
             let result = match run_with_timeout(priority, HEDGE_DELAY, requests.next()).await {
                 Some(result) => result,
@@ -144,7 +148,7 @@ impl PeerGroup {
                 value => return value.inspect(|_| owner.record_success()),
             },
             Some(Err(error)) => error,
-            None => "the request has timed out".into(),
+            None => format!("the request has timed out after at least {REQUEST_TIMEOUT:?}").into(),
         };
         owner.record_failure(&error);
         self.counters.failed_requests.fetch_add(1, Relaxed);

@@ -42,14 +42,14 @@ pub trait LocalCache: Send + Sync {
 
 /// How a process takes part in a group.
 pub struct GroupConfig {
-    /// Has the records. It should not share its health with the store of the data, since a policy
-    /// can deny access to the records alone.
+    /// The store that has the members' records. It should not share its health with the store of
+    /// the data, since a policy can deny access to the records alone.
     pub store: Store,
-    /// The group.
+    /// The name of the group to join.
     pub name: GroupName,
     /// Where the other members connect.
     pub address: SocketAddr,
-    /// Is bound to `address`.
+    /// The listener that is bound to `address`.
     pub listener: TcpListener,
     /// Whether this member keeps a share.
     pub is_owner: bool,
@@ -66,7 +66,7 @@ pub struct GroupStatus {
     pub address: SocketAddr,
     /// The members that have answered recently, including this one.
     pub member_count: usize,
-    /// Those of them whose last request or probe failed.
+    /// The number of members in `member_count` whose last request or probe failed.
     pub unreachable_count: usize,
     /// Values that a peer delivered.
     pub hits: u64,
@@ -93,7 +93,7 @@ pub(crate) struct Counters {
 pub(crate) struct Members {
     /// The other members that have a record.
     pub listed: BTreeMap<Fingerprint, Arc<Member>>,
-    /// Those that have answered recently.
+    /// The members in `listed` that have answered recently, by address.
     present: BTreeMap<SocketAddr, Arc<Member>>,
     ownership: Arc<Ownership>,
 }

@@ -28,7 +28,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A member that has failed for this many probe intervals loses its share: 2 minutes by default.
 /// A shorter partition or restart moves no data, and the other copy serves meanwhile.
 const INTERVALS_UNTIL_ABSENT: u32 = 24;
-/// Until then, it is probed this many times in each interval.
+/// A failing member is probed this many times in each interval, until it loses its share.
 const RETRIES_PER_INTERVAL: u32 = 5;
 /// The time from a failed request to the next probe. It doubles until a request succeeds, because
 /// a member with a stalled disk or wrong bytes still answers probes.

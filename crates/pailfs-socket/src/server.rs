@@ -162,8 +162,10 @@ impl Server {
         self.check_token(token)?;
         self.next_session_id.lock().ok_or_else(create_ended_error)?;
         let snapshots = self.get_snapshots()?;
-        if snapshots.get_latest_snapshot().get_manifest().volume_id.0 != volume_id {
-            return Err(describe_invalid_request("the daemon serves another volume"));
+        let own_id = snapshots.get_latest_snapshot().get_manifest().volume_id.0;
+        if own_id != volume_id {
+            let message = format!("the daemon serves volume {own_id:016x}, not {volume_id:016x}");
+            return Err(describe_invalid_request(&message));
         }
         if self.config.volume.get_store().is_read_rejected() {
             return Err(describe_invalid_request("the store refuses the daemon's credentials"));

@@ -23,7 +23,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// On a saturated link, packet loss and full buffers stall a healthy request for seconds.
 const SATURATED_HEDGE_DELAY: Duration = Duration::from_secs(4);
-/// Also the age at which a download can get a probe, if it needs twice as long to complete.
+/// The duration of a probe. A download of this age can get one, if it needs twice as long to
+/// complete.
 const PROBE_DURATION: Duration = Duration::from_secs(2);
 /// The duplicate of a request up to this size is negligible on a saturated link too.
 const MAX_SMALL_REQUEST_BYTES: u64 = 32 << 10;

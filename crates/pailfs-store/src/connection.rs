@@ -18,9 +18,9 @@ pub struct AccessIdentity {
 /// A backend, and what its configuration resolved to.
 #[derive(Clone)]
 pub struct StoreConnection {
-    /// Has the keys of one volume.
+    /// The backend, which reaches the keys of one volume.
     pub backend: Arc<dyn Backend>,
-    /// Is that of the moment of [`Self::open`].
+    /// The identity at the time of [`Self::open`].
     pub identity: AccessIdentity,
 }
 

@@ -73,7 +73,7 @@ pub(crate) struct Call<'a> {
 pub(crate) struct Executor {
     pub platform: Arc<dyn Platform>,
     pub health: Health,
-    /// Of each attempt, from its admission to its end.
+    /// The latency of each attempt to read, from its admission to its end.
     pub read_latency: LatencyHistogram,
     pub write_latency: LatencyHistogram,
     pub uploads: Arc<Direction>,

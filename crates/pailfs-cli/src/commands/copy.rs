@@ -39,7 +39,8 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
     // A URL that does not parse can hold credentials, and must not reach a message.
     let target_url = parse_url(&target_url).context("invalid target")?.to_string();
     let open_target = async |snapshot: &Snapshot| {
-        // With the source's seed, a later copy finds the changes from the two indexes alone.
+        // The target gets the source's hash seed, so that a later copy finds the changes by
+        // comparing the two indexes.
         let (profile, hash_seed) = (target_profile.as_deref(), snapshot.get_manifest().hash_seed);
         let target = transfer.connect_target(&target_url, profile, hash_seed).await;
         let target = target.context("invalid target")?;

@@ -63,7 +63,8 @@ fn encode_install_info(source: &Path, version: &str) -> Result<Vec<u8>> {
     const FULL_PATH_FIELD_ID: [u8; 2] = 101_u16.to_le_bytes();
     const VERSION_FIELD_ID: [u8; 2] = 103_u16.to_le_bytes();
     const END_FIELD_ID: [u8; 2] = u16::MAX.to_le_bytes();
-    // Like DuckDB, postcard writes an array as it is, and a slice after its LEB128 length.
+    // Postcard and DuckDB both write an array without a length, and a slice after its LEB128
+    // length.
     let path = source.as_os_str().as_bytes();
     let fields = (
         (MODE_FIELD_ID, CUSTOM_PATH_MODE),

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::mount::{ActiveMount, MountOptions};
 
 const DIRECTORY_VARIABLE: &str = "PAILFS_DIRECTORY";
-/// A shell reports the end by a signal as this number plus the signal's.
+/// A shell's exit code for a command that a signal has ended is this number plus the signal number.
 const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 
 #[derive(Args)]

@@ -81,7 +81,7 @@ fn describe_failure(error: &anyhow::Error) -> String {
     }
 }
 
-/// Also returns the daemon, if it is this process.
+/// Returns the daemon's address, and the daemon itself if this process has won the election.
 async fn find_or_start_daemon(arguments: Arguments) -> Result<(DaemonAddress, Option<Daemon>)> {
     let Arguments { url, sharing_key, daemon: arguments } = arguments;
     let (url, options) = (parse_url(&url)?, arguments.build_options()?);

@@ -51,7 +51,8 @@ pub async fn run_snapshot(command: Command) -> Result<()> {
             let volume = connect_for_command(&url).await?;
             let (manifest, snapshots) =
                 tokio::join!(volume.read_manifest(), volume.list_named_snapshots());
-            // The snapshots of a volume with a damaged manifest are what it is restored from.
+            // The snapshots are listed even if the manifest is damaged, because they are needed to
+            // restore the volume.
             let has_snapshots = snapshots.as_ref().is_ok_and(|snapshots| !snapshots.is_empty());
             let snapshots = if has_snapshots { snapshots } else { manifest.and(snapshots) };
             let snapshots = snapshots.with_context(|| format!("cannot read {url}"))?;

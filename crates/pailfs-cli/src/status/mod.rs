@@ -156,7 +156,7 @@ pub struct MountStatus {
     /// `None` without `--peer-address`.
     pub peers: Option<PeerStatus>,
     pub store: StoreMetrics,
-    /// Only the metrics have these.
+    /// The latency histograms, which only the Prometheus metrics show.
     #[serde(skip)]
     pub latencies: Latencies,
     pub task_errors: BTreeMap<String, TaskError>,

@@ -105,7 +105,8 @@ impl Change {
         self.directory.join("body")
     }
 
-    /// Is false if the volume's directory has been deleted, so that a restart cannot succeed.
+    /// Returns false if the volume's directory has been deleted, in which case a restart cannot
+    /// succeed.
     fn has_target_directory(&self) -> bool {
         self.target.parent().is_some_and(Path::is_dir)
     }

@@ -75,7 +75,7 @@ impl RemoteBackend {
         parse_key(&format!("{}{key}", self.url.prefix))
     }
 
-    fn classify(&self, key: &str) -> impl Fn(object_store::Error) -> StoreError {
+    fn create_error_classifier(&self, key: &str) -> impl Fn(object_store::Error) -> StoreError {
         move |error| classify_error(self.client.get_endpoint(), &self.url, key, &error)
     }
 }
@@ -98,11 +98,15 @@ impl Backend for RemoteBackend {
             ..GetOptions::default()
         };
         let path = self.build_path(key)?;
-        let reply =
-            self.client.get_objects().get_opts(&path, options).await.map_err(self.classify(key))?;
+        let reply = self
+            .client
+            .get_objects()
+            .get_opts(&path, options)
+            .await
+            .map_err(self.create_error_classifier(key))?;
         let etag = require_etag(reply.meta.e_tag.clone())?;
         let modified_at = reply.meta.last_modified.into();
-        let body = reply.bytes().await.map_err(self.classify(key))?;
+        let body = reply.bytes().await.map_err(self.create_error_classifier(key))?;
         Ok(Object { body, etag, modified_at })
     }
 
@@ -124,7 +128,7 @@ impl Backend for RemoteBackend {
             .get_objects()
             .put_opts(&self.build_path(key)?, body.into(), mode.into())
             .await;
-        match reply.map_err(self.classify(key)) {
+        match reply.map_err(self.create_error_classifier(key)) {
             Ok(reply) => require_etag(reply.e_tag),
             // S3 answers If-Match on a missing key with 404.
             Err(StoreError::NotFound(key)) => Err(StoreError::PreconditionFailed(key)),
@@ -143,7 +147,7 @@ impl Backend for RemoteBackend {
             {
                 continue;
             }
-            match result.map_err(self.classify(key)) {
+            match result.map_err(self.create_error_classifier(key)) {
                 Ok(_) | Err(StoreError::NotFound(_)) => {}
                 Err(error) => return Err(error),
             }

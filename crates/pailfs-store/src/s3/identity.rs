@@ -17,7 +17,7 @@ const ROLE_VARIABLES: [&str; 6] = [
     "AWS_EC2_METADATA_DISABLED",
     "AWS_EC2_METADATA_SERVICE_ENDPOINT",
 ];
-/// The profile properties that do the same.
+/// The profile properties that select such a role.
 const ROLE_PROPERTIES: [&str; 5] =
     ["role_arn", "login_session", "sso_account_id", "sso_role_name", "credential_process"];
 

@@ -24,7 +24,7 @@ use crate::{ListCursor, ListPage, Result, StoreConnection, StoreError, VolumeUrl
 
 struct Client {
     objects: AmazonS3,
-    /// Signs its requests. For those that bypass `object_store`.
+    /// The client for the requests that bypass `object_store`. It signs each request.
     http: HttpClient,
     /// The URL of the store in the configured region, without a trailing slash.
     endpoint: String,

@@ -18,7 +18,7 @@ const DEFAULT_REGION: &str = "us-east-1";
 
 #[derive(Clone)]
 pub(super) struct Settings {
-    /// The first request goes there. The bucket can be in another one.
+    /// The region of the first request. The bucket can be in another one.
     pub region: Region,
     pub addressing: Addressing,
     pub ca_bundle: Option<CaBundle>,

@@ -29,7 +29,7 @@ use super::settings::Settings;
 use crate::remote::parse_element;
 use crate::{Result, StoreError};
 
-/// One for the time, and one for the region.
+/// A request is sent again at most once for a wrong time, and once for a wrong region.
 const MAX_CORRECTIONS: usize = 2;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -14,7 +14,7 @@ use super::{Prefetcher, Shared};
 use crate::FileRecord;
 use crate::grid::Span;
 
-/// Who reads.
+/// The origin of a read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Client {
     /// The extension's session with this id, which announces its scans and lookups.

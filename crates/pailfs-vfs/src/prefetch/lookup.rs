@@ -12,7 +12,7 @@ use crate::FileRecord;
 
 /// One request fills at most this fraction of the cache, so that its chunks are not evicted unread.
 const CACHE_CAPACITY_DIVISOR: u64 = 4;
-/// A lookup that is cancelled leaves unread chunks behind.
+/// The limit of announced chunks that have not been read. A cancelled lookup never reads its own.
 const MAX_UNREAD_COUNT: usize = 16 << 10;
 /// How many further chunks of its announcement a read that misses requests again.
 const MAX_REPEATED_COUNT: usize = 64;

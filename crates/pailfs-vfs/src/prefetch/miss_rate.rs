@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Three threads of serial lookups miss at this rate.
+/// A handle that misses more often is scanning. Three threads of serial lookups miss at this rate.
 const MAX_LOOKUP_CHUNKS_PER_SECOND: f64 = 32.0;
 /// A scan has ended once its handle has needed no download for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);

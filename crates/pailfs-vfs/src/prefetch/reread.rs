@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-/// 4 GiB, which exceeds what DuckDB reads ahead with 32 threads.
+/// The number of read chunks that a scan remembers: 4 GiB, which exceeds DuckDB's read-ahead with
+/// 32 threads.
 const MAX_CHUNK_COUNT: usize = 16 << 10;
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use super::download::list_keys;
 use super::{Prefetcher, Shared};
 use crate::FileRecord;
 
-/// A group that no client has sent for the checkpoints of this long is no longer in use.
+/// A group of an older revision of its file is removed if no client has sent it for this long.
 const GROUP_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const MAX_GROUP_COUNT: usize = 4096;
 const SELECTION_DELAY: Duration = Duration::from_millis(100);
@@ -57,7 +57,7 @@ struct Group {
     received_at: Duration,
     /// Whether `received` has been selected, and its preload has started.
     is_preloaded: bool,
-    /// Those of the last selected list, which stay retained until the next one is complete.
+    /// The hashes of the last selected list, which stay retained until the next list is complete.
     hashes: Vec<ContentHash>,
 }
 

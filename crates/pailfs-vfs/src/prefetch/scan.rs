@@ -17,7 +17,7 @@ use super::download::{BATCH_CHUNK_COUNT, list_keys};
 use super::reread::Rereads;
 use crate::FileRecord;
 
-/// 256 MiB, which fills a link of 10 Gbit/s at a latency of 200 ms.
+/// The window is at most 256 MiB, which fills a link of 10 Gbit/s at a latency of 200 ms.
 const MAX_WINDOW_CHUNK_COUNT: u64 = 1024;
 /// A scan of more chunks yields to other reads.
 const MAX_FOREGROUND_CHUNK_COUNT: u64 = 128;
@@ -26,7 +26,8 @@ const MAX_FOREGROUND_CHUNK_COUNT: u64 = 128;
 const MAX_ADVANCE_PER_READ: u64 = 64;
 /// A scan with no read for this long has no share of the window.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A scan that ends early leaves unread chunks behind.
+/// A scan without a read for this long is removed, because one that ends early never reads its
+/// remaining chunks.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_SCAN_COUNT: usize = 1024;
 const MAX_UNREAD_COUNT: usize = 64 << 10;
@@ -49,7 +50,7 @@ pub(super) fn classify_scan(volume: &Volume, chunk_count: u64) -> ReadClass {
     }
 }
 
-/// A position counts the chunks that were announced before.
+/// The state of one scan. A chunk's position is the number of chunks that were announced before it.
 struct Scan {
     file_id: FileId,
     /// The position of each chunk that has not been read.

@@ -36,7 +36,8 @@ impl SnapshotSet {
         let entry = Retained {
             directory: directory.clone(),
             adopted_at: now,
-            // Unknown, so the client's own record of the version's staleness prevails.
+            // The time is unknown here, so the client uses its own record of the version's
+            // staleness.
             confirmed_at: Duration::ZERO,
             superseded_at: Some(now),
             last_used_at: Some(now),

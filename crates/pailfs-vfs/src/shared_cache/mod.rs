@@ -43,7 +43,7 @@ pub struct PeerStatus {
 /// A daemon's part in a shared cache.
 pub struct SharedCache {
     volume: Arc<Volume>,
-    /// Taken by the join.
+    /// The group's configuration, until `start_sharing` takes it to join.
     config: Mutex<Option<GroupConfig>>,
     owner: Arc<Owner>,
     source: OnceLock<Arc<Source>>,

@@ -26,11 +26,11 @@ const LOOKUP_BATCH_SIZE: usize = 1024;
 /// The progress of an owner's preload, in bytes of the files.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct ShareStatus {
-    /// What this daemon owns.
+    /// The size of the chunks that this daemon owns.
     pub share_bytes: u64,
-    /// The part of it that fits the cache.
+    /// The part of `share_bytes` that fits the cache.
     pub retained_bytes: u64,
-    /// The part of that which is in the cache.
+    /// The part of `retained_bytes` that is in the cache.
     pub preloaded_bytes: u64,
 }
 

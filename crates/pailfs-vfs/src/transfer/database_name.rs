@@ -13,7 +13,7 @@ pub struct KeptName {
     pub name: String,
 }
 
-/// Only a database file has prefetch hints.
+/// Returns the name of the only database in `files`. A database is a file that has prefetch hints.
 fn find_only_database(files: &Namespace) -> Option<&String> {
     let mut databases = files.files.iter().filter(|(_, file)| files.hints.contains_key(&file.id));
     databases.next().filter(|_| databases.next().is_none()).map(|(name, _)| name)

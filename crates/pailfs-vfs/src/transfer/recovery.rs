@@ -53,7 +53,7 @@ fn find_damaged_table<'a>(error: &Error, snapshot: &'a Snapshot) -> Option<&'a T
 }
 
 impl Recovery {
-    /// Sends no request.
+    /// Creates a recovery of `volume` without sending a request.
     pub fn new(volume: &Arc<Volume>) -> Self {
         Self { sessions: Sessions::new(volume.clone()) }
     }

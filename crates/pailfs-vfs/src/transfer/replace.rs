@@ -21,7 +21,7 @@ pub(super) const COMPACTION_DIVISOR: u64 = 10;
 #[derive(Clone, Copy)]
 pub(super) struct FilePlan {
     pub source: FileRecord,
-    /// Has the size and the grid of `source`.
+    /// The volume's file, which has the size and the grid of `source`.
     pub target: FileRecord,
     /// The file as it is published, or a new and empty one.
     base: FileRecord,

@@ -22,7 +22,7 @@ pub struct RestoreSource {
 }
 
 impl RestoreSource {
-    /// Reads no object.
+    /// Creates the source without reading any object.
     pub fn new(snapshot: Snapshot) -> Result<Self> {
         Ok(Self { namespace: Namespace::decode(snapshot.get_manifest())?, snapshot })
     }
@@ -43,7 +43,8 @@ impl RestoreSource {
         Replacement::upload_changes(self, &self.namespace, writer, progress).await?.commit().await
     }
 
-    /// If not, only a download shows which chunks differ.
+    /// Whether `current` has the snapshot's hash seed. If not, only a download shows which chunks
+    /// differ.
     fn has_hash_seed_of(&self, current: &Snapshot) -> bool {
         self.snapshot.get_manifest().hash_seed == current.get_manifest().hash_seed
     }

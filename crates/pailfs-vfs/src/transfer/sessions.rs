@@ -11,7 +11,7 @@ use crate::Namespace;
 
 pub(super) struct Sessions {
     pub volume: Arc<Volume>,
-    /// In the order in which they were opened.
+    /// The open readers, in the order in which they were opened.
     readers: Mutex<Vec<Arc<Reader>>>,
     writer: Mutex<Option<Arc<Writer>>>,
 }

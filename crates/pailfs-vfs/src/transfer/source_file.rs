@@ -23,7 +23,7 @@ use crate::namespace::{MAX_FILE_BYTES, validate_name};
 use crate::prefetch::AccessRecorder;
 use crate::{Error, FileRecord, Grid, PrefetchHints};
 
-/// A multiple of every chunk size.
+/// The size of one read, which is a multiple of every chunk size.
 const READ_BATCH_BYTES: u64 = 4 << 20;
 const CONCURRENT_READS: usize = 8;
 
