@@ -1,20 +1,20 @@
-//! The state of a volume and of a mount, for `pailfs status` and `status.json`.
+//! The state of a mount, for `pailfs status` and `status.json`.
 
 mod display;
 mod readers;
+mod volume;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::Result;
 use pailfs_client::protocol::ReaderReport;
-use pailfs_engine::format::Manifest;
-use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Version, Volume};
+use pailfs_engine::{CacheMetrics, Epoch, Error, LeaseSummary, TaskError, Volume};
 use pailfs_store::StoreMetrics;
-use pailfs_vfs::{FileRecord, Namespace, OpenSnapshot, PeerStatus, Role, SharedCache};
+use pailfs_vfs::{OpenSnapshot, PeerStatus, Role, SharedCache};
 use serde::{Deserialize, Serialize};
 
 pub use self::display::write_row;
+pub use self::volume::{BucketStatus, VolumeStatus};
 use crate::metrics::Latencies;
 
 /// The promised bound on a reader's staleness.
@@ -23,69 +23,6 @@ const MAX_STALENESS_SECONDS: f64 = 15.0;
 const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(15);
 /// An open snapshot is reported from this fraction of the lease duration before its release.
 const RELEASE_WARNING_DIVISOR: u32 = 3;
-
-/// What one manifest says.
-#[derive(Serialize, Deserialize)]
-pub struct VolumeStatus {
-    pub url: String,
-    /// The storage format. A mount of an older release reports none.
-    pub format: Option<u32>,
-    /// The version of the last sync.
-    pub version: Version,
-    pub manifest_version: Version,
-    pub epoch: Epoch,
-    pub writer_host: String,
-    /// The size of each file.
-    pub files: BTreeMap<String, u64>,
-    /// This and the next two are as of the writer's last flush.
-    pub live_bytes: u64,
-    pub stored_bytes: u64,
-    pub retired_bytes: u64,
-}
-
-impl VolumeStatus {
-    fn new(
-        url: &str,
-        manifest: &Manifest,
-        files: impl IntoIterator<Item = (String, FileRecord)>,
-    ) -> Self {
-        let table_bytes: u64 = manifest.list_tables().map(|(_, size)| u64::from(size)).sum();
-        Self {
-            url: url.to_owned(),
-            format: Some(manifest.get_format() as u32),
-            version: manifest.sync_version,
-            manifest_version: manifest.version,
-            epoch: manifest.epoch,
-            writer_host: manifest.writer_host.clone(),
-            files: files.into_iter().map(|(name, file)| (name, file.size)).collect(),
-            live_bytes: manifest.usage.live_bytes,
-            stored_bytes: manifest.usage.log_bytes + manifest.usage.retired_bytes + table_bytes,
-            retired_bytes: manifest.usage.retired_bytes,
-        }
-    }
-}
-
-/// What the bucket says about a volume.
-#[derive(Serialize)]
-pub struct BucketStatus {
-    #[serde(flatten)]
-    pub volume: VolumeStatus,
-    /// Their ages use this machine's clock, so that reading the status needs no write access.
-    pub leases: Vec<LeaseSummary>,
-}
-
-impl BucketStatus {
-    pub async fn collect(volume: &Volume, url: &str) -> Result<Self> {
-        let ((manifest, _), leases) =
-            tokio::try_join!(volume.read_manifest(), volume.read_leases())?;
-        let now = SystemTime::now();
-        let leases = leases.iter().map(|lease| lease.summarize(now, manifest.epoch));
-        Ok(Self {
-            volume: VolumeStatus::new(url, &manifest, Namespace::decode(&manifest)?.files),
-            leases: leases.collect(),
-        })
-    }
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

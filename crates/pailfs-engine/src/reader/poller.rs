@@ -1,0 +1,236 @@
+//! Polls the manifest, renews the lease and advances the head. The parent module has the invariants.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_store::{ETag, RetryPolicy, Store, StoreError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::Head;
+use crate::format::Manifest;
+use crate::lease::{Lease, LeaseTerm};
+use crate::reopen::ReopenedLeases;
+use crate::snapshot::VersionPins;
+use crate::{Error, Result, Snapshot, Volume};
+
+/// A reader that is not asked for its head for this many poll intervals is idle.
+const INTERVALS_UNTIL_IDLE: u32 = 30;
+/// An idle reader polls once in this many intervals.
+const INTERVALS_PER_IDLE_POLL: u32 = 10;
+/// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
+/// themselves, so only this many of them run.
+const MAX_THROTTLED_POLLS: usize = 3;
+
+pub(super) struct Poller {
+    pub volume: Arc<Volume>,
+    pub pins: Arc<VersionPins>,
+    pub lease: Lease,
+    pub reopened_leases: Arc<ReopenedLeases>,
+    /// Set if the head is a named snapshot or a restore point: its key, and the error if it is gone.
+    pub stored_version: Option<(String, Error)>,
+    pub head: watch::Sender<Head>,
+    pub state: Mutex<PollState>,
+    pub shutdown: CancellationToken,
+}
+
+#[derive(Default)]
+pub(super) struct PollState {
+    pub running_count: usize,
+    pub last_started_at: Duration,
+    pub last_activity_at: Duration,
+    /// Why the last manifest that the store returned could not be used.
+    pub manifest_error: Option<Error>,
+    /// The number of polls that the store has answered.
+    pub answered_count: u64,
+    /// The number of polls that have failed since the last answered one.
+    pub failed_count: u64,
+    /// When and why a poll last failed to renew the lease.
+    pub renewal_failure: Option<(Duration, Error)>,
+}
+
+impl Poller {
+    pub fn is_idle(&self) -> bool {
+        let last_activity_at = self.state.lock().last_activity_at;
+        self.volume.get_time() - last_activity_at
+            > self.volume.options.poll_interval * INTERVALS_UNTIL_IDLE
+    }
+
+    pub async fn poll_periodically(self: Arc<Self>) {
+        let interval = self.volume.options.poll_interval;
+        for tick in 1_u64.. {
+            sleep(interval).await;
+            // A renewal follows a poll, and a short lease would end between two idle polls.
+            let is_due = tick % u64::from(INTERVALS_PER_IDLE_POLL) == 0
+                || !self.head.borrow().has_full_lease();
+            if is_due || !self.is_idle() {
+                self.start_poll(interval * 3 / 2);
+            }
+        }
+    }
+
+    /// Renews only while polls succeed: a reader that cannot advance must not pin forever.
+    pub async fn renew_periodically(self: Arc<Self>) {
+        let mut heads = self.head.subscribe();
+        loop {
+            sleep(self.volume.options.get_lease_renewal_interval()).await;
+            if heads.changed().await.is_ok() {
+                self.lease.renew().await;
+            }
+        }
+    }
+
+    /// Starts a poll, unless one that is younger than `max_age` is running.
+    pub fn start_poll(self: &Arc<Self>, max_age: Duration) {
+        let mut state = self.state.lock();
+        let now = self.volume.get_time();
+        let is_saturated =
+            state.running_count >= MAX_THROTTLED_POLLS && self.volume.store.is_throttling();
+        let is_running = state.running_count > 0 && now - state.last_started_at <= max_age;
+        if is_saturated
+            || is_running
+            || matches!(state.manifest_error, Some(Error::VolumeReplaced(_)))
+        {
+            return;
+        }
+        state.running_count += 1;
+        state.last_started_at = now;
+        self.volume.spawn_task(&self.shutdown, self.clone().run_poll());
+    }
+
+    async fn run_poll(self: Arc<Self>) {
+        let store = self.volume.store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
+        let mut outcome = self.poll_once(&store).await;
+        if matches!(outcome, Ok(false)) && self.restore_lease().await {
+            outcome = self.poll_once(&store).await;
+        }
+        self.volume.record_outcome("poll", &outcome);
+        let mut state = self.state.lock();
+        state.running_count -= 1;
+        state.failed_count += u64::from(matches!(outcome, Err(Error::Store(_))));
+        let is_permanent = matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
+        if !is_permanent && !matches!(outcome, Err(Error::Store(_))) {
+            state.manifest_error = outcome.err();
+        }
+    }
+
+    pub async fn acquire_lease(&self, store: &Store) -> Result<()> {
+        if self.volume.options.has_reader_lease { self.lease.acquire(store).await } else { Ok(()) }
+    }
+
+    /// Gives the lease its whole duration again, and returns whether that succeeded. Polls do not
+    /// queue behind a running PUT, which can take longer than their interval.
+    async fn restore_lease(&self) -> bool {
+        if self.lease.is_writing() {
+            return false;
+        }
+        let store = self.volume.store.with_retry_policy(RetryPolicy::FAIL_FAST);
+        let outcome = self.acquire_lease(&store).await;
+        self.volume.record_outcome("lease", &outcome);
+        let describe_failure =
+            |error: &Error| (self.volume.get_time(), Error::LeaseNotRenewed(error.to_string()));
+        self.state.lock().renewal_failure = outcome.as_ref().err().map(describe_failure);
+        outcome.is_ok()
+    }
+
+    /// Reads the manifest and advances the head. Returns false if no lease covered the read.
+    pub async fn poll_once(&self, store: &Store) -> Result<bool> {
+        let sent_at = self.volume.get_time();
+        let (term, known) = (self.lease.get_full_term(), self.head.borrow().clone());
+        let has_lease = self.volume.options.has_reader_lease;
+        let reply = match &self.stored_version {
+            None => self.read_newer_manifest(store, &known).await?,
+            Some(_) if term.as_ref().is_some_and(|term| known.has_lease_term(term)) => None,
+            Some(stored) => {
+                self.check_stored_version(store, stored, &known).await.map(|()| None)?
+            }
+        };
+        {
+            let mut state = self.state.lock();
+            (state.answered_count, state.failed_count) = (state.answered_count + 1, 0);
+        }
+        let mut outcome = Ok(false);
+        // The term is chosen under the head's lock, so that one version has one valid term.
+        self.head.send_if_modified(|head| {
+            let term = match &reply {
+                _ if has_lease => Ok(term),
+                _ if self.stored_version.is_some() => {
+                    Ok(Some(head.snapshot.confirm_stored(sent_at)))
+                }
+                Some((newest, _)) => head.snapshot.confirm_newest(newest, sent_at).map(Some),
+                None => {
+                    head.snapshot.confirm_newest(known.snapshot.get_manifest(), sent_at).map(Some)
+                }
+            };
+            outcome = term.map(|term| {
+                let term = term.filter(|term| term.is_valid());
+                term.map(|term| self.advance_head(head, &known, reply, term, sent_at)).is_some()
+            });
+            matches!(outcome, Ok(true))
+        });
+        outcome
+    }
+
+    /// Applies the `reply` to a poll that was sent at `sent_at` under `term`, with the head `known`.
+    fn advance_head(
+        &self,
+        head: &mut Head,
+        known: &Head,
+        reply: Option<(Manifest, ETag)>,
+        term: Arc<LeaseTerm>,
+        sent_at: Duration,
+    ) {
+        head.confirmed_at = head.confirmed_at.max(sent_at);
+        let current = head.snapshot.get_manifest();
+        let (manifest, etag) = match reply {
+            Some((manifest, etag)) if manifest.get_sequence_key() >= current.get_sequence_key() => {
+                (manifest, etag)
+            }
+            // The unchanged manifest has been confirmed under a new lease.
+            None if head.etag == known.etag && !head.has_lease_term(&term) => {
+                (current.clone(), known.etag.clone())
+            }
+            _ => return,
+        };
+        head.snapshot = Snapshot::new_with_lease(&self.volume, manifest, &self.pins, Some(term));
+        head.etag = etag;
+    }
+
+    /// Returns the store's manifest, or `None` if it is still that of `known`.
+    async fn read_newer_manifest(
+        &self,
+        store: &Store,
+        known: &Head,
+    ) -> Result<Option<(Manifest, ETag)>> {
+        let reply = self.volume.poll_manifest(store, &known.etag).await?;
+        if let Some((manifest, _)) = &reply {
+            manifest.check_descent(known.snapshot.get_manifest().get_origin())?;
+        }
+        Ok(reply)
+    }
+
+    /// Fails unless the object `key`, or a valid lease, still protects the head `known`.
+    async fn check_stored_version(
+        &self,
+        store: &Store,
+        (key, missing_error): &(String, Error),
+        known: &Head,
+    ) -> Result<()> {
+        let is_unchanged = match store.get_if_changed(key, &known.etag).await {
+            Err(StoreError::NotFound(_)) => false,
+            result => result?.is_none_or(|object| object.etag == known.etag),
+        };
+        match known.snapshot.get_lease_term() {
+            _ if is_unchanged => Ok(()),
+            Some(term) => {
+                if !self.volume.options.has_reader_lease {
+                    term.mark_expired();
+                }
+                term.check_validity()
+            }
+            None => Err(missing_error.clone()),
+        }
+    }
+}
