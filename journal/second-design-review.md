@@ -59,4 +59,35 @@ For zone maps, prefetch and each of DuckDB's faults, the description names the d
 
 ## What was mended
 
-Defects 1, 2 and 3, a table's qualified name, the comments, the dead code, and the names without a noun. The rest is open.
+The paths and line numbers above are those at the time of the review.
+
+| Finding | Change |
+|---|---|
+| Defects 1, 2 and 3 | Fixed |
+| Defect 4 | A new connection replaces the oldest pending one of the busiest source (`admission.rs`). Once unknown certificates have used up the lookups, one causes an early refresh |
+| Defect 5 | A scan of a volume is refused under that setting |
+| Structure 1 | `private_members.hpp` locates the reference |
+| Structure 2 | C++ passes an `ErrorKind`, and Rust formats it. Python matches the extension's text only in `errors.py` |
+| Structure 3 and 7 | The dead code is deleted. About 150 comments are rewritten, and errors name their values |
+| Structure 4 | One function each finds an index scan's filter, a row's row group, a table's name and a block's offset. `pailfs-duration` replaces four parsers, one of which read `max_staleness=5M` as five months |
+| Structure 5 | Rust decides which ALTERs wait, when idle results fail, how many oids are kept, and how many thresholds the WAL has |
+| Structure 6 | Split into `table_scan` and `scan_prefetch`, `index_session` and `shadowed_names`, `replica_zones` and `replayed_deletes` |
+| Directories | All moved. `attach_lock` has a reproduction, and `planner_hook` is `statement_preparation`. `ReplicaManager` adds the tuning to `ReplayManager` |
+
+Three directories could not be ordered: the adapter combines the other two, which used its helpers. So those helpers are in a
+fourth, `common`, with `GetStockScan` and `ListCommittedTables`. A directory includes only the later ones of `adapter`,
+`workarounds`, `tuning` and `common`, which `tests/extension/test_source_layout.py` checks.
+
+## What remains
+
+| Finding | What | Why |
+|---|---|---|
+| Defect 6 | Our loads are atomic, but DuckDB's stores are not, so the standard still calls it a race | DuckDB takes the key with no lock or hook that another thread could use. A copy published at each task's start would be stale during a scan's first reads. The checkpoint lock makes the final decision |
+| Structure 1 | The reference is still overwritten, which is undefined behaviour | [Five alternatives were rejected](commit-failures.md). It goes with DuckDB's `b8db5e76cc5` |
+| Structure 2 | `errors.py` repeats seven kind names, and searches the message | DuckDB passes only text and its own exception types to Python |
+| Structure 4 | A column's stored metadata is read in two ways | `zone_reader` needs the statistics from `ColumnData::Deserialize`. `resident_blocks` needs the block pointers without the segments that this call creates |
+| Structure 4 | Two checks that an index is on one column | One reads a bound ART, and the other a delta, under different locks |
+| Structure 5 | `WrapScans` lists the operators that read all rows | It only classifies DuckDB's operator types, which the bridge would have to repeat. `ScanWindow` decides what follows |
+| Structure 5 | Three waits, of 10, 20 and 100 ms, are named constants in C++ | Each belongs to a C++ lock or reference count that Rust never sees |
+| Directories | `revocation` is in `common`, and `idle_results` in `workarounds` | A revocation prevents no fault of DuckDB, and the prefetch in `tuning` checks it |
+| Directories | `workarounds` calls `tuning` three times: `wal_bytes`, `checkpoint_prefetch` and `replayed_deletes` | The commit and the checkpoint that they serve are workarounds |
