@@ -4,7 +4,7 @@
 all storage work.
 """
 
-from .commands import create_snapshot, get_status, list_restore_points, restore_volume
+from .commands import history, restore, snapshot, status
 from .cursor import Cursor
 from .errors import (
     DatabaseNotFoundError,
@@ -29,11 +29,11 @@ __all__ = [
     "Writer",
     "WriterActiveError",
     "WriterCursor",
-    "create_snapshot",
     "get_extension_path",
-    "get_status",
-    "list_restore_points",
+    "history",
     "open_reader",
     "open_writer",
-    "restore_volume",
+    "restore",
+    "snapshot",
+    "status",
 ]

@@ -22,12 +22,12 @@ def _run_command(*options: str, operands: list[str]) -> str:
     return result.stdout
 
 
-def create_snapshot(url: str, name: str) -> None:
+def snapshot(url: str, name: str) -> None:
     """Keeps the newest version of the volume at `url` under `name`, until that is deleted."""
     _run_command("snapshot", "create", operands=[url, name])
 
 
-def restore_volume(
+def restore(
     url: str,
     name: str | None = None,
     *,
@@ -49,12 +49,12 @@ def restore_volume(
     _run_command("restore", *options, operands=[url] if name is None else [url, name])
 
 
-def list_restore_points(url: str) -> list[dict[str, Any]]:
+def history(url: str) -> list[dict[str, Any]]:
     """Returns the restore points, oldest first: `time` as a datetime, `version` and `size`."""
     points = json.loads(_run_command("history", "--json", operands=[url]))
     return [point | {"time": datetime.fromisoformat(point["time"])} for point in points]
 
 
-def get_status(url: str) -> dict[str, Any]:
+def status(url: str) -> dict[str, Any]:
     """Returns what `pailfs status URL --json` prints."""
     return dict(json.loads(_run_command("status", "--json", operands=[url])))

@@ -66,7 +66,7 @@ def answer_delete(url, answer):
 
 
 def test_delete_asks_refuses_a_writer_and_keeps_other_objects(store, url, writer, open_writer):
-    pailfs.create_snapshot(url, "kept")
+    pailfs.snapshot(url, "kept")
     assert "writer" in run_expecting_error("delete", url, "--yes")
     writer.execute("INSERT INTO items VALUES (1)").close()
     open_writer(f"{url}2").close()
@@ -124,16 +124,13 @@ def test_export_to_one_file_refuses_two_databases(url, writer, open_writer, tmp_
 
 
 def test_python_functions_undo_a_mistake(url, writer, open_reader):
-    pailfs.create_snapshot(url, "--before")
+    pailfs.snapshot(url, "--before")
     writer.execute("DELETE FROM items")
     with pytest.raises(pailfs.MountError, match="writer"):
-        pailfs.restore_volume(url, "--before")
+        pailfs.restore(url, "--before")
     writer.close()
-    assert (
-        wait_until(lambda: pailfs.list_restore_points(url))[-1]["time"]
-        > datetime(2020, 1, 1).astimezone()
-    )
-    version = pailfs.get_status(url)["version"]
-    pailfs.restore_volume(url, "--before")
-    assert pailfs.get_status(url)["version"] > version
+    assert wait_until(lambda: pailfs.history(url))[-1]["time"] > datetime(2020, 1, 1).astimezone()
+    version = pailfs.status(url)["version"]
+    pailfs.restore(url, "--before")
+    assert pailfs.status(url)["version"] > version
     assert count_rows(open_reader()) == 1
