@@ -41,6 +41,8 @@ and now covers `RENAME TO`.
 
 Fault 5 survived both rules. A check at a statement's start would miss an `INSERT` that is already running, so a new unique index
 checks the columns of each chunk itself. DuckDB's failure to bind a `DELETE` in that state harms nothing, and only its error is replaced.
+That first required the table to be outdated at its lookup, and missed an index that was created later in the binding. Any index build
+during the statement now counts too; a second look at the table would miss one that has been rolled back since.
 
 The verifier refuses a checkpoint whose index names a missing column, unless the volume already had that index: a writer must be able
 to drop it. No statement is known to reach that refusal any more. Without the exception, an imported file with such an index reached it.

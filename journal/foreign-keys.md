@@ -28,6 +28,21 @@ with something to check, which insert children or delete parents, take the exclu
 Fault 3 was predicted from the source, and a random run beside `CHECKPOINT` then reached it. A commit that deletes children now takes a
 key of the checkpoint lock, as an `UPDATE` does. It waits for a running checkpoint.
 
+## Renamed children
+
+A parent names its children, and DuckDB's `RENAME TO` [does not update that name](duckdb-faults/rename_detaches_foreign_key.py). Every
+`DELETE` from the parent then fails. Once a new child has the old name, both DuckDB's check and the commit's looked only at that one, and
+left orphans without any race. An unrelated table of that name invalidated the instance.
+
+| Option | Outcome |
+|---|---|
+| Find the children at the commit by scanning the schema | Not built. The statement would still fail, or invalidate the instance |
+| Refuse the rename, as DuckDB does for a parent | Not built. Migrations create a table under a temporary name, and rename it |
+| The rename also alters the parents, as a `DROP` and a `CREATE` of the child do | Chosen. Such a rename commits by a checkpoint, so stock DuckDB reads the right names too |
+
+A table that stock DuckDB has renamed, on a local file or a mount, keeps the fault until it is renamed to its old name and back. The
+differential test stops comparing with the local file after such a rename.
+
 ## Results
 
 Four threads made 10 commits each, at 100 ms of latency on the emulator. The builds alternated three times, at a load average of about 65 on 32 cores.

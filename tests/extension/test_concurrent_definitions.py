@@ -173,3 +173,20 @@ def test_row_change_conflicts_with_a_unique_index_on_a_new_definition(writer, at
     run_statement(migration, "COMMIT")
     run_statement(writer, "INSERT INTO items (id) VALUES (4)")
     check_next_writer(attach, [0, 1, 2, 4], ["by_value"])
+
+
+def test_delete_conflicts_with_a_unique_index_that_is_created_during_its_binding(writer, attach):
+    migration = begin_transaction(writer)
+    change = "ALTER TABLE items ADD COLUMN added INT; CREATE UNIQUE INDEX by_value ON items (added)"
+
+    def change_definition():
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(run_statement, migration, change).result()
+        return 1
+
+    writer.create_function("change_definition", change_definition, [], "BIGINT")
+    # The argument of a table function is evaluated after the lookup of `items`.
+    with pytest.raises(duckdb.TransactionException, match="conflict"):
+        run_statement(writer, "DELETE FROM items USING range(change_definition()) WHERE id = range")
+    run_statement(migration, "COMMIT")
+    check_next_writer(attach, [0, 1, 2], ["by_value"])

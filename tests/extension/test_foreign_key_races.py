@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 import pytest
 
+from e2e.commands import create_database, run_successfully
 from e2e.support import wait_until
 from extension.attachments import (
     create_attach_function,  # noqa: F401
@@ -34,6 +35,10 @@ KEY_SCHEMA = """
 """
 INSERT_CHILD = "INSERT INTO children VALUES (1, NULL)"
 DELETE_PARENT = "DELETE FROM parents WHERE id = 1"
+RENAME_CHILD = "ALTER TABLE children RENAME TO renamed"
+CREATE_NEW_CHILD = (
+    "CREATE TABLE children (id INTEGER REFERENCES parents, code VARCHAR REFERENCES parents (code))"
+)
 INSERT_PAIR_CHILD = "INSERT INTO other.uses VALUES (1, 'a')"
 # Each has a change of the child, and one of the parent.
 CONFLICTING_CHANGES = {
@@ -118,9 +123,10 @@ def test_both_commit_if_every_child_keeps_its_parent(attach, case, order):
     [
         (INSERT_CHILD, DELETE_PARENT, "CREATE MACRO one() AS 1"),
         (INSERT_CHILD, DELETE_PARENT, "ALTER TABLE children ADD COLUMN added INTEGER"),
-        (DELETE_PARENT, INSERT_CHILD, "ALTER TABLE children RENAME TO renamed"),
+        (DELETE_PARENT, INSERT_CHILD, RENAME_CHILD),
+        (DELETE_PARENT, INSERT_CHILD, f"{RENAME_CHILD}; {CREATE_NEW_CHILD}"),
     ],
-    ids=["macro", "added_column", "renamed_child"],
+    ids=["macro", "added_column", "renamed_child", "replaced_child"],
 )
 def test_commit_by_checkpoint_leaves_no_orphan(attach, late_change, early_change, schema_change):
     writer = attach("writer", writer=True).execute(KEY_SCHEMA)
@@ -130,6 +136,71 @@ def test_commit_by_checkpoint_leaves_no_orphan(attach, late_change, early_change
     with pytest.raises(duckdb.TransactionException, match=CONFLICT):
         late.execute("COMMIT")
     assert read_tables(attach("reader")) == compute_tables(early_change)
+
+
+@pytest.mark.parametrize(
+    "later_change",
+    [
+        "SELECT 1",
+        CREATE_NEW_CHILD,
+        f"{CREATE_NEW_CHILD}; DROP TABLE children",
+        "CREATE TABLE children (text VARCHAR)",
+    ],
+    ids=["free_name", "new_child", "dropped_new_child", "unrelated_table"],
+)
+def test_renamed_child_keeps_its_foreign_keys(attach, later_change):
+    writer = attach("writer", writer=True).execute(f"{KEY_SCHEMA}; {RENAME_CHILD}; {later_change}")
+    child = begin_transaction(writer, "INSERT INTO renamed VALUES (NULL, 'code 1')")
+    parent = begin_transaction(writer, DELETE_PARENT)
+    child.execute("COMMIT")
+    with pytest.raises(duckdb.TransactionException, match=CONFLICT):
+        parent.execute("COMMIT")
+    successor = attach("successor", writer=True)
+    with pytest.raises(duckdb.ConstraintException):
+        successor.execute("DELETE FROM parents WHERE id = 0").fetchall()
+    assert fetch_row(successor, "DELETE FROM parents WHERE id = 2") == (1,)
+    successor.execute("DROP TABLE renamed; DROP TABLE IF EXISTS children; DROP TABLE parents")
+
+
+def test_renamed_table_keeps_its_reference_to_itself(attach):
+    attach("writer", writer=True).execute(f"{KEY_SCHEMA}; ALTER TABLE nodes RENAME TO renamed")
+    successor = attach("successor", writer=True).execute("INSERT INTO renamed VALUES (3, 1)")
+    for statement in ("DELETE FROM renamed WHERE id = 1", "INSERT INTO renamed VALUES (4, 9)"):
+        with pytest.raises(duckdb.ConstraintException):
+            successor.execute(statement).fetchall()
+    assert fetch_row(successor, "DELETE FROM renamed WHERE id = 2") == (1,)
+
+
+@pytest.mark.parametrize("cause", ["rollback", "existing_name", "altered_parent"])
+def test_failed_rename_of_a_child_changes_no_foreign_key(attach, cause):
+    writer = attach("writer", writer=True).execute(KEY_SCHEMA)
+    if cause == "rollback":
+        writer.execute(f"BEGIN; {RENAME_CHILD}; ALTER TABLE nodes RENAME TO other_nodes; ROLLBACK")
+    elif cause == "existing_name":
+        with pytest.raises(duckdb.CatalogException):
+            writer.execute("ALTER TABLE children RENAME TO nodes")
+    else:
+        other = begin_transaction(writer, "COMMENT ON TABLE parents IS 'text'")
+        with pytest.raises(duckdb.TransactionException, match="conflict"):
+            writer.execute(RENAME_CHILD)
+        other.execute("ROLLBACK")
+    changes = [DELETE_PARENT, "INSERT INTO children VALUES (2, NULL)", "DELETE FROM nodes"]
+    writer.execute(";".join(changes)).fetchall()
+    with pytest.raises(duckdb.ConstraintException):
+        writer.execute("DELETE FROM parents WHERE id = 0").fetchall()
+    assert read_tables(attach("reader")) == compute_tables(*changes)
+
+
+def test_rename_to_the_old_name_repairs_a_child_that_stock_duckdb_has_renamed(
+    attach, url, tmp_path
+):
+    create_database(tmp_path / "x.duckdb", f"{KEY_SCHEMA}; {RENAME_CHILD}")
+    run_successfully("import", tmp_path / "x.duckdb", url)
+    writer = attach("writer", writer=True)
+    writer.execute(f"ALTER TABLE renamed RENAME TO children; {RENAME_CHILD}")
+    assert fetch_row(writer, DELETE_PARENT) == (1,)
+    with pytest.raises(duckdb.ConstraintException):
+        writer.execute("DELETE FROM parents WHERE id = 0").fetchall()
 
 
 def test_delete_fails_if_its_table_got_a_foreign_key(attach):

@@ -12,6 +12,7 @@
 #include "workarounds/index_build_scan.hpp"
 #include "workarounds/outdated_rows.hpp"
 #include "workarounds/table_definitions.hpp"
+#include "workarounds/table_renames.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
@@ -122,7 +123,7 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 		                             : change.Cast<LogicalCreateIndex>().alter_table_info.get();
 		// The child's plan takes the original.
 		auto alter_copy = alter ? alter->Copy() : nullptr;
-		auto &physical_change = planner.CreatePlan(change);
+		auto &physical_change = ReplaceTableRename(planner, planner.CreatePlan(change));
 		if (auto build = FindIndexBuild(physical_change)) {
 			GuardIndexColumns(*build);
 		}

@@ -58,24 +58,36 @@ reference_map_t<DuckTableEntry, vector<row_t>> ListParentDeletes(DuckTransaction
 	return row_ids;
 }
 
-// Returns the table at the other end of `foreign_key` in the snapshot of `transaction`, with the changes of
-// `author_id`.
-optional_ptr<DuckTableEntry> FindRelatedTable(DuckTransaction &transaction, transaction_t author_id,
-                                              DuckTableEntry &table, const ForeignKeyInfo &foreign_key) {
+// The connection has no transaction any more, so it cannot be used for the lookup.
+optional_ptr<DuckTableEntry> FindTable(DuckTransaction &transaction, SchemaCatalogEntry &schema,
+                                       const Identifier &name) {
+	CatalogTransaction view(schema.catalog.GetDatabase(), transaction.GetTransactionId(),
+	                        transaction.view.visibility_bound);
+	auto entry = schema.GetEntry(view, CatalogType::TABLE_ENTRY, name);
+	return entry && entry->type == CatalogType::TABLE_ENTRY ? &entry->Cast<DuckTableEntry>() : nullptr;
+}
+
+// Returns `table` with the later changes of `transaction`, unless that has renamed or dropped it.
+DuckTableEntry &GetOwnVersion(DuckTransaction &transaction, DuckTableEntry &table) {
+	auto own = FindTable(transaction, table.schema, table.name);
+	return own && own->GetStorage().GetDataTableInfo() == table.GetStorage().GetDataTableInfo() ? *own : table;
+}
+
+// Returns the table at the other end of `foreign_key`, as `transaction` sees it.
+optional_ptr<DuckTableEntry> FindRelatedTable(DuckTransaction &transaction, DuckTableEntry &table,
+                                              const ForeignKeyInfo &foreign_key) {
 	if (foreign_key.type == ForeignKeyType::FK_TYPE_SELF_REFERENCE_TABLE) {
 		return table;
 	}
-	// The connection has no transaction any more, so it cannot be used for the lookup.
-	CatalogTransaction view(table.catalog.GetDatabase(), author_id, transaction.view.visibility_bound);
-	auto entry = table.schema.GetEntry(view, CatalogType::TABLE_ENTRY, foreign_key.table);
-	if (!entry || entry->type != CatalogType::TABLE_ENTRY) {
+	auto entry = FindTable(transaction, table.schema, foreign_key.table);
+	if (!entry) {
 		return nullptr;
 	}
-	// A RENAME does not update the other end, so the name can belong to an unrelated table.
-	for (auto other_end : ListForeignKeys(entry->Cast<DuckTableEntry>(), foreign_key.IsDeleteConstraint())) {
+	// A RENAME on stock DuckDB does not update the other end, so the name can belong to an unrelated table.
+	for (auto other_end : ListForeignKeys(*entry, foreign_key.IsDeleteConstraint())) {
 		if (other_end->pk_keys == foreign_key.pk_keys && other_end->fk_keys == foreign_key.fk_keys &&
 		    (foreign_key.IsAppendConstraint() || other_end->table == table.name)) {
-			return entry->Cast<DuckTableEntry>();
+			return entry;
 		}
 	}
 	return nullptr;
@@ -155,7 +167,7 @@ vector<StorageIndex> ToStorageIndexes(const vector<PhysicalIndex> &columns) {
 
 void CheckInsertedChildren(DuckTransaction &transaction, LocalTableStorage &rows, const ForeignKeyInfo &foreign_key) {
 	auto &child = *rows.table_entry;
-	auto parent = FindRelatedTable(transaction, transaction.GetTransactionId(), child, foreign_key);
+	auto parent = FindRelatedTable(transaction, child, foreign_key);
 	if (!parent) {
 		return;
 	}
@@ -167,9 +179,7 @@ void CheckInsertedChildren(DuckTransaction &transaction, LocalTableStorage &rows
 
 void CheckDeletedParents(DuckTransaction &transaction, DuckTableEntry &parent, vector<row_t> &row_ids,
                          const ForeignKeyInfo &foreign_key) {
-	auto child = FindRelatedTable(transaction, transaction.GetTransactionId(), parent, foreign_key);
-	// `transaction` can have renamed the child after its DELETE.
-	child = child ? child : FindRelatedTable(transaction, MAX_TRANSACTION_ID, parent, foreign_key);
+	auto child = FindRelatedTable(transaction, parent, foreign_key);
 	if (!child) {
 		return;
 	}
@@ -215,8 +225,10 @@ void CheckForeignKeys(DuckTransaction &transaction) {
 		}
 	}
 	for (auto &[table, row_ids] : ListParentDeletes(transaction)) {
-		for (auto foreign_key : ListForeignKeys(table, false)) {
-			CheckDeletedParents(transaction, table, row_ids, *foreign_key);
+		// `transaction` can have renamed a child after its DELETE.
+		auto &parent = GetOwnVersion(transaction, table);
+		for (auto foreign_key : ListForeignKeys(parent, false)) {
+			CheckDeletedParents(transaction, parent, row_ids, *foreign_key);
 		}
 	}
 }

@@ -41,6 +41,7 @@ void FinishDeleteCleanups(DuckTransactionManager &manager, DataTableInfo &table)
 } // namespace
 
 void IndexBuilds::BeginBuild(DuckTransaction &creator, DuckTableEntry &table) {
+	++*build_count;
 	auto &manager = creator.GetTransactionManager();
 	auto &info = *table.GetStorage().GetDataTableInfo();
 	{

@@ -30,6 +30,9 @@ public:
 	// Initializes DuckDB's table scan, as an index scan only if the second invariant allows that.
 	static unique_ptr<GlobalTableFunctionState> InitializeScan(ClientContext &context, TableFunctionInitInput &input);
 
+	// The number of calls of BeginBuild. Its readers can outlive the database.
+	const std::shared_ptr<std::atomic<idx_t>> build_count = std::make_shared<std::atomic<idx_t>>(0);
+
 private:
 	// Guards `preceding_commits`. A scan holds a shared lock while it reads the indexes.
 	StorageLock lock;

@@ -9,6 +9,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "private_members.hpp"
+#include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
 namespace {
@@ -49,6 +50,9 @@ unique_ptr<BoundIndex> FinalizeGuardedIndex(IndexBuildFinalizeInput &input) {
 
 struct LookupState : ClientContextState {
 	void StatementEnd(ClientContext &, optional_ptr<ErrorData> error) override {
+		for (auto &[counter, first_count] : std::exchange(build_counts, {})) {
+			has_outdated_table |= *counter != first_count;
+		}
 		if (std::exchange(has_outdated_table, false) && error && error->HasError() &&
 		    error->Type() == ExceptionType::INTERNAL) {
 			*error = ErrorData(TransactionException(CONFLICT));
@@ -56,6 +60,8 @@ struct LookupState : ClientContextState {
 	}
 
 	bool has_outdated_table = false;
+	// The value of each writer's counter of index builds at the statement's first lookup of its tables.
+	std::map<std::shared_ptr<std::atomic<idx_t>>, idx_t> build_counts;
 };
 
 } // namespace
@@ -67,10 +73,13 @@ void GuardIndexColumns(PhysicalCreateIndex &build) {
 }
 
 void RecordTableLookup(ClientContext &context, TableCatalogEntry &table) {
-	// The index can be added between this lookup and the rest of the binding.
-	if (!table.GetStorage().IsMainTable()) {
-		context.registered_state->GetOrCreate<LookupState>("pailfs_lookups")->has_outdated_table = true;
+	auto &storage = table.GetStorage();
+	auto &state = *context.registered_state->GetOrCreate<LookupState>("pailfs_lookups");
+	// A build that has begun before this read of the counter has already replaced the table.
+	if (auto manager = dynamic_cast<WriterManager *>(&storage.db.GetTransactionManager())) {
+		state.build_counts.emplace(manager->index_builds.build_count, *manager->index_builds.build_count);
 	}
+	state.has_outdated_table |= !storage.IsMainTable();
 }
 
 } // namespace pailfs

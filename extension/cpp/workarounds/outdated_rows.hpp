@@ -16,7 +16,8 @@ namespace pailfs {
 void GuardIndexColumns(PhysicalCreateIndex &build);
 
 // To be called for each `table` that a statement of `context` looks up. DuckDB fails to bind a DELETE if that version
-// lacks the column of a unique index. So a statement on a replaced version reports a conflict, not an internal error.
+// lacks the column of a unique index. So a statement on a replaced version, or one that overlaps an index build,
+// reports a conflict instead of an internal error.
 void RecordTableLookup(ClientContext &context, TableCatalogEntry &table);
 
 } // namespace pailfs

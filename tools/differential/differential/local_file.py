@@ -5,6 +5,7 @@ checkpointed or reopened, so it does not share the faults of checkpoints and of 
 a process of its own, so that its other faults end only the comparisons with it.
 """
 
+import re
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
@@ -25,6 +26,10 @@ Event = tuple[int, str] | None
 
 # Any other exception in the child is a fault of this tool, and must not end the comparisons.
 _DUCKDB_FAULTS = ("FatalException", "InternalException", "InterruptException")
+_TABLE_RENAME = re.compile(r"ALTER TABLE (\w+)\.\w+ RENAME TO (\w+)")
+_FOREIGN_KEY_QUERY = """
+    SELECT 1 FROM duckdb_constraints()
+    WHERE constraint_type = 'FOREIGN KEY' AND schema_name = '{}' AND table_name = '{}'"""
 
 
 class LocalFile:
@@ -56,6 +61,11 @@ class LocalFile:
             outcome.is_fatal or outcome.error_type is duckdb.InterruptException
         ):
             self.failure = f"{outcome.message} in {statement}"
+        elif isinstance(outcome, list) and (rename := _TABLE_RENAME.fullmatch(statement)):
+            # See journal/duckdb-faults/rename_detaches_foreign_key.py.
+            query = _FOREIGN_KEY_QUERY.format(*rename.groups())
+            if self._call_method("execute_statement", connection_index, query):
+                self.failure = f"a foreign key is detached by {statement}"
         return None if self.failure else outcome
 
     def replace_connections(self) -> None:
