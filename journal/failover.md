@@ -46,6 +46,9 @@ Silence counts only in polls that succeed, at most 0.75 s for each. It takes 6 s
 - The extension opens the database read-only before it fences, which also proves that DuckDB replays the whole WAL. A standby's
   first check can be days old, so it repeats the check between the verdict and the takeover.
 - A mount claims its mountpoint before it fences. A standby would have blocked every `ls` there, so it attaches only to take over.
+- `if_active="error"` took a refused takeover for a live writer. But a poll reads the manifest and the heartbeat concurrently, so it can
+  pair the record of a close with the version before the last commit. Reading them in series would add a round trip to every command,
+  so the check is repeated after a refusal. Once only: a released writer that commits without a lease would look idle forever.
 
 ## Measured
 

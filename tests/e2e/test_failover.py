@@ -8,7 +8,7 @@ import duckdb
 import pytest
 
 import pailfs
-from e2e.commands import get_status, run_expecting_error, start_command
+from e2e.commands import get_status, run_expecting_error, run_successfully, start_command
 from e2e.support import (
     count_rows,
     find_mount_processes,
@@ -151,6 +151,27 @@ def test_simultaneous_starts_open_one_writer(store, url, open_writer, monkeypatc
     assert {type(error) for error in errors} == {type(None), pailfs.WriterActiveError}
     attempts[errors.index(None)].result().execute("CREATE TABLE items (id INTEGER)")
     assert get_status(url)["epoch"] == (1 if is_empty else 2)
+
+
+@pytest.mark.parametrize("route", ["extension", "mount", "command"])
+def test_writer_that_commits_and_closes_during_the_check_is_not_reported(
+    store, url, writer, open_writer, start_mount, monkeypatch, route
+):
+    run_successfully("snapshot", "create", url, "old")
+    open_successor = {
+        "extension": lambda: open_writer(if_active="error"),
+        "mount": lambda: start_mount("successor", writer=True, options=["--if-active=error"]),
+        "command": lambda: run_successfully("restore", url, "old"),
+    }[route]
+    monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("successor"))
+    rule = store.add_rule("pause", client="successor", method="GET", key_contains="heartbeat")
+    with ThreadPoolExecutor() as pool, rule:
+        attempt = pool.submit(open_successor)
+        rule.wait_until_triggered()
+        writer.execute("INSERT INTO items VALUES (1)")
+        writer.close()
+    attempt.result()
+    assert get_status(url)["epoch"] == 2
 
 
 def test_standby_that_loses_the_creation_of_a_volume_waits(store, url, open_writer, start_standby):

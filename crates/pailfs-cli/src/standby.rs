@@ -1,5 +1,6 @@
 //! Opening a writer that must not fence a live one.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -31,6 +32,10 @@ pub async fn open_as_standby(
     snapshots: &mut Option<Arc<SnapshotSet>>,
 ) -> Result<(PendingMount, Role)> {
     let may_wait = if_active == IfActive::Wait;
+    // A refused takeover does not show that the writer is still active.
+    let mut may_repeat = true;
+    let mut should_repeat =
+        |kind| may_wait || kind == ErrorKind::WriterActive && take(&mut may_repeat);
     // A background process must not take over after the command that waits for it was killed.
     set_parent_process_death_signal((!arguments.foreground).then_some(Signal::TERM))?;
     loop {
@@ -43,7 +48,7 @@ pub async fn open_as_standby(
         };
         let pending_mount = attach_mount()?;
         match open_writer(volume, arguments, Some(version)).await {
-            Err(error) if may_wait && classify_failed_takeover(&error).is_some() => {}
+            Err(error) if classify_failed_takeover(&error).is_some_and(&mut should_repeat) => {}
             directory => {
                 set_parent_process_death_signal(None)?;
                 return Ok((pending_mount, Role::Writer(directory?)));

@@ -1,5 +1,6 @@
 //! Becoming the volume's writer: the checks that precede the fence, and the wait of a standby.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(super) fn acquire_volume(
         return registration.fence_writers(None);
     }
     let may_wait = options.if_active == IfActive::Wait;
+    let mut may_repeat = true;
     loop {
         let inactive_version = match session.call_daemon(&Request::FindInactiveVersion { may_wait })
         {
@@ -41,7 +43,10 @@ pub(super) fn acquire_volume(
         };
         check_database(session, options, checked_version, &open_trial)?;
         match registration.fence_writers(Some(inactive_version)) {
-            Err(error) if may_wait && error.kind == ErrorKind::WriterActive => {}
+            // The newer version can be the last one of a writer that has closed since.
+            Err(error)
+                if error.kind == ErrorKind::WriterActive && (may_wait || take(&mut may_repeat)) => {
+            }
             Err(error) if may_wait && error.kind == ErrorKind::Storage => sleep(RETRY_INTERVAL),
             result => return result,
         }

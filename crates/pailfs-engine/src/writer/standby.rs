@@ -5,11 +5,14 @@
 //! - The timeout decides only *when* a standby takes over. Safety rests on the epoch alone.
 //! - The takeover replaces only the manifest whose writer was found inactive. Of several standbys
 //!   one therefore wins, and the others find a new writer.
+//! - A refused takeover is no verdict: the newer version can be the last one of a writer that has
+//!   closed since. A process that does not wait therefore repeats its check once.
 //! - No timestamp is compared: any new version, and any new ETag of the heartbeat, is activity.
 //! - A silent writer is asked again in each poll. That PUT also shows that the store accepts
 //!   writes, without which no heartbeat can arrive.
 //! - A writer that sends no heartbeats is active for as long as it has a lease.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -213,18 +216,24 @@ impl Volume {
 
 impl Writer {
     /// Like [`Writer::open_if`], but fails with [`Error::WriterRunning`] if the current writer is
-    /// active, or if another one opens meanwhile.
+    /// active, or if another one opens meanwhile and stays active.
     pub async fn open_if_idle(
         volume: &Arc<Volume>,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
-        let (inactive_version, predecessor) =
-            join(volume.find_inactive_version(&check_manifest), read_predecessor(volume)).await;
-        let (inactive_version, predecessor) = (inactive_version?, predecessor?);
-        let check_version = |manifest: &Manifest| {
-            check_manifest(manifest)?;
-            check_inactive_version(manifest, inactive_version)
-        };
-        Self::replace_writer(volume, predecessor, check_version).await
+        let mut may_repeat = true;
+        loop {
+            let (inactive_version, predecessor) =
+                join(volume.find_inactive_version(&check_manifest), read_predecessor(volume)).await;
+            let (inactive_version, predecessor) = (inactive_version?, predecessor?);
+            let check_version = |manifest: &Manifest| {
+                check_manifest(manifest)?;
+                check_inactive_version(manifest, inactive_version)
+            };
+            match Self::replace_writer(volume, predecessor, check_version).await {
+                Err(Error::WriterRunning(_)) if take(&mut may_repeat) => {}
+                result => return result,
+            }
+        }
     }
 }
