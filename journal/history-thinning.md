@@ -44,6 +44,20 @@ spacing of 64 s, 5 for each of the next five spacings, 21 at 4,096 s, and the ol
 Where each checkpoint rewrites a large part of the file, each restore point costs that part. A limit in bytes would bound
 this, but would let a large `DROP` evict the history that holds the dropped data.
 
+## The undo of a restore
+
+`restore` prints a command that selects the replaced version by its time. After 16 further restore points, thinning could delete that
+point, and the command then restored an older one without an error.
+
+| Option | Why not |
+|---|---|
+| A named snapshot | It never expires, so each restore would keep a database and leave a tombstone |
+| Keep the last point of each epoch | Needs no object, but a writer that opens for each batch would never be thinned |
+| Another key for such a point | The point usually exists already, and a second one has another time |
+| **An object `history/pin-<name>`, which exempts the point from thinning** | Chosen: one PUT, beside the read of the store's time. It expires with the point |
+
+A pin only removes a choice of the thinner, which `tools/model/src/history.rs` leaves arbitrary, so that model covers it.
+
 ## Time
 
 To a new process, a forward step of the store's clock looks like a day without a writer. As for

@@ -55,6 +55,29 @@ prepared under the new epoch, and is the takeover itself.
 The simulation found one fault in 500 seeds: a damaged chunk of a file that was unlinked while
 open made `repair` fail with no affected file. A reset now leaves those files out.
 
+## Evidence of a later commit
+
+A review found that `repair` ignored pending restore points and time marks. Its list of evidence was a second, shorter copy of
+the [rollback check](rollback.md), and both now use one function. A time mark can date a version that changed no file. `repair`
+then refuses although it would lose nothing, and prints the `restore` command.
+
+The tests of that fix found a wider gap. The rule assumed that a writer's lease remains unless a restore point has its last commit.
+But a writer released its lease after any failure, including the loss of the manifest itself, and `gc` deleted that of a killed one.
+In both cases `repair` undid a rename, and exited with 0.
+
+| Option | Outcome |
+|---|---|
+| Store a time mark before the lease is deleted | A writer cannot tell a lost manifest from a deleted volume, in which the mark would block a new one |
+| Require the heartbeat's record of a close | A later writer that is killed leaves its predecessor's record |
+| **Delete no writer's lease while the newest restore point lacks a commit that it may have made** | Chosen. It writes nothing. The lease still expires, and the next writer's restore point lets it be deleted |
+
+`tools/model/src/repair.rs` shows that a replaced writer's lease must stay too. One case remains: a commit that stores no object, by a
+writer that has no lease at that moment and ends before it stores a lease or a restore point. That is its first round trip, or
+follows an outage of over 40 minutes.
+
+Running readers still fail for good once they have found the manifest missing, and their error now names the remedy. Resuming was
+not built: a failed daemon gives up its socket so that a new volume under the URL gets a new one, and its clients would have to rejoin.
+
 ## Cost
 
 `scripts/benchmark recovery`: 8.4 million chunks of 64 bytes in 131,000 objects, 50 to 150 ms of
@@ -76,6 +99,10 @@ rewritten still touch every table of the shared layer, which explains the first 
 A restore cannot both cost what differs and prove that shared objects are intact. It publishes first,
 releases the writer, and then verifies and repairs; `--no-verify` omits that. Verifying first would
 have kept the application down for the whole read.
+
+Nothing cheaper can be the default while a restore succeeds only if `verify` would. A listing finds a missing object, but
+not a changed byte. An ETag shows a replaced object at best: it is computed at the upload, the liveness records do not store it, and
+decay does not change it. A record of the last `verify` says nothing about the time since. And a volume is often restored because it is damaged.
 
 The restore points before and after a quick restore had the same time on a store with whole seconds,
 so `--at` could not select the first. A restore now waits up to a second before it publishes.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 from datetime import datetime, timedelta, timezone
 
 import duckdb
@@ -23,6 +24,7 @@ from testkit.mount import run_pailfs
 MANIFEST_KEY = "volume/manifest"
 FILE_BYTES = 3_000_000
 DAY_SECONDS = 24 * 60 * 60
+UNTHINNED_POINT_COUNT = 16
 
 
 def list_history(url):
@@ -91,6 +93,29 @@ def test_commits_do_not_wait_for_a_restore_point(store, url, start_mount):
     assert list_history(url) == []
     rule.release_requests()
     wait_until(lambda: 1 in [point["size"] for point in list_history(url)])
+
+
+def test_undo_of_a_restore_outlasts_thinning(store, url, start_mount, tmp_path):
+    _, at_option = write_version(start_mount, url)
+    files, _ = write_version(start_mount, url)
+    output = run_successfully("restore", url, at_option)
+    undo_arguments = shlex.split(output.partition("to undo it: pailfs ")[2].splitlines()[0])
+    writer = start_mount("writer", writer=True, options=["--maintenance-interval=100ms"])
+    point_keys = set()
+
+    def commit_until_thinning():
+        write_file(writer.latest / "x.bin", b"later")
+        point_keys.update(store.list_objects("volume/history/"))
+        return len(point_keys) > 2 * UNTHINNED_POINT_COUNT
+
+    store.set_network(latency_ms=(0, 0))
+    wait_until(commit_until_thinning)
+    writer.unmount()
+    run_successfully("gc", url)
+    assert len(store.list_objects("volume/history/")) < len(point_keys)
+    run_successfully(*undo_arguments)
+    is_undone = export_files(url, tmp_path / "undone") == files
+    assert is_undone
 
 
 def test_retention_0s_frees_all_but_the_restore_point_in_use(store, url, start_mount):

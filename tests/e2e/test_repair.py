@@ -1,6 +1,7 @@
 """`pailfs repair`, and `pailfs restore` of a damaged volume."""
 
 import json
+import os
 import shlex
 
 import duckdb
@@ -186,6 +187,81 @@ def test_repair_does_not_choose_a_manifest_that_lacks_commits(store, url, writer
     run_printed_command(message)
     with pytest.raises(duckdb.Error):
         writer.execute("INSERT INTO items VALUES (2)")
+    assert count_rows(open_reader()) == 1
+
+
+@pytest.fixture
+def renaming_writer(store, url, tmp_path, start_mount):
+    """A writer whose last commit, a rename, has neither a restore point nor an object."""
+    import_generated_file(url, tmp_path, 1)
+    options = ["--maintenance-interval=24h", "--lease-duration=3s"]
+    mount = start_mount("writer", writer=True, options=options)
+    wait_until(lambda: store.list_objects("volume/leases/"))
+    store.add_rule("error", client="writer", method="PUT", key_contains="history/", status=403)
+    (mount.latest / "x.duckdb").rename(mount.latest / "renamed")
+    with (mount.latest / "renamed").open("rb") as file:
+        os.fsync(file.fileno())
+    return mount
+
+
+def check_repair_is_refused(store, url, evidence):
+    message = run_expecting_error("repair", url)
+    assert f"may lack later commits: {evidence}" in message
+    assert MANIFEST_KEY not in store.list_objects()
+    run_printed_command(message)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "body"),
+    [("", b"pending\n"), (".0123456789abcdef", b"mark\n")],
+    ids=["pending_restore_point", "time_mark"],
+)
+def test_repair_finds_a_later_version_in_the_history(store, url, tmp_path, suffix, body):
+    import_generated_file(url, tmp_path, 1)
+    [point_key] = store.list_objects("volume/history/")
+    version, epoch, writer_id = point_key.removeprefix("volume/history/").split("-")
+    key = f"history/{int(version) + 1:020}-{epoch}-{writer_id}{suffix}"
+    store.put_object(f"volume/{key}", body)
+    store.delete_object(MANIFEST_KEY)
+    check_repair_is_refused(store, url, key)
+
+
+@pytest.mark.parametrize("has_writer_failed", [True, False], ids=["failed", "closed"])
+def test_repair_finds_a_writer_that_ended_without_a_restore_point(
+    store, url, renaming_writer, has_writer_failed
+):
+    if has_writer_failed:
+        store.delete_object(MANIFEST_KEY)
+    run_pailfs("unmount", renaming_writer.latest.parent)
+    store.delete_object(MANIFEST_KEY)
+    check_repair_is_refused(store, url, "leases/")
+
+
+@pytest.mark.emulator_only
+def test_repair_finds_a_killed_writer_whose_lease_has_expired(store, url, renaming_writer):
+    renaming_writer.kill()
+    store.set_clock_offset(3600)
+    run_successfully("gc", url)
+    store.delete_object(MANIFEST_KEY)
+    check_repair_is_refused(store, url, "leases/")
+    run_successfully("gc", url)
+    assert not store.list_objects("volume/leases/")
+
+
+def test_reader_of_a_missing_manifest_names_the_remedy(store, url, writer, open_reader):
+    writer.close()
+    reader = open_reader()
+    store.delete_object(MANIFEST_KEY)
+
+    def find_error():
+        try:
+            count_rows(reader)
+        except duckdb.Error as error:
+            return str(error)
+
+    wait_until(find_error)
+    run_successfully("repair", url)
+    assert "open it again, after `pailfs repair URL`" in find_error()
     assert count_rows(open_reader()) == 1
 
 

@@ -132,6 +132,8 @@ impl Volume {
         manifest.check_no_reset_since(basis.origin)?;
         manifest.check_references(&leases, &snapshots, &history)?;
 
+        let outdated_point =
+            history.get_newest_point().filter(|p| p.version < manifest.sync_version);
         let history = history.plan_round(&manifest.settings, store_time, basis.origin);
         let snapshot_versions = snapshots.iter().map(|named| named.version);
         let mut protection = Protection {
@@ -144,6 +146,12 @@ impl Volume {
         };
         for lease in leases {
             if protection.expiry.expired_keys.contains(&lease.key) {
+                // The lease can be the only evidence of the later commits; see `crate::recovery`.
+                let is_evidence =
+                    outdated_point.is_some_and(|p| lease.may_be_writer_since(p.epoch));
+                if is_evidence && lease.record.is_ok() {
+                    protection.expiry.postpone_delete(&lease);
+                }
                 continue;
             }
             let record = lease.record?;
@@ -181,7 +189,7 @@ impl Volume {
             Some(object_id) => !catalog.contains(&object_id) && is_abandoned(&object_id),
             None => {
                 is_random_key(&object.key, PROBE_PREFIX)
-                    && !expiry.needed_marker_keys.contains(&object.key)
+                    && !expiry.needs_marker(&object.key)
                     && store_time
                         .duration_since(object.modified_at)
                         .is_ok_and(|age| age > PROBE_LIFETIME)

@@ -45,7 +45,9 @@ pub enum Error {
     #[error("the volume does not exist: there is no manifest under its URL")]
     VolumeNotFound,
     /// The manifest is missing, or is not a successor of the one read before. Permanent.
-    #[error("the volume was deleted or replaced while in use: {0}")]
+    #[error(
+        "the volume was deleted or replaced while in use: {0}; open it again, after `pailfs repair URL` if its manifest is lost"
+    )]
     VolumeReplaced(String),
     /// A lease, a named snapshot or a restore point has a version that the manifest does not
     /// continue from.

@@ -39,12 +39,27 @@ pub(crate) struct LeaseExpiry {
     pub needed_marker_keys: BTreeSet<String>,
     /// The keys in `needed_marker_keys` whose marker is absent, or belongs to an earlier renewal.
     missing_marker_keys: Vec<String>,
+    /// The markers of the expired leases that the round does not delete.
+    postponed_marker_keys: BTreeSet<String>,
 }
 
 impl LeaseExpiry {
     /// Returns the keys of the expired leases and of their markers.
     pub fn list_obsolete_keys(&self) -> BTreeSet<String> {
         self.expired_keys.iter().chain(&self.obsolete_marker_keys).cloned().collect()
+    }
+
+    /// Keeps the expired `lease` in the bucket, and its marker, by which it stays expired.
+    pub fn postpone_delete(&mut self, lease: &LeaseInfo) {
+        let marker_key = lease.format_marker_key();
+        self.expired_keys.remove(&lease.key);
+        self.obsolete_marker_keys.retain(|key| *key != marker_key);
+        self.postponed_marker_keys.insert(marker_key);
+    }
+
+    /// Whether a lease that stays in the bucket has the marker `key`.
+    pub fn needs_marker(&self, key: &str) -> bool {
+        self.needed_marker_keys.contains(key) || self.postponed_marker_keys.contains(key)
     }
 }
 

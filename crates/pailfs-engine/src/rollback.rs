@@ -89,6 +89,21 @@ impl Manifest {
         snapshots: &[NamedSnapshotInfo],
         history: &History,
     ) -> Result<()> {
+        match self.find_later_reference(leases, snapshots, history) {
+            Some((key, version)) => {
+                Err(Error::RolledBack { key, version, manifest_version: self.version })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the key and the version of a reference to neither this manifest nor an ancestor.
+    pub(crate) fn find_later_reference(
+        &self,
+        leases: &[LeaseInfo],
+        snapshots: &[NamedSnapshotInfo],
+        history: &History,
+    ) -> Option<(String, Version)> {
         let newer_snapshot = snapshots
             .iter()
             .find(|snapshot| !self.is_descendant_of(snapshot.origin))
@@ -102,12 +117,7 @@ impl Manifest {
             let version = lease.record.as_ref().ok()?.version;
             (version > self.version).then(|| (lease.key.clone(), version))
         });
-        match newer_snapshot.or(newer_entry).or(newer_lease) {
-            Some((key, version)) => {
-                Err(Error::RolledBack { key, version, manifest_version: self.version })
-            }
-            None => Ok(()),
-        }
+        newer_snapshot.or(newer_entry).or(newer_lease)
     }
 }
 

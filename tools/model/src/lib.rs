@@ -11,6 +11,7 @@
 //! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
 //! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
+//! | [`repair`] | A rebuilt manifest has the last commit | `commit`, a lease that outlasts its writer |
 //! | [`reset`] | A reset commit loses no object to a paused collector | `commit`, `flush`, `lease` |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
@@ -23,6 +24,7 @@ pub mod flush;
 pub mod history;
 pub mod lease;
 pub mod leaseless;
+pub mod repair;
 pub mod reset;
 pub mod rollback;
 pub mod standby;

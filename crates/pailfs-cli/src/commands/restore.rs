@@ -49,9 +49,7 @@ pub async fn run_restore(arguments: Arguments) -> Result<()> {
     if let Some(point) = previous_point {
         let command = format_restore_command(&url, &StoredVersion::Point(point));
         print_text(format_args!("to undo it: {command}\n"))?;
-        print_text(
-            "after 15 minutes that restore point can be thinned, and an older one selected\n",
-        )?;
+        print_text("that restore point is kept for the volume's whole retention\n")?;
     }
     if no_verify {
         return Ok(());

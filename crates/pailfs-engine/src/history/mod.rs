@@ -9,6 +9,8 @@
 //! - The time of an entry is the store's, and is not earlier than the commit of its version.
 //! - A round that deletes a restore point still protects it. A reader stores its lease before it
 //!   checks that the restore point exists, so a round that misses the point finds the lease.
+//! - A pinned restore point is not thinned before it expires. Its pin is stored before any later
+//!   point, and sorts after all of them, so a listing that has a later point has the pin.
 
 mod clock;
 mod plan;
@@ -33,6 +35,9 @@ pub(crate) const PENDING_BODY: Bytes = Bytes::from_static(b"pending\n");
 /// Separates restore points that the store lists with one time, so that each can be selected.
 pub(crate) const SAME_TIME_STEP: Duration = Duration::from_micros(1);
 const MARK_BODY: Bytes = Bytes::from_static(b"mark\n");
+const PIN_BODY: Bytes = Bytes::from_static(b"pin\n");
+/// Precedes the name of the restore point in the name of its pin.
+const PIN_NAME_PREFIX: &str = "pin-";
 
 /// A stored copy of a manifest, whose objects are protected.
 #[derive(Debug, Clone)]
@@ -53,6 +58,8 @@ enum EntryKind {
     PendingRestorePoint,
     /// Only dates its version, and protects nothing.
     TimeMark,
+    /// Exempts the restore point of its version from thinning.
+    Pin,
 }
 
 #[derive(Debug, Clone)]
@@ -76,12 +83,14 @@ impl Entry {
     /// Returns `None` for an object that pailfs has not written.
     fn parse(object: ObjectInfo) -> Option<Self> {
         let name = object.key.strip_prefix(HISTORY_PREFIX)?;
-        let (origin, kind) = match ManifestOrigin::parse_unique_name(name) {
-            Some(origin) => (origin, EntryKind::TimeMark),
-            None if object.size == PENDING_BODY.len() as u64 => {
-                (ManifestOrigin::parse_name(name)?, EntryKind::PendingRestorePoint)
-            }
-            None => (ManifestOrigin::parse_name(name)?, EntryKind::RestorePoint),
+        let (origin, kind) = if let Some(origin) = ManifestOrigin::parse_unique_name(name) {
+            (origin, EntryKind::TimeMark)
+        } else if let Some(point_name) = name.strip_prefix(PIN_NAME_PREFIX) {
+            (ManifestOrigin::parse_name(point_name)?, EntryKind::Pin)
+        } else if object.size == PENDING_BODY.len() as u64 {
+            (ManifestOrigin::parse_name(name)?, EntryKind::PendingRestorePoint)
+        } else {
+            (ManifestOrigin::parse_name(name)?, EntryKind::RestorePoint)
         };
         Some(Self { origin, kind, time: get_latest_write_time(&object), key: object.key })
     }
@@ -98,6 +107,11 @@ pub(crate) struct History(Vec<Entry>);
 impl History {
     fn list_entries(&self, kind: EntryKind) -> impl Iterator<Item = &Entry> {
         self.0.iter().filter(move |entry| entry.kind == kind)
+    }
+
+    /// Returns the origin of the newest complete restore point.
+    pub fn get_newest_point(&self) -> Option<ManifestOrigin> {
+        self.list_entries(EntryKind::RestorePoint).last().map(|point| point.origin)
     }
 
     /// Returns the key and the origin of each entry, newest first.
@@ -151,6 +165,13 @@ impl Volume {
         let manifest = Manifest::decode(&point.key, &object.body)?;
         let key = point.key.clone();
         Ok(Some(StoredManifest { key, manifest, etag: object.etag }))
+    }
+
+    /// Exempts `point` from thinning. No later restore point may be stored before the call returns.
+    pub async fn pin_restore_point(&self, point: &RestorePoint) -> Result<()> {
+        let pin_prefix = format!("{HISTORY_PREFIX}{PIN_NAME_PREFIX}");
+        self.store.put(&point.key.replacen(HISTORY_PREFIX, &pin_prefix, 1), PIN_BODY).await?;
+        Ok(())
     }
 
     /// Stores the time mark of `plan`, if it needs one.

@@ -20,7 +20,7 @@ pub(crate) struct HistoryPlan {
     pub kept_versions: BTreeSet<Version>,
     /// The versions of the restore points that are deleted.
     pub thinned_versions: BTreeSet<Version>,
-    /// The keys of the deleted restore points, and of the time marks that are no longer needed.
+    /// The keys of the deleted restore points, and of the obsolete time marks and pins.
     pub obsolete_keys: BTreeSet<String>,
     /// The minimum age protects this version and every later one.
     pub oldest_version: Version,
@@ -78,9 +78,11 @@ impl<'a> Planner<'a> {
     fn thin_restore_points(&mut self, retention: Duration) {
         let points: Vec<&Entry> = self.history.list_entries(EntryKind::RestorePoint).collect();
         let times: Vec<SystemTime> = points.iter().map(|point| point.time).collect();
+        let pins: Vec<&Entry> = self.history.list_entries(EntryKind::Pin).collect();
         let mut kept_times = Vec::new();
         for (index, point) in points.iter().enumerate() {
-            let is_kept = is_point_kept(&times, index, &self.clock, retention);
+            let is_pinned = pins.iter().any(|pin| pin.origin.version == point.origin.version);
+            let is_kept = is_point_kept(&times, index, is_pinned, &self.clock, retention);
             kept_times.extend(is_kept.then_some(point.time));
             self.record_decision(point, is_kept);
         }
@@ -89,6 +91,11 @@ impl<'a> Planner<'a> {
             let is_newest = Some(pending.origin.version) > newest_version;
             self.record_decision(pending, is_newest && !retention.is_zero());
         }
+        // A listing in pages can miss the point of a new pin. The oldest point needs no pin.
+        let oldest_version = self.plan.kept_versions.first();
+        let obsolete_pins =
+            pins.iter().filter(|pin| oldest_version.is_none_or(|&v| pin.origin.version < v));
+        self.plan.obsolete_keys.extend(obsolete_pins.map(|pin| pin.key.clone()));
         // The newest restore point never expires, so no age matters unless there is another.
         if let Some(&first_superseded_at) = kept_times.iter().skip(1).min() {
             let marks = self.list_spaced_marks(retention);

@@ -111,6 +111,21 @@ fn state_of_an_idle_period_is_kept_for_the_retention_after_it_is_superseded() {
 }
 
 #[test]
+fn pinned_point_is_kept_for_the_retention_and_then_expires_with_its_pin() {
+    let mut timeline = Timeline::new(DAY);
+    timeline.commit_each_minute(HOUR);
+    let pinned_version = timeline.manifest.version;
+    timeline.add_entry(EntryKind::Pin);
+    for minute in 0..=24 * 60 {
+        let kept_versions = timeline.commit_after(MINUTE).kept_versions;
+        assert!(kept_versions.contains(&pinned_version), "minute {minute}");
+        assert!(kept_versions.len() <= MAX_POINT_COUNT + 1, "minute {minute}");
+    }
+    timeline.commit_each_minute(HOUR * 4);
+    assert!(timeline.history.0.iter().all(|entry| entry.origin.version > pinned_version));
+}
+
+#[test]
 fn a_step_of_the_clock_keeps_the_history() {
     for is_forward in [true, false] {
         let mut timeline = Timeline::new(DAY);

@@ -1,10 +1,10 @@
-//! Which restore points are kept. Only their times decide, never their size.
+//! Which restore points are kept. Only their times and pins decide, never their size.
 //!
 //! A restore point is the state of the volume from its own time until that of its successor, so
 //! its age is its successor's. It is kept while that span contains a multiple of the spacing for
 //! its age. Spacings are powers of two that only grow, so all collectors, however late, remove
 //! points in the same order. The oldest point has no predecessor that could stand in for it, and
-//! is kept until it expires. See journal/history-thinning.md.
+//! is kept until it expires, as a pinned one is. See journal/history-thinning.md.
 
 use std::time::{Duration, SystemTime};
 
@@ -27,6 +27,7 @@ fn get_spacing(age: Duration, retention: Duration) -> Duration {
 pub(super) fn is_point_kept(
     times: &[SystemTime],
     index: usize,
+    is_pinned: bool,
     clock: &HistoryClock,
     retention: Duration,
 ) -> bool {
@@ -37,5 +38,6 @@ pub(super) fn is_point_kept(
     // Points with equal times are listed with an offset by their index, which thinning must not shift.
     let first_unthinned = times.len().saturating_sub(UNTHINNED_POINT_COUNT);
     let is_recent = index >= first_unthinned || times[index] == times[first_unthinned];
-    !clock.has_reached_age(superseded_at, retention) && (spans_multiple || is_recent || index == 0)
+    let is_exempt = is_recent || is_pinned || index == 0;
+    !clock.has_reached_age(superseded_at, retention) && (spans_multiple || is_exempt)
 }

@@ -58,6 +58,16 @@ impl Maintenance {
         self.state.volume.run_recorded("history", self.store_head(&mut newest)).await
     }
 
+    /// Whether history is on, and no restore point is known to have the last sync.
+    pub async fn is_restore_point_outdated(&self) -> bool {
+        let newest_version = self.newest_point.lock().await.as_ref().map(|newest| newest.version);
+        let snapshot = self.state.get_snapshot();
+        let Manifest { settings, sync_version, metadata, .. } = snapshot.get_manifest();
+        !settings.retention.is_zero()
+            && !metadata.is_empty()
+            && newest_version < Some(*sync_version)
+    }
+
     /// Whether `manifest` needs a restore point. It does after a compaction too, because the old
     /// point would permanently protect the replaced objects.
     fn needs_point(&self, manifest: &Manifest, newest: Option<&NewestPoint>) -> bool {

@@ -7,7 +7,7 @@ use super::StoredVersion;
 use crate::format::{FeatureRole, Format, Manifest, ObjectId, ObjectKind, WriterId};
 use crate::keys::MANIFEST_KEY;
 use crate::rollback::ManifestOrigin;
-use crate::{Epoch, Error, Result, Snapshot, Version, Volume};
+use crate::{Epoch, Error, LeaseInfo, Result, Snapshot, Version, Volume};
 
 /// Nothing in the bucket bounds the lost versions and epochs, so a reset skips this many beyond the
 /// highest that it finds. Half of it is 18 months at 100 commits a second.
@@ -33,6 +33,13 @@ impl Manifest {
             "its manifest was lost after version {}, and has been rebuilt",
             basis.version
         )))
+    }
+}
+
+impl LeaseInfo {
+    /// Whether the holder is a writer of `epoch` or a later one, or the record is damaged.
+    pub(crate) fn may_be_writer_since(&self, epoch: Epoch) -> bool {
+        self.record.as_ref().map_or(true, |record| record.writer_epoch >= Some(epoch))
     }
 }
 
@@ -71,19 +78,21 @@ impl Volume {
 
 impl LostManifest {
     /// Describes why `newest`, the newest readable stored version, may lack a commit. Returns `None`
-    /// if no lease, log object or other stored version shows a later one.
+    /// if no log object, lease, named snapshot or entry of the history shows a later version.
     pub async fn find_later_commit(&self, newest: &Snapshot) -> Result<Option<String>> {
         let (volume, manifest) = (newest.get_volume(), newest.get_manifest());
+        // A writer stores its last restore point before it deletes its lease.
         let (leases, objects) =
             try_join(volume.read_leases(), volume.list_stored_objects()).await?;
-        let stored = volume.list_stored_versions().await?;
+        let (snapshots, history) =
+            try_join(volume.read_named_snapshots(), volume.read_history()).await?;
         let records = volume.read_intact_records(manifest).await?;
-        let later_version = stored.versions.iter().find(|s| s.get_version() > manifest.version);
-        let later_lease = leases.iter().find(|lease| {
-            lease.record.as_ref().map_or(true, |record| {
-                record.version > manifest.version || record.writer_epoch >= Some(manifest.epoch)
-            })
-        });
+        let snapshots = match snapshots.into_iter().collect::<Result<Vec<_>>>() {
+            Err(error @ Error::Corrupt { .. }) => return Ok(Some(error.to_string())),
+            snapshots => snapshots?,
+        };
+        let later_reference = manifest.find_later_reference(&leases, &snapshots, &history);
+        let writer_lease = leases.iter().find(|lease| lease.may_be_writer_since(manifest.epoch));
         let later_log = objects.iter().find(|(id, _)| {
             id.kind == ObjectKind::Log && id.epoch >= manifest.epoch && !records.contains_key(id)
         });
@@ -93,17 +102,16 @@ impl LostManifest {
             .filter(|rolled_back| manifest.check_descent(rolled_back.get_origin()).is_err());
         // A commit that only renames, truncates or deletes stores no object. A restore point
         // follows it when its writer closes, and otherwise that writer's lease remains.
-        let has_point = stored.versions.iter().any(|stored| {
-            matches!(stored, StoredVersion::Point(point) if point.version >= manifest.sync_version)
-        });
+        let has_point =
+            history.get_newest_point().is_some_and(|point| point.version >= manifest.sync_version);
         let descriptions = [
             other_branch
                 .map(|other| format!("the manifest's version {} is no ancestor", other.version)),
-            stored.damaged_snapshots.first().map(Error::to_string),
-            later_version.map(|stored| format!("{stored} is newer, and unreadable")),
+            later_reference.map(|(key, version)| format!("{key} refers to version {version}")),
             later_log.map(|(id, _)| format!("{} is newer", id.format_key(manifest.volume_id))),
-            later_lease
-                .map(|lease| format!("{} shows a later version or an open writer", lease.key)),
+            writer_lease.map(|lease| {
+                format!("{} belongs to a writer that has stored no last restore point", lease.key)
+            }),
             (!has_point).then(|| {
                 format!(
                     "no restore point shows that version {} has the last files",

@@ -11,6 +11,10 @@
 //! - Every other listed object is recorded as retired, so leases, named snapshots and restore
 //!   points protect what they did before.
 //! - After a lost manifest, the version and the epoch exceed all lost ones.
+//!
+//! A commit need not store any object, so only its writer's lease may show it once the manifest is
+//! lost. Neither that writer nor a collector deletes the lease while the newest restore point lacks
+//! the commit.
 
 mod liveness;
 mod lost_manifest;

@@ -31,7 +31,7 @@ pub(crate) use allocator::{ObjectAllocator, ObjectPin, PinSet};
 pub use batch::Batch;
 use bytes::Bytes;
 pub(crate) use committer::Edit;
-use futures::future::join3;
+use futures::future::{OptionFuture, join3};
 pub(crate) use idle_check::FIRST_LEASE_TIMEOUT;
 pub(crate) use log_object::LogObject;
 pub(crate) use notice::NoticeSender;
@@ -337,7 +337,15 @@ impl Writer {
         drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.store_restore_point()).await);
         let (state, failure) = (&self.state, self.state.fail(Error::Closed));
         let probe_deletes = state.volume.store.wait_for_probe_deletes();
-        drop(join3(state.lease.release(), state.announce_close(&failure), probe_deletes).await);
+        let keeps_lease = self.is_lease_only_evidence().await;
+        let release = OptionFuture::from((!keeps_lease).then(|| state.lease.release()));
+        drop(join3(release, state.announce_close(&failure), probe_deletes).await);
+    }
+
+    /// Whether only its lease may show a commit of this ended writer; see [`crate::recovery`].
+    async fn is_lease_only_evidence(&self) -> bool {
+        self.get_snapshot().get_manifest().sync_version > self.opened_version
+            && self.maintenance.is_restore_point_outdated().await
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use pailfs_engine::format::{Format, TableRef};
 use pailfs_engine::{
     ChunkKey, Error, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot,
@@ -37,7 +38,7 @@ pub struct RestoreReport {
     pub snapshot: Snapshot,
     /// The content size of the chunks that were copied.
     pub copied_bytes: u64,
-    /// The restore point of the version that was replaced, if history is on.
+    /// The pinned restore point of the version that was replaced, if history is on.
     pub previous_point: Option<RestorePoint>,
 }
 
@@ -122,7 +123,7 @@ impl Recovery {
         if is_recoverable { Ok(()) } else { Err(error) }
     }
 
-    /// Returns a restore point of the writer's version, once every later one gets a later time.
+    /// Returns a pinned restore point of the writer's version, once every later one gets a later time.
     async fn store_previous_point(&self, writer: &Writer) -> Result<Option<RestorePoint>> {
         let volume = &self.sessions.volume;
         if writer.get_snapshot().get_manifest().settings.retention.is_zero() {
@@ -130,7 +131,10 @@ impl Recovery {
         }
         writer.store_restore_point().await?;
         let Some(point) = volume.list_restore_points().await?.pop() else { return Ok(None) };
-        let delay = point.time.duration_since(volume.get_store().read_store_time().await?);
+        let (pinned, store_time) =
+            join(volume.pin_restore_point(&point), volume.get_store().read_store_time()).await;
+        pinned?;
+        let delay = point.time.duration_since(store_time?);
         tokio::time::sleep(delay.unwrap_or_default().min(TIMESTAMP_RESOLUTION)).await;
         Ok(Some(point))
     }

@@ -23,6 +23,7 @@ use tokio::time::sleep;
 use crate::actors::Context;
 use crate::actors::writer::{list_written_ranges, run_writer};
 use crate::script::check_snapshot;
+use crate::session::{Operation, Session};
 use crate::world::{Report, World};
 
 const SNAPSHOT_NAMES: [&str; 2] = ["first", "second"];
@@ -37,6 +38,17 @@ pub enum DamageKind {
     Corrupt,
 }
 
+/// How the last writer of a volume ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum WriterEnd {
+    Close,
+    Kill,
+    /// It commits a rename, which stores no object, and fails before its next restore point.
+    FailureAfterRename,
+    /// It is killed after such a rename, and a collector finds its lease expired.
+    ExpiryAfterRename,
+}
+
 /// One damaged object.
 #[derive(Clone)]
 struct Damage {
@@ -45,9 +57,9 @@ struct Damage {
     versions: Vec<Version>,
 }
 
-/// Creates a volume with two named snapshots and later commits. Its last writer closes if
-/// `closes_writer`, and is killed otherwise. Returns a manifest from before the snapshots.
-async fn build_volume(world: &Arc<World>, format: Format, closes_writer: bool) -> Result<Bytes> {
+/// Creates a volume with two named snapshots and later commits. Returns a manifest from before
+/// the snapshots.
+async fn build_volume(world: &Arc<World>, format: Format, writer_end: WriterEnd) -> Result<Bytes> {
     let operator = world.start_node(0.0).volume;
     let options = Options {
         new_volume_format: format,
@@ -72,13 +84,33 @@ async fn build_volume(world: &Arc<World>, format: Format, closes_writer: bool) -
         Result::Ok(())
     };
     let (session, created) = join(run_writer(&context), create_snapshots).await;
-    if let Some(mut session) = session.filter(|_| closes_writer) {
-        session.sync_all_files().await?;
-        session.directory.get_writer().close().await;
+    if let Some(session) = session.filter(|_| writer_end != WriterEnd::Kill) {
+        end_session(session, writer_end).await?;
     }
     node.connection.process.kill_tasks();
     sleep(world.settings.max_latency * 2).await;
+    if writer_end == WriterEnd::ExpiryAfterRename {
+        sleep(world.settings.options.lease_duration * 2).await;
+        operator.wait_for_overdue_leases().await?;
+        operator.collect_garbage(false).await?;
+    }
     created.map(|()| first_manifest)
+}
+
+async fn end_session(mut session: Session, writer_end: WriterEnd) -> Result<()> {
+    let directory = session.directory.clone();
+    let writer = directory.get_writer();
+    session.sync_all_files().await?;
+    if writer_end != WriterEnd::Close {
+        writer.run_maintenance().await?;
+        session.apply_operation(&Operation::Rename { name: "x.duckdb", new_name: "other" }).await?;
+        session.sync_all_files().await?;
+        writer.fail(pailfs_engine::Error::Closed);
+    }
+    if writer_end != WriterEnd::ExpiryAfterRename {
+        writer.close().await;
+    }
+    Ok(())
 }
 
 /// Replaces the object `key` with `body`, or deletes it.
@@ -147,7 +179,7 @@ pub fn run_damage_case(
 ) -> Option<Report> {
     let has_object = AtomicBool::new(false);
     let run_case = async |world: &Arc<World>| -> Result<()> {
-        build_volume(world, Format::V2, true).await?;
+        build_volume(world, Format::V2, WriterEnd::Close).await?;
         let key = world.bucket.lock().objects.keys().nth(object_index).cloned();
         let Some(key) = key else { return Ok(()) };
         has_object.store(true, Relaxed);

@@ -116,7 +116,9 @@ async fn run_commands(
         StoredVersion::Point(point) => VersionSelector::At(TimeSelector::Absolute(point.time)),
     };
     world.checker.lock().expect_restore(source.get_version());
-    recovery.restore_version(&selector, true, &NoProgress).await?;
+    if recovery.restore_version(&selector, true, &NoProgress).await?.previous_point.is_some() {
+        world.count_event("pinned restore point");
+    }
     let report = recovery.repair_volume(true, &NoProgress).await?;
     assert!(report.outcome.is_intact(), "recovery: the restore of {source} is not intact");
     world.count_event("restore of a damaged volume");

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::DamageKind::{Corrupt, Delete};
 use super::RecoveryMethod::{Repair, Restore};
+use super::WriterEnd::{Close, ExpiryAfterRename, FailureAfterRename, Kill};
 use super::{
     SNAPSHOT_NAMES, build_volume, check_newest_version, damage_object, end_damage, recover_volume,
     replace_object,
@@ -26,7 +27,11 @@ const MAX_REQUESTS_UNTIL_PAUSE: u64 = 16;
 pub(crate) async fn run_damage_scenario(world: &Arc<World>) -> Result<()> {
     let random = world.get_random();
     let format = random.choose_value(&[Format::V1, Format::V2]);
-    let first_manifest = build_volume(world, format, random.generate_bool(0.7)).await?;
+    let writer_end = match random.generate_bool(0.5) {
+        true => Close,
+        false => random.choose_value(&[Kill, FailureAfterRename, ExpiryAfterRename]),
+    };
+    let first_manifest = build_volume(world, format, writer_end).await?;
     let operator = world.start_node(0.0).volume;
     let reader = match random.generate_bool(0.3) {
         true => Some(SnapshotSet::open(&world.start_node(0.0).volume).await?),
