@@ -146,3 +146,15 @@ tombstones, since that was bug 1.
 ## Repeated after the design review
 
 On commit `d27cc07`, 100,000 seeds passed again, and all 19 mutations were detected.
+
+## Repeated with history and standbys
+
+Seeds 600 to 25,599 on commit `77c24d1` had four failures, of two causes. Both were in the product, and the four are regression seeds.
+
+- **An idle publish took more than 3 s** (19179, 19408, 21622). A process had stored a takeover notice while the writer was idle, and
+  had ended. The writer looks for one only after a commit, so it then paused for a sender that was long gone. A notice that is found
+  after an idle interval now causes a pause only if a second one follows, and that interval was shorter than the pause. Seed 39584
+  failed without the last condition. Comparing its age with its pause would need the store's time,
+  and would not help when the sender dies within that pause. A busy writer still pauses once for a sender that has just died.
+- **An idle index had 7 layers** (21612). The fix of bug 1 kept a flush that only removes table records from merging tables, so each
+  added a layer. It now merges them if that replaces at least four, which the flush after it cannot undo.

@@ -66,6 +66,22 @@ async fn each_undeletable_notice_pauses_one_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn notice_from_an_idle_period_causes_a_pause_only_if_it_is_renewed() {
+    let (store, writer) = open_writer().await;
+    for (nonce, idle_seconds, expects_pause) in [(0, 60, false), (1, 6, false), (2, 2, true)] {
+        let notice = TakeoverNotice { epoch: Epoch(1), nonce, pause: PAUSE };
+        store.put("takeover", notice.encode()).await.unwrap();
+        sleep(Duration::from_secs(idle_seconds)).await;
+        writer.commit(Batch::default()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let started_at = Instant::now();
+        writer.commit(Batch::default()).await.unwrap();
+        assert_eq!(started_at.elapsed() > PAUSE / 2, expects_pause, "nonce={nonce}");
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_lease_in_flight_is_released() {
     let backend = Arc::<MemoryBackend>::default();
     backend.put_delays.lock().insert("leases", Duration::from_millis(40));

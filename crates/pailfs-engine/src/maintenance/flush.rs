@@ -130,8 +130,8 @@ suggest_repair(Error::corrupt(&key(), cause))
         let known = &liveness.catalog.records;
         let mut chunk_plan = MergePlan::new(&manifest.chunks, moved_chunks.len(), chunk_count);
         let mut object_plan = MergePlan::new(&manifest.objects, records.len(), known.len() as u64);
-        // A flush that only removes the records of deleted tables must retire no table. Deleting
-        // that table would require another such flush, and an idle writer would never stop.
+        // A flush that only removes the records of deleted tables rarely retires a table. Deleting
+        // that table requires another such flush, and an idle writer must come to an end.
         let removes_table = |(id, record): (&ObjectId, &Option<ObjectRecord>)| {
             id.kind == ObjectKind::Table && record.is_none()
         };

@@ -13,6 +13,9 @@ use crate::{Result, Version};
 /// A flushed layer is merged once the layers above it have this fraction of its entries. Sizes
 /// then fall geometrically: 8 million chunks need at most 9 layers.
 const SIZE_RATIO: u64 = 4;
+/// Deleting the tables of a merge needs a flush, which adds a layer. A merge of this many layers
+/// removes more than that, so such merges cannot continue forever.
+const MIN_IDLE_MERGE_LAYER_COUNT: usize = 4;
 
 /// The positions of the layers that a flush replaces. Syncs only append layers, so the positions
 /// still hold when the flush is published.
@@ -39,8 +42,12 @@ impl MergePlan {
         Self(start..end)
     }
 
-    /// Narrows the plan to the newest flushed layers that have no table, and the recent layers.
+    /// Narrows the plan to the newest flushed layers that have no table, and the recent layers,
+    /// unless it merges at least [`MIN_IDLE_MERGE_LAYER_COUNT`] layers.
     pub fn exclude_tables<K: Key, V>(&mut self, index: &Index<K, V>) {
+        if self.0.len() >= MIN_IDLE_MERGE_LAYER_COUNT {
+            return;
+        }
         let last_with_tables =
             index.get_flushed_layers().iter().rposition(|l| !l.tables.is_empty());
         self.0.start = self.0.start.max(last_with_tables.map_or(0, |position| position + 1));

@@ -16,6 +16,8 @@ use crate::keys::TAKEOVER_KEY;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds what a notice can cost the current writer, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
+/// A sender that is still waiting replaces its notice within this time, or no pause can help it.
+const MAX_NOTICE_SPACING: Duration = Duration::from_secs(16);
 
 pub(super) fn start_monitoring(state: &Arc<WriterState>) {
     state.volume.spawn_task(&state.shutdown, watch_notices(state.clone()));
@@ -35,20 +37,28 @@ impl WriterState {
 
 async fn watch_notices(state: Arc<WriterState>) {
     // A notice stays in the bucket if its delete fails, and must not cause a second pause.
-    let mut last_notice = None;
+    let mut last_notice: Option<(TakeoverNotice, Instant)> = None;
     loop {
-        if !state.observe_commits(NOTICE_INTERVAL).await {
-            continue;
+        let mut idle_duration = Duration::ZERO;
+        while !state.observe_commits(NOTICE_INTERVAL).await {
+            idle_duration += NOTICE_INTERVAL;
         }
         let Ok(Some(object)) = state.volume.store.get(TAKEOVER_KEY).await else { continue };
         let Ok(notice) = TakeoverNotice::decode(TAKEOVER_KEY, &object.body) else { continue };
         if notice.epoch <= state.allocator.epoch {
-            if notice.epoch == state.allocator.epoch && last_notice.as_ref() != Some(&notice) {
+            let is_new = last_notice.as_ref().is_none_or(|(last, _)| *last != notice);
+            if notice.epoch == state.allocator.epoch && is_new {
+                // After an idle period a notice can have any age, and its sender can have ended.
+                // A period as long as the pause has had the effect of one.
+                let follows_notice =
+                    last_notice.is_some_and(|(_, seen_at)| seen_at.elapsed() < MAX_NOTICE_SPACING);
                 let pause = notice.pause.min(MAX_PAUSE);
-                tracing::info!(?pause, "found a takeover notice");
-                *state.paused_until.lock() = Some(Instant::now() + pause);
-                sleep(pause).await;
-                last_notice = Some(notice);
+                if idle_duration.is_zero() || follows_notice && idle_duration < pause {
+                    tracing::info!(?pause, "found a takeover notice");
+                    *state.paused_until.lock() = Some(Instant::now() + pause);
+                    sleep(pause).await;
+                }
+                last_notice = Some((notice, Instant::now()));
             }
             // A new writer that is still waiting writes a new notice.
             state.volume.record_outcome(
