@@ -2,6 +2,9 @@
 
 Two readers get the same requests at the same time, so both have the same CPU load beside them. Only
 one runs the long queries. Each of those is a transaction that scans the table until the run ends.
+
+The readers share a session. With a session each, Linux's autogroups would give them equal CPU time,
+so only one reader's requests would compete with the scans. See journal/long-queries.md.
 """
 
 import contextlib
@@ -35,7 +38,9 @@ def measure_long_queries(context: Context, report: Report) -> None:
         def start_worker(name: str, role: str, target: str, *arguments: str) -> WorkloadProcess:
             client_name = "writer" if role == "write" else "reader"
             identity = (context, _SHIPMENTS, name, role, target)
-            return stack.enter_context(run_worker(*identity, *arguments, client_name=client_name))
+            return stack.enter_context(
+                run_worker(*identity, *arguments, client_name=client_name, shares_session=True)
+            )
 
         writer = start_worker("writer", "write", url, *_WRITER_ARGUMENTS)
         wait_for_first(writer, "commit")

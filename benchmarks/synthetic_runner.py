@@ -24,10 +24,11 @@ def run_worker(
     target: str,
     *arguments: str,
     client_name: str = "",
+    shares_session: bool = False,
 ) -> Iterator[WorkloadProcess]:
     """Run a worker in the block, and then check its history. `client_name` defaults to `name`."""
     arguments = (role, target, *list_schema_arguments(schema), *arguments)
-    with WorkloadRunner(context) as runner:
+    with WorkloadRunner(context, shares_session) as runner:
         process = runner.start_client(
             name, client_name or name, *arguments, module=synthetic_worker.__name__
         )

@@ -11,8 +11,8 @@ PROCESS_TIMEOUT_SECONDS = 1800
 class WorkloadRunner(ProcessGroup):
     """A process group whose histories are kept in the benchmark's output directory."""
 
-    def __init__(self, context: Context) -> None:
-        super().__init__(context.output_directory)
+    def __init__(self, context: Context, shares_session: bool = False) -> None:
+        super().__init__(context.output_directory, shares_session)
         self._context = context
 
     def start_client(

@@ -25,8 +25,9 @@ class WorkloadProcess:
     `environment` is added to this process's variables. `launcher` is a command that executes the
     rest of its arguments.
 
-    The process has its own session, so Ctrl-C reaches only the parent. Leaving the `with` block
-    kills the process if it still runs.
+    The process has its own process group, so Ctrl-C reaches only the parent. It also has its own
+    session, unless `shares_session` is set: Linux can divide the CPU time by session (autogroups).
+    Leaving the `with` block kills the process if it still runs.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class WorkloadProcess:
         environment: Mapping[str, str] | None = None,
         module: str = "zinfandel",
         launcher: Sequence[str] = (),
+        shares_session: bool = False,
     ) -> None:
         self.name = name
         self.history_path = output_directory / f"{name}.jsonl"
@@ -52,7 +54,8 @@ class WorkloadProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                start_new_session=True,
+                start_new_session=not shares_session,
+                process_group=0 if shares_session else None,
             )
 
     def read_records(self) -> list[Record]:
@@ -103,8 +106,9 @@ class WorkloadProcess:
 class ProcessGroup:
     """Workload processes that end together, along with the mounts that they started."""
 
-    def __init__(self, output_directory: Path) -> None:
+    def __init__(self, output_directory: Path, shares_session: bool = False) -> None:
         self._output_directory = output_directory
+        self._shares_session = shares_session
         self.processes: list[WorkloadProcess] = []
 
     def start_process(
@@ -115,7 +119,14 @@ class ProcessGroup:
         module: str = "zinfandel",
     ) -> WorkloadProcess:
         """Start a `WorkloadProcess` in this group."""
-        process = WorkloadProcess(name, arguments, self._output_directory, environment, module)
+        process = WorkloadProcess(
+            name,
+            arguments,
+            self._output_directory,
+            environment,
+            module,
+            shares_session=self._shares_session,
+        )
         self.processes.append(process)
         return process
 
