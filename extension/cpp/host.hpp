@@ -30,6 +30,13 @@ public:
 	virtual void LogWarning(rust::Str message) const = 0;
 };
 
+class MergeSource {
+public:
+	virtual ~MergeSource() = default;
+	// Returns the bytes of the blocks of the row groups `start..end`. Does not throw.
+	virtual uint64_t CountStoredBytes(size_t start, size_t end) const = 0;
+};
+
 class ZoneStatistics {
 public:
 	virtual ~ZoneStatistics() = default;

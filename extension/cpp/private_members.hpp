@@ -169,6 +169,11 @@ struct IndexScanLayout : GlobalTableFunctionState {
 	vector<StorageIndex> column_ids;
 };
 
+// tuning/checkpoint_merges.cpp, which writes `row_group_size`
+PAILFS_EXPOSE_MEMBER(RowGroupSizeMember, RowGroupCollection, row_group_size, const idx_t)
+PAILFS_EXPOSE_METHOD(IndexBinding, SingleFileStorageManager::BindIndexesForCheckpoint,
+                     bool (SingleFileStorageManager::*)(bool, bool))
+
 // tuning/checkpoint_prefetch.cpp
 PAILFS_EXPOSE_MEMBER(LoadedFlags, RowGroup, is_loaded, unique_ptr<atomic<bool>[]>)
 

@@ -19,7 +19,7 @@ use crate::interrupts::{
 use crate::options::{Options, find_resource_limits, is_option_name, parse_options};
 use crate::prefetch::{
     LookupUsage, ResidentBlocks, RewrittenBlocks, create_lookup_usage, create_resident_blocks,
-    create_rewritten_blocks, find_merges,
+    create_rewritten_blocks, plan_merges,
 };
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::writer::{Writer, connect_writer};
@@ -159,6 +159,17 @@ pub(crate) mod ffi {
         end: usize,
     }
 
+    /// See [`pailfs_duckdb::writer::MergePlan`].
+    struct MergePlan {
+        row_group_size: u64,
+        merges: Vec<Merge>,
+    }
+
+    unsafe extern "C++" {
+        type MergeSource;
+        fn CountStoredBytes(&self, start: usize, end: usize) -> u64;
+    }
+
     /// See [`pailfs_duckdb::reader::UsedTable`].
     struct UsedTable {
         name: String,
@@ -167,13 +178,14 @@ pub(crate) mod ffi {
     }
 
     extern "Rust" {
-        /// See [`pailfs_duckdb::writer::find_merges`].
-        fn find_merges(
+        /// See [`pailfs_duckdb::writer::plan_merges`].
+        fn plan_merges(
             row_groups: &[RowCounts],
             row_group_size: u64,
             can_move_rows: bool,
             max_merged_count: u64,
-        ) -> Vec<Merge>;
+            source: &MergeSource,
+        ) -> MergePlan;
 
         /// See [`pailfs_duckdb::writer::RewrittenBlocks`].
         type RewrittenBlocks;

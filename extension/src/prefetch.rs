@@ -13,18 +13,23 @@ pub(crate) struct LookupUsage(reader::LookupUsage);
 
 pub(crate) struct ResidentBlocks(reader::ResidentBlocks);
 
-pub(crate) fn find_merges(
+pub(crate) fn plan_merges(
     row_groups: &[ffi::RowCounts],
     row_group_size: u64,
     can_move_rows: bool,
     max_merged_count: u64,
-) -> Vec<ffi::Merge> {
-    let count_rows = |counts: &ffi::RowCounts| {
-        (can_move_rows || counts.live_count == counts.total_count).then_some(counts.live_count)
+    source: &ffi::MergeSource,
+) -> ffi::MergePlan {
+    let convert_counts = |&ffi::RowCounts { live_count, total_count }| writer::RowCounts {
+        live_count: (can_move_rows || live_count == total_count).then_some(live_count),
+        total_count,
     };
-    let live_counts: Vec<_> = row_groups.iter().map(count_rows).collect();
-    let merges = writer::find_merges(&live_counts, row_group_size, max_merged_count);
-    merges.into_iter().map(|range| ffi::Merge { start: range.start, end: range.end }).collect()
+    let row_groups: Vec<_> = row_groups.iter().map(convert_counts).collect();
+    let plan = writer::plan_merges(&row_groups, row_group_size, max_merged_count, |merge| {
+        source.CountStoredBytes(merge.start, merge.end)
+    });
+    let merges = plan.merges.iter().map(|range| ffi::Merge { start: range.start, end: range.end });
+    ffi::MergePlan { row_group_size: plan.row_group_size, merges: merges.collect() }
 }
 
 pub(crate) fn create_lookup_usage() -> Box<LookupUsage> {

@@ -15,6 +15,7 @@
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "duckdb/storage/storage_options.hpp"
+#include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "workarounds/attach_lock.hpp"
 #include "workarounds/guarded_writer.hpp"
@@ -154,7 +155,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	auto &instance = loader.GetDatabaseInstance();
 	loader.SetDescription("Keeps a DuckDB database in an S3 bucket, with one writer and many readers");
 	auto state = make_shared_ptr<ExtensionState>();
-	auto extension = make_shared_ptr<StorageExtension>();
+	auto extension = make_shared_ptr<MergeLimitExtension>();
 	extension->attach = AttachVolume;
 	extension->create_transaction_manager = CreateTransactionManager;
 	extension->storage_info = state;

@@ -11,6 +11,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "tuning/checkpoint_merges.hpp"
 #include "tuning/replica_schema.hpp"
 #include "workarounds/idle_results.hpp"
 #include "workarounds/row_group_loading.hpp"
@@ -45,7 +46,7 @@ ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_
 }
 
 void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
-	auto extension = make_shared_ptr<StorageExtension>();
+	auto extension = make_shared_ptr<MergeLimitExtension>();
 	extension->attach = [](optional_ptr<StorageExtensionInfo>, ClientContext &, AttachedDatabase &database,
 	                       const string &, AttachInfo &,
 	                       AttachOptions &) -> unique_ptr<Catalog> { return make_uniq<ReplicaCatalog>(database); };

@@ -3,11 +3,26 @@
 #pragma once
 
 #include "common.hpp"
-#include "duckdb/storage/storage_manager.hpp"
+#include "duckdb/storage/table/row_group.hpp"
 
 namespace pailfs {
 
-// To be called under the exclusive checkpoint lock. Does not wait for the downloads.
-void PrefetchCheckpoint(AttachedDatabase &database, const CheckpointOptions &options);
+using RowGroupList = vector<shared_ptr<RowGroup>>;
+
+// Whether a checkpoint that merges `row_group` reads blocks of it.
+bool HasStoredRows(RowGroup &row_group);
+
+// To be used under the exclusive checkpoint lock. Does not wait for the downloads.
+class CheckpointPrefetch {
+public:
+	explicit CheckpointPrefetch(AttachedDatabase &database);
+	// `merges` are ranges of `row_groups`.
+	void AddTable(RowGroupList row_groups, const rust::Vec<Merge> &merges);
+
+private:
+	std::shared_ptr<rust::Box<Directory>> directory;
+	idx_t block_bytes;
+	rust::Box<RewrittenBlocks> updated_blocks;
+};
 
 } // namespace pailfs

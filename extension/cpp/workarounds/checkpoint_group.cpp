@@ -7,7 +7,6 @@
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
-#include "tuning/checkpoint_prefetch.hpp"
 #include "workarounds/foreign_key_checks.hpp"
 
 namespace pailfs {
@@ -165,7 +164,6 @@ ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_require
 	}
 	try {
 		CheckpointScope scope;
-		PrefetchCheckpoint(database, options);
 		storage.CreateCheckpoint(context, options);
 		// DuckDB returns silently if the instance is invalidated, or an index cannot be bound.
 		if (block_manager.GetCheckpointIteration() != iteration) {

@@ -30,7 +30,7 @@ pub use self::checkpoint_wait::{
 };
 use self::confirmation::Confirmation;
 pub use self::idle_results::{IDLE_RESULT_TIMEOUT, should_cancel_idle_results};
-pub use self::merge_plan::find_merges;
+pub use self::merge_plan::{MergePlan, RowCounts, plan_merges};
 use self::registry::Registration;
 pub use self::rewritten_blocks::RewrittenBlocks;
 pub use self::verified_files::{OpenReplica, VerifiedFiles};

@@ -1,0 +1,19 @@
+// Limits the bytes that a checkpoint merges into new row groups, because no commit can start meanwhile. DuckDB's only
+// limit is a table's row group size, so that is reduced for the duration of the checkpoint. See journal/merge-limit.md.
+//
+// Invariant: the size changes only under DuckDB's exclusive vacuum lock, which excludes every INSERT.
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/storage/storage_extension.hpp"
+
+namespace pailfs {
+
+// Also starts the downloads of each checkpoint. DuckDB calls both methods for the checkpoint of a DETACH too.
+class MergeLimitExtension : public StorageExtension {
+public:
+	void OnCheckpointStart(AttachedDatabase &database, CheckpointOptions options) override;
+	void OnCheckpointEnd(AttachedDatabase &database, CheckpointOptions options) override;
+};
+
+} // namespace pailfs

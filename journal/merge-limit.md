@@ -1,0 +1,41 @@
+# A limit on a checkpoint's merges
+
+## The problem
+
+Each checkpoint ends a row group, and DuckDB later merges the small ones into row groups of 122,880 rows, up to three at a time. One thread reads,
+compresses and writes a merge, while the vacuum lock blocks every `INSERT`. With rows of 1 KB, a fleet's writer stalled for 7 to 16 s about every 120 commits.
+The [prefetch](lookup-prefetch.md) had removed the wait for the bucket. What remained is CPU time: a local file stalls nearly as long.
+
+## Decision
+
+For the duration of a checkpoint, a table's row group size is halved until no predicted merge has more than 20 MiB of stored blocks.
+
+- The size changes in `OnCheckpointStart`, under the vacuum lock, and is restored in `OnCheckpointEnd`. Inserts and bulk loads keep the full size.
+  That hook also covers the checkpoint of a `DETACH`, which would otherwise merge 100 of the smaller row groups at once.
+- No state is stored. The merge that was too large stays in the table, so every later checkpoint and writer finds the same size.
+  An estimate of the row width was rejected for that reason: each change of it would merge all row groups of the previous size.
+- Row groups above the reduced size are never merged, so their deleted rows would stay. If a quarter of the rows that DuckDB would merge are
+  deleted, the checkpoint has no limit, and takes as long as before.
+
+| Option | Outcome |
+|---|---|
+| Merge in the background | Not built. Inserts wait for the vacuum lock, so it needs a second implementation of the merge |
+| Skip the merges of a checkpoint that would be large | Not built. The switch is for the whole database, and the large merge stays first forever |
+| `max_vacuum_tasks` | It never limits the first merge |
+| A smaller `ROW_GROUP_SIZE` for the volume | It applies to narrow tables and bulk loads too |
+| A limit of 40 MiB | Built first. The benchmark's documents compress to 438 bytes, so it admitted 96,000 rows |
+
+## The limit and its cost
+
+A model of DuckDB's rule, over 300 checkpoints. Each cell has the largest merge and the mean row group, in MB.
+
+| Bytes a row; rows a checkpoint | 16 MiB | **20 MiB** | 40 MiB | No limit |
+|---|---|---|---|---|
+| 438; 16,000 | 14; 7 | 14; 7 | 41; 14 | 161; 53 |
+| 438; 2,000 | 14; 3 | 19; 6 | 41; 22 | 161; 29 |
+| 1,020; 8,000 (as in the fleet) | 16; 8 | 16; 8 | 41; 8 | 376; 117 |
+| 102; 60,000 (as in `database-shape`) | 12; 12 | 12; 12 | 12; 12 | 12; 12 |
+| 102; 70,000 | 0; 7 | 0; 7 | 38; 12 | 38; 12 |
+
+**The cost is more row groups:** one for each 6 to 8 MB of wide rows that arrive in small commits. 2 TB of those would be 250,000 to 330,000, against the
+160,000 at which readers were measured. Stock DuckDB, on an export or a mount, merges 100 of them in each of its checkpoints.
