@@ -12,6 +12,7 @@
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "tuning/checkpoint_merges.hpp"
+#include "tuning/metadata_blocks.hpp"
 #include "tuning/replica_schema.hpp"
 #include "workarounds/idle_results.hpp"
 #include "workarounds/row_group_loading.hpp"
@@ -184,6 +185,7 @@ uint64_t ReplicaPool::ReplayWal(uint64_t id) const {
 void ReplicaPool::WarmUpReplica(uint64_t id, const WarmUp &warm_up) const {
 	auto &replica = GetReplica(id);
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().zones.WarmUpTables(warm_up);
+	UnloadMetadataBlocks(*replica.database);
 }
 
 bool ReplicaPool::SendResidentBlocks(uint64_t id) const {

@@ -2,10 +2,14 @@
 
 #include "duckdb/function/partition_stats.hpp"
 #include "duckdb/storage/table/column_data.hpp"
+#include "tuning/metadata_blocks.hpp"
 
 namespace pailfs {
 
 using SharedStatistics = std::shared_ptr<ZoneStatistics>;
+
+// Each load can read a metadata block, so this bounds the peak of a warm-up.
+constexpr idx_t LOADS_PER_UNLOAD = 64;
 
 ZoneReader::ZoneReader(const TableZones &zones, RowGroupCollection &collection)
     : zones(zones), collection(collection), tree(collection.GetRowGroups()), stream(collection.GetBlockManager()) {
@@ -73,6 +77,9 @@ SharedStatistics ZoneReader::ReadStored(uint64_t first, uint64_t end, size_t col
 
 SharedStatistics ZoneReader::ReadLive(uint64_t row_group, size_t column) const {
 	return CatchError<SharedStatistics>(nullptr, [&] {
+		if (++load_count % LOADS_PER_UNLOAD == 0) {
+			UnloadMetadataBlocks(collection.GetAttached());
+		}
 		return std::make_shared<MergedStatistics>(*GetNode(row_group).GetNode().GetStatistics(column));
 	});
 }

@@ -41,6 +41,7 @@ private:
 
 	mutable MetadataStream stream;
 	mutable std::exception_ptr error;
+	mutable idx_t load_count = 0;
 	std::optional<TransactionData> counting_transaction;
 };
 

@@ -135,6 +135,14 @@ impl ReplicaSet {
         self.list_standbys(checkpoint).map(|replica| replica.last_used_at).max()
     }
 
+    /// Returns when a pinned standby of any other checkpoint was last used, if there is one.
+    pub fn find_last_outdated_use(&self, checkpoint: &CheckpointId) -> Option<Duration> {
+        let is_outdated = |replica: &&Replica| {
+            replica.checkpoint.as_ref() != Some(checkpoint) && !replica.pin_times.is_empty()
+        };
+        self.standbys.iter().filter(is_outdated).map(|replica| replica.last_used_at).max()
+    }
+
     fn find_newest_free(&self, checkpoint: &CheckpointId) -> Option<u64> {
         let free = self.list_standbys(checkpoint).filter(|replica| self.is_free(replica));
         free.max_by_key(|replica| replica.version).map(|replica| replica.id)

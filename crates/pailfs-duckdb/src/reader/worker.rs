@@ -18,6 +18,8 @@ use crate::wal::CheckpointId;
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after its last use a busy standby is waited for, at least, before another is opened.
 const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long after its last use a busy replica of an old checkpoint is waited for, at most.
+const MAX_OUTDATED_TIMEOUT: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Worker {
@@ -190,6 +192,7 @@ impl Worker {
         let is_incremental =
             self.checkpoint.replace(checkpoint.clone()).as_ref() == Some(&checkpoint);
         // Frees the old checkpoint's standby before the new replica takes its memory.
+        self.wait_for_outdated_standbys(&checkpoint);
         self.release_unneeded(false);
         let standby = self.wait_for_standby(&checkpoint);
         let Some(replica) = self.advance_replica(standby, &snapshot)? else { return Ok(()) };
@@ -205,6 +208,20 @@ impl Worker {
         drop(state);
         self.follower.state_changed.notify_all();
         Ok(())
+    }
+
+    /// A commit that arrives during an open finds the previous replica still busy with its last
+    /// requests. Waiting for those, for a quarter of an open, saves the memory of a third replica.
+    fn wait_for_outdated_standbys(&self, checkpoint: &CheckpointId) {
+        let mut state = self.follower.state.lock();
+        let timeout = (self.last_open_duration / 4).min(MAX_OUTDATED_TIMEOUT);
+        while let Some(last_used_at) = state.replicas.find_last_outdated_use(checkpoint) {
+            let remaining = (last_used_at + timeout).saturating_sub(read_clock());
+            if remaining.is_zero() || state.waiter_count > 0 || state.is_stopped {
+                return;
+            }
+            wait_for_notification(&self.follower.state_changed, &mut state, remaining);
+        }
     }
 
     /// Takes a free standby of `checkpoint`. Waits for a busy one as long as an open would take.
