@@ -22,3 +22,12 @@ The first process also no longer starts an async runtime. Both changes together:
 A profile of opening a cursor has 3% in the extension, 26% in Python, and the rest in DuckDB's binder and its allocations. A new connection and that bind alone
 cost 1.23 times a plain query, so trimming Python cannot reliably reach 1.3. Only a connection that holds the version of its first query would avoid the bind.
 That moves `StaleSnapshotError` and the warnings from the cursor's creation into the query, and was not built.
+
+Measured again, `execute` is 1.40 times a plain query: the new connection adds nothing, the bind 0.29, and Python 0.11. `table_function` is slower than the parsed statement, and
+`extract_statements` does not expand a `PRAGMA`, so neither is a cheaper way into the extension.
+
+## A scan on a warm daemon
+
+A filtered sum over 12 million rows, in a new process with `threads=4`, without the attach. With free cores it took 45 to 88 ms (once 206), against 47 to 66 ms on a local file.
+But it uses about 400 ms of CPU against 175: 90 ms in the daemon, mostly the kernel's copy into the socket, and 130 ms more in the client. On four cores that is the wall time.
+`async_threads=4` saves 5,000 page faults and about 60 ms of CPU; `read_ahead_depth=0` saves nothing. Shared memory would remove one copy, and was not built.

@@ -62,3 +62,21 @@ reopened replica. A transaction that is still open after 5 s is a long one. Drai
 
 A daemon used to delete its lease on SIGTERM. Open transactions then failed, and a delayed DELETE could land after the next daemon had checked the lease.
 Now a daemon with a client leaves its lease to expire. The cost is 40 minutes of retained objects, so the daemon first waits a second for clients that got the same signal.
+
+## A dashboard p99 of 2.9 times was the benchmark's control
+
+I suspected DuckDB's scheduler, whose pool threads run a long scan's tasks to their end. But each benchmark process had its own session, and Linux's autogroups
+divide CPU time by session. On a loaded machine, only one reader's requests competed with the 11 scanning threads.
+
+Four closed-loop dashboards ran at once beside eight scans on eight versions, at a load average of 114. The means are from the requesting thread's `schedstat`.
+
+| The dashboard is in | p50; p99, ms | Mean CPU; run queue; blocked, ms |
+|---|---|---|
+| The instance of the scans | 24; 132 | 7.7; 23.9; 2.0 |
+| Another instance of that process | 25; 129 | 6.1; 20.8; 4.4 |
+| Another process of that session | 24; 121 | 5.8; 20.7; 4.3 |
+| Another session | 8; 26 | 5.2; 3.7; 2.4 |
+
+So no lock is involved. The scheduler's effect is the 1.3 times more CPU on the requesting thread, which gets no help from the pool. The benchmark's readers now
+share a session. Its ratio was 3.59 before and 2.15 after, in one run each at a load average of 150. That session had about four cores for its 11 scanning threads and two
+builds, so its open-loop requests queued. The target still needs a run with free cores.

@@ -111,6 +111,24 @@ the outliers' metadata. With it, that second delays the advance: staleness reach
 In the second run, the first use of a column took 13 s and reached into the measured period. The benchmark now waits for it, and reports it. That use takes 1 s of CPU
 in one reader, with or without extremes, but 5 to 13 s for seven at once on this loaded machine. If it spans a checkpoint, a third replica raises the peak RSS: 956 against 776 MiB.
 
+## The peak RSS with outliers
+
+160,000 row groups with a key, the roughly ordered column, and three checkpoints that a commit follows at once. Both builds ran together, once, at a load average of 80.
+
+| | Before | After |
+|---|---|---|
+| Buffer pool, MiB | 288-304 | 52-57 |
+| RSS between checkpoints, MiB | 990-1,038 | 842-885 |
+| Peak RSS, MiB | 1,331 | 1,039 |
+| Background CPU for a checkpoint and four commits, s | 1.81-1.89 | 1.71-1.74 |
+
+- **Each outlier's metadata has a block of its own,** which stayed in the buffer pool after it was parsed. A replica now unloads its metadata blocks once they
+  reach 16 MiB. That is the first two rows. A query that needs another column of such a block reads it again from the daemon.
+- **A commit that arrived during an open caused a third replica,** because the old one still had its last request. The advance now waits for that, for a quarter of an open
+  and at most 250 ms, which is its cost in staleness. The peak was 300 MiB above the RSS, and is now 175.
+
+An open's CPU time has no single cause left: DuckDB's deserialization, page faults and the parser of the row group list each take a seventh to a quarter.
+
 ## Not built
 
 - **Unloading columns from a live replica.** It matters only if checkpoints are rare and commits are not, and it would
