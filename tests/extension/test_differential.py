@@ -6,7 +6,10 @@ import sys
 
 import pytest
 
-# The command ends a seed of 60 steps after 500 s, and then prints its history.
+from differential.__main__ import wait_for_reply
+from testkit.child_process import ChildError
+
+# The command ends a seed after 150 s without progress, and then prints its history.
 pytestmark = pytest.mark.timeout(600)
 
 MIN_ANSWER_COUNT = 10_000
@@ -30,11 +33,59 @@ def test_readers_and_new_writers_return_the_writers_answers(route, seeds):
     assert int(totals[2]) >= MIN_ANSWER_COUNT
 
 
-def test_readers_with_zone_maps_return_the_writers_answers():
-    options = ("--steps=10", "--row-group-size=2048", "--prefer=zone_series")
-    result = run_differential("sql", 1, options=options)
+def check_seed_with_zones(route, seed, *options):
+    result = run_differential(route, seed, options=("--row-group-size=2048", *options))
     assert result.returncode == 0, result.stdout + result.stderr
     assert "1 seeds passed" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("seed", "options"), [(1, ["--steps=5"]), (3, ["--steps=4", "--start-with=zone_series"])]
+)
+def test_readers_with_zone_maps_return_the_writers_answers(seed, options):
+    check_seed_with_zones("sql", seed, "--prefer=zone_series", *options)
+
+
+# journal/zone-maps.md lists the rules without which each of these fails.
+@pytest.mark.parametrize(
+    ("series", "seed"),
+    [
+        ("zone_updates", 1),
+        ("zone_deletes", 1),
+        # Only with this seed's older storage format does DuckDB append to a stored row group.
+        ("zone_appends", 3),
+        ("zone_new_readers", 1),
+        ("zone_skipped_checkpoints", 1),
+        ("zone_restore", 1),
+    ],
+)
+def test_zone_series_returns_the_writers_answers(series, seed):
+    check_seed_with_zones("sql", seed, "--steps=0", f"--start-with={series}")
+
+
+def test_replayed_alter_of_a_table_with_zones_returns_the_writers_answers():
+    options = ("--steps=0", "--start-with=zone_alters", "--exclude=offset_probes")
+    check_seed_with_zones("mixed", 1, *options)
+
+
+class LoggingChild:
+    """Replies at poll number `poll_count`. Each of the first `line_count` polls logs a line."""
+
+    def __init__(self, log_path, line_count, poll_count):
+        self.log_path, self.line_count, self.poll_count = log_path, line_count, poll_count
+        self.poll_index = 0
+
+    def has_reply(self, _timeout):
+        self.poll_index += 1
+        self.log_path.write_text("\n" * min(self.poll_index, self.line_count))
+        return self.poll_index == self.poll_count
+
+
+def test_timeout_applies_only_to_a_history_without_progress(tmp_path):
+    log_path = tmp_path / "history.sql"
+    wait_for_reply(LoggingChild(log_path, 10, 10), log_path, timeout_seconds=0)
+    with pytest.raises(ChildError, match="no progress for 0 s"):
+        wait_for_reply(LoggingChild(log_path, 5, 10), log_path, timeout_seconds=0)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from differential.history import History, HistoryOptions
 from differential.routes import ROUTES, StorageOptions
-from differential.steps import EXCLUDABLE_STEPS
+from differential.steps import EXCLUDABLE_STEPS, OFFSET_PROBES
 from testkit.child_process import ChildError, ChildProcess
 from testkit.store import Store
 
@@ -23,8 +23,10 @@ from testkit.store import Store
 _STORAGE_VERSIONS = ("v0.10.2", "v2.0.0", "v2.0.0", "v1.5.0", "v2.0.0")
 # DuckDB's default, and its minimum.
 _ROW_GROUP_SIZES = (122_880, 2_048)
-_STEP_TIMEOUT_SECONDS = 5
-_MIN_HISTORY_TIMEOUT_SECONDS = 200
+# The longest time without a new line in a history's log. It exceeds the 120 s of a call to the
+# writer, whose timeout names the call.
+_PROGRESS_TIMEOUT_SECONDS = 150
+_PROGRESS_POLL_SECONDS = 1
 
 
 def _parse_arguments() -> argparse.Namespace:
@@ -64,7 +66,25 @@ def _parse_arguments() -> argparse.Namespace:
         metavar="STEP",
         help="draw these 20 times as often",
     )
+    add(
+        "--start-with",
+        nargs="+",
+        choices=[step for step in EXCLUDABLE_STEPS if step != OFFSET_PROBES],
+        default=[],
+        metavar="STEP",
+        help="run these before the random steps",
+    )
     return parser.parse_args()
+
+
+def wait_for_reply(child: ChildProcess, log_path: Path, timeout_seconds: float) -> None:
+    """Return once `child` has replied. Raise if `log_path` does not grow for `timeout_seconds`."""
+    last_size, deadline = -1, 0.0
+    while not child.has_reply(_PROGRESS_POLL_SECONDS):
+        if (size := log_path.stat().st_size) != last_size:
+            last_size, deadline = size, time.monotonic() + timeout_seconds
+        elif time.monotonic() >= deadline:
+            raise ChildError(f"no progress for {timeout_seconds} s after the history's last line")
 
 
 class _Run:
@@ -103,13 +123,15 @@ class _Run:
             self._arguments.steps,
             tuple(self._arguments.exclude),
             tuple(self._arguments.prefer),
+            tuple(self._arguments.start_with),
             self._directory / f"seed-{seed}.sql",
         )
         options.log_path.touch()
-        timeout_seconds = _MIN_HISTORY_TIMEOUT_SECONDS + _STEP_TIMEOUT_SECONDS * options.step_count
         try:
-            with ChildProcess(History, options, timeout_seconds=timeout_seconds) as child:
-                answer_count, local_error = child.call_method("run_steps")
+            with ChildProcess(History, options) as child:
+                child.start_call("run_steps")
+                wait_for_reply(child, options.log_path, _PROGRESS_TIMEOUT_SECONDS)
+                answer_count, local_error = child.receive_result(0)
         except ChildError as error:
             with self._lock:
                 self.failed_seeds.append(seed)

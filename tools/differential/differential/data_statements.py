@@ -4,7 +4,13 @@ from collections.abc import Callable, Sequence
 from random import Random
 
 from differential.tables import ID_LIMIT, SEQUENCE_NAMES, Table
-from differential.values import draw_nullable_value, draw_unrepeatable_value, draw_value
+from differential.values import (
+    SORTABLE_TYPES,
+    draw_nullable_value,
+    draw_outlier,
+    draw_unrepeatable_value,
+    draw_value,
+)
 
 StatementBuilder = Callable[[Random, Table], str]
 
@@ -108,6 +114,18 @@ def _build_update(generator: Random, table: Table) -> str:
     return f"UPDATE {table.name} SET {_draw_assignment(generator, table, 'id')} WHERE {condition}"
 
 
+def _build_outlier_update(generator: Random, table: Table, row_id: int | None = None) -> str:
+    """Moves one row outside the range of each sortable column, and so outside its zone's."""
+    assignments = [
+        f"{name} = {draw_outlier(generator, name, column_type, table.name)}"
+        for name, column_type in table.column_types.items()
+        if column_type in SORTABLE_TYPES
+    ]
+    min_id = generator.randrange(ID_LIMIT) if row_id is None else row_id
+    return f"""UPDATE {table.name} SET {", ".join(assignments or ["id = id"])}
+        WHERE id = (SELECT min(id) FROM {table.name} WHERE id >= {min_id})"""
+
+
 def _build_null_update(generator: Random, table: Table) -> str:
     name, column_type = table.draw_column(generator, "VARCHAR")
     value = draw_value(generator, column_type, "id")
@@ -141,6 +159,18 @@ def _build_delete(generator: Random, table: Table) -> str:
     )
 
 
+def _build_extreme_delete(generator: Random, table: Table) -> str:
+    name, _ = table.draw_column(generator, "BIGINT")
+    return f"""DELETE FROM {table.name} WHERE id IN (SELECT unnest(
+        [min(id), arg_min(id, {name}), arg_max(id, {name})]) FROM {table.name})"""
+
+
+def _build_dense_delete(generator: Random, table: Table) -> str:
+    """Leaves so few rows in adjacent row groups of 2,048 rows that a checkpoint merges them."""
+    start = generator.randrange(ID_LIMIT)
+    return f"DELETE FROM {table.name} WHERE id BETWEEN {start} AND {start + 6_000} AND id % 9 > 0"
+
+
 def build_bulk_delete(generator: Random, table: Table) -> str:
     """Return a statement that deletes all or nearly all rows of the bulk inserts."""
     condition = generator.choice(["true", "id % 500 > 0"])
@@ -164,10 +194,14 @@ DATA_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "upsert": (6, _build_upsert),
     "merge": (6, _build_merge),
     "update": (10, _build_update),
+    "outlier_update": (0, _build_outlier_update),
+    "first_row_update": (0, lambda generator, table: _build_outlier_update(generator, table, 0)),
     "null_update": (8, _build_null_update),
     "unrepeatable_update": (2, _build_unrepeatable_update),
     "key_update": (2, _build_key_update),
     "delete": (10, _build_delete),
+    "extreme_delete": (0, _build_extreme_delete),
+    "dense_delete": (0, _build_dense_delete),
     "bulk_delete": (1, build_bulk_delete),
     "truncate": (0.3, _build_truncate),
 }

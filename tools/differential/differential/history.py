@@ -18,9 +18,26 @@ from differential.local_file import Event
 from differential.oracle import Answers, DifferenceError
 from differential.readers import Readers
 from differential.routes import ROUTES, StorageOptions
-from differential.schema_statements import build_schema_creation, build_table_creation
-from differential.steps import OFFSET_PROBES, STATEMENTS, ZONE_SERIES, draw_series, select_weights
-from differential.tables import SCHEMA_NAMES, SEQUENCE_NAMES, TABLE_NAMES, UNMIRRORED_SCHEMA
+from differential.schema_statements import (
+    build_schema_creation,
+    build_table_creation,
+    build_zone_table_creation,
+)
+from differential.steps import (
+    OFFSET_PROBES,
+    STATEMENTS,
+    ZONE_SERIES,
+    ZONE_TABLE_SERIES,
+    draw_series,
+    select_weights,
+)
+from differential.tables import (
+    SCHEMA_NAMES,
+    SEQUENCE_NAMES,
+    TABLE_NAMES,
+    UNMIRRORED_SCHEMA,
+    ZONE_TABLE_NAME,
+)
 from testkit.mount import run_pailfs
 
 _MIN_TABLE_COUNT = 3
@@ -31,7 +48,10 @@ _REDUCTION_PROBABILITY = 0.3
 
 @dataclass(frozen=True)
 class HistoryOptions:
-    """`excluded_steps` and `preferred_steps` have items of `steps.EXCLUDABLE_STEPS`."""
+    """`excluded_steps`, `preferred_steps` and `first_steps` have items of `EXCLUDABLE_STEPS`.
+
+    `step_count` random steps follow `first_steps`.
+    """
 
     seed: int
     route: str
@@ -40,6 +60,7 @@ class HistoryOptions:
     step_count: int
     excluded_steps: tuple[str, ...]
     preferred_steps: tuple[str, ...]
+    first_steps: tuple[str, ...]
     log_path: Path
 
 
@@ -72,6 +93,11 @@ class History:
         )
         self._snapshots: dict[str, tuple[Answers, list[Event]]] = {}
 
+    @property
+    def _readers(self) -> Readers:
+        assert self._executor.readers is not None
+        return self._executor.readers
+
     def run_steps(self) -> tuple[int, str | None]:
         """Return the number of checked answers, and the local file's failure, if any.
 
@@ -88,6 +114,8 @@ class History:
             readers = executor.readers = Readers(
                 self._route, executor.oracle, Random(self._generator.random()), self._cleanup
             )
+            for kind in self._options.first_steps:
+                self._run_step(kind, 0)
             for _ in range(self._options.step_count):
                 [kind] = self._generator.choices(*zip(*self._weights.items(), strict=True))
                 self._run_step(kind, self._generator.randrange(CONNECTION_COUNT))
@@ -115,12 +143,20 @@ class History:
             "takeover": self._take_over,
             "snapshot": self._create_snapshot,
             "restore": self._restore_snapshot,
+            "restore_newest": lambda: self._restore_snapshot(is_newest=True),
+            "new_writer": self._replace_writer,
+            "check_idle_reader": self._readers.check_idle_reader,
+            "update_beside_new_reader": lambda: self._update_beside_new_reader(connection),
+            "interrupt_reads": lambda: self._readers.check_interrupted_reads(executor.tables),
         }
         tables = executor.mirrored_tables
         large_tables = [table for table in tables if table.row_count > _LARGE_TABLE_ROW_COUNT]
+        has_zone_table = any(table.name == table_name == ZONE_TABLE_NAME for table in tables)
         if kind in events:
             events[kind]()
-        elif len(tables) < _MIN_TABLE_COUNT:
+        elif kind in ZONE_TABLE_SERIES:
+            self._run_zone_table_series(connection, ZONE_TABLE_SERIES[kind])
+        elif len(tables) < _MIN_TABLE_COUNT and not has_zone_table:
             names = sorted(set(TABLE_NAMES) - {table.name for table in tables})
             self._create_table(connection, generator.choice(names))
         elif large_tables and not table_name and generator.random() < _REDUCTION_PROBABILITY:
@@ -135,6 +171,16 @@ class History:
             self._create_table(connection, table_name)
         for kind, offset in draw_series(self._generator, self._weights, series):
             self._run_step(kind, (connection + offset) % CONNECTION_COUNT, table_name)
+
+    def _run_zone_table_series(self, connection: int, series: Sequence[str]) -> None:
+        self._commit_transactions()
+        self._executor.execute_statement(connection, build_zone_table_creation(self._generator))
+        for kind, _ in draw_series(self._generator, self._weights, ("checkpoint", *series)):
+            self._run_step(kind, connection, ZONE_TABLE_NAME)
+
+    def _update_beside_new_reader(self, connection: int) -> None:
+        with self._readers.hold_version_on_new_reader():
+            self._run_step("outlier_update", connection, ZONE_TABLE_NAME)
 
     def _create_table(self, connection: int, name: str) -> None:
         schema = name.partition(".")[0]
@@ -195,10 +241,12 @@ class History:
         executor = self._executor
         self._snapshots[name] = executor.oracle.latest_answers, executor.local_file.events.copy()
 
-    def _restore_snapshot(self) -> None:
-        if self._snapshots and self._executor.readers:
-            name, (answers, events) = self._generator.choice(list(self._snapshots.items()))
-            self._executor.readers.check_named_snapshot(name, answers)
+    def _restore_snapshot(self, is_newest: bool = False) -> None:
+        if snapshots := list(self._snapshots.items()):
+            name, (answers, events) = (
+                snapshots[-1] if is_newest else self._generator.choice(snapshots)
+            )
+            self._readers.check_named_snapshot(name, answers)
             self._executor.kill_writer()
             self._run_command("restore", self._options.url, name, "--fence-writer")
             self._executor.start_successor(answers, events)

@@ -6,9 +6,8 @@ from random import Random
 
 from differential import tables
 from differential.tables import Table
-from differential.values import draw_value
+from differential.values import SORTABLE_TYPES, draw_value
 
-_SORTABLE_TYPES = ("INTEGER", "BIGINT", "VARCHAR", "DATE", "TIMESTAMP")
 _PROBED_TABLE_COUNT = 3
 # Sequence values and `index_count` are omitted: the writer's reflect uncommitted transactions.
 _CATALOG_COLUMNS = {
@@ -92,23 +91,24 @@ def _draw_filter_probes(generator: Random, table: Table) -> Iterator[Probe]:
         f"id < {ids[0] // 10} OR id > {recent_id}",
         f"id * 3 = {ids[2] * 3}",
     ]
-    name, column_type = table.draw_column(generator, *_SORTABLE_TYPES)
+    name, column_type = table.draw_column(generator, *SORTABLE_TYPES)
     if table.column_types:
         conditions.append(f"{table.draw_column(generator)[0]} IS NULL")
         name_of_any_type, _ = table.draw_column(generator)
         extremes = f"hash(min({name_of_any_type})), hash(max({name_of_any_type}))"
         yield Probe(f"SELECT count({name_of_any_type}), {extremes} FROM {table.name}")
-    if name in table.column_types and column_type in _SORTABLE_TYPES:
+    if name in table.column_types and column_type in SORTABLE_TYPES:
         value = draw_value(generator, column_type, generator.choice([ids[0], recent_id]))
         conditions.append(f"{name} = {value}")
         conditions.append(f"{name} {generator.choice(['<', '>='])} {value} AND {is_recent}")
     for condition in conditions:
-        yield _build_aggregate_probe(table, ["count(*)", "sum(hash(source))"], condition)
+        yield build_aggregate_probe(table, ["count(*)", "sum(hash(source))"], condition)
     for scope in (None, is_recent):
-        yield _build_aggregate_probe(table, ["count(*)", "min(id)", "max(id)"], scope)
+        yield build_aggregate_probe(table, ["count(*)", "min(id)", "max(id)"], scope)
 
 
-def _build_aggregate_probe(table: Table, aggregates: list[str], condition: str | None) -> Probe:
+def build_aggregate_probe(table: Table, aggregates: list[str], condition: str | None) -> Probe:
+    """Return a probe of `aggregates` over the rows of `table` that satisfy `condition`."""
     source = f"FROM {table.name} AS source"
     # The optimizer cannot evaluate a volatile condition from statistics.
     oracle_filter = f"FILTER (if(random() >= 0, {condition or 'true'}, NULL))"
@@ -119,8 +119,8 @@ def _build_aggregate_probe(table: Table, aggregates: list[str], condition: str |
 
 
 def _draw_order_probes(generator: Random, table: Table, has_offsets: bool) -> Iterator[Probe]:
-    name, column_type = table.draw_column(generator, *_SORTABLE_TYPES)
-    is_sortable = name in table.column_types and column_type in _SORTABLE_TYPES
+    name, column_type = table.draw_column(generator, *SORTABLE_TYPES)
+    is_sortable = name in table.column_types and column_type in SORTABLE_TYPES
     for column in ("id", name) if is_sortable else ("id",):
         for direction in ("ASC", "DESC"):
             order = f"{column} {direction} NULLS {generator.choice(['FIRST', 'LAST'])}"

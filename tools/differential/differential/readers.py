@@ -1,21 +1,31 @@
 """Readers of every kind, each of which compares its answers with the oracle's."""
 
 import itertools
+import json
+import os
+import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager, suppress
 from random import Random
 
+import duckdb
 from duckdb import DuckDBPyConnection
 
 from differential.oracle import Answers, DifferenceError, Oracle, Rows, find_difference
 from differential.routes import Route, Session
+from differential.tables import Table
+from differential.values import SORTABLE_TYPES
 
 _THREAD_COUNT = 2
 _MAX_HELD_COUNT = 2
 _HOLD_PROBABILITY = 0.1
 _SKIPPING_READER_PROBABILITY = 0.15
 _FRESH_READER_PROBABILITY = 0.05
+_IDLE_TIMEOUT_SECONDS = 0.001
+# An interrupt that precedes the blocked read only makes the step test less.
+_INTERRUPT_INTERVAL_SECONDS = 0.3
 _KEEP_TRANSACTION_AFTER_BINDER_ERROR = (
     "SET current_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE'"
 )
@@ -45,6 +55,8 @@ class Readers:
         self._route = route
         self._oracle = oracle
         self._generator = generator
+        self._cleanup = cleanup
+        self._idle_session: Session | None = None
         self._open_session = route.open_reader(cleanup)
         self._prepared_session = self._open_session()
         self._prepared_statements = _PreparedStatements()
@@ -83,6 +95,44 @@ class Readers:
         """Check that a new reader of the snapshot `name` returns `answers`."""
         with ExitStack() as cleanup, self._route.open_reader(cleanup, name)()(0) as (connection, _):
             self._check_candidates(f"the reader of snapshot {name}", connection, [answers])
+
+    def check_idle_reader(self) -> None:
+        """Check a reader that keeps its zones, but follows at most one version between two calls.
+
+        The other readers advance in the background, so they rarely skip a checkpoint.
+        """
+        if self._idle_session is None:
+            open_session = self._route.open_reader(
+                self._cleanup, idle_timeout=_IDLE_TIMEOUT_SECONDS
+            )
+            self._idle_session = open_session()
+        self._check_session("previously idle", self._idle_session)
+
+    @contextmanager
+    def hold_version_on_new_reader(self) -> Iterator[None]:
+        """On exit, a new reader loads its zones at the newest version, and then at this one."""
+        with ExitStack() as cleanup:
+            open_session = self._route.open_reader(cleanup)
+            with open_session()(self._oracle.latest_version) as (connection, version):
+                yield
+                self._check_session("fresh", open_session())
+                self._check_version("fresh, held", connection, version)
+
+    def check_interrupted_reads(self, tables: list[Table]) -> None:
+        """Check a new reader, whose first read of the zones of each sortable column has failed."""
+        queries = [
+            f"SELECT {name} FROM {table.name} ORDER BY {name} LIMIT 1"
+            for table in tables
+            for name, column_type in table.column_types.items()
+            if column_type in SORTABLE_TYPES
+        ]
+        with ExitStack() as cleanup:
+            directory = self._route.create_cache_directory()
+            session = self._route.open_reader(cleanup, cache_directory=directory)()
+            for query in queries:
+                with session(self._oracle.latest_version) as (connection, _):
+                    _interrupt_blocked_query(connection, query)
+            self._check_session("previously interrupted", session)
 
     def finish_checks(self) -> None:
         """Wait for the concurrent readers, and raise their errors."""
@@ -154,6 +204,22 @@ class Readers:
         self._stop_event.set()
         self._oracle.finish_recording()
         self._pool.shutdown()
+
+
+def _interrupt_blocked_query(connection: DuckDBPyConnection, query: str) -> None:
+    """Run `query` while the daemon of `connection` is stopped, so that a read fails."""
+    [(status,)] = connection.execute("SELECT pailfs_status(current_database())").fetchall()
+    daemon_pid = json.loads(status)["daemon"]["pid"]
+    with ThreadPoolExecutor(1) as pool:
+        os.kill(daemon_pid, signal.SIGSTOP)
+        try:
+            future = pool.submit(lambda: connection.execute(query).fetchall())
+            while not wait([future], _INTERRUPT_INTERVAL_SECONDS).done:
+                connection.interrupt()
+        finally:
+            os.kill(daemon_pid, signal.SIGCONT)
+    with suppress(duckdb.IOException, duckdb.InterruptException):
+        future.result()
 
 
 def _check_order(kind: str, version: int, min_version: int) -> None:

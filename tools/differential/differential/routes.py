@@ -67,8 +67,17 @@ class Route(ABC):
         """Open a writer, which lasts until its process ends. The Python API ignores `alias`."""
 
     @abstractmethod
-    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
-        """Open a reader, of the named `snapshot` if given, which lasts until `cleanup` closes."""
+    def open_reader(
+        self, cleanup: ExitStack, snapshot: str | None = None, **options: Any
+    ) -> SessionFactory:
+        """Open a reader, of the named `snapshot` if given, which lasts until `cleanup` closes.
+
+        `options` can have `cache_directory` and `idle_timeout`. A mount ignores them.
+        """
+
+    def create_cache_directory(self) -> Path:
+        """Return an empty directory. A reader that has it as its cache starts a separate daemon."""
+        return Path(tempfile.mkdtemp(dir=self._directory))
 
 
 class PythonRoute(Route):
@@ -83,11 +92,12 @@ class PythonRoute(Route):
         )
         return WriterHandle(writer.cursor, lambda: writer.version)
 
-    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
+    def open_reader(
+        self, cleanup: ExitStack, snapshot: str | None = None, **options: Any
+    ) -> SessionFactory:
+        options = {"cache_directory": self._cache_directory} | options
         reader = cleanup.enter_context(
-            pailfs.open_reader(
-                self.url, cache_directory=self._cache_directory, config=_CONFIG, snapshot=snapshot
-            )
+            pailfs.open_reader(self.url, config=_CONFIG, snapshot=snapshot, **options)
         )
 
         @contextmanager
@@ -111,8 +121,10 @@ class ExtensionRoute(Route):
             lambda: _open_connection(instance, alias), lambda: _read_version(instance, alias)
         )
 
-    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
-        options = {"snapshot": snapshot} if snapshot else {}
+    def open_reader(
+        self, cleanup: ExitStack, snapshot: str | None = None, **options: Any
+    ) -> SessionFactory:
+        options |= {"snapshot": snapshot} if snapshot else {}
         instance = cleanup.enter_context(
             self._attach_volume(_CONFIG, _READER_ALIAS, "READ_ONLY", **options)
         )
@@ -164,7 +176,9 @@ class StockRoute(Route):
             lambda: int(read_status(mountpoint)["version"]),
         )
 
-    def open_reader(self, cleanup: ExitStack, snapshot: str | None = None) -> SessionFactory:
+    def open_reader(
+        self, cleanup: ExitStack, snapshot: str | None = None, **options: Any
+    ) -> SessionFactory:
         mount = self._start_mount(cleanup, *([f"--snapshot={snapshot}"] if snapshot else []))
 
         @contextmanager
@@ -183,7 +197,25 @@ class StockRoute(Route):
         return cleanup.enter_context(Mount(self.url, mountpoint, options=options))
 
 
-ROUTES: dict[str, type[Route]] = {"python": PythonRoute, "sql": ExtensionRoute, "stock": StockRoute}
+class MixedRoute(StockRoute):
+    """Stock DuckDB writes on a mount, and the extension reads.
+
+    Only this writer leaves an ALTER in the WAL. It has DuckDB's faults, so most steps can fail.
+    """
+
+    def open_reader(
+        self, cleanup: ExitStack, snapshot: str | None = None, **options: Any
+    ) -> SessionFactory:
+        route = ExtensionRoute(self.url, self._directory, self.storage)
+        return route.open_reader(cleanup, snapshot, **options)
+
+
+ROUTES: dict[str, type[Route]] = {
+    "python": PythonRoute,
+    "sql": ExtensionRoute,
+    "stock": StockRoute,
+    "mixed": MixedRoute,
+}
 
 
 def _open_connection(instance: DuckDBPyConnection, alias: str) -> DuckDBPyConnection:

@@ -8,6 +8,8 @@ from differential.tables import Table
 
 _COLUMN_NAME_COUNT = 12
 _INDEX_NAME_COUNT = 6
+# With row groups of 2,048 rows, these are three zones and an incomplete last row group.
+_ZONE_TABLE_ROW_COUNT = 13_000
 
 
 def _draw_column_name(generator: Random) -> str:
@@ -68,6 +70,16 @@ def build_table_creation(generator: Random, name: str, may_reference: bool = Tru
     ]
 
 
+def build_zone_table_creation(generator: Random) -> str:
+    """Return the statement that creates `ZONE_TABLE_NAME`, which no storage format refuses."""
+    kinds = [*generator.sample(values.SORTABLE_TYPES, 2), values.STRUCT_TYPE]
+    types = {f"column_{index}": kind for index, kind in enumerate(kinds, 1)}
+    rows = build_row_query(generator, types, range(_ZONE_TABLE_ROW_COUNT))
+    # The zones of `column_0` do not overlap, and no index answers its filters.
+    return f"""CREATE OR REPLACE TABLE {tables.ZONE_TABLE_NAME} AS
+        SELECT id, id * 2 AS column_0, * EXCLUDE (id) FROM ({rows})"""
+
+
 def _build_drop_table(generator: Random, table: Table) -> str:
     return f"DROP TABLE {table.name} {generator.choice(['', 'CASCADE'])}"
 
@@ -102,6 +114,11 @@ def _build_add_unrepeatable_sequence_column(generator: Random, table: Table) -> 
 
 def _build_drop_column(generator: Random, table: Table) -> str:
     return f"ALTER TABLE {table.name} DROP COLUMN {table.draw_column(generator)[0]}"
+
+
+def _build_drop_first_column(_generator: Random, table: Table) -> str:
+    """Changes the index of each later column, by which a zone finds its statistics."""
+    return f"ALTER TABLE {table.name} DROP COLUMN {next(iter(table.column_types), 'missing')}"
 
 
 def _build_unrepeatable_default(generator: Random, table: Table) -> str:
@@ -205,6 +222,7 @@ SCHEMA_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "add_unrepeatable_column": (1.5, _build_add_unrepeatable_column),
     "add_unrepeatable_sequence_column": (0.5, _build_add_unrepeatable_sequence_column),
     "drop_column": (2, _build_drop_column),
+    "drop_first_column": (0, _build_drop_first_column),
     "unrepeatable_default": (1, _build_unrepeatable_default),
     "alter_column": (4, _build_alter_column),
     "alter_field": (2, _build_alter_field),

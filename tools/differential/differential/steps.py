@@ -24,12 +24,13 @@ _STEP_WEIGHTS = {kind: weight for kind, (weight, _) in STATEMENTS.items()} | {
     "takeover": 2,
     "snapshot": 0.7,
     "restore": 0.7,
+    # These occur only in a series.
+    "restore_newest": 0,
+    "new_writer": 0,
+    "check_idle_reader": 0,
+    "update_beside_new_reader": 0,
+    "interrupt_reads": 0,
 }
-# These slow every probe, so they run only if they are preferred.
-_OPTIONAL_STEP_WEIGHTS = {"zone_series": 2}
-_PREFERENCE_FACTOR = 20
-OFFSET_PROBES = "offset_probes"
-EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, *_OPTIONAL_STEP_WEIGHTS, OFFSET_PROBES)
 
 _ROW_CHANGES = "insert upsert update null_update key_update delete"
 _COLUMN_CHANGES = "add_column drop_column alter_field retype_column"
@@ -49,6 +50,32 @@ _SERIES = (
 )
 # With row groups of 2,048 rows, readers then have zone maps, which the changes must widen.
 ZONE_SERIES = ("long_append", "checkpoint", "update", "null_update", "append", "update", "delete")
+# The same row groups change in each checkpoint, so later ones reuse their metadata pointers.
+_REWRITE = ("first_row_update", "checkpoint")
+# Each of these starts with a new, checkpointed table that has zones. An update ends the exact
+# statistics of a zone, and would hide a fault after a delete, so each change follows a checkpoint.
+ZONE_TABLE_SERIES = {
+    "zone_updates": ("outlier_update", "outlier_update", "null_update", "checkpoint", "update"),
+    "zone_deletes": ("extreme_delete", "checkpoint", "dense_delete", "checkpoint", "delete"),
+    "zone_appends": ("unique_index", "checkpoint", "append", "insert", "checkpoint", "append"),
+    "zone_alters": ("drop_first_column", "outlier_update", "checkpoint", _COLUMN_CHANGES),
+    "zone_new_readers": ("update_beside_new_reader", "checkpoint", "interrupt_reads"),
+    "zone_skipped_checkpoints": (
+        *(*_REWRITE, "check_idle_reader"),
+        *(*_REWRITE * 2, "check_idle_reader"),
+        *(*_REWRITE * 3, "check_idle_reader"),
+    ),
+    # The idle reader finds the next checkpoint number, and the same pointers, in another history.
+    "zone_restore": (
+        *("snapshot", "new_writer", *_REWRITE, "check_idle_reader", "append"),
+        *("restore_newest", *_REWRITE, "append", "checkpoint", "check_idle_reader"),
+    ),
+}
+# These slow every probe, so they run only if they are preferred.
+_OPTIONAL_STEP_WEIGHTS = {"zone_series": 2} | dict.fromkeys(ZONE_TABLE_SERIES, 0.5)
+_PREFERENCE_FACTOR = 20
+OFFSET_PROBES = "offset_probes"
+EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, *_OPTIONAL_STEP_WEIGHTS, OFFSET_PROBES)
 
 
 def select_weights(

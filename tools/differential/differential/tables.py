@@ -13,6 +13,8 @@ TABLE_NAMES = (
     "schema_0.table_0",
     "schema_1.table_3",
 )
+# Each series for zone maps replaces this table.
+ZONE_TABLE_NAME = "main.table_4"
 # The local file lacks this schema, and no random statement changes its types, macros or sequences.
 UNMIRRORED_SCHEMA = "unmirrored"
 UNMIRRORED_TABLE_NAMES = (f"{UNMIRRORED_SCHEMA}.table_0", f"{UNMIRRORED_SCHEMA}.table_1")

@@ -52,6 +52,7 @@ _UNREPEATABLE_EXPRESSIONS = {
     "TIMESTAMP": ["current_timestamp", "current_localtimestamp()"],
     "TIMESTAMP WITH TIME ZONE": ["current_timestamp", "'2026-06-01 12:00:00'"],
 }
+SORTABLE_TYPES = ("INTEGER", "BIGINT", "VARCHAR", "DATE", "TIMESTAMP")
 TEMPORAL_TYPES = ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 UNREPEATABLE_TYPES = tuple(_UNREPEATABLE_EXPRESSIONS)
 _FREQUENT_TYPES = (*["VARCHAR"] * 10, *["INTEGER"] * 3, *[STRUCT_TYPE] * 5, *TYPE_NAMES)
@@ -76,6 +77,20 @@ def draw_nullable_value(generator: Random, column_type: str, number: int | str) 
     value = draw_value(generator, column_type, number)
     null_period = generator.choice([None, None, 1, 2, 5, 5, 50])
     return f"CASE WHEN ({number}) % {null_period} > 0 THEN {value} END" if null_period else value
+
+
+def draw_outlier(generator: Random, column: str, column_type: str, table_name: str) -> str:
+    """Return a value outside the range of `column`, whose type is one of `SORTABLE_TYPES`."""
+    distance = generator.randint(1, 1000)
+    aggregate, operator = generator.choice([("min", "-"), ("max", "+")])
+    if column_type == "VARCHAR":
+        # The statistics of a string cover only its first bytes.
+        value = f"chr(greatest(unicode(max({column})), 256) + {distance % 20 + 1})"
+    elif column_type == "TIMESTAMP":
+        value = f"{aggregate}({column}) {operator} to_hours({distance})"
+    else:
+        value = f"{aggregate}({column}) {operator} {distance}"
+    return f"(SELECT {value} FROM {table_name})"
 
 
 def draw_unrepeatable_value(generator: Random, column_type: str) -> str:

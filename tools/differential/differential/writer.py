@@ -5,6 +5,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from random import Random
 
+from differential.bound_probes import BoundProbes
 from differential.connections import (
     CONNECTION_COUNT,
     Outcome,
@@ -28,6 +29,7 @@ class Writer:
         self._handle = route.open_writer(mountpoint, alias)
         self._connections = open_connections(self._handle.open_connection)
         self._oracle_connection = self._handle.open_connection()
+        self._bound_probes = BoundProbes(self._oracle_connection, route.storage.row_group_size)
         self._pool = ThreadPoolExecutor(CONNECTION_COUNT + 1)
         self._statements: dict[int, Future[Outcome]] = {}
         self._checkpoint: Future[None] | None = None
@@ -71,7 +73,11 @@ class Writer:
         """Return the committed tables, and the answer to each probe that the writer accepts."""
         tables = self.read_tables()
         answers, independent_answers = {}, {}
-        for probe in draw_probes(Random(probe_seed), tables, has_offsets):
+        generator = Random(probe_seed)
+        for probe in (
+            *draw_probes(generator, tables, has_offsets),
+            *self._bound_probes.draw_probes(generator, tables),
+        ):
             outcome = try_statement(self._oracle_connection, probe.oracle_query or probe.query)
             if not isinstance(outcome, Refusal):
                 answers[probe.query] = outcome
