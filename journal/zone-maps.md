@@ -82,6 +82,44 @@ Each rule was removed in turn.
 The differential test's quick set passed with zones that covered only their first row group: its tables were too small.
 `zone_series` fails with those.
 
+### In the differential test
+
+`zone_series` alone detected only the first of those five. In its CI history, every delete inside a zone followed an update of that table, which
+ends exact statistics too. That history had no restore, and the "skipping" reader only skipped checks: its background thread kept following the writer.
+
+The test now probes each column's extremes and the new bounds of row groups after every commit, and has the series of `ZONE_TABLE_SERIES`. Each row is
+one mutated build, with the case of `test_differential.py` that CI runs. Each failure was a wrong answer, within 6 to 21 s. All cases pass unmutated.
+
+| Removed | Series | Result |
+|---|---|---|
+| Replayed updates widen a zone | `zone_updates` | Fails: `min` |
+| Replayed deletes end exact counts and bounds | `zone_deletes` | Fails: `count(*)` |
+| `OFFSET` prunes nothing, removed only for tables with zones | `zone_updates` | Fails: another row |
+| Only the next checkpoint gets the keys | `zone_skipped_checkpoints` | Fails: `min` |
+| Any other needs an equal digest | `zone_skipped_checkpoints` | Fails: `min` |
+| Only the same writer's adjacent header counts as the next | `zone_restore` | Fails: `min` |
+| Shared statistics come from stored metadata | `zone_new_readers` | Fails: a held version gets a later `min` |
+| A failed read stores nothing; the mutant stores empty statistics | `zone_new_readers` | Fails: a filter misses a row |
+| An altered table has no zones | `zone_alters`, route `mixed` | Fails: a filter misses rows |
+| The last row group is in no zone | `zone_appends` | Passes |
+| `append_mode` | `zone_appends` | Passes |
+| Both of those | `zone_appends` | Fails: `count(*)` misses the appended rows |
+| `row_number()` and samples use the stock scan | `zone_updates` | Passes |
+| An opaque WAL has no zones | All, once, on an encrypted database; not in CI | Passes |
+
+The extension's writer commits `DROP COLUMN` by a checkpoint, so the `ALTER` mutant passed until a mount's writer was added. Four rules are redundant in DuckDB 2.0.1:
+
+- **The last row group.** Only an append changes a row group without `record_update` or `record_delete`. With `append_mode`, every append starts a new row group,
+  which is after the last zone. Either rule is enough for the zones.
+- **`row_number()`.** DuckDB uses the virtual column only in a scan without filters, and pushes no join or top-N filter through a window without partitions.
+  A scan without a filter or an order uses no zones anyway. Three probes would notice a release that changes this.
+- **Samples.** DuckDB samples the vectors of row groups that pass their own statistics, and a zone excludes only row groups that would not. No probe has a sample.
+  Eight seeded samples under a join or a top-N, on one thread, equalled the writer's without the rule.
+- **Opaque WALs.** Their replay goes through the same commit hook, which records the changes. Without that hook's updates too, the encrypted run fails, so it did use zones.
+
+A seed's limit was 200 s plus 5 s for each step, which a run that was still advancing exceeded at a load average of 140. It now fails after 150 s without a new
+line in its history. The ten steps of `zone_series` took 75 s at a load of 100, and 92 s with the new probes, so they are now two seeds of five steps.
+
 ## Skipped checkpoints and takeovers
 
 Each zone now has a digest of the blocks that hold its columns' metadata, from the daemon's chunk hashes. A checkpoint that is not the direct successor keeps
