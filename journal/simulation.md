@@ -158,3 +158,13 @@ Seeds 600 to 25,599 on commit `77c24d1` had four failures, of two causes. Both w
   and would not help when the sender dies within that pause. A busy writer still pauses once for a sender that has just died.
 - **An idle index had 7 layers** (21612). The fix of bug 1 kept a flush that only removes table records from merging tables, so each
   added a layer. It now merges them if that replaces at least four, which the flush after it cannot undo.
+
+Seeds 26,000 to 71,999, run while those were fixed, gave one more cause.
+
+- **A new restore point was deleted** (57786, 65739). A collector listed it as pending, paused, and found its successor on the next
+  page. It took the point for abandoned, although it had been completed meanwhile. A pending point is now deleted only for a successor
+  that precedes the round's time. `tools/model/src/history.rs` lets a collector delete any point, so it did not change.
+
+One earlier run had missed convergence with a stall of about 43 s after a partition, and its seed was lost. None of these seeds showed it.
+Nor did 5,500 others under a stricter, temporary check, which allowed 18 or 28 s without a round of collection. An untested guess is a
+lost listing: it is never duplicated, and its timeout doubles to 24 and 48 s while other requests succeed.

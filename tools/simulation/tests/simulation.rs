@@ -7,7 +7,7 @@ const QUICK_SEED_COUNT: u64 = 600;
 /// A change to the product or to the scenario changes the run of a seed, so each bug also has a
 /// mutation in `scripts/test-mutations`.
 const REGRESSION_SEEDS: &[u64] =
-    &[0, 1, 2, 4, 7, 99, 204, 248, 469, 2321, 19179, 19408, 21612, 21622, 39584];
+    &[0, 1, 2, 4, 7, 99, 204, 248, 469, 2321, 19179, 19408, 21612, 21622, 39584, 57786, 65739];
 
 /// The quick set must reach each of these, or its checks would prove nothing about them.
 const REQUIRED_EVENTS: &[&str] = &[

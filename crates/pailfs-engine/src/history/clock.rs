@@ -27,6 +27,11 @@ impl HistoryClock {
         self.now.duration_since(time).unwrap_or_else(|error| error.duration()) < interval
     }
 
+    /// Whether the entry with `time` was stored before the round read the store's time.
+    pub fn is_past(&self, time: SystemTime) -> bool {
+        time <= self.now
+    }
+
     fn get_plain_age(&self, time: SystemTime) -> Duration {
         self.now.duration_since(time).unwrap_or_default()
     }

@@ -86,7 +86,9 @@ impl<'a> Planner<'a> {
             kept_times.extend(is_kept.then_some(point.time));
             self.record_decision(point, is_kept);
         }
-        let newest_version = points.last().map(|point| point.origin.version);
+        // A listing in pages can show a point as pending, and its successor from a later time.
+        let earlier_point = points.iter().rfind(|point| self.clock.is_past(point.time));
+        let newest_version = earlier_point.map(|point| point.origin.version);
         for pending in self.history.list_entries(EntryKind::PendingRestorePoint) {
             let is_newest = Some(pending.origin.version) > newest_version;
             self.record_decision(pending, is_newest && !retention.is_zero());

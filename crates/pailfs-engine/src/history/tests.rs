@@ -126,6 +126,19 @@ fn pinned_point_is_kept_for_the_retention_and_then_expires_with_its_pin() {
 }
 
 #[test]
+fn pending_point_is_deleted_only_for_a_successor_that_precedes_the_round() {
+    let mut timeline = Timeline::new(DAY);
+    let (pending_version, round_time) = (timeline.manifest.version, timeline.now);
+    timeline.add_entry(EntryKind::PendingRestorePoint);
+    (timeline.manifest, timeline.now) = (timeline.manifest.create_successor(), round_time + MINUTE);
+    timeline.add_entry(EntryKind::RestorePoint);
+    for (now, is_kept) in [(round_time, true), (round_time + MINUTE, false)] {
+        timeline.now = now;
+        assert_eq!(timeline.run_round().kept_versions.contains(&pending_version), is_kept);
+    }
+}
+
+#[test]
 fn a_step_of_the_clock_keeps_the_history() {
     for is_forward in [true, false] {
         let mut timeline = Timeline::new(DAY);
