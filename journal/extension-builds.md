@@ -42,6 +42,9 @@ ThreadSanitizer ignores those calls.
 - **ThreadSanitizer** first reported races in `~ReplicaPool`. They were false: the generated bridge, which Cargo
   compiles, released a `shared_ptr` without instrumentation. A suppression hid only the order in which Rust releases
   last. With the bridge instrumented there is no suppression, and no race in the 134 of 203 tests that ran in 9 minutes.
+- **A later run** of AddressSanitizer reported nothing in 572 tests. ThreadSanitizer had three kinds of report, all false. It does not intercept a timed lock
+  on the steady clock, so `leader_lock` now uses the system clock. It does not see Rust's locks either, which order the zone statistics and a reader's stop.
+  Those two are suppressed: a C++ lock in `CloseAllReplicas` would also silence it, but a forked child could find that lock held.
 - Its runtime (GCC 12) failed in three ways. The deadlock detector aborts at a fork, so it is off. A forked child cannot
   start a thread, so that test is excluded. One test process died of "failed to allocate", whose cause is not known.
 - A statement that took over 2 s wrote DuckDB's progress bar into a test writer's replies. That was a fault of the tests.

@@ -39,3 +39,17 @@ A model of DuckDB's rule, over 300 checkpoints. Each cell has the largest merge 
 
 **The cost is more row groups:** one for each 6 to 8 MB of wide rows that arrive in small commits. 2 TB of those would be 250,000 to 330,000, against the
 160,000 at which readers were measured. Stock DuckDB, on an export or a mount, merges 100 of them in each of its checkpoints.
+
+## Measurements
+
+`cold-writer --scale 0.02 --time-scale 0.23`, with the cache size of the full scale: 138 commits, and two full merges. One run each. The local file commits alternately in the same run.
+
+| | Load average | Slowest commit; local, s | All commits, s | Uploaded; downloaded, MB |
+|---|---|---|---|---|
+| No limit | 90 | 15.5; 10.4 | 98 | 640; 138 |
+| 40 MiB | 104 | 6.1; 12.6 | 85 | 477; 1.5 |
+| No limit | 27 | 7.4; 6.4 | 64 | 640; 136 |
+| **20 MiB** | 56 | **1.6**; 11.1 | 54 | 262; 0.2 |
+
+At 160,000 row groups, a checkpoint took 5.5 to 9.4 s at a load average of about 100. That is DuckDB's work for each row group and index buffer, which no merge limit changes.
+The differential test passed with a limit of 256 KiB (15,045 answers).

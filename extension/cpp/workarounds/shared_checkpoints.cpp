@@ -98,7 +98,9 @@ std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &con
                                                               optional_ptr<Member> member) {
 	while (true) {
 		Attempt attempt;
-		if (unique_lock<std::timed_mutex> guard {leader_lock, LEADER_LOCK_TIMEOUT}) {
+		// GCC 12's ThreadSanitizer misses a lock with the steady clock. A clock step delays only the interrupt check.
+		auto deadline = std::chrono::system_clock::now() + LEADER_LOCK_TIMEOUT;
+		if (unique_lock<std::timed_mutex> guard {leader_lock, deadline}) {
 			if (member && member->result) {
 				return member->result;
 			}
