@@ -66,6 +66,13 @@ impl Limiter {
         is_allowed
     }
 
+    /// Adds one duplicate request to the budget, unless it is full.
+    pub fn grant_hedge(&self) {
+        let mut state = self.state.lock();
+        let missing_credit = MAX_HEDGE_CREDIT.saturating_sub(state.hedge_credit);
+        state.hedge_credit += missing_credit.min(SUCCESSES_PER_HEDGE);
+    }
+
     /// Records that a duplicate was answered while the original request made no progress.
     pub fn record_useful_hedge(&self) {
         let mut state = self.state.lock();

@@ -163,6 +163,15 @@ impl Executor {
         self.health.is_reachable(self.platform.get_time())
     }
 
+    /// An idle process completes too few requests to refill the hedge budget that a burst has used.
+    fn record_poll_reply(&self) {
+        self.downloads.window.record_poll_reply();
+        if self.downloads.window.is_underused() {
+            self.reads.grant_hedge();
+            self.background.grant_hedge();
+        }
+    }
+
     fn get_direction(&self, call: Call<'_>) -> &Arc<Direction> {
         if call.is_write { &self.uploads } else { &self.downloads }
     }
@@ -267,7 +276,7 @@ impl Executor {
             _ => {
                 limiter.record_success();
                 if !progress.is_data && !call.is_write {
-                    self.downloads.window.record_poll_reply();
+                    self.record_poll_reply();
                 }
                 let has_queued = progress.is_data
                     && progress.direction.window.get_link_state() == LinkState::Saturated;
@@ -339,6 +348,22 @@ mod tests {
         assert!(measure_failure().await < RetryPolicy::FAIL_FAST.timeout * 2);
         let (elapsed, _) = join(measure_failure(), executor.execute(call, || ready(Ok(())))).await;
         assert!(elapsed >= timeout, "the call failed after {elapsed:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_poll_on_an_idle_link_lets_a_stalled_read_be_hedged() {
+        let executor = Executor::new(Arc::new(SystemPlatform::default()));
+        let [control, foreground] = [Priority::Control, Priority::Foreground].map(Into::into);
+        while executor.reads.try_hedge() {}
+        executor.execute(describe_read(&control), || ready(Ok(()))).await.unwrap();
+        let (policy, request_count) = (RetryPolicy::FAIL_FAST, AtomicU64::new(0));
+        let read = Call { policy, may_hedge: true, ..describe_read(&foreground) };
+        let stall_first_request = || async {
+            if request_count.fetch_add(1, Relaxed) == 0 { pending().await } else { Ok(()) }
+        };
+        let started_at = Instant::now();
+        executor.execute(read, stall_first_request).await.unwrap();
+        assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
     }
 
     /// The timeouts of the write's attempts double, so its failures are minutes apart.
