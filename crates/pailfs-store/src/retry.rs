@@ -183,7 +183,12 @@ impl Executor {
     }
 
     fn choose_backoff(&self, priority: Priority, attempt_index: u32) -> Duration {
-        let (first_ms, max_ms) = if priority == Priority::Control { (10, 400) } else { (50, 3000) };
+        let (first_ms, max_ms) = match priority {
+            Priority::Control => (10, 400),
+            // A query or an advance waits for it, and the limiter bounds the request rate.
+            Priority::Foreground => (50, 1000),
+            Priority::Scan | Priority::Background => (50, 3000),
+        };
         let limit_ms = u64::min(first_ms << attempt_index.min(10), max_ms);
         Duration::from_millis(1 + self.platform.generate_random() % limit_ms)
     }
