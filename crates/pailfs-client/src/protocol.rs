@@ -186,7 +186,7 @@ pub enum Request {
         /// The first byte of each block, in the order of the reads.
         offsets: Vec<u64>,
     },
-    /// Lists blocks that the daemon should preload and keep, if their whole group fits its cache.
+    /// Lists blocks that the daemon should preload and keep, if their group fits its cache.
     /// Never waits for the store. Returns whether to send the group's next blocks, as a `bool`.
     RetainBlocks {
         /// The snapshot.
@@ -242,7 +242,7 @@ pub enum Request {
     },
 }
 
-/// All blocks of one index or one column, which lookups read.
+/// All blocks of one column, or of an index's nodes of one type, which lookups read.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BlockGroup {
     /// The qualified name of its table.

@@ -40,13 +40,14 @@ vector<shared_ptr<IndexEntry>> BuildIndexes(DataTable &table, const rust::Vec<ru
 	return built_entries;
 }
 
-// Only the background thread, which calls this, adds or removes the buffers of a replica's index.
-vector<uint32_t> ListIndexBlocks(IndexEntry &entry) {
+// Returns the blocks of the allocator at `position`, which holds the nodes of one type. Only the background thread,
+// which calls this, adds or removes the buffers of a replica's index.
+vector<uint32_t> ListNodeBlocks(IndexEntry &entry, idx_t position) {
 	vector<uint32_t> blocks;
 	auto index = entry.GetReadHandle<ART>();
 	auto checkpointed_tree = index.FindDelta(IndexDeltaType::DELETED_ROWS_IN_USE);
 	for (auto tree : {index.operator->(), checkpointed_tree.get()}) {
-		for (idx_t position = 0; tree && position < tree->allocators->size(); position++) {
+		if (tree) {
 			for (auto &[id, buffer] : GetBuffers(*(*tree->allocators)[position])) {
 				AppendBlock(blocks, GetStoredBlock(*buffer).block_id);
 			}
@@ -136,8 +137,12 @@ bool ResidentSet::ListTable(DuckTableEntry &table, const UsedTable &used_table) 
 		}
 	}
 	for (auto &entry : BuildIndexes(table.GetStorage(), used_table.indexes)) {
-		auto index_blocks = ListIndexBlocks(*entry);
-		blocks->add_index(entry->GetName().GetIdentifierName(), {index_blocks.data(), index_blocks.size()});
+		// The node types near the root take few blocks, and can fit a cache that the whole index exceeds.
+		for (idx_t position = 0; position < ART::ALLOCATOR_COUNT; position++) {
+			auto node_blocks = ListNodeBlocks(*entry, position);
+			auto group_name = entry->GetName().GetIdentifierName() + " " + std::to_string(position);
+			blocks->add_index(group_name, {node_blocks.data(), node_blocks.size()});
+		}
 	}
 	return true;
 }

@@ -52,7 +52,7 @@ impl ResidentBlocks {
         column_count as u64 * row_group_count <= MAX_ENTRY_COUNT
     }
 
-    /// Adds the index `name` to the current table.
+    /// Adds the `blocks` of an index's nodes of one type to the current table, as the group `name`.
     pub fn add_index(&mut self, name: &str, blocks: Vec<u32>) {
         let (table, name) = (self.current_key.0.clone(), name.to_owned());
         self.groups.push((BlockGroup { table, name, is_index: true }, blocks));

@@ -1,7 +1,7 @@
 //! The resident set: DuckDB's metadata, and the indexes and columns that clients' lookups read.
 //! They are preloaded and exempt from eviction, as far as they fit. See journal/resident-set.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pailfs_engine::format::{ContentHash, MAX_CHUNK_BYTES};
@@ -14,22 +14,24 @@ use crate::FileRecord;
 /// A group of an older revision of its file is removed if no client has sent it for this long.
 const GROUP_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const MAX_GROUP_COUNT: usize = 4096;
+/// A table's columns, or an index group's chunks, are retained only if this fraction of them fits.
+const MIN_RETAINED_DIVISOR: usize = 2;
 const SELECTION_DELAY: Duration = Duration::from_millis(100);
 /// How many chunks are looked up at once.
 const LOOKUP_BATCH_SIZE: usize = 4096;
 
-/// What the chunks of a group hold. An earlier kind has the first claim on the cache.
+/// What the chunks of a group hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum GroupKind {
     /// DuckDB's metadata, which every open reads.
     Metadata,
-    /// An index, of which a lookup reads several blocks in series.
+    /// An index's nodes of one type. A lookup reads about one block of each type, in series.
     Index,
     /// A column. A lookup reads one block of each of its columns in parallel.
     Column,
 }
 
-/// Consecutive chunks of a group, which is retained whole or not at all.
+/// Consecutive chunks of a group.
 pub struct GroupPart {
     /// What the group holds.
     pub kind: GroupKind,
@@ -55,8 +57,8 @@ struct Group {
     total_count: usize,
     received: Vec<u64>,
     received_at: Duration,
-    /// Whether `received` has been selected, and its preload has started.
-    is_preloaded: bool,
+    /// How many chunks of `received` were selected when its last preload started.
+    preloaded_count: Option<usize>,
     /// The hashes of the last selected list, which stay retained until the next list is complete.
     hashes: Vec<ContentHash>,
 }
@@ -64,46 +66,74 @@ struct Group {
 #[derive(Default)]
 pub(super) struct ResidentSet(BTreeMap<GroupKey, Group>);
 
+/// Returns the fewest chunks that are worth retaining of a group of `kind` with `total_count`.
+fn count_required_chunks(kind: GroupKind, total_count: usize) -> usize {
+    if kind == GroupKind::Index { total_count.div_ceil(MIN_RETAINED_DIVISOR) } else { total_count }
+}
+
+/// Returns the members of a unit's `groups` to retain within `max_count` chunks. Both lists have
+/// a chunk count with each key.
+fn select_from_unit(
+    kind: GroupKind,
+    mut groups: Vec<(usize, &GroupKey)>,
+    max_count: usize,
+) -> Vec<(usize, &GroupKey)> {
+    groups.sort_unstable();
+    let (mut selected, mut remaining_count) = (Vec::new(), max_count);
+    for &(total_count, key) in &groups {
+        if count_required_chunks(kind, total_count) <= remaining_count {
+            let count = total_count.min(remaining_count);
+            remaining_count -= count;
+            selected.push((count, key));
+        }
+    }
+    // A lookup waits for its slowest column, so a minority of them would only take the space.
+    if selected.len() * MIN_RETAINED_DIVISOR < groups.len() {
+        selected.clear();
+    }
+    selected
+}
+
 impl ResidentSet {
-    /// Returns the groups that fit `max_count` chunks: by kind, and then the smallest first.
-    fn select_groups(&self, max_count: usize) -> BTreeSet<GroupKey> {
+    /// Returns how many chunks to retain of each selected group, at most `max_count` in total.
+    ///
+    /// An index group, or all columns of a table, is one unit, which saves a lookup about one round
+    /// trip. So the metadata comes first, and then the units in ascending order of size.
+    fn select_groups(&self, max_count: usize) -> BTreeMap<GroupKey, usize> {
         let mut units = BTreeMap::<_, Vec<(usize, &GroupKey)>>::new();
         for (key @ (kind, file_id, table, name), group) in &self.0 {
-            // The columns of a table are one unit.
-            let unit = (kind, file_id, table, (*kind != GroupKind::Column).then_some(name));
+            let unit = (*kind, file_id, table, (*kind != GroupKind::Column).then_some(name));
             units.entry(unit).or_default().push((group.total_count, key));
         }
-        let mut units: Vec<_> = units.into_values().collect();
-        units.iter_mut().for_each(|unit| unit.sort_unstable());
-        units.sort_by_key(|unit| (unit[0].1.0, unit[unit.len() / 2].0));
-        let (mut selected, mut remaining_count) = (BTreeSet::new(), max_count);
-        for unit in units {
-            let fitting = unit.iter().scan(remaining_count, |rest, &(count, key)| {
-                *rest = rest.checked_sub(count)?;
-                Some((key.clone(), *rest))
-            });
-            let (keys, rests): (Vec<GroupKey>, Vec<usize>) = fitting.unzip();
-            // A lookup waits for its slowest column, so a minority of them would only take the space.
-            if keys.len() * 2 >= unit.len() {
-                remaining_count = rests[keys.len() - 1];
-                selected.extend(keys);
+        let mut units: Vec<_> = units.into_iter().map(|(unit, groups)| (unit.0, groups)).collect();
+        units.sort_by_cached_key(|(kind, groups)| {
+            (*kind != GroupKind::Metadata, groups.iter().map(|(count, _)| count).sum::<usize>())
+        });
+        let (mut selected, mut remaining_count) = (BTreeMap::new(), max_count);
+        for (kind, groups) in units {
+            for (count, key) in select_from_unit(kind, groups, remaining_count) {
+                remaining_count -= count;
+                selected.insert(key.clone(), count);
             }
         }
         selected
     }
 
-    /// Releases the groups that are no longer selected. Returns the chunks of the selected groups
-    /// of `file` that are complete, and that no earlier call has returned.
+    /// Releases the chunks that are no longer selected. Returns the selected chunks of the complete
+    /// groups of `file`, unless an earlier call has returned the same selection.
     fn take_pending(&mut self, file: &FileRecord, max_count: usize) -> Vec<(GroupKey, Vec<u64>)> {
         let (selected, mut pending) = (self.select_groups(max_count), Vec::new());
         for (key, group) in &mut self.0 {
-            if !selected.contains(key) {
-                (group.is_preloaded, group.hashes) = (false, Vec::new());
-            } else if (key.1, group.revision) == (file.id, file.revision)
+            let Some(&count) = selected.get(key) else {
+                (group.preloaded_count, group.hashes) = (None, Vec::new());
+                continue;
+            };
+            group.hashes.truncate(count);
+            if (key.1, group.revision) == (file.id, file.revision)
                 && group.received.len() == group.total_count
-                && !std::mem::replace(&mut group.is_preloaded, true)
+                && group.preloaded_count.replace(count) != Some(count)
             {
-                pending.push((key.clone(), group.received.clone()));
+                pending.push((key.clone(), group.received[..count].to_vec()));
             }
         }
         pending
@@ -113,7 +143,8 @@ impl ResidentSet {
         self.0.values().flat_map(|group| &group.hashes).copied().collect()
     }
 
-    /// Adds `part`, unless it is known or out of order, or its group exceeds `max_count` chunks.
+    /// Adds `part`, unless it is known or out of order, or `max_count` chunks are too few
+    /// for its group.
     fn add_part(
         &mut self,
         file: &FileRecord,
@@ -132,12 +163,12 @@ impl ResidentSet {
         let group = self.0.entry(key).or_default();
         if file.revision > group.revision || group.total_count == 0 {
             (group.revision, group.total_count) = (file.revision, part.total_count);
-            (group.received, group.is_preloaded) = (Vec::new(), false);
+            (group.received, group.preloaded_count) = (Vec::new(), None);
         }
         group.received_at = now;
         let is_next = (file.revision, part.position) == (group.revision, group.received.len())
             && part.position + part.indexes.len() <= group.total_count;
-        if !is_next || group.total_count > max_count {
+        if !is_next || count_required_chunks(part.kind, group.total_count) > max_count {
             return false;
         }
         group.received.extend(part.indexes);
@@ -224,25 +255,48 @@ mod tests {
         }
     }
 
+    /// Returns the name and the retained chunk count of each group that a limit of 100 selects.
     fn list_selected(sizes: &[(GroupKind, &str, usize)]) -> Vec<String> {
         let (mut set, file) = (ResidentSet::default(), create_file(1));
         for &(kind, name, count) in sizes {
             set.add_part(&file, create_part(kind, name, 0..count, count), 100, Duration::ZERO);
         }
-        let names = set.take_pending(&file, 100).into_iter().map(|(key, _)| key.3).collect();
+        let pending = set.take_pending(&file, 100);
         assert!(set.take_pending(&file, 100).is_empty());
-        names
+        pending.iter().map(|(key, indexes)| format!("{} {}", key.3, indexes.len())).collect()
     }
 
     #[test]
-    fn selects_indexes_first_and_columns_only_if_most_fit() {
+    fn selects_columns_only_if_most_fit() {
         use GroupKind::{Column, Index};
         let narrow = [(Column, "a", 10), (Column, "b", 20), (Column, "c", 500), (Index, "i", 60)];
-        assert_eq!(list_selected(&narrow), ["i", "a", "b"]);
+        assert_eq!(list_selected(&narrow), ["i 60", "a 10", "b 20"]);
         let wide = [(Column, "a", 30), (Column, "b", 30), (Column, "c", 30), (Index, "i", 60)];
-        assert_eq!(list_selected(&wide), ["i"]);
+        assert_eq!(list_selected(&wide), ["i 60"]);
         let joined = [&wide[..], &[(Column, "small.a", 5), (Column, "small.b", 5)]].concat();
-        assert_eq!(list_selected(&joined), ["i", "small.a", "small.b"]);
+        assert_eq!(list_selected(&joined), ["i 60", "small.a 5", "small.b 5"]);
+    }
+
+    #[test]
+    fn selects_the_smallest_units_first_and_at_least_half_of_an_index_group() {
+        use GroupKind::{Column, Index, Metadata};
+        let groups = [(Index, "i", 90), (Index, "j", 20), (Column, "a", 30), (Metadata, "m", 5)];
+        assert_eq!(list_selected(&groups), ["m 5", "i 45", "j 20", "a 30"]);
+        assert_eq!(list_selected(&[(Index, "i", 200)]), ["i 100"]);
+        assert_eq!(list_selected(&[(Index, "i", 200), (Metadata, "m", 1)]), ["m 1"]);
+    }
+
+    #[test]
+    fn a_partly_retained_group_shrinks_for_a_smaller_one() {
+        let (mut set, file) = (ResidentSet::default(), create_file(1));
+        let mut add_group = |name, count| {
+            let part = create_part(GroupKind::Index, name, 0..count, count);
+            set.add_part(&file, part, 100, Duration::ZERO);
+            let pending = set.take_pending(&file, 100);
+            pending.iter().map(|(_, indexes)| indexes.len()).collect::<Vec<_>>()
+        };
+        assert_eq!(add_group("i", 120), [100]);
+        assert_eq!(add_group("j", 30), [70, 30]);
     }
 
     #[test]
