@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature};
@@ -57,11 +58,14 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn generate() -> Self {
-        let generated = rcgen::generate_simple_self_signed(["pailfs".to_owned()])
+        // A cache miss can wait for a handshake, which is slower with rcgen's default of P-384.
+        let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).expect("P-256 is supported");
+        let certificate = CertificateParams::new(["pailfs".to_owned()])
+            .and_then(|parameters| parameters.self_signed(&key_pair))
             .expect("the default parameters are valid");
-        let certificate = generated.cert.der().clone();
+        let certificate = certificate.der().clone();
         let fingerprint = Fingerprint::compute(&certificate);
-        let private_key = PrivateKeyDer::Pkcs8(generated.signing_key.serialize_der().into());
+        let private_key = PrivateKeyDer::Pkcs8(key_pair.serialize_der().into());
         let key = CertifiedKey::from_der(vec![certificate], private_key, &PROVIDER)
             .expect("the key belongs to the certificate");
         Self { fingerprint, key: Arc::new(key.into()) }
