@@ -241,3 +241,14 @@ def test_indexes_and_columns_of_repeated_lookups_are_preloaded(store, attach_col
     query = f"SELECT a FROM items WHERE id IN ({SPREAD_KEYS})"
     assert connection.execute(query).fetchall() == local.execute(query).fetchall()
     assert count_downloaded_blocks(store) < 100
+
+
+def test_part_of_an_index_that_exceeds_the_cache_is_preloaded(store, attach_cold, local):
+    connection = attach_cold(mount_options=["--cache-size=22MiB", "--memory-limit=16MiB"])
+    store.reset_counters()
+    for _ in range(4):
+        connection.execute(f"SELECT id FROM items WHERE id = {build_key_list([0])}").fetchall()
+    # Half of the cache is 44 blocks. `id` has 16, and the index has more than 44.
+    wait_until(lambda: count_downloaded_blocks(store) > 22)
+    query = f"SELECT id FROM items WHERE id IN ({SPREAD_KEYS})"
+    assert connection.execute(query).fetchall() == local.execute(query).fetchall()
