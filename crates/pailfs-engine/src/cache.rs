@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cache_sweep::LiveRoots;
 use crate::format::{ContentHash, HashSeed, MAX_CHUNK_BYTES, ObjectId, Table};
 use crate::retained_chunks::RetainedChunks;
-use crate::{Admission, DiskCache, Options, Snapshot};
+use crate::{Admission, DiskCache, Options, ReadClass, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
 const HOT_FRACTION: f64 = 0.7;
@@ -170,14 +170,9 @@ impl ChunkCache {
 
     /// Returns the cached chunk `hash`, and counts the read. A transient read has no effect on
     /// eviction.
-    pub async fn get(
-        &self,
-        seed: HashSeed,
-        hash: ContentHash,
-        admission: Admission,
-    ) -> Option<Bytes> {
-        let (is_kept, started_at) = (admission == Admission::Normal, Instant::now());
-        if is_kept {
+    pub async fn get(&self, seed: HashSeed, hash: ContentHash, class: ReadClass) -> Option<Bytes> {
+        let (is_kept, started_at) = (class.admission == Admission::Normal, Instant::now());
+        if class.is_new_use() {
             // A hit in memory counts on disk too. Otherwise the disk cache would evict the most
             // used chunks first.
             self.record_access(hash);

@@ -27,11 +27,25 @@ pub struct ReadClass {
     pub priority: Priority,
     /// Whether its chunks are kept.
     pub admission: Admission,
+    /// Whether an earlier prefetch has counted this use of its chunks in the disk cache. Counting it
+    /// again would rank a chunk that was read once above one that is about to be read.
+    pub is_use_counted: bool,
+}
+
+impl ReadClass {
+    /// The class of a lookup's reads and repeated prefetches, which follow its first prefetch.
+    pub const AFTER_PREFETCH: Self =
+        Self { priority: Priority::Foreground, admission: Admission::Normal, is_use_counted: true };
+
+    /// Whether the disk cache should count a use of the chunks.
+    pub(crate) fn is_new_use(self) -> bool {
+        self.admission == Admission::Normal && !self.is_use_counted
+    }
 }
 
 impl From<Priority> for ReadClass {
     fn from(priority: Priority) -> Self {
-        Self { priority, admission: Admission::Normal }
+        Self { priority, admission: Admission::Normal, is_use_counted: false }
     }
 }
 
@@ -148,7 +162,7 @@ impl Volume {
     fn start_downloads(
         self: &Arc<Self>,
         chunks: &[RequestedChunk],
-        ReadClass { priority, admission }: ReadClass,
+        ReadClass { priority, admission, .. }: ReadClass,
     ) -> Vec<Arc<Download>> {
         let is_transient = admission == Admission::Transient;
         let mut started = Vec::new();

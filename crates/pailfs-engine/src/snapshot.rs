@@ -14,7 +14,7 @@ use crate::format::{ChunkRef, Manifest};
 use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
 use crate::options::compute_lease_validity;
-use crate::{Admission, ChunkKey, ReadClass, Result, Version, Volume};
+use crate::{ChunkKey, ReadClass, Result, Version, Volume};
 
 /// The number of live snapshots of each version. The process's lease covers all of them.
 #[derive(Default)]
@@ -155,8 +155,7 @@ impl Snapshot {
         let (mut missing_positions, mut missing_chunks) = (Vec::new(), Vec::new());
         for (position, chunk) in chunks.into_iter().enumerate() {
             let Some(chunk) = chunk else { continue };
-            if let Some(content) =
-                volume.cache.get(volume.get_hash_seed(), chunk.hash, class.admission).await
+            if let Some(content) = volume.cache.get(volume.get_hash_seed(), chunk.hash, class).await
             {
                 contents[position] = content;
             } else if let Some(content) = self.read_inline_chunk(&chunk) {
@@ -210,7 +209,7 @@ impl Snapshot {
             let Some(chunk) = chunk else { continue };
             if volume.cache.contains(chunk.hash) {
                 // A client is about to read it, so the other downloads must not evict it.
-                if (class.priority, class.admission) == (Priority::Foreground, Admission::Normal) {
+                if class.priority == Priority::Foreground && class.is_new_use() {
                     volume.cache.record_access(chunk.hash);
                 }
                 continue;

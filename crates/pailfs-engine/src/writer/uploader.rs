@@ -37,7 +37,7 @@ impl StagedChunk {
     pub async fn read_content(&self, volume: &Arc<Volume>) -> Result<Bytes> {
         let (chunk, object) = self.wait_for_location().await;
         if let Some(content) =
-            volume.cache.get(volume.get_hash_seed(), chunk.hash, Admission::Normal).await
+            volume.cache.get(volume.get_hash_seed(), chunk.hash, Priority::Foreground.into()).await
         {
             return Ok(content);
         }

@@ -43,7 +43,7 @@ impl Prefetcher {
             .then(|| self.shared.state.lock().lookup_chunks.record_read(file.id, indexes.clone()))
             .flatten();
         let (class, is_announced) = match lookup {
-            Some(_) => (Priority::Foreground.into(), true),
+            Some(_) => (ReadClass::AFTER_PREFETCH, true),
             None => self.classify_read(snapshot, file, indexes.clone(), client),
         };
         let mut read = pin!(start_read(class));

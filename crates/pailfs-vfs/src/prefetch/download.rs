@@ -68,7 +68,7 @@ impl Downloader {
         indexes: &[u64],
         admission: Admission,
     ) -> Result<()> {
-        let class = ReadClass { priority: Priority::Background, admission };
+        let class = ReadClass { admission, ..Priority::Background.into() };
         let mut keys = list_keys(file, indexes);
         // More would evict itself before it is read.
         let max_bytes = snapshot.get_volume().get_cache_capacity() / 2;

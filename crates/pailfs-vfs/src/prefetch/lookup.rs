@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pailfs_engine::format::MAX_CHUNK_BYTES;
-use pailfs_engine::{ChunkKey, FileId, Priority, Snapshot};
+use pailfs_engine::{ChunkKey, FileId, Priority, ReadClass, Snapshot};
 
 use super::Prefetcher;
 use crate::FileRecord;
@@ -46,7 +46,7 @@ impl Prefetcher {
     /// Starts to download the chunks of `file` at `indexes`, at the priority of a read.
     pub fn prefetch_lookup(&self, snapshot: &Snapshot, file: FileRecord, indexes: Vec<u64>) {
         self.shared.state.lock().lookup_chunks.insert_chunks(file.id, &indexes);
-        self.download_lookup_chunks(snapshot, file, indexes);
+        self.download_lookup_chunks(snapshot, file, indexes, Priority::Foreground.into());
     }
 
     /// Requests the unread chunks of `announcement` again, after one of its reads has missed. Those
@@ -59,16 +59,22 @@ impl Prefetcher {
     ) {
         let indexes = self.shared.state.lock().lookup_chunks.list_unread(file.id, announcement);
         if !indexes.is_empty() {
-            self.download_lookup_chunks(snapshot, file, indexes);
+            self.download_lookup_chunks(snapshot, file, indexes, ReadClass::AFTER_PREFETCH);
         }
     }
 
-    fn download_lookup_chunks(&self, snapshot: &Snapshot, file: FileRecord, indexes: Vec<u64>) {
+    fn download_lookup_chunks(
+        &self,
+        snapshot: &Snapshot,
+        file: FileRecord,
+        indexes: Vec<u64>,
+        class: ReadClass,
+    ) {
         let max_bytes = self.volume.get_cache_capacity() / CACHE_CAPACITY_DIVISOR;
         let indexes = indexes.into_iter().take((max_bytes / u64::from(MAX_CHUNK_BYTES)) as usize);
         let keys: Vec<ChunkKey> = indexes.map(|index| file.get_chunk_key(index)).collect();
         self.start_task(snapshot, |_, snapshot| async move {
-            snapshot.prefetch_chunks(&keys, Priority::Foreground).await
+            snapshot.prefetch_chunks(&keys, class).await
         });
     }
 }

@@ -45,6 +45,7 @@ pub(super) fn classify_scan(volume: &Volume, chunk_count: u64) -> ReadClass {
     let is_transient = chunk_count > count_window_chunks(volume);
     let is_long = is_transient || chunk_count > MAX_FOREGROUND_CHUNK_COUNT;
     ReadClass {
+        is_use_counted: false,
         priority: if is_long { Priority::Scan } else { Priority::Foreground },
         admission: if is_transient { Admission::Transient } else { Admission::Normal },
     }
