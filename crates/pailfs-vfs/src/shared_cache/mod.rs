@@ -8,6 +8,7 @@ mod owner;
 mod share;
 mod source;
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,7 +26,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{FileRecord, Namespace, Role};
 
-const RUN_CHUNK_COUNT: u64 = 16;
+const LONG_RUN_CHUNK_COUNT: u64 = 16;
+/// The first 8 GiB of a file have short runs. With few runs for each member, the shares differ so
+/// much that some second copies do not fit.
+const SHORT_RUN_CHUNK_COUNT: u64 = 4;
+const FIRST_LONG_RUN_INDEX: u64 = 32 << 10;
 /// How often an owner looks for a new snapshot and for new members.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -51,8 +56,16 @@ pub struct SharedCache {
     shutdown: CancellationToken,
 }
 
+/// Returns the indexes of the run that has the chunk `index`.
+fn find_run(index: u64) -> Range<u64> {
+    let chunk_count =
+        if index < FIRST_LONG_RUN_INDEX { SHORT_RUN_CHUNK_COUNT } else { LONG_RUN_CHUNK_COUNT };
+    let start = index - index % chunk_count;
+    start..start.saturating_add(chunk_count)
+}
+
 fn get_run_id(key: ChunkKey) -> u128 {
-    u128::from(key.file_id.0) << 64 | u128::from(key.index / RUN_CHUNK_COUNT)
+    u128::from(key.file_id.0) << 64 | u128::from(find_run(key.index).start)
 }
 
 fn list_shared_files(namespace: &Namespace) -> Vec<FileRecord> {
@@ -167,5 +180,17 @@ impl SharedCache {
         if let Some(source) = self.source.get() {
             source.group.leave_group().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_are_adjacent_where_their_length_changes() {
+        let limit = FIRST_LONG_RUN_INDEX;
+        let runs = [0, 5, limit - 1, limit, limit + 15].map(find_run);
+        assert_eq!(runs, [0..4, 4..8, limit - 4..limit, limit..limit + 16, limit..limit + 16]);
     }
 }

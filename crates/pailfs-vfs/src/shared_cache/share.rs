@@ -1,6 +1,8 @@
 //! The chunks that this daemon keeps for its group: which they are, and their preload.
 
 use std::collections::VecDeque;
+use std::iter::successors;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Snapshot, Volume}
 use pailfs_peer::{COPY_COUNT, Ownership};
 use serde::{Deserialize, Serialize};
 
-use super::{RUN_CHUNK_COUNT, get_run_id};
+use super::{LONG_RUN_CHUNK_COUNT, find_run, get_run_id};
 use crate::FileRecord;
 
 /// A share is selected once the owners have been the same for this long. A daemon that has just
@@ -63,11 +65,12 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
     let (mut copies, mut share_bytes) = (vec![Vec::new(); COPY_COUNT], 0);
     for file in &inputs.files {
         let chunk_count = file.grid.count_chunks(file.size);
-        for start in (0..chunk_count).step_by(RUN_CHUNK_COUNT as usize) {
+        let runs = successors(Some(find_run(0)), |run| Some(find_run(run.end)));
+        for Range { start, end } in runs.take_while(|run| run.start < chunk_count) {
             tokio::task::coop::consume_budget().await;
             let run_id = get_run_id(file.get_chunk_key(start));
             let Some(copy) = inputs.ownership.find_own_copy(run_id) else { continue };
-            for index in start.max(1)..chunk_count.min(start + RUN_CHUNK_COUNT) {
+            for index in start.max(1)..chunk_count.min(end) {
                 let range = file.get_chunk_range(index);
                 share_bytes += range.end - range.start;
                 if copies[copy].len() < inputs.max_chunk_count {
@@ -82,7 +85,7 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
 /// Returns how many chunks an owner preloads at once.
 pub(super) fn count_batch_chunks(volume: &Volume) -> usize {
     let batch_bytes = volume.get_options().memory_limit / BATCH_MEMORY_DIVISOR;
-    (batch_bytes / u64::from(MAX_CHUNK_BYTES)).max(RUN_CHUNK_COUNT) as usize
+    (batch_bytes / u64::from(MAX_CHUNK_BYTES)).max(LONG_RUN_CHUNK_COUNT) as usize
 }
 
 fn list_keys(chunks: &[OwnedChunk]) -> Vec<ChunkKey> {
