@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::fetch::RequestLimits;
-use crate::member::Member;
+use crate::member::{Member, list_present_members};
 use crate::membership::Records;
 use crate::protocol::ValueHash;
 use crate::record::{GroupName, MemberRecord};
@@ -196,7 +196,7 @@ impl PeerGroup {
     pub(crate) fn update_ownership(&self) {
         let (mut members, own_record) = (self.members.lock(), &self.records.own_record);
         let mut present = BTreeMap::new();
-        for member in members.listed.values().filter(|m| m.is_present(self.probe_interval)) {
+        for member in list_present_members(members.listed.values(), self.probe_interval) {
             // A restarted daemon has the address of its predecessor, which has a record too.
             if member.is_reachable() || !present.contains_key(&member.record.address) {
                 present.insert(member.record.address, member.clone());

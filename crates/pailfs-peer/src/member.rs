@@ -1,5 +1,6 @@
 //! Another member: the connections to it, and whether it answers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -26,9 +27,13 @@ const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 /// Includes the handshake, and the store request with which a peer checks a new member.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A member that has failed for this many probe intervals loses its share: 2 minutes by default.
-/// A shorter partition or restart moves no data, and the other copy serves meanwhile.
+/// A shorter partition moves no data, and the other copy serves meanwhile.
 const INTERVALS_UNTIL_ABSENT: u32 = 24;
-/// A failing member is probed this many times in each interval, until it loses its share.
+/// The limit while at most one in `MIN_MEMBERS_PER_ISOLATED_FAILURE` members is failing: 15 s by
+/// default. Few runs move then, and a second failure would leave some of them without a copy.
+const INTERVALS_UNTIL_REPLACED: u32 = 3;
+const MIN_MEMBERS_PER_ISOLATED_FAILURE: usize = 10;
+/// A failing member is probed this many times in each interval, until it is absent.
 const RETRIES_PER_INTERVAL: u32 = 5;
 /// The time from a failed request to the next probe. It doubles until a request succeeds, because
 /// a member with a stalled disk or wrong bytes still answers probes.
@@ -51,6 +56,20 @@ struct Health {
     /// `None` while the member gets requests.
     failing_since: Option<Instant>,
     backoff: Duration,
+}
+
+/// Returns those of `members` that keep their share.
+pub(crate) fn list_present_members<'a>(
+    members: impl IntoIterator<Item = &'a Arc<Member>>,
+    probe_interval: Duration,
+) -> Vec<&'a Arc<Member>> {
+    let mut present: Vec<_> =
+        members.into_iter().filter(|member| member.is_present(probe_interval)).collect();
+    let failing_count = present.iter().filter(|member| !member.is_reachable()).count();
+    if failing_count * MIN_MEMBERS_PER_ISOLATED_FAILURE <= present.len() {
+        present.retain(|member| !member.has_failed_for(probe_interval * INTERVALS_UNTIL_REPLACED));
+    }
+    present
 }
 
 impl Member {
@@ -82,15 +101,15 @@ impl Member {
         self.health.lock().failing_since.is_none()
     }
 
-    /// Whether the member has answered, and has not failed for long enough to lose its share.
-    pub fn is_present(&self, probe_interval: Duration) -> bool {
+    /// Whether the member has answered, and has not failed for `INTERVALS_UNTIL_ABSENT`.
+    fn is_present(&self, probe_interval: Duration) -> bool {
         let has_answered = self.health.lock().has_answered;
-        has_answered && !self.has_failed_for_long(probe_interval)
+        has_answered && !self.has_failed_for(probe_interval * INTERVALS_UNTIL_ABSENT)
     }
 
-    fn has_failed_for_long(&self, probe_interval: Duration) -> bool {
+    fn has_failed_for(&self, duration: Duration) -> bool {
         let failing_since = self.health.lock().failing_since;
-        failing_since.is_some_and(|time| time.elapsed() > probe_interval * INTERVALS_UNTIL_ABSENT)
+        failing_since.is_some_and(|time| time.elapsed() > duration)
     }
 
     /// Returns the body of the reply, or `None` for 404. Sets `has_replied` when its header arrives.
@@ -135,7 +154,7 @@ impl Member {
             self.send_probe().await;
             report_probe();
             if !self.is_reachable() {
-                let is_absent = self.has_failed_for_long(interval);
+                let is_absent = self.has_failed_for(interval * INTERVALS_UNTIL_ABSENT);
                 sleep(if is_absent { interval } else { interval / RETRIES_PER_INTERVAL }).await;
             } else if timeout(interval, failure).await.is_ok() {
                 let backoff = self.health.lock().backoff;
@@ -156,5 +175,33 @@ impl Member {
             }
             Err(error) => self.record_failure(&error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many of 20 members are present after `failing_count` have failed for `seconds`.
+    async fn count_present(failing_count: usize, seconds: u64) -> usize {
+        let (identity, address) = (Identity::generate(), ([127, 0, 0, 1], 7000).into());
+        let create_member = |index| {
+            let record = MemberRecord { address, is_owner: true, lifetime_seconds: 900 };
+            let mut member =
+                Member::new(&identity, identity.fingerprint, record, CancellationToken::new());
+            let health = member.health.get_mut();
+            health.has_answered = true;
+            health.failing_since = (index < failing_count).then(Instant::now);
+            Arc::new(member)
+        };
+        let members: Vec<_> = (0..20).map(create_member).collect();
+        sleep(Duration::from_secs(seconds)).await;
+        list_present_members(&members, Duration::from_secs(5)).len()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn few_failing_members_lose_their_shares_sooner_than_many() {
+        assert_eq!([count_present(2, 14).await, count_present(2, 16).await], [20, 18]);
+        assert_eq!([count_present(3, 119).await, count_present(3, 121).await], [20, 17]);
     }
 }
