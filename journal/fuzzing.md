@@ -48,9 +48,13 @@ spawned. Its input did not reproduce it in 300 runs. Pool threads exit in the ba
 likely cause is a race with the leak check, which is off for that target.
 
 The parsers of DuckDB's free list and catalog were added later, as `duckdb_metadata`. Its property tests
-also read generated lists from slots in any order, and found no fault. libFuzzer has not run on it yet.
+also read generated lists from slots in any order, and found no fault.
 
 The socket's frames (`socket_frame`, 0.9 million runs) and the peers' request paths and records
 (`peer_message`, 1.2 million runs) were added later too, and showed no fault. hyper parses the peers' HTTP.
 
 Not fuzzed: the engine running on an accepted manifest.
+
+## After the changes of both protocols
+
+180 s each, on a loaded machine, with no failure: `socket_frame` 0.9 million inputs, `peer_message` 4.1 million, and `duckdb_metadata`, in its first run, 0.9 million.

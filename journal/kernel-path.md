@@ -35,7 +35,7 @@ buffer without waiting. The chunk enters the file's changes before the reply, as
 content, and a read or a sync waits for the slot as it already waited for compression. Every other
 write takes the old path.
 
-The busy poll runs only when two writes are under 400 µs apart, so a commit does not pay for it.
+The busy poll runs only when two writes are under 400 µs apart, so a commit does not pay for it. It has since been [deleted](mount-safety.md).
 
 `scripts/benchmark large-sync load --repeats 1` on the idle VM, old and new alternately:
 

@@ -115,3 +115,30 @@ For a reader through the extension, read-ahead and read-around, and the writer's
 
 The `read` hints pay at a cold start. Read-ahead and read-around neither gain nor cost anything here, since announced reads skip them. Mounts and a writer's inserts
 need that code, and a reader's range filters still announce nothing, so turning it off for readers would only add a condition. Nothing was deleted.
+
+### Each guess, on and off
+
+Measured again later, for mounts too, with the variants at the same time and an empty cache. One run each at load averages of 90 to 190; seconds, and MB downloaded.
+
+| | All | No read-ahead | No read-around | Neither |
+|---|---|---|---|---|
+| Mount: 100 MiB in sequence, 7% cache | 1.2; 111 | 11.9; 104 | 1.3; 106 | 12.4; 104 |
+| Mount: stock DuckDB aggregates 3 of 33 columns | 4.9; 124 | 5.2; 42 | 4.7; 102 | 5.0; 42 |
+| Mount: 12 lookups in a file that fits the cache | 5.8; 283 | 5.9; 283 | 7.8; 12 | 8.2; 12 |
+| Mount: insert 2,000 random keys into 2 million | 1.9; 50 | 1.4; 50 | 30.8; 27 | 30.3; 27 |
+| Extension: that insert | 2.6; 50 | 2.5; 50 | 31.7; 27 | 31.5; 27 |
+| Extension: that aggregation | 0.4; 42 | 0.4; 42 | 0.4; 42 | 0.5; 42 |
+| Extension: a range of a random key | 0.6; 74 | 0.6; 74 | 0.6; 74 | 0.6; 74 |
+
+| Guess | Workload | With | Without |
+|---|---|---|---|
+| `read` hints | Mount: open with the WAL of that insert, and a lookup | 0.3 s; 28 MB | 1.5 s; 50 MB (22 s without read-around too) |
+| | Extension: the same | 0.7 s; 28 MB | 1.0 s; under 1 MB |
+| | Extension: Zinfandel's p99 with a 7% cache | 167 ms | 168 ms |
+| `written` hints | Extension: p99 of Zinfandel's `delay_report` | 67 ms | 168 ms |
+| | Mount: the first queries after each of four checkpoints | 0.6 to 1.0 s | 0.7 to 1.1 s |
+| Prefetch around a second read | Zinfandel's slowest full scan, two runs | 20 and 22 s | 35 and 37 s |
+| | The wide table's | 22.5 s | 22.4 s |
+
+Every guess pays in at least one supported use, so none was deleted. Read-ahead and read-around do nothing for a reader through the extension, and cost it nothing. Read-ahead tripled the bytes
+of the mount's aggregation for no gain. Its larger gap for a writer mount's checkpoint was not measured again.
