@@ -23,6 +23,7 @@ use crate::{Admission, DiskCache, Options, ReadClass, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
 const HOT_FRACTION: f64 = 0.7;
+const COMPRESSED_CACHE_BYTES: u64 = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// A read or an insert that waits longer than this continues without the disk cache.
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -93,6 +94,8 @@ pub struct ReadLatencies {
 
 pub(crate) struct ChunkCache {
     memory: MemoryCache<ContentHash, Bytes>,
+    /// The compressed form of the chunks that peers have recently requested in that form.
+    pub compressed: MemoryCache<ContentHash, Bytes>,
     disk: Option<Arc<DiskCache>>,
     /// Stays empty without a disk cache, since only its sweep discards dropped references.
     pub roots: LiveRoots,
@@ -113,6 +116,7 @@ impl ChunkCache {
         let has_disk = disk.as_ref().is_some_and(|disk| disk.get_capacity() > options.memory_limit);
         Self {
             memory: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
+            compressed: create_memory_cache(COMPRESSED_CACHE_BYTES),
             disk: disk.filter(DiskCache::is_enabled).map(Arc::new),
             roots: LiveRoots::default(),
             retained: RetainedChunks::default(),

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, join_all};
 use pailfs_store::SharedPriority;
 
 use crate::fetch::group_into_requests;
-use crate::format::{ChunkRef, ContentHash};
+use crate::format::{ChunkRef, ContentHash, compress_chunk};
 use crate::{ChunkKey, ReadClass, Result, Snapshot, Volume};
 
 /// A chunk to fetch. Without a key, no peer is asked for it.
@@ -65,6 +65,14 @@ impl Volume {
     /// in the metrics, and does not add the chunk to the memory cache.
     pub async fn read_for_peer(&self, hash: ContentHash) -> Option<Bytes> {
         self.cache.peek(self.get_hash_seed(), hash).await
+    }
+
+    /// Like [`Self::read_for_peer`], for the result of [`compress_chunk`]. All members request a new
+    /// version's chunks at about the same time, and share one compression.
+    pub async fn read_compressed_for_peer(&self, hash: ContentHash) -> Option<Bytes> {
+        let compress =
+            async { self.read_for_peer(hash).await.as_ref().map(compress_chunk).ok_or(()) };
+        self.cache.compressed.get_or_insert_async(&hash, compress).await.ok()
     }
 
     /// Whether the last write to the disk cache has failed.

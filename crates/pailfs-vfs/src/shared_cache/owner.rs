@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pailfs_engine::format::{ContentHash, compress_chunk};
+use pailfs_engine::format::ContentHash;
 use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Version, Volume};
 use pailfs_peer::protocol::ValueHash;
 use pailfs_peer::{LocalCache, Ownership};
@@ -67,8 +67,11 @@ impl Owner {
 impl LocalCache for Owner {
     fn read_value(&self, hash: ValueHash, may_compress: bool) -> BoxFuture<'_, Option<Bytes>> {
         Box::pin(async move {
-            let content = self.volume.read_for_peer(ContentHash(hash)).await?;
-            Some(if may_compress { compress_chunk(&content) } else { content })
+            if may_compress {
+                self.volume.read_compressed_for_peer(ContentHash(hash)).await
+            } else {
+                self.volume.read_for_peer(ContentHash(hash)).await
+            }
         })
     }
 
