@@ -13,7 +13,7 @@ to 134 ms, but only with a preload.
 |---|---|---|
 | Membership | One record for each member. A new member lists once and probes everyone; a member that is probed by an unknown certificate reads that one record. One PUT and one LIST every 5 minutes: $5.20 a month for 60 daemons | A LIST every 5 s: $155 a month. One shared object with conditional PUTs: 60 daemons that start together need about 60 rounds. A field in the lease: a format change, and the ordinary reader policy would grant membership |
 | Failure detection | Probes between peers every 5 s, which also keep a connection open | The records: they would have to be rewritten every few seconds |
-| Unit of ownership | 16 consecutive chunk indexes of a file | The content hash: one GET for each chunk. Runs of 32: a request has at most 2 MiB anyway, and shares vary more |
+| Unit of ownership | 16 consecutive chunk indexes of a file; [now 4 in its first 8 GiB](#runs-without-a-live-copy) | The content hash: one GET for each chunk. Runs of 32: a request has at most 2 MiB anyway, and shares vary more |
 | Identity in the hash | The address | The fingerprint: each restart would move the share, and the old disk would be useless |
 | Transport | HTTP/1.1 with hyper's pool | HTTP/2: a lookup's block would share a TCP stream with a scan's. Not measured |
 | An owner that lacks a chunk | Replies 404 at once | Downloading it for the peer: saves the GETs of a new checkpoint's blocks, but a reply could then take as long as the store, and no short timeout would be possible. Not built |
@@ -114,3 +114,48 @@ After the kill, 94 of the wide table's 3,591 chunks came from the bucket. With s
 
 On 60 machines, a partition of 40 s between two halves moved every share after 30 s. That downloaded 25 GB, and raised the p99 to 200 ms.
 The limit is now 2 minutes, which was not measured. The cost: a dead member's runs have one copy for that long, and runs whose two owners are unreachable come from the bucket.
+
+## Runs without a live copy
+
+On a quiet machine, the wide table's p99 was about 185 ms in each phase in which chunks came from the bucket. The benchmark's failures accumulate, 30 s apart.
+A simulation of its ownership, with the busiest members failing, separates two causes. Mean number of the 4,246 chunks that have no live copy:
+
+| Chunks in a run | One member down | Two | Three | Of the last, with both owners down |
+|---|---|---|---|---|
+| 16 | 7.2 | 18.0 | 29.8 | 13.7 |
+| 8 | 1.6 | 6.3 | 14.0 | 10.3 |
+| 4 | 0.1 | 3.2 | 9.6 | 9.3 |
+
+- **Second copies did not fit.** A member owned 9 runs on average, and had room for 12. The first 8 GiB of a file now have runs of 4 chunks. The limit is a chunk index, so growth changes no owner.
+  Runs of 4 everywhere would multiply the GETs of a 2 TB preload by 2 to 4, where shares are even anyway.
+- **Both owners were down,** since no copy was replaced for 2 minutes. A failed member now loses its share after 15 s, if at most a tenth of the members are failing. A partition between
+  halves still waits for 2 minutes. The cost: a restart that takes over 15 s moves that member's share, and so does the partition of a tenth.
+
+Only the simulation separates the two changes. `shared-cache --subjects wide`, one row for each run:
+
+| Request p99 (floor), ms; chunks from the bucket | Load average | 60 peers | One killed | And one hung | And one partitioned |
+|---|---|---|---|---|---|
+| Before | 77 | 75 (41); 0 | 171 (47); 64 | 205 (40); 105 | 238 (37); 118 |
+| | 27 | 61 (38); 0 | 56 (31); 0 | 77 (32); 45 | 150 (35); 55 |
+| After | 77 | 75 (40); 0 | 72 (49); 0 | 79 (47); 0 | 105 (36); 0 |
+| | 57 | 183 (52); 0 | 107 (56); 0 | 96 (73); 0 | 51 (37); 0 |
+| | 31 | 56 (40); 0 | 54 (38); 0 | 45 (36); 0 | 47 (35); 0 |
+
+The 183 ms came from one burst of half a second, a second after a checkpoint. Two more groups of 60 daemons ran on the machine then.
+
+## The CPU time of a request
+
+A wide lookup of an old row gets about 35 blocks, or 9 MB, from peers. It took 42 ms on a loaded machine, and 19 ms with everything cached. The daemon used 14 ms of CPU time for each request, in a flat
+profile: Zstandard 9%, `memmove` 8%, `malloc` 8%, the disk cache's writes 7%, `recvfrom` 5%, hashes 4%, AES 4%, and handshakes 4%. DuckDB reads and checks whole blocks, so the bytes cannot be fewer.
+
+| Change | Gain | Cost |
+|---|---|---|
+| Certificates on P-256 instead of rcgen's default, P-384 | Handshakes fell from 4.4% to 2.2% of the daemon's CPU time. No visible change of the p99 | None seen |
+| An owner keeps its last 4 MiB of compressed replies | With the message threads, a peer's CPU use fell from 2.2% to 1.5% of a core. The p99 was 109 and 49 ms, against 78 and 54 | 4 MiB beyond `--memory-limit` |
+| No `read` hints (an experiment) | The message threads' slow requests after commits disappeared, but those after the checkpoint took up to 589 ms. The p99 was 99 against 86 ms | Not kept |
+
+The message threads' slowest requests follow commits and checkpoints, when all 60 daemons request the same index blocks. On one machine they also share its CPUs.
+
+Zinfandel at 80 requests a second on 4 CPUs took 12.6 ms of CPU time for each request, and 10.2 ms from a local file, a ratio of 0.81 (one run, load average 95). The daemon had 0.6 ms of the
+difference, the background thread 0.3, and the extension's own code 0.25, with no function above 0.2% of a request. The rest is in DuckDB, `malloc` and page faults, probably from the
+replayed rows and from reloading blocks after each checkpoint. Nothing there was changed.
