@@ -79,4 +79,4 @@ Four closed-loop dashboards ran at once beside eight scans on eight versions, at
 
 So no lock is involved. The scheduler's effect is the 1.3 times more CPU on the requesting thread, which gets no help from the pool. The benchmark's readers now
 share a session. Its ratio was 3.59 before and 2.15 after, in one run each at a load average of 150. That session had about four cores for its 11 scanning threads and two
-builds, so its open-loop requests queued. The target still needs a run with free cores.
+builds, so its open-loop requests queued. At a load average of 24, the ratio was 0.78 (23.6 against 30.4 ms, one run).
