@@ -165,6 +165,10 @@ in one reader, with or without extremes, but 5 to 13 s for seven at once on this
 - **A commit that arrived during an open caused a third replica,** because the old one still had its last request. The advance now waits for that, for a quarter of an open
   and at most 250 ms, which is its cost in staleness. The peak was 300 MiB above the RSS, and is now 175.
 
+**`database-shape` still misses:** 1,274 MiB for that column, and 729 MiB for the ordered one, in one run at a load average of 20. Its first requests took 5 s
+and spanned three commits, which probably needed a third replica; the test above answers its first requests before any commit. Staleness was at most 2.4 s, or 2.5 s, and a
+checkpoint cost a reader 1.63 s of CPU.
+
 An open's CPU time has no single cause left: DuckDB's deserialization, page faults and the parser of the row group list each take a seventh to a quarter.
 
 ## Not built
