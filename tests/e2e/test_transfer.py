@@ -161,10 +161,13 @@ def test_import_fences_a_running_writer_only_with_the_flag(url, source, start_mo
 
 
 @pytest.mark.parametrize("options", [[], ["--lease-duration=3s"]], ids=["default", "short"])
+@pytest.mark.parametrize("get_binary", [get_pailfs_binary, get_previous_release_binary])
 @pytest.mark.emulator_only
 @pytest.mark.requires("previous-release")
-def test_import_fences_no_writer_after_a_clock_step(store, url, source, start_mount, options):
-    start_mount("writer", writer=True, binary=get_previous_release_binary(), options=options)
+def test_import_fences_no_writer_after_a_clock_step(
+    store, url, source, start_mount, options, get_binary
+):
+    start_mount("writer", writer=True, binary=get_binary(), options=options)
     wait_until(lambda: get_status(url)["leases"])
     store.set_clock_offset(DAY_SECONDS)
     for _ in range(2):

@@ -31,6 +31,8 @@ def test_readers_and_new_writers_return_the_writers_answers(route, seeds):
     totals = re.search(r"(\d+) seeds passed with (\d+) answers", result.stdout)
     assert int(totals[1]) == len(seeds)
     assert int(totals[2]) >= MIN_ANSWER_COUNT
+    # A fault of stock DuckDB ends a seed's comparisons with it, and can depend on timing.
+    assert result.stdout.count("without the local file") < len(seeds), result.stdout
 
 
 def check_seed_with_zones(route, seed, *options):
