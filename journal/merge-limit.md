@@ -40,6 +40,11 @@ A model of DuckDB's rule, over 300 checkpoints. Each cell has the largest merge 
 **The cost is more row groups:** one for each 6 to 8 MB of wide rows that arrive in small commits. 2 TB of those would be 250,000 to 330,000, against the
 160,000 at which readers were measured. Stock DuckDB, on an export or a mount, merges 100 of them in each of its checkpoints.
 
+A review found two more costs. The size applies to the whole table, so one wide batch also keeps later narrow rows apart: 300 rows of 100 KB,
+and then 300 checkpoints of 1,000 tiny rows, left 151 row groups against DuckDB's 7. Using the full size whenever the newest row group is narrow
+was rejected without a run: one narrow batch would then merge 100 wide row groups at once. And the size cannot fall below 2,048 rows, so rows
+above about 3 KB exceed the limit: with 50 KB rows, a merge reached 70 MB.
+
 ## Measurements
 
 `cold-writer --scale 0.02 --time-scale 0.23`, with the cache size of the full scale: 138 commits, and two full merges. One run each. The local file commits alternately in the same run.

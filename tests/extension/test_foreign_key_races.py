@@ -163,7 +163,10 @@ def test_renamed_child_keeps_its_foreign_keys(attach, later_change):
 
 
 def test_renamed_table_keeps_its_reference_to_itself(attach):
-    attach("writer", writer=True).execute(f"{KEY_SCHEMA}; ALTER TABLE nodes RENAME TO renamed")
+    writer = attach("writer", writer=True)
+    writer.execute(f"{KEY_SCHEMA}; ALTER TABLE nodes RENAME TO renamed")
+    [ddl] = fetch_row(writer, "SELECT sql FROM duckdb_tables() WHERE table_name = 'renamed'")
+    assert "REFERENCES renamed(" in ddl
     successor = attach("successor", writer=True).execute("INSERT INTO renamed VALUES (3, 1)")
     for statement in ("DELETE FROM renamed WHERE id = 1", "INSERT INTO renamed VALUES (4, 9)"):
         with pytest.raises(duckdb.ConstraintException):

@@ -28,6 +28,7 @@ void RenameInForeignKeys(CatalogTransaction transaction, TableCatalogEntry &tabl
 		auto &key = constraint->Cast<ForeignKeyConstraint>();
 		if (key.info.type == ForeignKeyType::FK_TYPE_SELF_REFERENCE_TABLE) {
 			key.info.table = table.name;
+			key.referenced_table = QualifiedName(table.schema.GetSchemaPath(), table.name);
 		} else if (key.info.type == ForeignKeyType::FK_TYPE_FOREIGN_KEY_TABLE) {
 			parent_keys.push_back(&key);
 		}
