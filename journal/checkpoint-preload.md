@@ -36,4 +36,4 @@ The index of 50 million rows is ten times as large, and its download exceeds the
 
 In the cold start of a fleet of 400 readers, staleness reached 13.8 s. There was no trace. The likely cause is the warm-up's timeout of 6 s, which started after a slow open,
 and could apply to two replicas in turn. The warm-up now ends when the served version's staleness is 4 s. After an open that takes that long, the first queries load
-their own metadata. The effect has not been measured.
+their own metadata. Three later cold starts had at most 3.7 s ([fleet-full-size.md](fleet-full-size.md#5-staleness-of-138-s-in-a-cold-start)).

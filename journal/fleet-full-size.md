@@ -58,3 +58,97 @@ With a 60 s partition of ten machines, that raised the request cost from $125 to
 The second run's readers opened on a WAL of 13 MB, 10 s before a checkpoint. Half of them stayed on their first version for 10 s, while they
 answered in 15 ms, at 33% CPU. Their daemons' polls were at most 4.6 s old. The first run had started just after a checkpoint, and had 4.6 s.
 
+The warm-up of a replica now ends by the served version's staleness ([checkpoint-preload.md](checkpoint-preload.md#the-warm-up-has-a-staleness-limit-too)).
+Later cold starts were timed to repeat the case: readers start 28 s after a writer's open, and its checkpoint follows within 10 s. The maximum was then 3.7 s with
+peers, and 3.6 s twice without. No run had the old code with that timing, and the machines were others, so the change is the likely cause and not a proven one.
+
+## The first complete runs
+
+Five shards of 8 cores, readers of 4 cores and 16 GiB, and writers of 8 cores. Each run went through the whole schedule, on the same store, with a warm-up of 120 s.
+The baseline writer had its own store, and the same large checkpoints.
+
+| | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|
+| Commit | `77c24d1` | `77c24d1` | `182ae13`, with the changes of sections 6 and 7 |
+| Peers | yes | no | yes |
+| Answers checked; violations; reader errors | 492,687; 0; 0 | 489,434; 0; 0 | 498,292; 0; 0 |
+| Longest query | 854 s | 1,382 s | 1,199 s |
+| Warm request p50; p99; max, ms | 10.9; 56; 573 | 10.8; 173; 3,098 | 11.5; 58; 503 |
+| Warm p99 beside a scan | 84 ms | 294 ms | 77 ms |
+| p99 with the cold start; of the whole run, ms | 76; 95 | 177; 276 | 83; 91 |
+| p99 in the minute of: throttling; peer partition; reader loss, ms | 59; 142; 52 | 605; 175; 178 | 60; 130; 51 |
+| The same: store pause; partition, s | 1.2; 25 | 36; 35 | 1.0; 7.0 |
+| First answer in the cold start, p50; max | 2.3; 4.7 s | 2.2; 4.3 s | 2.3; 3.7 s |
+| Staleness p99; max; max when warm, s | 0.92; 4.4; 2.0 | 0.87; 6.8; 4.0 | 0.91; 4.5; 2.0 |
+| Commit p99 with readers; without, ms | 1,399; 1,252 | 3,182; 1,697 | 1,224; 1,001 |
+| The same without checkpoints | 396; 402 | 390; 396 | 418; 352 |
+| Gap between commits: writer freeze; writer loss | 10.0; 12.1 s | 8.5; 8.8 s | 10.3; 12.9 s |
+| Large checkpoint | 14 s | 9.2 s | 9.4 s |
+| Cost a month: outside faults; whole run | $146; $271 | $867; $824 | $143; $253 |
+| Peak RSS of a reader; its daemon; a writer's daemon, MiB | 251; 468; 634 | 258; 955; 389 | 232; 481; 372 |
+| Reader machine CPU, mean; p99 | 12; 75% | 9; 51% | 13; 75% |
+
+- Run 3's scans waited for 600 s and read for 250 s, which is short of 20 minutes. Run 5's waited for 950 s.
+- Run 4's scans ended 76 and 136 s after the other readers, and were added to its history. The script deleted the cache directory under both, which failed neither.
+- Without peers, the two scanning machines sent about 600,000 of the 950,000 GETs.
+- Run 4 was not repeated in full after the changes below.
+- In run 5, the timeline has no sample of the writer for a minute after the store pause, so its state was neither `ok` nor `unreachable`. It kept committing. That was not traced.
+
+## 6. A stalled connection, and no hedge left
+
+In run 4, all readers of a scanning machine were 6.5 s behind, just after a slice of the scan had ended. The machine was at 3% CPU, its polls were 0.7 s old, and for 4 s
+its daemon sent only polls. No read counted as a miss, and the next WAL was not prefetched. Both follow the chunk index's lookup, so we infer that one table's download had stalled.
+
+**The stall is the network's.** Sampling `/proc/net/tcp` on the shards showed connections to the two scanning machines with five consecutive retransmissions, which take 6.2 s.
+The shards retransmitted 0.2 to 0.3% of their segments.
+
+**The missing hedge was ours.** `hedged_requests` did not move during the stall. The budget earns one hedge for 20 successes, so after a scan has used it, an idle daemon
+earns one in 20 s. Each poll reply on an underused link now adds one. A unit test has the case. In the fleet it had occurred once above 5 s in 21 minutes, so the gain is not measured.
+
+Wrong guesses: a stall of the disk cache after 5 GB of writes (the machine's I/O pressure totalled 2.7 s), and a lost wake-up in the download window.
+
+## 7. Half of all requests throttled
+
+With 503 for half of the requests, one download in 256 fails eight times in a row, and 60 machines send thousands in 40 s. A foreground request's backoff rose to 3 s.
+It now stops at 1 s. A short run without peers had both changes, and the same fault twice:
+
+| During 40 s of throttling, without peers | Before (run 4) | After |
+|---|---|---|
+| Slowest request | 13.8 s | 5.9; 4.7 s |
+| Staleness, max | 6.8 s | 7.3; 5.2 s |
+
+**Staleness did not improve, and misses its 5 s.** Both maxima followed a checkpoint, whose open needs a poll, a table and blocks in series, each with its own retries. That was not traced.
+One scanning machine still ran the old daemon, and is omitted: it reached 7.9 s. Sending each retry twice would shorten the series, and would add load to a store that asks for less, so it was not built.
+
+## 8. The commit p99 is the third-slowest checkpoint
+
+A run has about 200 commits on each side. In run 4, the writer with readers had three checkpoints that merged row groups (3.2, 3.2 and 3.5 s), and the baseline had two (3.0 and 3.0 s).
+So the ratio was 1.88, while that of the maxima was 1.14, and that without checkpoints 0.98. We take them for merges by their period of about 120 commits. [merge-limit.md](merge-limit.md) shortens those.
+
+Run 5 has that limit, and no warm commit over 1.3 s. Its ratio was still 1.22. **The baseline's machine was faster:** a commit's statements before `COMMIT` took a median of
+13 ms there, and 25 to 29 ms on the fleet's two writer machines. The median checkpoints took 0.92 s and 1.06 to 1.16 s. The store's machines were at 4% CPU. Swapping the
+machines would separate the two effects, and was not done.
+
+## 9. Threads and descriptors that rise, up to a bound
+
+| Reported | Cause |
+|---|---|
+| A reader's daemon has 10 to 25 threads, and a writer's up to 29 | The disk cache starts up to 16 read threads and 4 write threads on demand, and stops idle ones. With the main thread and one worker for each core, the bounds are exactly 25 on 4 cores and 29 on 8 |
+| About 1,010 descriptors with peers; 1,477 at the peak | Up to 8 idle connections to each of 59 peers, and as many from them. The daemon raises its soft limit to the hard one |
+| The writer's descriptors grew 1.42 times in run 3, and 1.27 in run 5 | They alternate between 32 and 62, and the medians fell on different values |
+| The writer's daemon grew 1.23 times in run 4, and 1.36 times in run 5 | In run 5 it is one step, from 220 to 372 MiB in the large checkpoint, with its threads from 15 to 29. The standby then had 341 MiB for 8 minutes. The limit is 1 GiB |
+
+## The metadata of 2 TB
+
+Three machines of 4 cores with seven readers each, a commit every 5 s, and one reader of an open local database on a fourth machine.
+
+| | `77c24d1`, 12 minutes | Run 5's build, 12 minutes | `77c24d1`, roughly ordered column, 8 minutes |
+|---|---|---|---|
+| Answers checked, all right; checkpoints | 15,087; 6 | 15,150; 6 | 10,147; 4 |
+| Request p50; p99, ms | 7.8; 39 | 8.2; 46 | 21; 77 |
+| The same on the local database | 134; 581 | 136; 620 | 132; 612 |
+| Cores of a reader: advancing; in all | 0.0165; 0.031 | 0.0186; 0.033 | 0.0201 (target 0.02); 0.054 |
+| Staleness p99; max, s | 0.9; 2.6 | 0.9; 3.7 | 1.2; 3.1 |
+| Peak RSS, MiB; its growth | 916; 1.05 | 872; 1.03 | 1,219; 1.11 |
+
+The data blocks of this table are shared between row groups, so the file has 1.1 GiB, and no run has had the downloads or the chunk index of 2 TB.
