@@ -123,7 +123,9 @@ impl Server {
     pub(crate) fn get_directory(&self) -> Result<Arc<WritableDirectory>> {
         match self.get_role() {
             Some(Role::Writer(directory)) => Ok(directory),
-            _ => Err(describe_invalid_request("the daemon is not the writer")),
+            Some(Role::Reader(_)) => Err(describe_invalid_request("the daemon is not the writer")),
+            // A client sends a writer's requests only after its fence, so the role has been closed.
+            None => Err(Error::new(ErrorKind::DaemonFailed, "the daemon is stopping")),
         }
     }
 

@@ -30,7 +30,7 @@ struct Daemon {
     backend: Arc<MemoryBackend>,
     directory: Arc<WritableDirectory>,
     server: Arc<Server>,
-    _runtime: Runtime,
+    runtime: Runtime,
 }
 
 impl Daemon {
@@ -52,7 +52,7 @@ impl Daemon {
         });
         let listener = bind_socket(&address.name).expect("the name is random");
         runtime.spawn(server.clone().accept_connections(listener));
-        Self { address, backend, directory, server, _runtime: runtime }
+        Self { address, backend, directory, server, runtime }
     }
 
     fn open_session(&self) -> Arc<Session> {
@@ -281,6 +281,15 @@ fn failed_change_ends_the_client_session() {
     let file = daemon.open_session().open_file(FILE_NAME, true).unwrap().unwrap();
     let error = file.set_size(u64::MAX).unwrap_err();
     assert_eq!(file.sync(), Err(error));
+}
+
+#[test]
+fn request_to_a_stopping_writer_fails_as_a_daemon_failure() {
+    let daemon = Daemon::start();
+    let session = daemon.open_session();
+    daemon.runtime.block_on(daemon.server.close_role());
+    let result = session.call_daemon::<u64>(&Request::GetVersion);
+    assert_error(result, ErrorKind::DaemonFailed, "is stopping");
 }
 
 #[test]
