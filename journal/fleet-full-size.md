@@ -138,6 +138,38 @@ machines would separate the two effects, and was not done.
 | The writer's descriptors grew 1.42 times in run 3, and 1.27 in run 5 | They alternate between 32 and 62, and the medians fell on different values |
 | The writer's daemon grew 1.23 times in run 4, and 1.36 times in run 5 | In run 5 it is one step, from 220 to 372 MiB in the large checkpoint, with its threads from 15 to 29. The standby then had 341 MiB for 8 minutes. The limit is 1 GiB |
 
+## 10. Run 6: the last cache changes
+
+Four changes to the peers and one to the resident set had not run at this scale. Run 6 has them (`1e45001`, with link-time optimization), and went through the whole schedule with peers.
+It differs from run 5 in its machines, a newly loaded store, and a standby of 4 cores. It had no baseline store, so its commit ratio is not measured.
+`reader-0` and `reader-1` ran the scans.
+
+| | Run 5 | Run 6 | Target |
+|---|---|---|---|
+| Answers checked; violations; reader errors | 498,292; 0; 0 | 493,982; 0; 0 | no violation or error |
+| Longest query | 1,199 s | 1,242 s | |
+| Warm request p50; p99; max, ms | 11.5; 58; 503 | 11.0; 57.5; 845 | 15; 75 |
+| Warm p99 beside a scan | 77 ms | 94 ms | |
+| p99 in the minute of: throttling; peer partition; reader loss, ms | 60; 130; 51 | 64; 136; 57 | 200 for the last |
+| The same: store pause; partition, s | 1.0; 7.0 | 1.2; 12 | |
+| First answer in the cold start, p50; max | 2.3; 3.7 s | 3.7; 7.7 s | |
+| Download in the cold start | 1.0 GB/s | 2.8 GB/s | |
+| Staleness p99; max; max when warm, s | 0.91; 4.5; 2.0 | 0.92; 5.7: **missed**; 2.4 | 1.5; 5 |
+| Commit p99 with readers; the same without checkpoints, ms | 1,224; 418 | 1,108; 437 | |
+| Gap between commits: writer freeze; writer loss | 10.3; 12.9 s | 8.9; 12.0 s | 15 for the last |
+| Large checkpoint | 9.4 s | 21 s | |
+| Cost a month: outside faults; whole run | $143; $253 | $154: **missed**; $270 | $150 for the first |
+| Peak RSS of a reader; its daemon; a writer's daemon, MiB | 232; 481; 372 | 231; 512; 669 | |
+| Growth of the writer's daemon: RSS; descriptors; threads | 1.36; 1.27; 1.47 | 1.75: **missed**; just over 1.2: **missed**; 1.0 | 1.2 |
+
+The warm latency did not change. Each column is one run, so the other differences may come from the machines, and none was traced.
+
+- **Staleness exceeded 5 s twice.** One machine reached 5.7 s during the throttling, after a checkpoint, as in section 7. Three machines reached 5.3 to 5.6 s, 8 s into the cold start,
+  while their requests took up to 2.3 s.
+- **The first answers took up to twice as long** as in runs 3 and 5. The cold start downloaded 2.8 GB/s, against 1.4 and 1.0.
+- **The first writer's daemon** went from 266 to 669 MiB in the large checkpoint, and stayed there until it was fenced. The growth of 1.75 is the mean of its 2.5 and the standby's 1.0.
+  Run 3, also the first on its store, had 634 MiB and a large checkpoint of 14 s.
+
 ## The metadata of 2 TB
 
 Three machines of 4 cores with seven readers each, a commit every 5 s, and one reader of an open local database on a fourth machine.
