@@ -67,8 +67,16 @@ The message threads were added as the untuned schema, but the last tuning measur
 | Its merging checkpoint, s | 5.3 / 5.1 / 5.1 | 2.1 / 2.3 / 2.1 | 0.95 / 0.84 / 0.93 | 3 |
 
 **The throughput fell between A and C, and the cause is not known.** Both runs with 175 failed the step at 200 a second (137 and 55 ms), which ran beside the other
-benchmarks, in the two runs with host contention. The bisection never repeats a step, and the 59 peers may run on the measured CPUs too. A regression is not excluded:
-the two commits were not timed alternately. [A request's CPU time](shared-cache.md#the-cpu-time-of-a-request) alone predicts 0.81.
+benchmarks, in the two runs with host contention. The bisection never repeats a step, and the 59 peers may run on the measured CPUs too. The two
+commits were not timed alternately there. [A request's CPU time](shared-cache.md#the-cpu-time-of-a-request) alone predicts 0.81.
+
+`77c24d1` and `459b5d3` then ran alternately, with nothing beside them, in three steps of 12 s up to 480 requests a second. The medians are equal, but the ratio to local was lower in
+all three pairs. A step is 60 a second, and local's own runs vary by more, so a small regression is still not excluded. The performance page has the second row.
+
+| Requests a second; local | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `77c24d1` | 420; 360 | 240; 180 | 300; 300 |
+| `459b5d3` | 240; 360 | 300; 360 | 360; 420 |
 
 ## Readers and the writer
 
