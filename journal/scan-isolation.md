@@ -142,3 +142,9 @@ Measured again later, for mounts too, with the variants at the same time and an 
 
 Every guess pays in at least one supported use, so none was deleted. Read-ahead and read-around do nothing for a reader through the extension, and cost it nothing. Read-ahead tripled the bytes
 of the mount's aggregation for no gain. Its larger gap for a writer mount's checkpoint was not measured again.
+
+## An open miss with a cache of 11 MB
+
+`cache-miss --quick` has 159 MB of Zinfandel, a cache of 7% and 4.5 s of warm-up. In two runs of `9a01608`, the dashboards' p99 was 159 and 154 ms alone, and
+3,563 and 5,215 ms beside the scan. The second had a load average of 7. The slowest scan took 7 to 8 s, and the median 0.17 s, so the delay may belong to
+the first, cold scan. That is a guess: the cause was not traced. The other two schemas were within 1.25 times, and at ten times the size all three are within 1.07.
