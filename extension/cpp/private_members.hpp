@@ -7,6 +7,7 @@
 #include "duckdb/execution/executor.hpp"
 #include "duckdb/execution/index/fixed_size_allocator.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
+#include "duckdb/function/cast/cast_function_set.hpp"
 #include "duckdb/function/table_function.hpp"
 #include "duckdb/main/active_query_context.hpp"
 #include "duckdb/main/buffered_data/simple_buffered_data.hpp"
@@ -22,6 +23,7 @@
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 #include "duckdb/storage/table/struct_column_data.hpp"
+#include "duckdb/storage/table/update_segment.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/local_storage.hpp"
@@ -65,7 +67,8 @@ PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database,
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
-// workarounds/append_mode.cpp, which writes CanAppendToCheckpoint, row_conflicts.cpp and tuning/wal_bytes.cpp
+// workarounds/append_mode.cpp, which writes the second, row_writes.cpp, and tuning/replayed_indexes.cpp and
+// wal_bytes.cpp
 PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
@@ -104,6 +107,14 @@ static inline DatabaseInstance **LocateSettingsSource(ValidChecker &checker) {
 
 // workarounds/index_session.cpp, alter_preparation.cpp and checkpoint_group.cpp
 PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
+
+// workarounds/omitted_updates.cpp, which writes the last two, and also uses StructFields
+PAILFS_EXPOSE_MEMBER(UpdateLock, ColumnData, update_lock, mutex)
+PAILFS_EXPOSE_MEMBER(Updates, ColumnData, updates, unique_ptr<UpdateSegment>)
+PAILFS_EXPOSE_MEMBER(UpdateSelector, UpdateSegment, get_effective_updates, UpdateSegment::get_effective_updates_t)
+
+// workarounds/wrong_statistics.cpp, which writes it
+PAILFS_EXPOSE_MEMBER(CastBinders, CastFunctionSet, registered_bind_functions, vector<BindCastFunction>)
 
 // workarounds/row_group_loading.cpp, which writes `reader`
 PAILFS_EXPOSE_MEMBER(Stream, RowGroupSegmentTree, reader, unique_ptr<MetadataReader>)

@@ -6,7 +6,6 @@
 # Actual:   (2500, {'a': None})
 #
 # Workaround: extension/cpp/workarounds/append_mode.hpp
-# Workaround: extension/cpp/workarounds/statement_preparation.hpp
 
 import tempfile
 

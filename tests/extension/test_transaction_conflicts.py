@@ -9,6 +9,8 @@ from extension.attachments import create_attach_function, fetch_row  # noqa: F40
 
 IN_PLACE_UPDATE = "UPDATE items SET amount = 1 WHERE id = {}"
 REPLACEMENT = "UPDATE items SET tags = [1] WHERE id = {}"
+UPDATE_TO_NULL = "UPDATE items SET amount = NULL WHERE id = {}"
+DELETE = "DELETE FROM items WHERE id = {}"
 CHANGED_ROWS = "FROM items WHERE amount = 1 OR tags = [1] ORDER BY id"
 
 
@@ -51,11 +53,30 @@ def test_later_change_of_a_row_conflicts(
     assert run_statement(writer, CHANGED_ROWS) == [(3000, 1, [1])]
 
 
-def test_changes_of_other_rows_and_plain_deletes_do_not_conflict(writer):
+@pytest.mark.parametrize(
+    ("winner", "loser", "expected_rows"),
+    [
+        (IN_PLACE_UPDATE, UPDATE_TO_NULL, [(3000, 1, [0])]),
+        (IN_PLACE_UPDATE, DELETE, [(3000, 1, [0])]),
+        (DELETE, IN_PLACE_UPDATE, []),
+        (UPDATE_TO_NULL, "UPDATE items SET id = id WHERE id = {}", [(3000, None, [0])]),
+    ],
+    ids=["update_to_null", "delete", "update_of_deleted_row", "other_column"],
+)
+def test_any_two_changes_of_a_row_conflict(writer, attach, winner, loser, expected_rows):
     cursor = begin_transaction(writer)
-    run_statement(cursor, IN_PLACE_UPDATE.format("3000 OR id = 1"))
+    run_statement(writer, winner.format(3000))
+    with pytest.raises(duckdb.TransactionException, match='the same row of table "items"'):
+        run_statement(cursor, f"{loser.format(3000)}; COMMIT")
+    for client in (writer, attach("reader")):
+        assert run_statement(client, "FROM items WHERE id = 3000") == expected_rows
+
+
+def test_changes_of_other_rows_do_not_conflict(writer):
+    cursor = begin_transaction(writer)
+    run_statement(cursor, IN_PLACE_UPDATE.format(3000))
     run_statement(writer, REPLACEMENT.format("3001 OR id = 3000 - 2048"))
-    run_statement(writer, "DELETE FROM items WHERE id = 1")
+    run_statement(writer, DELETE.format(2999))
     run_statement(cursor, "COMMIT")
     assert run_statement(writer, CHANGED_ROWS) == [(952, 0, [1]), (3000, 1, [0]), (3001, 0, [1])]
 

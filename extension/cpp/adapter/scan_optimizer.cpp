@@ -1,16 +1,21 @@
 #include "adapter/scan_optimizer.hpp"
 
 #include "adapter/table_scan.hpp"
+#include "common/stock_scan.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
+#include "duckdb/main/extension/extension_loader.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/optimizer/optimizer_extension.hpp"
+#include "duckdb/planner/operator/logical_prepare.hpp"
 #include "duckdb/planner/planner_extension.hpp"
 #include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
 #include "workarounds/scan_pruning.hpp"
+#include "workarounds/wrong_statistics.hpp"
 
 namespace pailfs {
 namespace {
@@ -32,6 +37,35 @@ void CheckOptimizerExtensions(PlannerExtensionInput &input, BoundStatement &stat
 		throw InvalidInputException("pailfs: disabled_optimizers contains 'extension', without which DuckDB can return "
 		                            "wrong rows from a volume; remove it from that setting");
 	}
+}
+
+template <class FUNCTION>
+void ReplaceStatistics(FUNCTION &table_scan) {
+	table_scan.statistics_extended = GetReliableStatistics;
+	table_scan.get_partition_stats = [](ClientContext &context, GetPartitionStatsInput &input) {
+		auto partitions = ListPartitions(context, input);
+		MarkInfiniteBoundsInexact(partitions);
+		return partitions;
+	};
+}
+
+void PrepareStatistics(LogicalOperator &plan) {
+	for (auto &child : plan.children) {
+		PrepareStatistics(*child);
+	}
+	if (IsVolumeScan(plan) && plan.Cast<LogicalGet>().function.function == GetStockScan().function) {
+		ReplaceStatistics(plan.Cast<LogicalGet>().function);
+	}
+	// The plan depends on the current statistics. DuckDB sets this flag only for a PREPARE outside an EXPLAIN.
+	if (plan.type == LogicalOperatorType::LOGICAL_PREPARE && HasVolumeScan(plan)) {
+		plan.Cast<LogicalPrepare>().prepared->properties.always_require_rebind = true;
+	}
+}
+
+// The copy of a scan, as in an inlined CTE, gets its callbacks from the system catalog.
+void ReplaceStatisticsOfCopiedScans(DatabaseInstance &instance) {
+	auto &entry = ExtensionLoader(instance, "pailfs").GetTableFunction(GetStockScan().name);
+	entry.functions.ApplyToFunctions(ReplaceStatistics<TableFunction>);
 }
 
 // Returns whether `plan` scans a table of a replica or a writer.
@@ -61,14 +95,19 @@ void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &
 
 void RegisterScanOptimizer(DatabaseInstance &instance) {
 	OptimizerExtension extension;
-	extension.pre_optimize_function = [](OptimizerExtensionInput &, unique_ptr<LogicalOperator> &plan) {
-		UseRegionsAsPartitions(*plan);
-	};
 	extension.optimize_function = OptimizeScans;
 	OptimizerExtension::Register(instance.config, extension);
 	PlannerExtension check;
-	check.post_bind_function = CheckOptimizerExtensions;
+	// Not a `pre_optimize_function`: with one, DuckDB pushes no filter into the input of a lateral join.
+	check.post_bind_function = [](PlannerExtensionInput &input, BoundStatement &statement) {
+		CheckOptimizerExtensions(input, statement);
+		if (statement.plan) {
+			PrepareStatistics(*statement.plan);
+		}
+	};
 	PlannerExtension::Register(instance.config, check);
+	ReplaceStatisticsOfCopiedScans(instance);
+	DisableVariantCastStatistics(instance);
 }
 
 } // namespace pailfs

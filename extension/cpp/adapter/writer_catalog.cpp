@@ -2,9 +2,13 @@
 
 #include "adapter/verifier_pool.hpp"
 #include "duckdb/planner/binder.hpp"
+#include "duckdb/planner/operator/logical_insert.hpp"
+#include "duckdb/planner/operator/logical_merge_into.hpp"
+#include "duckdb/planner/operator/logical_update.hpp"
 #include "private_members.hpp"
 #include "workarounds/outdated_rows.hpp"
 #include "workarounds/row_group_loading.hpp"
+#include "workarounds/row_writes.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
@@ -47,6 +51,24 @@ unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, Creat
 	static_cast<WriterManager &>(GetAttached().GetTransactionManager())
 	    .RebindNewIndex(binder.context, plan->Cast<LogicalCreateIndex>());
 	return plan;
+}
+
+PhysicalOperator &WriterCatalog::PlanInsert(ClientContext &context, PhysicalPlanGenerator &planner,
+                                            LogicalInsert &insert, optional_ptr<PhysicalOperator> input) {
+	return AddWritePreparation(planner, DuckCatalog::PlanInsert(context, planner, insert, input),
+	                           insert.table.GetStorage());
+}
+
+PhysicalOperator &WriterCatalog::PlanUpdate(ClientContext &context, PhysicalPlanGenerator &planner,
+                                            LogicalUpdate &update, PhysicalOperator &input) {
+	return AddWritePreparation(planner, DuckCatalog::PlanUpdate(context, planner, update, input),
+	                           update.table.GetStorage());
+}
+
+PhysicalOperator &WriterCatalog::PlanMergeInto(ClientContext &context, PhysicalPlanGenerator &planner,
+                                               LogicalMergeInto &merge, PhysicalOperator &input) {
+	return AddWritePreparation(planner, DuckCatalog::PlanMergeInto(context, planner, merge, input),
+	                           merge.table.GetStorage());
 }
 
 void WriterCatalog::ConfirmEpoch() {

@@ -16,6 +16,12 @@ public:
 	void FinalizeLoad(optional_ptr<ClientContext> context) override;
 	unique_ptr<LogicalOperator> BindCreateIndex(Binder &binder, CreateStatement &statement, TableCatalogEntry &table,
 	                                            unique_ptr<LogicalOperator> scan) override;
+	PhysicalOperator &PlanInsert(ClientContext &context, PhysicalPlanGenerator &planner, LogicalInsert &insert,
+	                             optional_ptr<PhysicalOperator> input) override;
+	PhysicalOperator &PlanUpdate(ClientContext &context, PhysicalPlanGenerator &planner, LogicalUpdate &update,
+	                             PhysicalOperator &input) override;
+	PhysicalOperator &PlanMergeInto(ClientContext &context, PhysicalPlanGenerator &planner, LogicalMergeInto &merge,
+	                                PhysicalOperator &input) override;
 	// Every statement that finds or lists this catalog's entries, or reads its storage, calls one of these, also if it
 	// was prepared earlier or is inside a transaction. Each waits until the writer's epoch is confirmed.
 	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;

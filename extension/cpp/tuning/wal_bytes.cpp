@@ -51,17 +51,40 @@ idx_t CountValueBytes(Vector &column, idx_t row_count) {
 	return counter.bytes;
 }
 
-// Counts the strings and nested values, whose content DuckDB's estimate omits. Whole row groups reach the WAL only as
-// block pointers.
+bool HasUpdates(ColumnData &column) {
+	if (auto parent = dynamic_cast<StructColumnData *>(&column)) {
+		auto &fields = GetStructFields(*parent);
+		return std::any_of(fields.begin(), fields.end(), [](auto &field) { return HasUpdates(*field); });
+	}
+	return column.HasUpdates();
+}
+
+// Whole row groups reach the WAL only as block pointers, unless one has been updated since it was written.
+bool IsLoggedAsPointers(LocalTableStorage &table) {
+	if (!table.IsBulkAppend()) {
+		return false;
+	}
+	for (auto index : table.GetPrimaryCollection().flushed_row_groups) {
+		auto &row_group = *table.GetCollection().GetRowGroup(NumericCast<int64_t>(index));
+		for (idx_t column = 0; column < row_group.GetColumnCount(); column++) {
+			if (HasUpdates(row_group.GetRawColumnData(column))) {
+				return false;
+			}
+		}
+	}
+	return true;
+}
+
+// Counts what DuckDB's estimate omits: the content of strings and nested values, and every value of a bulk append.
 idx_t CountAppendedValueBytes(DuckTransaction &transaction, LocalTableStorage &table) {
 	vector<StorageIndex> columns;
 	auto &types = table.GetCollection().GetTypes();
 	for (idx_t index = 0; index < types.size(); index++) {
-		if (!TypeIsConstantSize(types[index].InternalType())) {
+		if (table.IsBulkAppend() || !TypeIsConstantSize(types[index].InternalType())) {
 			columns.emplace_back(index);
 		}
 	}
-	if (columns.empty() || table.is_dropped || table.IsBulkAppend()) {
+	if (columns.empty() || table.is_dropped || IsLoggedAsPointers(table)) {
 		return 0;
 	}
 	idx_t bytes = 0;

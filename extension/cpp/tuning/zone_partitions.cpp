@@ -40,6 +40,8 @@ private:
 	const ZoneSpan span;
 };
 
+} // namespace
+
 vector<PartitionStatistics> ListPartitions(ClientContext &context, GetPartitionStatsInput &input) {
 	auto &table = input.bind_data->Cast<TableScanBindData>().table;
 	auto zones = ReplicaZones::FindZones(table);
@@ -62,21 +64,6 @@ vector<PartitionStatistics> ListPartitions(ClientContext &context, GetPartitionS
 		partitions.push_back(RowGroup::GetPartitionStats(reader->GetNode(index), transaction));
 	}
 	return partitions;
-}
-
-} // namespace
-
-void UseRegionsAsPartitions(LogicalOperator &plan) {
-	for (auto &child : plan.children) {
-		UseRegionsAsPartitions(*child);
-	}
-	if (plan.type != LogicalOperatorType::LOGICAL_GET) {
-		return;
-	}
-	auto &scan = plan.Cast<LogicalGet>();
-	if (scan.function.function == GetStockScan().function && ReplicaZones::FindZones(*scan.GetTable())) {
-		scan.function.get_partition_stats = ListPartitions;
-	}
 }
 
 } // namespace pailfs

@@ -5,11 +5,11 @@
 #pragma once
 
 #include "common.hpp"
-#include "duckdb/planner/logical_operator.hpp"
+#include "duckdb/function/table_function.hpp"
 
 namespace pailfs {
 
-// To be called before DuckDB's optimizers.
-void UseRegionsAsPartitions(LogicalOperator &plan);
+// Replaces `get_partition_stats` of the table scan. A table without zones has DuckDB's partitions.
+vector<PartitionStatistics> ListPartitions(ClientContext &context, GetPartitionStatsInput &input);
 
 } // namespace pailfs

@@ -10,7 +10,7 @@
 
 #include "common.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
-#include "duckdb/transaction/duck_transaction.hpp"
+#include "duckdb/transaction/local_storage.hpp"
 
 namespace pailfs {
 
@@ -18,9 +18,8 @@ namespace pailfs {
 // called at the load, and at each commit that creates or alters `table`, before another transaction can append to it.
 void PreventAppendsToCheckpointedRowGroups(DuckTableEntry &table);
 
-// Keeps appends out of the row groups that `transaction` has written. DuckDB writes the row groups of a large insert
-// before its commit, and an ALTER resets their append mode too. To be called before each statement that changes the
-// database.
-void PreventAppendsToWrittenRowGroups(DuckTransaction &transaction);
+// Makes the next append to a transaction's own `rows` start a row group if DuckDB has written the last one, as it does
+// in a large insert. To be called before the first append of each operator.
+void PreventAppendsToWrittenRowGroups(LocalTableStorage &rows);
 
 } // namespace pailfs

@@ -4,20 +4,12 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/delete_info.hpp"
+#include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/update_info.hpp"
-#include "private_members.hpp"
-
-#include <set>
 
 namespace pailfs {
 
 RowConflicts::ChangedRows RowConflicts::ListChangedRows(DuckTransaction &transaction) {
-	std::set<DataTableInfo *> tables_with_inserts;
-	for (auto &local_table : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
-		if (local_table->GetCollection().GetTotalRows() > local_table->deleted_rows) {
-			tables_with_inserts.insert(local_table->table_ref.get().GetDataTableInfo().get());
-		}
-	}
 	ChangedRows rows;
 	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
 		if (type == UndoFlags::UPDATE_TUPLE) {
@@ -27,11 +19,9 @@ RowConflicts::ChangedRows RowConflicts::ListChangedRows(DuckTransaction &transac
 			std::for_each_n(update.GetTuples(), update.N, [&](sel_t row) { flags.set(row); });
 		} else if (type == UndoFlags::DELETE_TUPLE) {
 			auto &deletion = *reinterpret_cast<DeleteInfo *>(payload);
-			if (auto table = deletion.table->GetStorage().GetDataTableInfo().get(); tables_with_inserts.count(table)) {
-				auto &flags = rows.replaced[{table, deletion.base_row}];
-				for (idx_t index = 0; index < deletion.count; index++) {
-					flags.set(deletion.is_consecutive ? index : deletion.GetRows()[index]);
-				}
+			auto &flags = rows.deleted[{deletion.table->GetStorage().GetDataTableInfo().get(), deletion.base_row}];
+			for (idx_t index = 0; index < deletion.count; index++) {
+				flags.set(deletion.is_consecutive ? index : deletion.GetRows()[index]);
 			}
 		}
 	});
@@ -50,7 +40,7 @@ void RowConflicts::CheckDisjoint(const RowSet &own_rows, const RowSet &other_row
 
 void RowConflicts::BeginCommit(DuckTransaction &transaction) {
 	auto rows = ListChangedRows(transaction);
-	if (rows.updated.empty() && rows.replaced.empty()) {
+	if (rows.updated.empty() && rows.deleted.empty()) {
 		return;
 	}
 	auto lowest_bound = transaction.GetTransactionManager().LowestVisibilityBound();
@@ -60,8 +50,9 @@ void RowConflicts::BeginCommit(DuckTransaction &transaction) {
 	}
 	auto bound = transaction.view.visibility_bound;
 	for (auto other = commits.rbegin(); other != commits.rend() && other->first >= bound; ++other) {
-		CheckDisjoint(rows.updated, other->second.replaced);
-		CheckDisjoint(rows.replaced, other->second.updated);
+		CheckDisjoint(rows.updated, other->second.updated);
+		CheckDisjoint(rows.updated, other->second.deleted);
+		CheckDisjoint(rows.deleted, other->second.updated);
 	}
 	commits.emplace(transaction.GetTransactionId(), std::move(rows));
 }

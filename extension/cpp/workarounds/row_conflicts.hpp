@@ -1,7 +1,7 @@
-// Detects the conflict between an update of a row in place, and its replacement by a delete and an insert.
+// Makes the later commit of two overlapping changes of one row fail.
 //
-// DuckDB updates a list or an indexed column by a replacement. It compares updates only with updates, and deletes only
-// with deletes, so both transactions would commit, and the new row would lack the update. Here the later commit fails.
+// DuckDB compares deletes only with deletes, and an update only with those of the same column's values, or of its
+// validity. An update would be lost beside an update to NULL, or beside a delete that moves or replaces its row.
 //
 // Reproduction: journal/duckdb-faults/overlapping_updates_lose_one.py
 #pragma once
@@ -26,8 +26,7 @@ private:
 	using RowSet = std::map<std::pair<DataTableInfo *, idx_t>, std::bitset<STANDARD_VECTOR_SIZE>>;
 	struct ChangedRows {
 		RowSet updated;
-		// The deleted rows of the tables into which the transaction also inserts.
-		RowSet replaced;
+		RowSet deleted;
 	};
 
 	static ChangedRows ListChangedRows(DuckTransaction &transaction);

@@ -18,8 +18,16 @@ SharedCheckpoints::SharedCheckpoints(ReplayManager &manager, const Writer &write
       group(manager, writer, running_transactions) {
 }
 
+idx_t SharedCheckpoints::GetReplayedIndexBytes() const {
+	return database.GetStorageManager().GetWALSize() == 0 ? 0 : replayed_index_bytes.load();
+}
+
+void SharedCheckpoints::AddReplayedIndexBytes(idx_t bytes) {
+	replayed_index_bytes = GetReplayedIndexBytes() + bytes;
+}
+
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
-	return count_thresholds(database.GetStorageManager().GetWALSize() + added_wal_bytes,
+	return count_thresholds(database.GetStorageManager().GetWALSize() + GetReplayedIndexBytes() + added_wal_bytes,
 	                        DBConfig::Get(database).options.checkpoint_wal_size);
 }
 
@@ -79,8 +87,8 @@ bool SharedCheckpoints::RunStatement(ClientContext &context, bool is_forced) {
 }
 
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
-	if (!database.GetStorageManager().AutomaticCheckpoint(0) || manager.GetActiveCheckpoint().IsValid() ||
-	    has_automatic_attempt.exchange(true)) {
+	if (!database.GetStorageManager().AutomaticCheckpoint(GetReplayedIndexBytes()) ||
+	    manager.GetActiveCheckpoint().IsValid() || has_automatic_attempt.exchange(true)) {
 		return;
 	}
 	try {

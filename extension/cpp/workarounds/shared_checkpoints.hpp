@@ -25,6 +25,9 @@ public:
 	bool RunStatement(ClientContext &context, bool is_forced);
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.
 	void CheckpointIfDue(ClientContext &context, bool is_after_query);
+	// Counts `bytes` toward `checkpoint_threshold` until the next checkpoint. To be called before each commit to the
+	// WAL.
+	void AddReplayedIndexBytes(idx_t bytes);
 
 private:
 	using Member = CheckpointGroup::Member;
@@ -35,6 +38,7 @@ private:
 		rust::Vec<Blocker> blockers;
 	};
 
+	idx_t GetReplayedIndexBytes() const;
 	uint32_t CountThresholds(idx_t added_wal_bytes) const;
 	std::optional<ErrorData> WaitForCheckpoint(ClientContext &context, CheckpointWait &wait,
 	                                           optional_ptr<Member> member);
@@ -45,6 +49,7 @@ private:
 	AttachedDatabase &database;
 	const Writer &writer;
 	RunningTransactions &running_transactions;
+	atomic<idx_t> replayed_index_bytes {0};
 	atomic<bool> has_automatic_attempt {false};
 	// Held for an attempt and its checkpoint. It guards the members of `group` and their results.
 	std::timed_mutex leader_lock;

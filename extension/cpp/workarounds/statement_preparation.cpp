@@ -4,7 +4,6 @@
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/planner_extension.hpp"
-#include "workarounds/append_mode.hpp"
 #include "workarounds/commit_exclusion.hpp"
 #include "workarounds/commit_statement.hpp"
 #include "workarounds/sequence_values.hpp"
@@ -22,8 +21,6 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 		}
 		ExcludeCommits(input.context, statement.plan);
 		auto &transaction = DuckTransaction::Get(input.context, *database);
-		// A prepared statement is bound again after an ALTER.
-		PreventAppendsToWrittenRowGroups(transaction);
 		if (change.modifications.Sequence()) {
 			ReserveSequenceValues(input.context, transaction);
 			// A prepared statement must pass here in each transaction that executes it.

@@ -3,7 +3,6 @@
 // Reproduction: journal/duckdb-faults/eviction_loses_sequence_value.py
 // Reproduction: journal/duckdb-faults/interrupt_hides_saved_commit.py
 // Reproduction: journal/duckdb-faults/new_index_misses_concurrent_rows.py
-// Reproduction: journal/duckdb-faults/scan_loses_fields_of_appended_struct.py
 #pragma once
 
 #include "common.hpp"

@@ -2,6 +2,7 @@
 
 #include "duckdb/main/connection.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "workarounds/foreign_key_checks.hpp"
 #include "workarounds/storage_upgrade.hpp"
@@ -17,11 +18,17 @@ bool WriterManager::IsInternal() const {
 	return IsReplaying() || CheckpointScope::IsActive();
 }
 
+void WriterManager::OnCheckpointLoaded() {
+	checkpointed_index_bytes = EstimateIndexBytes(db);
+}
+
 void WriterManager::FinishRecovery() {
 	if (!IsReplaying()) {
 		return;
 	}
 	FinishReplay();
+	checkpoints.AddReplayedIndexBytes(MaxValue(EstimateIndexBytes(db), checkpointed_index_bytes) -
+	                                  checkpointed_index_bytes);
 	checkpoints.group.has_unreliable_wal = replayed_changes.risk != ReplayRisk::NONE;
 	// Until a checkpoint, a replay would read new entries in the old storage format.
 	if (PrepareStorageUpgrade(db)) {
@@ -94,6 +101,7 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		if (has_key_check) {
 			CheckForeignKeys(transaction);
 		}
+		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction));
 	} catch (std::exception &exception) {
 		permit.reset();
 		RollbackChanges(transaction);
@@ -107,6 +115,11 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 	if (checkpoints.group.has_unreliable_wal || (properties.has_catalog_changes && RequiresCheckpoint(transaction))) {
 		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
 	}
+	auto ambiguous_updates = ListAmbiguousUpdates(transaction);
+	if (properties.has_catalog_changes && !ambiguous_updates.empty()) {
+		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
+	}
+	repeated_updates.RepeatUpdates(transaction, std::move(ambiguous_updates));
 	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
 	auto wal_bytes = EstimateWalBytes(transaction);
 	if (wal_bytes > DBConfig::Get(db).options.checkpoint_wal_size) {

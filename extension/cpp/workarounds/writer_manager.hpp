@@ -11,6 +11,7 @@
 #pragma once
 
 #include "workarounds/index_builds.hpp"
+#include "workarounds/omitted_updates.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_conflicts.hpp"
 #include "workarounds/shared_checkpoints.hpp"
@@ -37,6 +38,7 @@ public:
 	IndexBuilds index_builds;
 
 protected:
+	void OnCheckpointLoaded() override;
 	void OnCommitCheckpointDecision(const CheckpointDecision &decision, DuckTransaction &transaction) override;
 
 private:
@@ -48,6 +50,9 @@ private:
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
 	void RollbackChanges(DuckTransaction &transaction);
 
+	// EstimateIndexBytes before the recovery.
+	idx_t checkpointed_index_bytes = 0;
+	RepeatedUpdates repeated_updates;
 	RunningTransactions running_transactions;
 	RowConflicts row_conflicts;
 	SharedCheckpoints checkpoints;

@@ -1,0 +1,168 @@
+#include "workarounds/row_writes.hpp"
+
+#include "duckdb/execution/operator/persistent/physical_merge_into.hpp"
+#include "duckdb/execution/operator/persistent/physical_update.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "private_members.hpp"
+#include "workarounds/append_mode.hpp"
+#include "workarounds/omitted_updates.hpp"
+
+#include <bitset>
+
+namespace pailfs {
+namespace {
+
+struct StatementState : GlobalOperatorState {
+	mutex lock;
+	bool has_prepared_appends = false;
+	// The key is the row id divided by STANDARD_VECTOR_SIZE.
+	unordered_map<idx_t, std::bitset<STANDARD_VECTOR_SIZE>> matched_rows;
+};
+
+// The rows of the current input chunk that reach the sink.
+struct ChunkState : OperatorState {
+	SelectionVector selection;
+	idx_t selected_count = 0;
+	idx_t emitted_count = 0;
+};
+
+class PhysicalWritePreparation : public PhysicalOperator {
+public:
+	PhysicalWritePreparation(PhysicalPlan &plan, PhysicalOperator &input, DataTable &table,
+	                         optional_ptr<PhysicalUpdate> update)
+	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, input.types, input.estimated_cardinality),
+	      table(table), update(update) {
+		children.push_back(input);
+	}
+
+	string GetName() const override {
+		return "PAILFS_WRITE_PREPARATION";
+	}
+	bool ParallelOperator() const override {
+		return !ReturnsReplacedRows();
+	}
+	PipelineExternalInputSupport GetExternalInputSupport() const override {
+		return ParallelOperator() ? PipelineExternalInputSupport::SUPPORTED
+		                          : PhysicalOperator::GetExternalInputSupport();
+	}
+	unique_ptr<GlobalOperatorState> GetGlobalOperatorState(ClientContext &) const override {
+		return make_uniq<StatementState>();
+	}
+	unique_ptr<OperatorState> GetOperatorState(ExecutionContext &) const override {
+		return make_uniq<ChunkState>();
+	}
+
+	OperatorResultType Execute(ExecutionContext &context, DataChunk &input, DataChunk &output,
+	                           GlobalOperatorState &global_state, OperatorState &state) const override {
+		auto &statement = global_state.Cast<StatementState>();
+		auto is_in_place = update && !update->update_is_del_and_insert;
+		if (!is_in_place) {
+			PrepareAppends(context.client, statement);
+		}
+		if (!update) {
+			output.Reference(input);
+			return OperatorResultType::NEED_MORE_INPUT;
+		}
+		auto &chunk = state.Cast<ChunkState>();
+		if (chunk.emitted_count == chunk.selected_count) {
+			SelectFirstMatches(input.data.back(), statement, chunk);
+		}
+		if (is_in_place) {
+			PrepareUpdates(context.client, input.data.back());
+		}
+		auto row_count = MinValue(chunk.selected_count - chunk.emitted_count, GetRowLimit(context.client));
+		if (row_count == input.size()) {
+			output.Reference(input);
+		} else {
+			output.Slice(input, SelectionVector(chunk.selection.data() + chunk.emitted_count, row_count), row_count);
+		}
+		chunk.emitted_count += row_count;
+		return chunk.emitted_count < chunk.selected_count ? OperatorResultType::HAVE_MORE_OUTPUT
+		                                                  : OperatorResultType::NEED_MORE_INPUT;
+	}
+
+private:
+	bool ReturnsReplacedRows() const {
+		return update && update->update_is_del_and_insert && update->return_chunk;
+	}
+
+	optional_ptr<LocalTableStorage> FindLocalRows(ClientContext &context) const {
+		return GetLocalTables(LocalStorage::Get(context, table.db)).GetStorage(table);
+	}
+
+	// Only the first chunk precedes all of the sink's changes of the local rows, which any thread can make.
+	void PrepareAppends(ClientContext &context, StatementState &statement) const {
+		lock_guard<mutex> guard(statement.lock);
+		if (std::exchange(statement.has_prepared_appends, true)) {
+			return;
+		}
+		if (auto rows = FindLocalRows(context)) {
+			PreventAppendsToWrittenRowGroups(*rows);
+		}
+	}
+
+	static void SelectFirstMatches(Vector &row_ids, StatementState &statement, ChunkState &chunk) {
+		chunk.selection.Initialize(row_ids.size());
+		chunk.selected_count = chunk.emitted_count = 0;
+		lock_guard<mutex> guard(statement.lock);
+		for (auto entry : row_ids.Values<row_t>()) {
+			auto row_id = NumericCast<idx_t>(entry.GetValue());
+			auto is_matched = statement.matched_rows[row_id / STANDARD_VECTOR_SIZE][row_id % STANDARD_VECTOR_SIZE];
+			if (!is_matched) {
+				is_matched = true;
+				chunk.selection.set_index(chunk.selected_count++, entry.GetIndex());
+			}
+		}
+	}
+
+	void PrepareUpdates(ClientContext &context, Vector &row_ids) const {
+		idx_t start_row = 0;
+		idx_t end_row = 0;
+		for (auto entry : row_ids.Values<row_t>()) {
+			auto row_id = NumericCast<idx_t>(entry.GetValue());
+			if (row_id >= start_row && row_id < end_row) {
+				continue;
+			}
+			auto tree = entry.GetValue() >= MAX_ROW_ID ? FindLocalRows(context)->GetCollection().GetRowGroups()
+			                                           : table.GetRowGroupCollection()->GetRowGroups();
+			auto node = tree->GetSegment(row_id);
+			start_row = node->GetRowStart();
+			end_row = node->GetRowEnd();
+			for (auto column : update->columns) {
+				DisableUpdateOmission(node->GetNode().GetRawColumnData(column.index));
+			}
+		}
+	}
+
+	// Returns the highest row count of the next output chunk.
+	idx_t GetRowLimit(ClientContext &context) const {
+		auto rows = ReturnsReplacedRows() ? FindLocalRows(context) : nullptr;
+		if (!rows || rows->GetCollection().GetTotalRows() == 0) {
+			return STANDARD_VECTOR_SIZE;
+		}
+		auto row_group_size = rows->GetCollection().GetRowGroupSize();
+		return row_group_size - rows->GetCollection().GetRowGroup(-1)->count % row_group_size;
+	}
+
+	DataTable &table;
+	// The sink, unless that is an INSERT.
+	optional_ptr<PhysicalUpdate> update;
+};
+
+} // namespace
+
+PhysicalOperator &AddWritePreparation(PhysicalPlanGenerator &planner, PhysicalOperator &sink, DataTable &table) {
+	if (sink.type != PhysicalOperatorType::MERGE_INTO) {
+		auto update = sink.type == PhysicalOperatorType::UPDATE ? &sink.Cast<PhysicalUpdate>() : nullptr;
+		sink.children[0] = planner.Make<PhysicalWritePreparation>(sink.children[0], table, update);
+		return sink;
+	}
+	for (auto &action : sink.Cast<PhysicalMergeInto>().actions) {
+		if (action->op && action->action_type != MergeActionType::MERGE_DELETE) {
+			AddWritePreparation(planner, *action->op, table);
+		}
+	}
+	return sink;
+}
+
+} // namespace pailfs

@@ -1,0 +1,98 @@
+"""An UPDATE stores, returns and replays exactly the values that it assigns."""
+
+import pytest
+
+from extension.all_clients import check_all_clients
+from extension.attachments import create_attach_function, fetch_row  # noqa: F401
+
+# Each pair compares equal.
+EQUAL_VALUES = {
+    "INTERVAL": ("1 month", "30 days"),
+    "DOUBLE": ("0.0", "-0.0"),
+    "STRUCT(a INTEGER, b STRUCT(c FLOAT))": (
+        "{'a': 1, 'b': {'c': -0.0}}",
+        "{'a': 1, 'b': {'c': 0.0}}",
+    ),
+}
+UPDATE = "UPDATE items SET value = $${}$$ WHERE id = 2"
+UPDATES = {
+    "plain": UPDATE,
+    "second_of_vector": f"BEGIN; UPDATE items SET value = NULL WHERE id = 1; {UPDATE}; COMMIT",
+    "after_rollback": f"BEGIN; UPDATE items SET value = value; ROLLBACK; {UPDATE}",
+    "upsert": "INSERT OR REPLACE INTO items VALUES (2, $${}$$)",
+    "beside_definition": f"BEGIN; {UPDATE}; CREATE TABLE other (id INTEGER); COMMIT",
+}
+
+
+@pytest.mark.parametrize("case", UPDATES)
+@pytest.mark.parametrize("column_type", EQUAL_VALUES, ids=["interval", "double", "struct"])
+def test_update_to_an_equal_value_is_saved(attach, column_type, case):
+    old_value, new_value = EQUAL_VALUES[column_type]
+    writer = attach("writer", writer=True)
+    writer.execute(f"""
+        CREATE TABLE items (id INTEGER PRIMARY KEY, value {column_type});
+        INSERT INTO items SELECT range, $${old_value}$$ FROM range(4);
+        {UPDATES[case].format(new_value)}
+    """)
+    query = "SELECT value::VARCHAR FROM items WHERE id >= 2 ORDER BY id"
+    check_all_clients(attach, writer, {query: [(new_value,), (old_value,)]})
+
+
+def test_updates_to_equal_values_commit_beside_an_old_snapshot(attach):
+    writer = attach("writer", writer=True)
+    writer.execute("CREATE TABLE items AS SELECT 0::DOUBLE AS value FROM range(5000)")
+    query = "SELECT count_if(signbit(value)) FROM db.items"
+    cursor = writer.cursor().execute("BEGIN")
+    for _ in range(3):
+        assert fetch_row(cursor, query) == (0,)
+        writer.execute("UPDATE items SET value = -value")
+    cursor.execute("COMMIT")
+    check_all_clients(attach, writer, {query: [(5000,)]})
+
+
+@pytest.mark.parametrize("value", ["id * 7919 % 1000", "'label' || id % 1000"])
+def test_update_restores_the_value_under_a_null(attach, value):
+    writer = attach("writer", writer=True, config={"checkpoint_threshold": "1GB"})
+    writer.execute(f"""
+        CREATE TABLE items AS SELECT range AS id, {value} AS value FROM range(0);
+        BEGIN; INSERT INTO items SELECT range AS id, {value} FROM range(700000);
+        UPDATE items SET value = NULL WHERE id = 5; COMMIT;
+        UPDATE items SET value = {value} WHERE id = 5
+    """)
+    query = f"SELECT count(*) FROM items WHERE value = {value}"
+    check_all_clients(attach, writer, {query: [(700_000,)]})
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE items SET a = changes.a, b = changes.b FROM changes WHERE items.id = changes.id",
+        "MERGE INTO items USING changes USING (id) WHEN MATCHED THEN UPDATE",
+    ],
+    ids=["update", "merge"],
+)
+def test_row_with_several_matches_gets_the_values_of_one(attach, statement):
+    writer = attach("writer", writer=True)
+    writer.execute("""
+        CREATE TABLE items AS SELECT range AS id, -1 AS a, -1 AS b FROM range(100);
+        CREATE TABLE changes AS
+        SELECT range % 100 AS id, range AS a, if(range % 7 = 0, NULL, a) AS b FROM range(300000)
+    """)
+    writer.execute(statement)
+    check_all_clients(attach, writer, {"FROM items EXCEPT FROM changes": []})
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE items SET tags = [id] WHERE id % 17 > 0",
+        """MERGE INTO items USING (SELECT range AS id FROM range(300000) WHERE id % 17 > 0)
+        USING (id) WHEN MATCHED THEN UPDATE SET tags = [items.id]""",
+    ],
+    ids=["update", "merge"],
+)
+def test_update_of_a_list_returns_every_row(attach, statement):
+    writer = attach("writer", writer=True)
+    writer.execute("CREATE TABLE items AS SELECT range AS id, [-1] AS tags FROM range(300000)")
+    rows = writer.execute(f"{statement} RETURNING tags[1]").fetchall()
+    assert sorted(rows) == [(key,) for key in range(300_000) if key % 17 > 0]
