@@ -4,7 +4,8 @@
 //! full disk could refuse, and binding the name elects one daemon among several that start at once.
 //!
 //! A running daemon is shared only if all of these hold:
-//! - It has the same release, arguments, resolved store and principal. Its address hashes them.
+//! - It has the same release, arguments, resolved store, principal and source of keys. Its address
+//!   hashes them.
 //! - This process has read the manifest with its own credentials, and found the same volume id.
 //! - It belongs to this user, answers in time, and the store accepts its credentials.
 

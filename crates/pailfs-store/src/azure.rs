@@ -12,7 +12,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 
 use crate::remote::{
     RemoteBackend, RemoteClient, SharedConnector, Transport, classify_error,
-    create_single_attempt_config, describe_route,
+    create_single_attempt_config, describe_route, parse_endpoint,
 };
 use crate::{
     AccessIdentity, ETag, ListCursor, ListPage, ObjectInfo, Result, StoreConnection, StoreError,
@@ -47,15 +47,33 @@ pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
             builder = builder.with_config(key, value);
         }
     }
-    let account = builder.get_config_value(&AzureConfigKey::AccountName).ok_or_else(|| {
-        StoreError::InvalidConfiguration(format!(
-            "{url} needs a storage account: set AZURE_STORAGE_ACCOUNT, or AccountName in \
-             AZURE_STORAGE_CONNECTION_STRING"
-        ))
-    })?;
-    let suffix = fields.get("EndpointSuffix").unwrap_or(&"core.windows.net");
-    let endpoint = builder.get_config_value(&AzureConfigKey::Endpoint);
-    let endpoint = endpoint.unwrap_or_else(|| format!("https://{account}.blob.{suffix}"));
+    let mut endpoint = builder.get_config_value(&AzureConfigKey::Endpoint);
+    // The portal's "Blob service SAS URL" is an endpoint with its token.
+    if let Some((url, token)) = endpoint.clone().as_deref().and_then(|text| text.split_once('?')) {
+        endpoint = Some(url.to_owned());
+        if builder.get_config_value(&AzureConfigKey::SasKey).is_none() {
+            builder = builder.with_config(AzureConfigKey::SasKey, token);
+        }
+    }
+    let endpoint = match (endpoint, builder.get_config_value(&AzureConfigKey::AccountName)) {
+        (Some(endpoint), Some(_)) => endpoint,
+        (None, Some(account)) => {
+            let suffix = fields.get("EndpointSuffix").unwrap_or(&"core.windows.net");
+            format!("https://{account}.blob.{suffix}")
+        }
+        (Some(endpoint), None) if builder.get_config_value(&AzureConfigKey::SasKey).is_some() => {
+            // The builder requires a name, which only the signatures of an account key contain.
+            builder = builder.with_account("");
+            endpoint
+        }
+        (_, None) => {
+            return Err(StoreError::InvalidConfiguration(format!(
+                "{url} needs a storage account: set AZURE_STORAGE_ACCOUNT, or AccountName in \
+                 AZURE_STORAGE_CONNECTION_STRING"
+            )));
+        }
+    };
+    parse_endpoint("BlobEndpoint, AZURE_STORAGE_SERVICE_ENDPOINT or account name", &endpoint)?;
     let objects = builder
         .with_endpoint(endpoint.clone())
         .with_container_name(&url.bucket)

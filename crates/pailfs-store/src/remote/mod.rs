@@ -3,6 +3,7 @@
 mod body;
 mod classify;
 mod connector;
+mod endpoint;
 mod resolver;
 mod transport;
 
@@ -24,6 +25,7 @@ use crate::{
 
 pub(crate) use classify::{classify_error, classify_status, parse_element};
 pub(crate) use connector::{CaBundle, describe_route};
+pub(crate) use endpoint::parse_endpoint;
 pub(crate) use transport::Transport;
 
 /// What differs between S3 and Azure.

@@ -113,6 +113,12 @@ fn configure_providers(settings: &Settings) -> Result<ProviderConfig> {
     )))
 }
 
+/// Returns the keys in the variables, if there are any and they apply.
+pub(super) async fn load_variable_keys(settings: &Settings) -> Option<Credentials> {
+    let keys = EnvironmentVariableCredentialsProvider::new().provide_credentials().await;
+    keys.ok().filter(|_| !settings.is_profile_exclusive)
+}
+
 /// Builds a new provider each time, because a provider reads the profile files only once.
 async fn load_credentials(settings: &Settings) -> Result<Credentials> {
     let provider = if settings.is_profile_exclusive {
@@ -120,9 +126,7 @@ async fn load_credentials(settings: &Settings) -> Result<Credentials> {
             .configure(&configure_providers(settings)?)
             .profile_name(settings.profiles.selected_profile());
         SharedCredentialsProvider::new(builder.build())
-    } else if let Ok(keys) =
-        EnvironmentVariableCredentialsProvider::new().provide_credentials().await
-    {
+    } else if let Some(keys) = load_variable_keys(settings).await {
         // The chain starts with this provider too, but building it loads the TLS certificates.
         return Ok(keys);
     } else {

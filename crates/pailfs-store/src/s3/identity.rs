@@ -4,6 +4,8 @@ use std::env;
 
 use aws_credential_types::Credentials;
 
+use super::credentials::load_variable_keys;
+use super::key_source::{describe_provider_files, describe_provider_inputs};
 use super::settings::Settings;
 use crate::AccessIdentity;
 use crate::remote::describe_route;
@@ -21,22 +23,30 @@ const ROLE_VARIABLES: [&str; 6] = [
 const ROLE_PROPERTIES: [&str; 5] =
     ["role_arn", "login_session", "sso_account_id", "sso_role_name", "credential_process"];
 
-pub(super) fn resolve_identity(settings: &Settings, credentials: &Credentials) -> AccessIdentity {
+pub(super) async fn resolve_identity(
+    settings: &Settings,
+    credentials: &Credentials,
+) -> AccessIdentity {
     let Settings { region, addressing, ca_bundle, sends_checksum, .. } = settings;
     let route = describe_route(&settings.format_endpoint());
     let certificates = ca_bundle.as_ref().map(|bundle| &bundle.pem);
     let store = (route, region, addressing.is_virtual_hosted, certificates, sends_checksum);
+    let describe_source =
+        || (describe_provider_files(settings), describe_provider_inputs(settings));
+    let (files, inputs) =
+        load_variable_keys(settings).await.is_none().then(describe_source).unzip();
     if credentials.expiry().is_none() {
-        let secret = (credentials.secret_access_key(), credentials.session_token());
-        let public = (store, credentials.access_key_id());
+        let secret = (inputs, credentials.secret_access_key(), credentials.session_token());
+        let public = (store, files, credentials.access_key_id());
         return AccessIdentity { public: format!("{public:?}"), secret: format!("{secret:?}") };
     }
     // Each process gets other temporary keys for one role, and a daemon renews its own.
     let variables = ROLE_VARIABLES.map(env::var_os);
     let properties = ROLE_PROPERTIES.map(|name| settings.profiles.get(name));
-    let public = (store, variables, properties, credentials.account_id());
+    let public = (store, files, variables, properties, credentials.account_id());
     let token_path = env::var_os("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE");
     let secret = (
+        inputs,
         env::var_os("AWS_CONTAINER_AUTHORIZATION_TOKEN"),
         token_path.and_then(|path| std::fs::read(path).ok()),
     );

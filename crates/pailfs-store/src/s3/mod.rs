@@ -4,6 +4,7 @@ mod clock;
 mod credentials;
 mod endpoint;
 mod identity;
+mod key_source;
 mod listing;
 mod settings;
 mod signing;
@@ -39,7 +40,7 @@ pub(crate) async fn connect_bucket(
     let endpoint = settings.format_endpoint();
     let transport = HttpClient::new(Transport::new(&endpoint, settings.ca_bundle.clone())?);
     let signer = SigningService::new(transport, &settings, &url.bucket).await?;
-    let identity = identity::resolve_identity(&settings, &signer.get_credentials());
+    let identity = identity::resolve_identity(&settings, &signer.get_credentials()).await;
     let http = HttpClient::new(signer);
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(&url.bucket)

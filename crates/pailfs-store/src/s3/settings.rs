@@ -7,11 +7,10 @@ use aws_config::Region;
 use aws_config::profile::ProfileSet;
 use aws_runtime::env_config::EnvConfigValue;
 use aws_types::os_shim_internal::{Env, Fs};
-use url::Url;
 
 use super::credentials::describe_error;
 use super::endpoint::{Addressing, parse_region};
-use crate::remote::CaBundle;
+use crate::remote::{CaBundle, parse_endpoint};
 use crate::{Result, StoreError};
 
 const DEFAULT_REGION: &str = "us-east-1";
@@ -123,30 +122,13 @@ impl Source<'_> {
                 )));
             }
         };
+        let parse_url = |text: String| parse_endpoint("AWS_ENDPOINT_URL or endpoint_url", &text);
         Ok(Addressing {
-            endpoint: endpoint.filter(|_| !ignores_endpoint).map(parse_endpoint).transpose()?,
+            endpoint: endpoint.filter(|_| !ignores_endpoint).map(parse_url).transpose()?,
             uses_fips: self.get_flag("AWS_USE_FIPS_ENDPOINT", "use_fips_endpoint")?,
             uses_dual_stack: self
                 .get_flag("AWS_USE_DUALSTACK_ENDPOINT", "use_dualstack_endpoint")?,
             is_virtual_hosted,
         })
     }
-}
-
-/// Never quotes `text`, which can hold a password.
-fn parse_endpoint(text: String) -> Result<Url> {
-    let cause = match Url::parse(&text) {
-        Ok(url) if !matches!(url.scheme(), "http" | "https") => "the scheme is not http or https",
-        Ok(url) if !url.username().is_empty() || url.password().is_some() => {
-            "it contains a user name or password"
-        }
-        Ok(url) if url.query().is_some() || url.fragment().is_some() => {
-            "it contains a query or fragment"
-        }
-        Ok(url) => return Ok(url),
-        Err(_) => "it is not a URL",
-    };
-    Err(StoreError::InvalidConfiguration(format!(
-        "invalid AWS_ENDPOINT_URL or endpoint_url: {cause}; expected http://host or https://host"
-    )))
 }

@@ -1,0 +1,75 @@
+//! Where a process reloads its keys from. A daemon reloads only its own source, so processes with
+//! equal keys from different sources must not share one.
+
+use std::collections::BTreeMap;
+use std::env;
+use std::ffi::OsString;
+use std::iter::successors;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf, absolute};
+
+use super::settings::Settings;
+
+/// These differ between the processes of one job, and select no principal.
+const PER_PROCESS_VARIABLES: [&str; 7] = [
+    "_",
+    "SHLVL",
+    "OLDPWD",
+    "INVOCATION_ID",
+    "JOURNAL_STREAM",
+    "SYSTEMD_EXEC_PID",
+    "AWS_ROLE_SESSION_NAME",
+];
+/// A profile with `credential_source = Environment` assumes its role with these.
+const KEY_VARIABLES: [&str; 3] =
+    ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
+/// The variable that names each file of a provider, and the file's default path.
+const PROVIDER_FILES: [(&str, Option<&str>); 4] = [
+    ("AWS_CONFIG_FILE", Some("~/.aws/config")),
+    ("AWS_SHARED_CREDENTIALS_FILE", Some("~/.aws/credentials")),
+    ("AWS_WEB_IDENTITY_TOKEN_FILE", None),
+    ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", None),
+];
+const LOGIN_CACHES: [&str; 2] = ["~/.aws/sso", "~/.aws/login"];
+
+/// Returns the profile and the files that the providers read. It has no secret.
+pub(super) fn describe_provider_files(settings: &Settings) -> String {
+    let files = PROVIDER_FILES.map(|(variable, default_path)| {
+        identify_file(Path::new(&env::var_os(variable).or(default_path.map(Into::into))?))
+    });
+    let logins = LOGIN_CACHES.map(|path| identify_file(Path::new(path)));
+    format!("{:?}", (settings.profiles.selected_profile(), files, logins))
+}
+
+/// Returns the part of the process's state on which the providers' keys can depend. It has secrets.
+pub(super) fn describe_provider_inputs(settings: &Settings) -> String {
+    if !has_credential_process(settings) {
+        return format!("{:?}", KEY_VARIABLES.map(env::var_os));
+    }
+    let is_input = |name: &OsString| PER_PROCESS_VARIABLES.iter().all(|other| name != other);
+    let variables: BTreeMap<_, _> = env::vars_os().filter(|(name, _)| is_input(name)).collect();
+    format!("{:?}", (variables, [".", "/"].map(|path| identify_directory(Path::new(path)))))
+}
+
+fn has_credential_process(Settings { profiles, .. }: &Settings) -> bool {
+    let selected = profiles.get_profile(profiles.selected_profile());
+    successors(selected, |profile| profiles.get_profile(profile.get("source_profile")?))
+        // A profile can be its own source.
+        .take(profiles.profiles().count())
+        .any(|profile| profile.get("credential_process").is_some())
+}
+
+/// One path names another file in each container, and a rotation can replace the file. So an
+/// existing file is identified by its directory and its name.
+fn identify_file(path: &Path) -> Option<((u64, u64), PathBuf)> {
+    let path = match path.strip_prefix("~") {
+        Ok(relative_path) => env::home_dir()?.join(relative_path),
+        Err(_) => absolute(path).ok()?,
+    };
+    let directory = path.parent().filter(|_| path.exists())?;
+    Some((identify_directory(directory)?, path.file_name()?.into()))
+}
+
+fn identify_directory(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
+}
