@@ -8,7 +8,7 @@ from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
 from e2e.support import count_rows, wait_until
 
 
-def test_reader_that_is_denied_access_warns_and_raises_after_its_lease(
+def test_reader_in_an_outage_warns_and_raises_after_its_lease(
     store, url, writer, open_reader, caplog
 ):
     reader = open_reader(mount_options=["--lease-duration=20s"])
@@ -25,7 +25,7 @@ def test_reader_that_is_denied_access_warns_and_raises_after_its_lease(
             for name, level, message in caplog.record_tuples
         )
 
-    with store.add_rule("error", client="reader", status=403) as rule:
+    with store.add_rule("error", client="reader", status=500) as rule:
         rule.wait_until_triggered(3)
         writer.execute("INSERT INTO items VALUES (1)")
         assert find_error() is None

@@ -70,7 +70,8 @@ def test_links_and_status_are_within_their_bounds(cluster):
             faults.callback(mounts["paused"].resume)
             for name, (_, settings) in CASES.items():
                 if settings:
-                    rule = cluster.store.add_rule(**settings, client=name, key_contains="manifest")
+                    key = None if name == "cut_off" else "manifest"
+                    rule = cluster.store.add_rule(**settings, client=name, key_contains=key)
                     faults.enter_context(rule).wait_until_triggered()
             time.sleep(FAULT_SECONDS)
         cluster.wait_for_progress(ingest, [reader], commit_count=5)

@@ -133,6 +133,10 @@ def test_freshness_control_and_held_cursors_while_the_writer_forks(cluster):
         ]
         cluster.start_fault("unreachable", "cut_off")
         with ExitStack() as faults:
+            # A failed poll is an outage only if its probe fails too.
+            faults.enter_context(
+                cluster.store.add_rule("reset", client="cut_off", key_contains="probes/")
+            )
             for name, settings in POLL_FAULTS.items():
                 faults.enter_context(
                     cluster.store.add_rule(**settings, client=name, key_contains="manifest")

@@ -19,7 +19,12 @@ const CHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Adopts the newest known version within `max_staleness`, unless the store is unreachable.
 async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Result<u64> {
     snapshots.get_reader().record_activity();
-    match snapshots.wait_for_snapshot(max_staleness).await.map_err(convert_error) {
+    let result = snapshots.wait_for_snapshot(max_staleness).await;
+    if let Err(pailfs_vfs::Error::Engine(pailfs_engine::Error::Store(cause))) = &result {
+        let message = format!("cannot read the newest version: {cause}");
+        return Err(Error::new(ErrorKind::StaleSnapshot, message));
+    }
+    match result.map_err(convert_error) {
         Err(Error { kind: ErrorKind::SnapshotExpired, message }) => {
             Err(Error::new(ErrorKind::StaleSnapshot, message))
         }

@@ -46,6 +46,8 @@ struct State {
     metrics: StoreMetrics,
     answer_count: u64,
     answered_at: Option<Instant>,
+    /// The last answer or refusal, on the platform's clock.
+    replied_at: Duration,
     consecutive_failures: u32,
     /// The last failure, on the platform's clock, which counts a suspension.
     failed_at: Duration,
@@ -88,6 +90,9 @@ impl Health {
         } else {
             state.is_read_rejected = matches!(error, Some(StoreError::Rejected(_)));
         }
+        if !matches!(error, Some(StoreError::Unreachable(_))) {
+            state.replied_at = interval.end;
+        }
         if let Some(error @ (StoreError::Unreachable(_) | StoreError::Rejected(_))) = error {
             state.metrics.failed_requests += 1;
             if interval.start > replace(&mut state.failed_at, interval.end) + FAILURE_LIFETIME {
@@ -112,6 +117,10 @@ impl Health {
 
     pub fn is_read_rejected(&self) -> bool {
         self.0.lock().is_read_rejected
+    }
+
+    pub fn get_last_reply_time(&self) -> Duration {
+        self.0.lock().replied_at
     }
 
     pub fn count_answers(&self) -> u64 {

@@ -126,6 +126,11 @@ impl Store {
         self.executor.is_reachable()
     }
 
+    /// Returns when the store last processed, throttled or refused a request, on the platform's clock.
+    pub fn get_last_reply_time(&self) -> Duration {
+        self.executor.health.get_last_reply_time()
+    }
+
     /// Returns the last error if all requests, or all writes, have been failing for `min_duration`.
     pub fn find_outage(&self, min_duration: Duration) -> Option<String> {
         self.executor.health.find_outage(min_duration)

@@ -157,7 +157,8 @@ impl MountStatus {
             Some(error @ Error::Fenced(_)) => (MountState::Fenced, Some(error.to_string())),
             Some(error) => (MountState::Failed, Some(error.to_string())),
             None if is_stale => {
-                let message = match (lease_error, store.get_last_error()) {
+                let cause = store.get_last_error().or_else(|| find_task_failure(volume, "poll"));
+                let message = match (lease_error, cause) {
                     (Some(error @ (Error::LeaseExpired | Error::ProtectionEnded)), Some(cause)) => {
                         Some(format!("{error} ({cause})"))
                     }

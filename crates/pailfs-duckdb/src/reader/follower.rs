@@ -198,7 +198,7 @@ impl Follower {
             Some(error) => Some(format!("advancing the reader of {url} failed: {error}")),
             None if staleness > FRESHNESS_BOUND && state.freshness.is_outage(now) => Some(format!(
                 "the reader of {url} is {:.0} s behind at version {version}: the bucket is \
-                 unreachable, or refuses its requests",
+                 unreachable",
                 staleness.as_secs_f64()
             )),
             None => None,

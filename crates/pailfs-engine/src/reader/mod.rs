@@ -8,6 +8,7 @@
 //! - A poll confirms the head only if the lease has its whole duration left. The same holds for
 //!   handing the head out, except while the store is unreachable: then it is handed out until the
 //!   lease ends.
+//! - A store that throttles or refuses requests, or that answers for another key, is reachable.
 //! - A reader writes nothing but its leases, and can [do without them](crate::leaseless).
 
 mod poller;
@@ -31,6 +32,11 @@ use crate::{Error, Result, Snapshot, Volume};
 
 /// One failed poll proves nothing: a single connection or server can fail.
 const FAILED_POLLS_UNTIL_UNREACHABLE: u64 = 2;
+/// A head that is older than this is handed out only after the store has replied to no request for
+/// as long. It is below the freshness bound of 15 s.
+const MIN_SILENCE_DURATION: Duration = Duration::from_secs(10);
+/// How long a caller waits for reloaded credentials, if the store refuses the polls.
+const REJECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// While the store is unreachable, waiting callers start a new poll this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a caller waits for such a poll, at least, before it accepts the old head.
@@ -158,13 +164,17 @@ impl Reader {
         head.snapshot.check_lease().err().or(renewal_error)
     }
 
-    /// Whether the store answers polls. Failing writes of the lease alone are no outage: they would
+    /// Whether the store answers. Failing writes of the lease alone are no outage: they would
     /// exempt requests from the freshness bound while newer versions are known to exist.
     pub fn is_store_reachable(&self) -> bool {
+        let Poller { volume, stored_version, state, head, .. } = &*self.0;
         // The polls of a named snapshot send no request while its lease is renewed.
-        let are_polls_answered = self.0.stored_version.is_none()
-            && self.0.state.lock().failed_count < FAILED_POLLS_UNTIL_UNREACHABLE;
-        are_polls_answered || self.0.volume.store.is_reachable()
+        let are_polls_answered =
+            stored_version.is_none() && state.lock().failed_count < FAILED_POLLS_UNTIL_UNREACHABLE;
+        let recent_time = volume.get_time().saturating_sub(MIN_SILENCE_DURATION);
+        let is_behind_replying_store = head.borrow().confirmed_at < recent_time
+            && volume.store.get_last_reply_time() >= recent_time;
+        are_polls_answered || is_behind_replying_store || volume.store.is_reachable()
     }
 
     /// Keeps the reader polling at its full rate. Returns whether it was idle.
@@ -212,7 +222,7 @@ impl Reader {
                 replace(&mut answered_count, state.answered_count) != state.answered_count
             };
             // Failing renewals make the store count as unreachable, although it answers polls.
-            if was_answered || volume.store.is_reachable() {
+            if was_answered || self.is_store_reachable() {
                 waited_unreachable = Duration::ZERO;
                 self.0.start_poll(
                     (volume.get_time() - required_at).min(volume.options.poll_interval),
@@ -224,9 +234,15 @@ impl Reader {
             } else {
                 return head.snapshot.check_lease().map(|()| head);
             }
-            if waited > volume.options.sync_timeout {
-                let cause = volume.store.get_last_error().unwrap_or_default();
-                return Err(StoreError::Throttled(cause).into());
+            match self.0.state.lock().store_error.clone() {
+                Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {
+                    return head.snapshot.check_lease().and(Err(error.into()));
+                }
+                error if waited > volume.options.sync_timeout => {
+                    let cause = volume.store.get_last_error().unwrap_or_default();
+                    return Err(error.unwrap_or(StoreError::Throttled(cause)).into());
+                }
+                _ => {}
             }
             if timeout(PROBE_INTERVAL, heads.changed()).await.is_err() {
                 waited += PROBE_INTERVAL;

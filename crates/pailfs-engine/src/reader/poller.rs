@@ -1,12 +1,14 @@
 //! Polls the manifest, renews the lease and advances the head. The parent module has the invariants.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use pailfs_store::{ETag, RetryPolicy, Store, StoreError};
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Head;
@@ -23,6 +25,10 @@ const INTERVALS_PER_IDLE_POLL: u32 = 10;
 /// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
 /// themselves, so only this many of them run.
 const MAX_THROTTLED_POLLS: usize = 3;
+/// A key that no process writes, so that no request can lock it.
+const UNWRITTEN_KEY: &str = "probes/reachability";
+/// A poll without a result for this long also reads [`UNWRITTEN_KEY`].
+const SLOW_POLL_DURATION: Duration = Duration::from_secs(2);
 
 pub(super) struct Poller {
     pub volume: Arc<Volume>,
@@ -47,6 +53,8 @@ pub(super) struct PollState {
     pub answered_count: u64,
     /// The number of polls that have failed since the last answered one.
     pub failed_count: u64,
+    /// The store's error for the last poll, if it failed.
+    pub store_error: Option<StoreError>,
     /// When and why a poll last failed to renew the lease.
     pub renewal_failure: Option<(Duration, Error)>,
 }
@@ -102,17 +110,45 @@ impl Poller {
 
     async fn run_poll(self: Arc<Self>) {
         let store = self.volume.store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
-        let mut outcome = self.poll_once(&store).await;
+        let mut outcome = self.poll_with_probe(&store).await;
         if matches!(outcome, Ok(false)) && self.restore_lease().await {
-            outcome = self.poll_once(&store).await;
+            outcome = self.poll_with_probe(&store).await;
         }
         self.volume.record_outcome("poll", &outcome);
         let mut state = self.state.lock();
         state.running_count -= 1;
-        state.failed_count += u64::from(matches!(outcome, Err(Error::Store(_))));
+        state.store_error = match &outcome {
+            Err(Error::Store(error)) => Some(error.clone()),
+            _ => None,
+        };
+        state.failed_count += u64::from(state.store_error.is_some());
         let is_permanent = matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
         if !is_permanent && !matches!(outcome, Err(Error::Store(_))) {
             state.manifest_error = outcome.err();
+        }
+    }
+
+    /// Like [`Poller::poll_once`]. If the poll is slow or gets no reply, also reads another key: a
+    /// store that blocks only the manifest, as MinIO does during a PUT of it, has no outage.
+    async fn poll_with_probe(&self, store: &Store) -> Result<bool> {
+        let poll_failure = Notify::new();
+        let probe = async {
+            let has_failed = timeout(SLOW_POLL_DURATION, poll_failure.notified()).await.is_ok();
+            let silence = self.volume.get_time().saturating_sub(store.get_last_reply_time());
+            // A throttled poll gets replies, and a probe would add to the store's load.
+            if has_failed || !store.is_throttling() || silence > SLOW_POLL_DURATION / 2 {
+                // The store's handle records whether there is a reply.
+                drop(store.get(UNWRITTEN_KEY).await);
+            }
+        };
+        match select(pin!(self.poll_once(store)), pin!(probe)).await {
+            Either::Left((outcome @ Err(Error::Store(StoreError::Unreachable(_))), probe)) => {
+                poll_failure.notify_one();
+                probe.await;
+                outcome
+            }
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(((), poll)) => poll.await,
         }
     }
 

@@ -10,6 +10,9 @@ use object_store::RetryError;
 
 use crate::{StoreError, VolumeUrl};
 
+const THROTTLING_CODE_PARTS: [&str; 5] =
+    ["SlowDown", "Throttl", "ServerBusy", "TooManyRequest", "RequestLimitExceeded"];
+
 pub(crate) fn classify_error(
     endpoint: &str,
     url: &VolumeUrl,
@@ -54,6 +57,17 @@ pub(super) fn has_error_status(error: &(dyn Error + 'static)) -> bool {
     std::iter::successors(Some(error), |&error| error.source()).any(<dyn Error>::is::<RetryError>)
 }
 
+/// Stores and proxies have their own codes for an overload, or send none. An outage suspends the
+/// freshness bound, so a reply that can mean either counts as throttling.
+fn is_throttling(status: u16, code: &str) -> bool {
+    match status {
+        429 | 503 | 509 | 529 => true,
+        500 => !matches!(code, "" | "InternalError" | "UnknownError"),
+        // A bulk delete reports each key's error with status 200, and KMS uses 400.
+        _ => THROTTLING_CODE_PARTS.iter().any(|part| code.contains(part)),
+    }
+}
+
 pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
     let reply = format!("HTTP {status} {code} for {url}/{key}");
     match (status, code) {
@@ -66,10 +80,7 @@ pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &st
         (412, _) | (409, "BlobAlreadyExists") => StoreError::PreconditionFailed(key.into()),
         (416, _) => StoreError::InvalidRange(key.into()),
         // 409 means that a concurrent request on the key interfered, not that a race was lost.
-        (409 | 429, _) | (_, "ServerBusy") => StoreError::Throttled(reply),
-        (_, code) if code.starts_with("SlowDown") || code.ends_with("ThrottlingException") => {
-            StoreError::Throttled(reply)
-        }
+        _ if status == 409 || is_throttling(status, code) => StoreError::Throttled(reply),
         (501, _) => StoreError::Unsupported(format!("it does not implement a request ({reply})")),
         (301, _) | (_, "AuthorizationHeaderMalformed") => StoreError::Rejected(format!(
             "bucket {} is in another region; set AWS_REGION ({reply})",
@@ -108,8 +119,22 @@ mod tests {
     fn separates_replies_that_share_a_status() {
         assert!(matches!(classify(404, "<Code>NoSuchKey</Code>"), StoreError::NotFound(_)));
         assert!(matches!(classify(404, "<Code>NoSuchBucket</Code>"), StoreError::Rejected(_)));
-        assert!(matches!(classify(503, "<Code>SlowDown</Code>"), StoreError::Throttled(_)));
-        assert!(matches!(classify(503, ""), StoreError::Unreachable(_)));
+        assert!(matches!(
+            classify(500, "<Code>OperationTimedOut</Code>"),
+            StoreError::Throttled(_)
+        ));
+        assert!(matches!(classify(500, "<Code>InternalError</Code>"), StoreError::Unreachable(_)));
+    }
+
+    #[test]
+    fn only_a_failure_of_the_server_or_a_gateway_is_an_outage() {
+        for code in ["SlowDown", "ErrTooManyRequest", "ErrRequestBytesExceed", "Unlisted", ""] {
+            let error = classify(503, &format!("<Code>{code}</Code>"));
+            assert!(matches!(error, StoreError::Throttled(_)), "{error}");
+        }
+        for status in [500, 502, 504] {
+            assert!(matches!(classify(status, ""), StoreError::Unreachable(_)), "{status}");
+        }
     }
 
     #[test]

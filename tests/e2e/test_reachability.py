@@ -1,0 +1,62 @@
+"""A store that replies in any way has no outage, so no request gets data that is over 15 s old."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
+
+import pytest
+
+import pailfs
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
+from testkit.aws_mocks import MockServer, build_s3_error, forward_request
+from testkit.mount import Mount
+
+INTERNAL_ERROR = build_s3_error(500, "InternalError")
+# The replies of each fault, and the part of the path of the requests that get them.
+FAULTS = {
+    "seaweedfs": ([build_s3_error(503, "ErrRequestBytesExceed")], ""),
+    "azure": ([build_s3_error(500, "OperationTimedOut")], ""),
+    "rate-limiting-proxy": ([(503, {}, "<html>Service Temporarily Unavailable</html>")], ""),
+    "overload": ([build_s3_error(503, "SlowDown"), INTERNAL_ERROR], ""),
+    "manifest": ([INTERNAL_ERROR], "/manifest"),
+    "revoked-keys": ([build_s3_error(403, "InvalidAccessKeyId")], ""),
+}
+
+
+def test_request_waits_or_fails_while_the_store_replies(
+    store, url, writer, cleanup, monkeypatch, tmp_path
+):
+    active_faults, readers, mounts = {}, {}, {}
+
+    def handle_request(name, request):
+        if name in active_faults and FAULTS[name][1] in request.path:
+            return random.choice(FAULTS[name][0])
+        return forward_request(request, store.get_endpoint())
+
+    for name in FAULTS:
+        proxy = cleanup.enter_context(MockServer(partial(handle_request, name)))
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        readers[name] = cleanup.enter_context(pailfs.open_reader(url, config={"threads": 1}))
+        mounts[name] = cleanup.enter_context(Mount(url, tmp_path / name))
+    old_target = mounts["manifest"].latest.readlink()
+    with ThreadPoolExecutor(2 * len(FAULTS)) as pool:
+        active_faults.update(FAULTS)
+        try:
+            # A poll that is in flight must not return the next commit.
+            time.sleep(1)
+            writer.execute("INSERT INTO items VALUES (1)")
+            time.sleep(FRESHNESS_BOUND_SECONDS)
+            row_counts = {name: pool.submit(count_rows, readers[name]) for name in FAULTS}
+            targets = {name: pool.submit(mounts[name].latest.readlink) for name in FAULTS}
+            with pytest.raises(pailfs.StaleSnapshotError, match="access denied"):
+                row_counts.pop("revoked-keys").result(timeout=60)
+            assert targets.pop("revoked-keys").result(timeout=60).name == "unavailable"
+            assert not wait([*row_counts.values(), *targets.values()], timeout=0).done
+            assert "HTTP 500" in mounts["manifest"].get_status()["error"]
+        finally:
+            active_faults.clear()
+        assert {future.result(timeout=60) for future in row_counts.values()} == {2}
+        assert old_target not in {future.result(timeout=60) for future in targets.values()}
+    assert count_rows(readers["revoked-keys"]) == 2
+    wait_until(lambda: all(mount.get_status()["state"] == "ok" for mount in mounts.values()))
