@@ -136,13 +136,18 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let find_child = |mount: &Mount, parent, name: &str| {
-            if let Node::Directory(directory) = parent {
-                mount.read_handles.check_lookup(directory, name, request.pid())?;
-            }
-            mount.find_child(parent, name)
-        };
-        send_entry(reply, parent, self.resolve_child(parent, name, find_child));
+        let (entry, thread_id) = (self.decode_entry(parent, name), request.pid());
+        self.run_request(|mount| async move {
+            let result = async {
+                let (parent, name) = entry?;
+                if let Node::Directory(directory) = parent {
+                    mount.read_handles.check_lookup(directory, &name, thread_id)?;
+                    mount.check_header_at_lookup(&name, thread_id).await?;
+                }
+                mount.register_node(mount.find_child(parent, &name, thread_id)?)
+            };
+            send_entry(reply, parent, result.await);
+        });
     }
 
     fn forget(&self, _: &Request, number: INodeNo, count: u64) {
@@ -301,13 +306,22 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let thread_id = request.pid();
         let task = self.run_request(|mount| async move {
+            if offset > 0
+                && let Err(FuseError(errno)) = mount.check_prefetched_header(handle).await
+            {
+                return reply.error(errno);
+            }
             let (length, client) = (size as usize, Client::MountHandle(handle.0));
             let result = async { mount.read_file(mount.get_handle(handle)?, offset, length, client).await };
             let result = result.await.inspect_err(|_| {
                 mount.guarded_handles.kill_clients(Some(handle), "a read of the database failed");
             });
             send_reply!(reply, result, segments => {
+                if offset == 0 {
+                    mount.record_header_read(handle, &segments, thread_id);
+                }
                 reply.data_vectored(&segments.iter().map(|segment| IoSlice::new(segment)).collect::<Vec<_>>());
             });
         });
@@ -389,11 +403,11 @@ impl Filesystem for Adapter {
         reply.ok();
     }
 
-    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let open = || {
             let (mount, node) = (self.get_mount(), self.get_node(number)?);
             let mut entries = vec![(".".to_owned(), node), ("..".to_owned(), Node::Root)];
-            entries.extend(mount.list_children(node)?);
+            entries.extend(mount.list_children(node, request.pid())?);
             mount.insert_handle(Handle::Directory(entries.into()))
         };
         send_reply!(reply, open(), handle => reply.opened(handle, FopenFlags::empty()));

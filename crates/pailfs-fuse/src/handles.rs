@@ -81,6 +81,9 @@ impl Mount {
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
         }
+        if let Some(request) = &writer_request {
+            self.header_guard.record_open(number, &request.file_name, thread_id);
+        }
         let result = match writer_request {
             Some(request) if is_writing => self.guard_handle(number, &request).await,
             _ => self.guard_replay(number, &handle, thread_id).await,
@@ -110,6 +113,7 @@ impl Mount {
         self.read_write_handles.record_release(number);
         self.read_handles.record_release(number);
         self.guarded_handles.record_release(number);
+        self.header_guard.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }
@@ -120,7 +124,17 @@ impl Mount {
             (Node::WriterFile(file_id), Role::Writer(directory)) => {
                 Handle::Writable(directory.open_file(file_id)?)
             }
-            (Node::SpillFile(id), _) => Handle::Spill(self.spill.lock().get_file(id)?),
+            (Node::SpillFile(id), _) => {
+                let spill = self.spill.lock();
+                if is_writing && spill.is_used_by_unknown_process(id) {
+                    tracing::warn!(
+                        "refused to share a spill file between clients outside the mount's PID \
+                         namespace; give each its own temp_directory"
+                    );
+                    return Err(Errno::EBUSY.into());
+                }
+                Handle::Spill(spill.get_file(id)?)
+            }
             (Node::Control(ControlFile::Shutdown), _) if is_writing => {
                 let error = self.shut_down_on_request().await?.err().unwrap_or_default();
                 Handle::Control(ControlFile::Shutdown, error.into())

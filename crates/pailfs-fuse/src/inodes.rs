@@ -93,6 +93,14 @@ impl InodeTable {
         self.numbers.get(node).copied()
     }
 
+    /// Makes the inode of `old_node` stand for `new_node`.
+    pub fn replace_node(&mut self, old_node: Node, new_node: Node) {
+        if let Some(number) = self.numbers.remove(&old_node) {
+            self.numbers.insert(new_node, number);
+            self.inodes.entry(number).and_modify(|inode| inode.node = new_node);
+        }
+    }
+
     /// Counts a reference by the kernel.
     pub fn add_lookup(&mut self, node: Node) -> INodeNo {
         let number = *self.numbers.entry(node).or_insert_with(|| {

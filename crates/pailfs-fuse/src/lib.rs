@@ -10,8 +10,10 @@
 
 mod adapter;
 mod client_process;
+mod database_replacement;
 mod error;
 mod handles;
+mod header_guard;
 mod inodes;
 mod interrupts;
 mod lifecycle;

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::MountConfig;
 use crate::handles::Handle;
+use crate::header_guard::HeaderGuard;
 use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
@@ -33,6 +34,7 @@ pub struct Mount {
     pub(crate) read_write_handles: ReadWriteHandles,
     pub(crate) read_handles: ReadHandles,
     pub(crate) guarded_handles: GuardedHandles,
+    pub(crate) header_guard: HeaderGuard,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -52,6 +54,7 @@ impl Mount {
             read_write_handles: ReadWriteHandles::default(),
             read_handles: ReadHandles::default(),
             guarded_handles: GuardedHandles::default(),
+            header_guard: HeaderGuard::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

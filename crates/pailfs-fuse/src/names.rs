@@ -52,7 +52,11 @@ impl Mount {
         entries.into_iter().map(|(name, node)| (name.to_owned(), node)).collect()
     }
 
-    pub(crate) fn list_children(&self, parent: Node) -> FuseResult<Vec<(String, Node)>> {
+    pub(crate) fn list_children(
+        &self,
+        parent: Node,
+        thread_id: u32,
+    ) -> FuseResult<Vec<(String, Node)>> {
         let mut entries: Vec<(String, Node)> = match (parent, self.get_role()) {
             (Node::Root, _) => self.list_root(),
             // A recursive delete follows no link, so this keeps it away from the volume's files.
@@ -85,11 +89,11 @@ impl Mount {
             (Node::Unavailable, _) => return Err(Errno::EIO.into()),
             _ => return Err(Errno::ENOTDIR.into()),
         };
-        entries.extend(self.spill.lock().list_children(parent));
+        entries.extend(self.spill.lock().list_children(parent, thread_id));
         Ok(entries)
     }
 
-    pub(crate) fn find_child(&self, parent: Node, name: &str) -> FuseResult<Node> {
+    pub(crate) fn find_child(&self, parent: Node, name: &str, thread_id: u32) -> FuseResult<Node> {
         match (parent, self.get_role()) {
             (Node::Root, _) if name == SHUTDOWN_FILE_NAME => {
                 Ok(Node::Control(ControlFile::Shutdown))
@@ -113,7 +117,7 @@ impl Mount {
             }
             _ => {
                 let child = self
-                    .list_children(parent)?
+                    .list_children(parent, thread_id)?
                     .into_iter()
                     .find(|(child_name, _)| child_name == name);
                 Ok(child.ok_or(Errno::ENOENT)?.1)
@@ -211,7 +215,12 @@ impl Mount {
         thread_id: u32,
     ) -> FuseResult<(Node, Option<WritableFile>)> {
         if let Node::SpillDirectory(_) = parent {
-            let node = self.spill.lock().create_file(parent, name, &self.config.spill_directory)?;
+            let node = self.spill.lock().create_file(
+                parent,
+                name,
+                thread_id,
+                &self.config.spill_directory,
+            )?;
             return Ok((node, None));
         }
         self.check_change(parent, name, Change::Name, thread_id).await?;
@@ -227,12 +236,23 @@ impl Mount {
         size: u64,
         thread_id: u32,
     ) -> FuseResult<()> {
-        let file = self.open_file(number, true).await?;
-        if let (Handle::Writable(file), Role::Writer(directory)) = (&file, self.get_role())
-            && let Some(name) = directory.find_name(file.get_record().id)
+        let file = match handle {
+            Some(handle) => self.get_handle(handle)?,
+            None => self.open_file(number, true).await?,
+        };
+        if let (Handle::Writable(old_file), Role::Writer(directory)) = (&file, self.get_role())
+            && let Some(name) = directory.find_name(old_file.get_record().id)
         {
             let parent = Node::Directory(DataDirectory::Writer);
             self.check_change(parent, &name, Change::Truncation(handle), thread_id).await?;
+            if let Some(new_file) = self.replace_database(directory, &name, size).await? {
+                new_file.set_size(0).await?;
+                // The kernel sends O_TRUNC as a truncation by path, but a close follows that one.
+                if !self.is_file_open(new_file.get_record().id) {
+                    new_file.flush().await?;
+                }
+                return Ok(());
+            }
         }
         file.set_size(size).await?;
         if handle.is_none() {
@@ -261,9 +281,9 @@ impl Mount {
         thread_id: u32,
     ) -> FuseResult<()> {
         self.check_change(parent, name, Change::Name, thread_id).await?;
-        match self.find_child(parent, name)? {
+        match self.find_child(parent, name, thread_id)? {
             Node::SpillDirectory(_) | Node::SpillFile(_) => {
-                self.spill.lock().remove_child(parent, name)
+                self.spill.lock().remove_child(parent, name, thread_id)
             }
             _ => Ok(self.get_writable_directory(parent)?.unlink_file(name)?),
         }
@@ -279,9 +299,9 @@ impl Mount {
     ) -> FuseResult<()> {
         self.check_change(parent, name, Change::Name, thread_id).await?;
         self.check_change(new_parent, new_name, Change::Name, thread_id).await?;
-        match (self.find_child(parent, name)?, new_parent) {
+        match (self.find_child(parent, name, thread_id)?, new_parent) {
             (Node::SpillFile(_), Node::SpillDirectory(_)) => {
-                self.spill.lock().rename_file(parent, name, new_parent, new_name)
+                self.spill.lock().rename_file(parent, name, new_parent, new_name, thread_id)
             }
             (Node::SpillFile(_) | Node::SpillDirectory(_), _) | (_, Node::SpillDirectory(_)) => {
                 Err(Errno::EXDEV.into())

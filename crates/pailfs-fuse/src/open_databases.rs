@@ -29,7 +29,7 @@ struct ReadWriteHandle {
     file_id: FileId,
     process_id: Option<u32>,
     has_written_header: bool,
-    /// Whether the database had a WAL at the open.
+    /// Whether the database had a WAL at the open, or another process has written one since.
     is_unrecovered: bool,
 }
 
@@ -54,6 +54,25 @@ impl ReadWriteHandles {
     pub fn record_write(&self, handle_id: FileHandle, offset: u64) {
         if Grid::default().find_index(offset) == 0 {
             self.0.lock().entry(handle_id).and_modify(|handle| handle.has_written_header = true);
+        }
+    }
+
+    /// Records that the process of `thread_id` writes the WAL of `file_id`. Any other process with a
+    /// handle has yet to get the lock.
+    pub fn record_wal_writer(&self, file_id: FileId, thread_id: u32) {
+        let process_id = find_process_id(thread_id);
+        let mut handles = self.0.lock();
+        if handles.values().any(|own| own.file_id == file_id && own.process_id == process_id) {
+            for handle in handles.values_mut().filter(|handle| handle.file_id == file_id) {
+                handle.is_unrecovered = handle.process_id != process_id;
+            }
+        }
+    }
+
+    /// Moves the handles of `old_id` to the empty file `new_id`.
+    pub fn replace_file(&self, old_id: FileId, new_id: FileId) {
+        for handle in self.0.lock().values_mut().filter(|handle| handle.file_id == old_id) {
+            handle.file_id = new_id;
         }
     }
 

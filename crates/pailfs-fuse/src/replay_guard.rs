@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use fuser::{Errno, FileHandle};
 use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, is_wal_name, strip_wal_suffix};
 use pailfs_duckdb::wal::{Hazard, Replayer, WalInspector};
+use pailfs_engine::FileId;
 use parking_lot::Mutex;
 
 use crate::Mount;
@@ -30,6 +31,7 @@ const INSPECTION_READ_BYTES: u64 = 4 << 20;
 struct ReadHandle {
     directory: DataDirectory,
     name: String,
+    file_id: FileId,
     thread_id: u32,
     has_looked_up_wal: bool,
 }
@@ -41,6 +43,11 @@ pub(crate) struct ReadHandles(Mutex<BTreeMap<u64, ReadHandle>>);
 impl ReadHandles {
     pub fn record_release(&self, number: FileHandle) {
         self.0.lock().remove(&number.0);
+    }
+
+    /// Whether `file_id` is open read-only.
+    pub fn has_file(&self, file_id: FileId) -> bool {
+        self.0.lock().values().any(|handle| handle.file_id == file_id)
     }
 
     /// Fails if `name` is a WAL, and `thread_id` has just opened its database in another directory.
@@ -99,7 +106,13 @@ impl Mount {
             if !files.iter().any(|(other, _)| is_wal_name(other)) {
                 self.record_accepted_use();
             }
-            let handle = ReadHandle { directory, name, thread_id, has_looked_up_wal: false };
+            let handle = ReadHandle {
+                directory,
+                name,
+                file_id: record.id,
+                thread_id,
+                has_looked_up_wal: false,
+            };
             self.read_handles.0.lock().insert(number.0, handle);
             return Ok(());
         };
@@ -144,10 +157,14 @@ impl Mount {
 
     /// Reports in the log and the status that stock DuckDB is refused `action`.
     pub(crate) fn refuse_use(&self, action: &str) -> FuseError {
-        let message = format!(
+        self.report_refusal(format!(
             "refused stock DuckDB {action}; attach the volume with the pailfs extension, or mount \
              with --accept-duckdb-faults to accept wrong results and lost commits"
-        );
+        ))
+    }
+
+    /// Puts `message` into the log and the status, and returns the errno of a refusal.
+    pub(crate) fn report_refusal(&self, message: String) -> FuseError {
         // The volume logs only the first error that follows a success.
         self.record_accepted_use();
         self.get_volume().record_outcome(REFUSAL_TASK_NAME, &Err::<(), _>(message));

@@ -33,7 +33,7 @@ pub const RECOVERY_TASK_NAME: &str = "recovery";
 /// it starts a new attempt, which may recover the WAL. An open for writing never starts one.
 const HEADER_REUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The mount does not learn of a thread's exit, so it forgets a header read after this long.
-const HEADER_READ_RETENTION: Duration = Duration::from_secs(3600);
+pub(crate) const HEADER_READ_RETENTION: Duration = Duration::from_secs(3600);
 
 /// A database that has a WAL, and that no client has open.
 pub struct RecoveryRequest {
@@ -116,13 +116,20 @@ impl Mount {
             *access_mode == OpenAccMode::O_RDWR
                 || arrived_at < read.opened_at + HEADER_REUSE_TIMEOUT
         };
+        // The client gets DuckDB's lock error, instead of the lock and an outdated header.
+        let has_prefetched_header = *access_mode == OpenAccMode::O_RDWR
+            && self.header_guard.has_prefetched_header(
+                *thread_id,
+                file_name,
+                arrived_at.saturating_sub(HEADER_REUSE_TIMEOUT),
+            );
         match state.0.remove(thread_id).filter(is_reused) {
             Some(HeaderRead { is_outdated: true, .. }) => {
                 tracing::warn!(file_name, "refused an open that has overlapped a recovery");
                 return Err(Errno::EBUSY.into());
             }
             Some(_) => {}
-            None if has_wal(directory, file_name) => {
+            None if has_wal(directory, file_name) && !has_prefetched_header => {
                 // The lock would delay a live client, which creates and unlinks its WAL.
                 drop(state);
                 let is_busy = || has_wal(directory, file_name) && self.is_database_open(request);
@@ -205,6 +212,9 @@ impl Mount {
         if !has_wal(request.directory, database)
             || !self.read_write_handles.is_unrecovered(record.id, request.thread_id)
         {
+            if request.access_mode != OpenAccMode::O_RDONLY {
+                self.read_write_handles.record_wal_writer(record.id, request.thread_id);
+            }
             return Ok(());
         }
         let errors = self.get_volume().get_task_errors();

@@ -46,6 +46,8 @@ struct GuardedHandle {
 enum Content {
     /// A read-write handle of an empty file, which can become a database.
     Empty,
+    /// A write-only handle of an existing database, which had this size at the open.
+    Overwrite(u64),
     /// The process is `None` once it has closed the handle, or has been killed.
     Database(FileId, Option<ClientProcess>),
     /// A WAL's handle, with the id of its database, and its inspector with the offset that it has
@@ -75,9 +77,19 @@ impl GuardedHandles {
 
     /// Whether a write at `offset` of `number` must go through [`Mount::write_file`].
     pub fn is_inspected(&self, number: FileHandle, offset: u64) -> bool {
-        let is_wal = |content: &mut Content| Some(matches!(content, Content::Wal(..)));
-        self.with_content(number, is_wal)
-            .is_some_and(|is_wal| is_wal || offset < HEADER_BYTES.into())
+        let is_inspected = |content: &mut Content| match content {
+            Content::Wal(..) | Content::Overwrite(_) => Some(true),
+            _ => Some(offset < HEADER_BYTES.into()),
+        };
+        self.with_content(number, is_inspected) == Some(true)
+    }
+
+    /// Records that the file of `number` has been replaced with an empty one.
+    pub fn record_replacement(&self, number: FileHandle) {
+        let handle = self.0.lock().remove(&number);
+        if handle.is_some_and(|handle| !matches!(handle.content, Content::Overwrite(_))) {
+            self.add_handle(number, Content::Empty);
+        }
     }
 
     /// The kernel reports a `close` at once, and the release later, or never if a child has
@@ -134,13 +146,16 @@ impl Mount {
             && handles.has_database(database.id)
         {
             handles.add_handle(number, Content::Wal(database.id, None));
-        } else if *access_mode == OpenAccMode::O_RDWR {
-            let file_id = directory.find_file(file_name)?.id;
-            let header = read_header(directory, file_id).await?;
-            if header.is_empty() {
-                handles.add_handle(number, Content::Empty);
-            } else if is_database_header(&header) {
-                self.admit_client(directory, number, file_id, &header, *thread_id)?;
+        } else {
+            let record = directory.find_file(file_name)?;
+            let header = read_header(directory, record.id).await?;
+            match (*access_mode == OpenAccMode::O_RDWR, is_database_header(&header)) {
+                (true, true) => {
+                    self.admit_client(directory, number, record.id, &header, *thread_id)?;
+                }
+                (true, false) if header.is_empty() => handles.add_handle(number, Content::Empty),
+                (false, true) => handles.add_handle(number, Content::Overwrite(record.size)),
+                _ => {}
             }
         }
         Ok(())
@@ -201,6 +216,22 @@ impl Mount {
         let handles = &self.guarded_handles;
         let is_empty = |content: &mut Content| Some(matches!(content, Content::Empty));
         let is_header = offset < HEADER_BYTES.into() && data.len() == HEADER_WRITE_BYTES;
+        let is_overwrite = |content: &mut Content| match content {
+            Content::Overwrite(size) => Some(offset < file.get_record().size.min(*size)),
+            Content::Database(..) => Some(offset == 0 && data.len() > HEADER_WRITE_BYTES),
+            _ => None,
+        };
+        if handles.with_content(number, is_overwrite) == Some(true) {
+            let name = directory.find_name(file.get_record().id).unwrap_or_default();
+            return Err(self.report_refusal(format!(
+                "refused to overwrite the database {name:?} in place, because its readers could mix \
+                 old and new blocks; write another file and rename it, or truncate this one first"
+            )));
+        }
+        let is_guarded = handles.with_content(number, is_empty).is_some();
+        if is_header && is_guarded && is_database_header(&data) {
+            self.check_header_write(number, file)?;
+        }
         if is_header
             && is_database_header(&data)
             && handles.with_content(number, is_empty) == Some(true)

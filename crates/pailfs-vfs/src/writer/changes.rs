@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pailfs_engine::StagedChunk;
+use pailfs_engine::{FileId, StagedChunk};
 
 use crate::FileRecord;
 use crate::prefetch::AccessRecorder;
@@ -42,6 +42,8 @@ pub(super) struct FileState {
     pub record: FileRecord,
     /// The file as the next sync of any file publishes it.
     pub closed_record: FileRecord,
+    /// The unlinked file that versions have under this file's name, until one has this file.
+    pub replaced_id: Option<FileId>,
     /// The one chunk that is partly written. It is staged when a write moves on to another.
     pub partial_chunk: Option<(u64, Vec<u8>)>,
     /// Made since the last close or sync of this file.
@@ -61,6 +63,7 @@ impl FileState {
         Self {
             record,
             closed_record: record,
+            replaced_id: None,
             partial_chunk: None,
             open_changes: Changes::default(),
             closed_changes: Changes::default(),

@@ -148,6 +148,22 @@ impl WritableDirectory {
         Ok(handle)
     }
 
+    /// Like a truncation of `name` to 0 bytes, but the returned file has a new id. As after a
+    /// truncation, versions keep the old content until the file is closed or synced.
+    pub fn replace_file(self: &Arc<Self>, name: &str) -> Result<WritableFile> {
+        self.writer.check_failure()?;
+        let mut state = self.state.lock();
+        let old_file = &state.files[&state.find_id(name)?];
+        let older_id = old_file.replaced_id.filter(|_| old_file.closed_record.size == 0);
+        let replaced_id = older_id.or(Some(old_file.record.id));
+        let record = FileRecord::allocate(&mut state.next_file_id);
+        let file = FileState { replaced_id, ..FileState::new(record) };
+        let handle = WritableFile::new(self.clone(), record.id, file.write_lock.clone());
+        state.files.insert(record.id, file);
+        state.names.insert(name.to_owned(), record.id);
+        Ok(handle)
+    }
+
     /// Removes a name. Open handles keep working.
     pub fn unlink_file(&self, name: &str) -> Result<()> {
         self.writer.check_failure()?;

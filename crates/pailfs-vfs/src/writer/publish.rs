@@ -65,9 +65,13 @@ impl DirectoryState {
     ) -> BTreeMap<String, FileRecord> {
         let select_file = |(name, file_id): (&String, &FileId)| {
             let file = &self.files[file_id];
-            let record = match trigger.excludes(file) {
-                true => *published.files.values().find(|record| record.id == *file_id)?,
-                false => file.closed_record,
+            let is_excluded = trigger.excludes(file);
+            let record = match file.replaced_id {
+                Some(id) if is_excluded || file.closed_record.revision == 0 => {
+                    self.files[&id].closed_record
+                }
+                _ if is_excluded => *published.files.values().find(|own| own.id == *file_id)?,
+                _ => file.closed_record,
             };
             Some((name.clone(), record))
         };
@@ -90,6 +94,7 @@ impl DirectoryState {
         };
         for record in namespace.files.values() {
             let file = self.files.get_mut(&record.id).expect("a linked file has a state");
+            file.replaced_id = None;
             namespace.hints.extend(file.recorder.build_hints().map(|hints| (record.id, hints)));
             if *record != file.closed_record {
                 continue;
@@ -102,7 +107,9 @@ impl DirectoryState {
                 .extend(chunks.map(|(&index, chunk)| (record.get_chunk_key(index), chunk.clone())));
             file.committing_changes = changes;
         }
-        let linked_ids: BTreeSet<&FileId> = self.names.values().collect();
+        let replaced_ids = self.names.values().filter_map(|id| self.files[id].replaced_id);
+        let linked_ids: BTreeSet<FileId> =
+            self.names.values().copied().chain(replaced_ids).collect();
         self.files.retain(|file_id, file| linked_ids.contains(file_id) || file.is_open());
         for file_id in published.list_file_ids().filter(|file_id| !linked_ids.contains(file_id)) {
             if self.files.contains_key(&file_id) {
