@@ -1,6 +1,7 @@
 """Settings for every test: an isolated environment, required programs, and no skips in CI."""
 
 import os
+import sys
 
 import pytest
 
@@ -43,6 +44,7 @@ def isolate_environment(request, monkeypatch, tmp_path):
         "AWS_CONFIG_FILE": os.devnull,
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
         "XDG_CACHE_HOME": str(tmp_path / "default-cache"),
+        "PAILFS_PYTHON": sys.executable,
         "PAILFS_INITIAL_RETENTION": "0s" if is_history_off(request.node) else "",
     }
     if request.node.get_closest_marker("emulator_only"):

@@ -68,8 +68,8 @@ def read_directory(directory):
 
 
 def export_files(url, output_directory, *options):
-    """Returns the content of each exported file, by name."""
-    run_successfully("export", url, output_directory, *options)
+    """Returns the unchanged content of each file of the volume, by name."""
+    run_successfully("export", url, output_directory, "--keep-wal", *options)
     return read_directory(output_directory)
 
 

@@ -48,7 +48,8 @@ def test_history_and_settings_of_format_2(store, url, tmp_path):
     settings = json.loads(run_successfully("retention", url, "--json"))
     assert settings == {"retention_seconds": 86400, "min_age_seconds": 3600}
     # The upload has given the restore points the current time, rounded up to a second.
-    wait_until(lambda: run_pailfs("export", url, tmp_path / "point", "--at=0s").returncode == 0)
+    arguments = ["export", url, tmp_path / "point", "--at=0s", "--keep-wal"]
+    wait_until(lambda: run_pailfs(*arguments).returncode == 0)
     assert compute_digests(tmp_path / "point") == expected_digests["restore_point"]
 
 

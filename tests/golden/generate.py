@@ -75,7 +75,7 @@ def write_volume(store, scratch):
     with Mount(url, scratch / "third", writer=True, environment=environment) as mount:
         run_sql(mount.latest / "golden.duckdb", SECOND_SESSION)
     # A writer mount would recover the WAL when the database file is opened.
-    run_command("export", url, scratch / "latest")
+    run_command("export", url, scratch / "latest", "--keep-wal")
     latest_digests = compute_digests(scratch / "latest")
     return {"latest": latest_digests, "first": named_digests, "restore_point": point_digests}
 

@@ -6,6 +6,7 @@ mod commands;
 mod connection;
 mod daemon;
 mod election;
+mod exported_wals;
 mod local_path;
 mod logging;
 mod metrics;

@@ -1,19 +1,21 @@
 //! `pailfs export`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf, absolute};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_duckdb::file_names::strip_wal_suffix;
 use pailfs_vfs::Namespace;
-use pailfs_vfs::transfer::{check_name_unused, export_files};
+use pailfs_vfs::transfer::{check_name_unused, export_files, move_files};
 use tempfile::TempDir;
 
 use super::transfer_arguments::SourceArguments;
+use crate::exported_wals::apply_wal;
 use crate::local_path::create_path_parser;
 use crate::output::{TransferBar, print_text, summarize_files};
 use crate::session::run_with_snapshot;
-use crate::single_file::merge_into_file;
+use crate::single_file::{check_single_database, move_database};
 use crate::version_arguments::VersionArguments;
 
 #[derive(Args)]
@@ -21,50 +23,79 @@ pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
     /// A directory, which is created if it does not exist. A path that ends in .duckdb, .ddb or
-    /// .db receives the database as one file, without a WAL
+    /// .db receives the database as one file
     #[arg(value_parser = create_path_parser())]
     destination: PathBuf,
+    /// Copy each WAL instead of applying it, which needs neither Python nor a key. Open such files
+    /// only after `pailfs import`: stock DuckDB can replay a WAL with other values
+    #[arg(long)]
+    keep_wal: bool,
     #[command(flatten)]
     version: VersionArguments,
     #[command(flatten)]
     transfer: SourceArguments,
 }
 
-pub async fn run_export(
-    Arguments { url, destination, version, transfer }: Arguments,
-) -> Result<()> {
-    let work_directory = create_work_directory(&destination)?;
-    let directory = work_directory.as_ref().map_or(destination.as_path(), TempDir::path);
+pub async fn run_export(arguments: Arguments) -> Result<()> {
+    let Arguments { url, destination, keep_wal, version, transfer } = arguments;
+    let is_single_file = is_database_path(&destination);
+    ensure!(!(is_single_file && keep_wal), "--keep-wal needs a directory, not {destination:?}");
+    let mut work_directory =
+        is_single_file.then(|| prepare_single_file(&destination)).transpose()?;
     let (selector, volume) = (version.get_selector(), transfer.connect_volume(&url).await?);
     let export = async {
-        let summary = run_with_snapshot(&volume, &selector, async |snapshot| {
+        let download = run_with_snapshot(&volume, &selector, async |snapshot| {
+            let names =
+                Vec::from_iter(Namespace::decode(snapshot.get_manifest())?.files.into_keys());
+            if is_single_file {
+                check_single_database(&names)?;
+            } else if !keep_wal && !list_files_with_wal(&names).is_empty() {
+                names.iter().try_for_each(|name| check_name_unused(&destination, name))?;
+                work_directory = Some(create_work_directory(&destination)?);
+            }
+            let directory = work_directory.as_ref().map_or(destination.as_path(), TempDir::path);
             export_files(snapshot, directory, &TransferBar::new("exporting")).await?;
-            let names = Namespace::decode(snapshot.get_manifest())?.files.into_keys();
-            Ok((summarize_files(snapshot)?, names.into_iter().find(|name| is_wal_name(name))))
+            Ok((summarize_files(snapshot)?, names))
         });
-        let (summary, wal_name) = summary.await?;
-        if work_directory.is_some() {
-            merge_into_file(directory, &destination).await?;
-        } else if let Some(name) = wal_name {
-            eprintln!("note: {name} has the newest commits; export to FILE.duckdb for one file");
+        let (summary, names) = download.await?;
+        let Some(directory) = work_directory.as_ref().map(TempDir::path) else {
+            return Ok(summary);
+        };
+        for database in list_files_with_wal(&names) {
+            apply_wal(directory, database, &transfer.transfer).await?;
+        }
+        match is_single_file {
+            true => move_database(directory, &names[0], &destination)?,
+            false => move_files(directory, &destination)?,
         }
         anyhow::Ok(summary)
     };
     let summary = export.await.with_context(|| format!("cannot export {url}"))?;
-    let preposition = if work_directory.is_some() { "into the single file" } else { "to" };
+    let preposition = if is_single_file { "into the single file" } else { "to" };
     print_text(format_args!("exported {summary} {preposition} {destination:?}\n"))
 }
 
-/// Returns a temporary directory beside `destination`, if that names a database file.
-fn create_work_directory(destination: &Path) -> Result<Option<TempDir>> {
+/// Returns those of `names` that have a WAL among `names`.
+fn list_files_with_wal(names: &[String]) -> BTreeSet<&str> {
+    let databases = names.iter().filter_map(|name| strip_wal_suffix(name));
+    databases.filter(|database| names.iter().any(|name| name == database)).collect()
+}
+
+fn is_database_path(destination: &Path) -> bool {
     let extension = destination.extension().and_then(|extension| extension.to_str());
-    if destination.is_dir() || !matches!(extension, Some("duckdb" | "ddb" | "db")) {
-        return Ok(None);
-    }
+    !destination.is_dir() && matches!(extension, Some("duckdb" | "ddb" | "db"))
+}
+
+/// Returns a temporary directory beside the file `destination`, which must not exist.
+fn prepare_single_file(destination: &Path) -> Result<TempDir> {
     let destination = absolute(destination)?;
     let parent = destination.parent().unwrap_or(&destination);
     check_name_unused(parent, &destination.file_name().unwrap_or_default().to_string_lossy())?;
+    create_work_directory(parent)
+}
+
+fn create_work_directory(parent: &Path) -> Result<TempDir> {
     let create = |()| tempfile::Builder::new().prefix(".pailfs-export-").tempdir_in(parent);
     let directory = std::fs::create_dir_all(parent).and_then(create);
-    Ok(Some(directory.with_context(|| format!("cannot create a file in {parent:?}"))?))
+    directory.with_context(|| format!("cannot create a file in {parent:?}"))
 }

@@ -18,7 +18,7 @@ pub mod run;
 pub mod serve;
 pub mod snapshot;
 pub mod status;
-mod transfer_arguments;
+pub mod transfer_arguments;
 pub mod unmount;
 pub mod upgrade;
 pub mod verify;

@@ -4,8 +4,9 @@
 //! database is renamed after its write-ahead logs, because it would open without them and lack
 //! commits.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -14,6 +15,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use pailfs_duckdb::file_names::{WAL_SUFFIXES, is_wal_name};
 use pailfs_engine::Snapshot;
+use pailfs_engine::format::ObjectId;
+use parking_lot::Mutex;
 use tempfile::TempPath;
 
 use super::output_file::OutputFile;
@@ -23,11 +26,51 @@ use crate::{FileRecord, Namespace};
 const TEMPORARY_PREFIX: &str = ".pailfs-export-";
 const CONCURRENT_WRITES: usize = 8;
 
+/// For each log object that an export deletes, the number of its chunks that are not downloaded yet.
+type RemainingChunks = Mutex<BTreeMap<ObjectId, usize>>;
+
 /// Writes every file of `snapshot` into `output_directory`, which is created if it is absent.
 /// Replaces no existing file.
 pub async fn export_files(
     snapshot: &Snapshot,
     output_directory: &Path,
+    progress: &impl Progress,
+) -> TransferResult<()> {
+    write_files(snapshot, output_directory, &RemainingChunks::default(), progress).await
+}
+
+/// Like [`export_files`], for a temporary volume on the same disk. Each log object is deleted once
+/// it has been read, so the files need no additional space.
+pub async fn export_and_delete_logs(
+    snapshot: &Snapshot,
+    output_directory: &Path,
+    progress: &impl Progress,
+) -> TransferResult<()> {
+    let mut chunk_counts = BTreeMap::new();
+    for record in Namespace::decode(snapshot.get_manifest())?.files.values() {
+        let mut chunks = pin!(snapshot.scan_file(record.id));
+        while let Some((_, chunk)) = chunks.try_next().await? {
+            *chunk_counts.entry(chunk.location.object_id).or_default() += 1;
+        }
+    }
+    write_files(snapshot, output_directory, &Mutex::new(chunk_counts), progress).await
+}
+
+/// Moves all files of `source_directory`, or none of them. Replaces no existing file.
+pub fn move_files(source_directory: &Path, output_directory: &Path) -> TransferResult<()> {
+    let plan_rename = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        Ok((TempPath::try_from_path(entry.path())?, output_directory.join(entry.file_name())))
+    };
+    let renames =
+        source_directory.read_dir().and_then(|entries| entries.map(plan_rename).collect());
+    rename_files(renames.map_err(describe_io_error("list", source_directory))?, output_directory)
+}
+
+async fn write_files(
+    snapshot: &Snapshot,
+    output_directory: &Path,
+    remaining_chunks: &RemainingChunks,
     progress: &impl Progress,
 ) -> TransferResult<()> {
     let mut files: Vec<_> = Namespace::decode(snapshot.get_manifest())?.files.into_iter().collect();
@@ -50,7 +93,7 @@ pub async fn export_files(
             .into_parts();
         let file = OutputFile::new(file, &temporary_path, record.size);
         let file = file.map_err(describe_io_error("write", &path))?;
-        write_content(snapshot, record, Arc::new(file), &path, progress).await?;
+        write_content(snapshot, record, Arc::new(file), &path, remaining_chunks, progress).await?;
         renames.push((temporary_path, path));
     }
     rename_files(renames, output_directory)
@@ -82,15 +125,24 @@ async fn write_content(
     record: FileRecord,
     file: Arc<OutputFile>,
     path: &Path,
+    remaining_chunks: &RemainingChunks,
     progress: &impl Progress,
 ) -> TransferResult<()> {
     let write_batch = async |batch: Vec<pailfs_engine::DownloadedChunk>| -> TransferResult<u64> {
-        let mut writes = Vec::new();
-        for ((key, _), content) in batch {
+        let (mut writes, mut obsolete_keys) = (Vec::new(), Vec::new());
+        for ((key, chunk), content) in batch {
+            let object_id = chunk.location.object_id;
+            if let Some(count) = remaining_chunks.lock().get_mut(&object_id) {
+                *count -= 1;
+                let volume_id = snapshot.get_manifest().volume_id;
+                obsolete_keys.extend((*count == 0).then(|| object_id.format_key(volume_id)));
+            }
             let (range, mut content) = (record.get_chunk_range(key.index), content?);
             content.truncate((range.end - range.start) as usize);
             writes.push((range.start, content));
         }
+        let deleted = snapshot.get_volume().get_store().delete(&obsolete_keys).await;
+        deleted.map_err(pailfs_engine::Error::from)?;
         let (file, byte_count) = (file.clone(), writes.iter().map(|w| w.1.len() as u64).sum());
         run_blocking(move || file.write_chunks(&writes))
             .await

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 
 pub use copy::{CopyRecord, CopySource};
 pub use database_name::KeptName;
-pub use export::{check_name_unused, export_files};
+pub use export::{check_name_unused, export_and_delete_logs, export_files, move_files};
 pub use import::ImportSource;
 pub use recovery::{Recovery, RestoreReport};
 pub use repair::{RepairOutcome, RepairReport};

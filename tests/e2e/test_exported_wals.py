@@ -1,0 +1,88 @@
+"""An export leaves stock DuckDB no WAL to replay."""
+
+import subprocess
+
+import duckdb
+import pytest
+
+from e2e.commands import (
+    create_database,
+    list_names,
+    read_directory,
+    run_expecting_error,
+    run_successfully,
+)
+
+# Stock DuckDB's replay loses this update of a NULL string.
+LOST_UPDATE = """
+    CREATE TABLE t AS
+        SELECT id, if(id = 7, NULL, 'label' || id % 10) AS label FROM range(1000) r(id);
+    CREATE INDEX by_id ON t (id); CHECKPOINT;
+    INSERT INTO t VALUES (1000, 'inserted'); UPDATE t SET label = 'updated' WHERE id = 7;
+"""
+KEY_OPTION = "ENCRYPTION_KEY 'secret'"
+
+
+def read_label(path, options="TYPE duckdb"):
+    with duckdb.connect(config={"autoinstall_known_extensions": False}) as connection:
+        connection.execute(f"ATTACH '{path}' AS db (READ_ONLY, {options})")
+        return connection.execute("SELECT label FROM db.t WHERE id = 7").fetchall()
+
+
+def test_directory_has_the_values_of_a_running_writer(url, writer, tmp_path):
+    writer.execute(LOST_UPDATE)
+    run_successfully("snapshot", "create", url, "named")
+    for name, options in (("newest", []), ("named", ["--snapshot=named"])):
+        run_successfully("export", url, tmp_path / name, *options)
+        assert read_label(tmp_path / name / "pailfs.duckdb") == [("updated",)]
+        assert list_names(tmp_path / name) == {"pailfs.duckdb"}
+
+
+def test_each_database_gets_its_wal_applied(url, tmp_path):
+    paths = [tmp_path / "in" / name for name in ("a.duckdb", "b ü.db")]
+    for path in paths:
+        create_database(path, LOST_UPDATE)
+    run_successfully("import", *paths, url)
+    script = 'cd "$PAILFS_DIRECTORY"; echo 1 >notes; echo 2 >notes.wal'
+    run_successfully("run", url, "--writer", "--", "sh", "-c", script)
+    run_successfully("export", url, tmp_path / "out")
+    for path in paths:
+        assert read_label(tmp_path / "out" / path.name) == [("updated",)]
+    assert list_names(tmp_path / "out") == {"a.duckdb", "b ü.db", "notes", "notes.wal"}
+
+
+@pytest.mark.parametrize("destination", ["out", "out/x.duckdb"])
+@pytest.mark.parametrize("step", ["before_header", "before_truncate"])
+def test_version_from_inside_a_checkpoint_is_exported(url, tmp_path, step, destination):
+    path = tmp_path / "in/x.duckdb"
+    abort = f"PRAGMA force_checkpoint; SET debug_checkpoint_abort = '{step}'; CHECKPOINT"
+    with pytest.raises(subprocess.CalledProcessError):
+        create_database(path, f"{LOST_UPDATE} CHECKPOINT; {abort}")
+    assert "imported 2 files" in run_successfully("import", path, url)
+    run_successfully("export", url, tmp_path / destination)
+    assert list_names(tmp_path / "out") == {"x.duckdb"}
+    assert read_label(tmp_path / "out/x.duckdb") == [("updated",)]
+
+
+def test_wal_without_a_whole_commit_is_omitted(url, tmp_path):
+    create_database(tmp_path / "in/x.duckdb", LOST_UPDATE)
+    wal_path = tmp_path / "in/x.duckdb.wal"
+    wal_path.write_bytes(wal_path.read_bytes()[:100])
+    run_successfully("import", tmp_path / "in/x.duckdb", url)
+    run_successfully("export", url, tmp_path / "out")
+    assert list_names(tmp_path / "out") == {"x.duckdb"}
+    assert read_label(tmp_path / "out/x.duckdb") == [(None,)]
+
+
+def test_wal_that_cannot_be_applied_is_exported_only_on_request(url, monkeypatch, tmp_path):
+    create_database(tmp_path / "in/x.duckdb", LOST_UPDATE, KEY_OPTION)
+    run_successfully("import", tmp_path / "in/x.duckdb", url)
+    message = run_expecting_error("export", url, tmp_path / "out")
+    assert "PAILFS_ENCRYPTION_KEY" in message and "--keep-wal" in message
+    assert list_names(tmp_path / "out") == set()
+    run_successfully("export", url, tmp_path / "unchanged", "--keep-wal")
+    assert read_directory(tmp_path / "unchanged") == read_directory(tmp_path / "in")
+    monkeypatch.setenv("PAILFS_ENCRYPTION_KEY", "secret")
+    monkeypatch.setenv("PAILFS_RECOVERY_SQL", "SET force_mbedtls_unsafe = 'true'")
+    run_successfully("export", url, tmp_path / "out")
+    assert read_label(tmp_path / "out/x.duckdb", KEY_OPTION) == [("updated",)]
