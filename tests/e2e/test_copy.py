@@ -92,7 +92,7 @@ def test_repeat_transfers_only_the_changes(store, url, target, start_mount, tmp_
     assert get_status(target)["version"] == version
     assert get_status(url)["epoch"] == 1
     run_successfully("delete", target, "--yes")
-    assert store.list_objects("target/") == {}
+    assert store.list_objects("target/").keys() == {"target/copy", "target/manifest"}
 
 
 def test_repeat_compacts_the_target_within_its_share(store, url, target, start_mount, tmp_path):

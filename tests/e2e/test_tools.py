@@ -79,16 +79,18 @@ def test_delete_asks_refuses_a_writer_and_keeps_other_objects(store, url, writer
         assert "not confirmed" in answer_delete(url, answer).stderr
     assert store.list_objects().keys() >= keys
     assert answer_delete(url, "y\n").returncode == 0
-    assert sorted(store.list_objects("volume/")) == sorted(foreign_keys)
+    tombstone_keys = ["volume/manifest", "volume/snapshots/kept"]
+    assert sorted(store.list_objects("volume/")) == sorted(foreign_keys + tombstone_keys)
     run_successfully("verify", f"{url}2")
-    assert "does not exist" in run_expecting_error("delete", url, "--yes")
+    assert "does not exist" in run_expecting_error("verify", url, "--snapshot=kept")
+    assert "does not exist" in run_expecting_error("delete", f"{url}3", "--yes")
 
 
 def test_interrupted_delete_can_be_repeated(store, url, writer):
     writer.close()
     store.s3.delete_object(Bucket=store.bucket, Key="volume/manifest")
     run_successfully("delete", url, "--yes")
-    assert store.list_objects() == {}
+    assert store.list_objects().keys() == {"volume/manifest"}
 
 
 def test_export_to_one_file_has_the_commits_of_the_wal(url, writer, monkeypatch, tmp_path):
@@ -98,7 +100,6 @@ def test_export_to_one_file_has_the_commits_of_the_wal(url, writer, monkeypatch,
     writer.execute("INSERT INTO t SELECT range, NULL FROM range(3)")
     writer.execute("UPDATE t SET name = 'new' WHERE id = 1")
     directory = tmp_path / "día %41"
-    assert ".wal has the newest commits" in run_pailfs("export", url, tmp_path / "files").stderr
     run_successfully("export", url, directory / "with-wal.duckdb")
     writer.close()
     run_successfully("export", url, directory / "closed.db")

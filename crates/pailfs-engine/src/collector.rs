@@ -130,6 +130,8 @@ impl Volume {
         manifest.check_features(FeatureRole::Collector)?;
         manifest.check_descent(basis.origin)?;
         manifest.check_no_reset_since(basis.origin)?;
+        let foreign_leases: Vec<_> =
+            leases.extract_if(.., |lease| self.is_foreign_lease(lease)).collect();
         manifest.check_references(&leases, &snapshots, &history)?;
 
         let outdated_point =
@@ -144,6 +146,8 @@ impl Volume {
             expiry: self.find_expired_leases(&leases, basis).await?,
             history,
         };
+        // The manifest was read after these leases, so their volume precedes this one.
+        protection.expiry.expired_keys.extend(foreign_leases.into_iter().map(|lease| lease.key));
         for lease in leases {
             if protection.expiry.expired_keys.contains(&lease.key) {
                 // The lease can be the only evidence of the later commits; see `crate::recovery`.

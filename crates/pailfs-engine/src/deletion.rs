@@ -1,131 +1,134 @@
-//! Finding the volumes under a prefix, and deleting one.
+//! Deleting a volume.
 //!
-//! The manifest is deleted first. No process can then open the rest, and a repeat needs no manifest:
-//! it recognizes pailfs's objects by the form of their keys, or by their first bytes.
+//! Invariants:
+//!
+//! - A deletion replaces the manifest with a **tombstone**, on the condition that it is still the
+//!   one whose writer was found inactive. That is its commit point, and it fences every writer.
+//! - The next volume at the URL replaces the tombstone, and continues its version and its epoch. So
+//!   the two share no key of the history, and no remnant of the first looks like a later version.
+//! - Objects are deleted only if they were listed before a read that found the tombstone.
+//! - A DELETE can land at any later time, so none is sent for a key on which the next volume could
+//!   rely: the manifest, a named snapshot, or the record of a copy.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
+use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, PutOutcome};
 
-use crate::format::{Envelope, Manifest, VolumeId};
-use crate::history::is_history_object;
-use crate::ids::ObjectId;
-use crate::keys::{LEASE_PREFIX, MANIFEST_KEY, SNAPSHOT_PREFIX, is_fixed_key, is_random_key};
-use crate::{Error, Result, Volume};
+use crate::format::{Envelope, Manifest, NamedSnapshotRecord, NamedSnapshotState, WriterId};
+use crate::keys::{COPY_RECORD_KEY, MANIFEST_KEY, SNAPSHOT_PREFIX};
+use crate::recovery::COUNTER_GAP;
+use crate::volume_objects::parse_data_key;
+use crate::{Epoch, Error, Result, Version, Volume, VolumeObjects, check_inactive_version};
 
-/// The start of every frame's magic.
-const MAGIC_PREFIX: &[u8] = b"pailfs";
-const CONCURRENT_READS: usize = 64;
-const FINGERPRINT_DIGITS: usize = 64;
+const CONCURRENT_SNAPSHOT_DELETES: usize = 32;
 
-async fn starts_with(store: &Store, key: &str, expected: &[u8]) -> Result<bool> {
-    match store.get_range(key, 0..expected.len() as u64).await {
-        Err(StoreError::NotFound(_) | StoreError::InvalidRange(_)) => Ok(false),
-        result => Ok(result? == expected),
-    }
+/// A deletion that has been checked, and has changed nothing yet.
+pub struct DeletionPlan {
+    /// The objects at the time of the check.
+    pub objects: VolumeObjects,
+    /// The tombstone and the condition of its PUT, unless an earlier deletion has stored one.
+    replacement: Option<(Manifest, Condition)>,
 }
 
-/// Returns the prefix of each manifest among `objects`. It is empty, or ends with a slash.
-async fn find_volume_prefixes(store: &Store, objects: &[ObjectInfo]) -> Result<Vec<String>> {
-    let mut prefixes = Vec::new();
-    for ObjectInfo { key, .. } in objects {
-        if let Some(prefix) = key.strip_suffix(MANIFEST_KEY)
-            && (prefix.is_empty() || prefix.ends_with('/'))
-            && starts_with(store, key, Manifest::MAGIC).await?
-        {
-            prefixes.push(prefix.to_owned());
-        }
-    }
-    Ok(prefixes)
-}
-
-/// Returns the sorted prefixes of the volumes in `store`, each empty or with a final slash.
-pub async fn list_volumes(store: &Store) -> Result<Vec<String>> {
-    let (mut prefixes, mut cursor) = (Vec::new(), None);
-    loop {
-        let page = store.list_page("", cursor.as_ref()).await?;
-        prefixes.extend(find_volume_prefixes(store, &page.objects).await?);
-        cursor = page.next;
-        if cursor.is_none() {
-            prefixes.sort();
-            return Ok(prefixes);
-        }
-    }
-}
-
-/// Whether `key` names a log or a table, of whichever volume id.
-fn is_data_key(key: &str) -> bool {
-    let id = key.split(['/', '-']).nth(1).and_then(|id| u64::from_str_radix(id, 16).ok());
-    id.is_some_and(|id| ObjectId::parse_key(key, VolumeId(id)).is_some())
-}
-
-fn is_peer_key(key: &str) -> bool {
-    matches!(key.split('/').collect::<Vec<_>>()[..], ["peers", _, fingerprint]
-        if fingerprint.len() == FINGERPRINT_DIGITS && fingerprint.bytes().all(|byte| byte.is_ascii_hexdigit()))
-}
-
-async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
-    let key = object.key.as_str();
-    if is_data_key(key)
-        || is_peer_key(key)
-        || is_history_object(object)
-        || [LEASE_PREFIX, PROBE_PREFIX].iter().any(|prefix| is_random_key(key, prefix))
-    {
-        return Ok(true);
-    }
-    let name = key.strip_prefix(SNAPSHOT_PREFIX);
-    let may_be_own = name.map_or(is_fixed_key(key), |name| !name.contains('/'));
-    Ok(may_be_own && starts_with(store, key, MAGIC_PREFIX).await?)
-}
-
-/// What a deletion finds under a volume's prefix.
-pub struct VolumeObjects {
-    /// The objects that pailfs has written.
-    pub own: Vec<ObjectInfo>,
-    /// The number of other objects, which a deletion keeps.
-    pub foreign_count: usize,
+/// Returns the content of the manifest's `object`, if it is a tombstone.
+pub(crate) fn decode_tombstone(object: &Object) -> Option<Manifest> {
+    Manifest::decode(MANIFEST_KEY, &object.body).ok().filter(Manifest::is_tombstone)
 }
 
 impl Volume {
-    /// Fails if there is no object of pailfs, or if the prefix contains another volume.
-    pub async fn list_own_objects(&self) -> Result<VolumeObjects> {
-        let objects = self.store.list("").await?;
-        let prefixes = find_volume_prefixes(&self.store, &objects).await?;
-        if let Some(prefix) = prefixes.iter().find(|prefix| !prefix.is_empty()) {
-            return Err(Error::InvalidArgument(format!(
-                "it contains the volume {prefix:?}; delete each volume by its own URL"
-            )));
-        }
-        let object_count = objects.len();
-        let select_own = async |object: ObjectInfo| {
-            Ok::<_, Error>(is_own_object(&self.store, &object).await?.then_some(object))
+    /// Fails if the prefix has no object of pailfs, contains another volume or is a part of one, or
+    /// if the volume has a live writer. One whose manifest is lost has none.
+    pub async fn plan_deletion(&self) -> Result<DeletionPlan> {
+        let object = self.read_manifest_object().await?;
+        let replacement = match object.as_ref().and_then(decode_tombstone) {
+            Some(_) => None,
+            None => Some(self.prepare_tombstone().await?),
         };
-        let selections = stream::iter(objects).map(select_own).buffered(CONCURRENT_READS);
-        let own: Vec<_> = selections.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
-        if own.is_empty() {
-            return Err(Error::VolumeNotFound);
-        }
-        Ok(VolumeObjects { foreign_count: object_count - own.len(), own })
+        Ok(DeletionPlan { objects: self.list_own_objects().await?, replacement })
     }
 
-    /// Fails if the volume has a live writer. One without a readable manifest has none.
-    pub async fn check_no_live_writer(&self) -> Result<()> {
-        match self.find_inactive_version(|_| Ok(())).await {
-            Err(Error::Corrupt { .. }) => Ok(()),
-            result => result.map(drop),
+    async fn prepare_tombstone(&self) -> Result<(Manifest, Condition)> {
+        let writer_id = WriterId(self.generate_random());
+        if let Some(lost) = self.find_lost_manifest().await? {
+            if let Some(url) = self.find_enclosing_volume().await? {
+                return Err(Error::InvalidArgument(format!("it is a part of the volume {url}")));
+            }
+            let counter = self.find_highest_counter().await? + COUNTER_GAP;
+            let last =
+                Manifest { version: Version(counter), epoch: Epoch(counter), ..Default::default() };
+            return Ok((last.create_tombstone(writer_id), lost.condition));
         }
+        let inactive_version = self.find_inactive_version(|_| Ok(())).await?;
+        let (manifest, etag) = self.read_manifest().await?;
+        check_inactive_version(&manifest, inactive_version)?;
+        Ok((manifest.create_tombstone(writer_id), Condition::IfMatch(etag)))
     }
 
-    /// Deletes every object of the volume, unless it has a live writer.
-    pub async fn delete_volume(&self) -> Result<()> {
-        self.check_no_live_writer().await?;
-        if starts_with(&self.store, MANIFEST_KEY, Manifest::MAGIC).await? {
-            self.store.delete(&[MANIFEST_KEY.into()]).await?;
+    /// Returns the highest epoch or version in any key.
+    async fn find_highest_counter(&self) -> Result<u64> {
+        let (objects, history) = (self.store.list("").await?, self.read_history().await?);
+        let epochs = objects.iter().filter_map(|object| Some(parse_data_key(&object.key)?.epoch.0));
+        let versions = history.list_origins().map(|(_, origin)| origin.version.0);
+        Ok(epochs.chain(versions).fold(0, u64::max))
+    }
+
+    /// Deletes the volume that `plan` has checked, unless its manifest has changed since.
+    pub async fn delete_volume(&self, plan: &DeletionPlan) -> Result<()> {
+        if let Some((tombstone, condition)) = &plan.replacement
+            && let PutOutcome::Superseded(current) =
+                self.store.put_if(MANIFEST_KEY, tombstone.encode(), condition.clone()).await?
+            && current.as_ref().and_then(decode_tombstone).is_none()
+        {
+            return Err(Error::InvalidArgument(
+                "another process, such as a new writer, has replaced the manifest meanwhile; the \
+                 volume that is now at this URL was not deleted"
+                    .into(),
+            ));
         }
-        let objects = match self.list_own_objects().await {
-            Err(Error::VolumeNotFound) => return Ok(()),
-            result => result?,
+        // Otherwise the creator of the next volume has completed the deletion.
+        let object = self.store.get(MANIFEST_KEY).await?;
+        if let Some(object) = object.filter(|object| decode_tombstone(object).is_some()) {
+            self.delete_remnants(&self.list_own_objects().await?, &object.etag).await?;
+        }
+        // A probe that was listed after the tombstone can be in use by that creator.
+        let keys = plan.objects.own.iter().map(|object| object.key.clone());
+        let probe_keys: Vec<_> = keys.filter(|key| key.starts_with(PROBE_PREFIX)).collect();
+        self.store.delete(&probe_keys).await?;
+        Ok(self.store.wait_for_probe_deletes().await?)
+    }
+
+    /// Deletes `objects`, unless the tombstone with `etag` has been replaced since their listing.
+    pub(crate) async fn delete_remnants(&self, objects: &VolumeObjects, etag: &ETag) -> Result<()> {
+        let keys = objects.own.iter().map(|object| object.key.clone()).filter(|key| {
+            key != MANIFEST_KEY && key != COPY_RECORD_KEY && !key.starts_with(PROBE_PREFIX)
+        });
+        let (snapshot_keys, keys): (Vec<_>, Vec<_>) =
+            keys.partition(|key| key.starts_with(SNAPSHOT_PREFIX));
+        let deletes =
+            stream::iter(snapshot_keys).map(|key| self.delete_remnant_snapshot(key, etag));
+        deletes.buffer_unordered(CONCURRENT_SNAPSHOT_DELETES).try_collect::<()>().await?;
+        if self.has_manifest_etag(etag).await? {
+            self.store.delete(&keys).await?;
+        }
+        Ok(())
+    }
+
+    async fn has_manifest_etag(&self, etag: &ETag) -> Result<bool> {
+        Ok(self.store.get(MANIFEST_KEY).await?.is_some_and(|object| object.etag == *etag))
+    }
+
+    /// Deletes the named snapshot `key`, unless the tombstone with `etag` has been replaced.
+    async fn delete_remnant_snapshot(&self, key: String, etag: &ETag) -> Result<()> {
+        let is_deleted = |object: &Object| {
+            let record = NamedSnapshotRecord::decode(&key, &object.body);
+            record.is_ok_and(|record| matches!(record.state, NamedSnapshotState::Deleted))
         };
-        let keys: Vec<_> = objects.own.into_iter().map(|object| object.key).collect();
-        Ok(self.store.delete(&keys).await?)
+        while let Some(object) = self.store.get(&key).await?
+            && !is_deleted(&object)
+            && self.has_manifest_etag(etag).await?
+        {
+            let body = self.encode_snapshot_record(NamedSnapshotState::Deleted);
+            self.store.put_if(&key, body, Condition::IfMatch(object.etag)).await?;
+        }
+        Ok(())
     }
 }

@@ -148,6 +148,7 @@ impl Lease {
             host: self.volume.host.clone(),
             is_single_version: matches!(self.holder, LeaseHolder::NamedSnapshot),
             supports_format_2: true,
+            volume_id: self.volume.find_id(),
         };
         let renewed_etag = renewed_term.as_ref().and(last_etag.clone());
         *last_etag = Some(put_lease(store, id, record.encode(), renewed_etag).await?);
@@ -209,12 +210,20 @@ impl LeaseInfo {
 }
 
 impl Volume {
-    /// Reads every lease. One that is listed and then gone has been released.
+    /// Reads every lease of this volume. One that is listed and then gone has been released.
     pub async fn read_leases(&self) -> Result<Vec<LeaseInfo>> {
-        self.read_leases_except(&BTreeSet::new()).await
+        let mut leases = self.read_leases_except(&BTreeSet::new()).await?;
+        leases.retain(|lease| !self.is_foreign_lease(lease));
+        Ok(leases)
     }
 
-    /// Like [`Volume::read_leases`], but omits the leases with `excluded_keys`.
+    /// Whether `lease` belongs to another volume that has had this URL.
+    pub(crate) fn is_foreign_lease(&self, lease: &LeaseInfo) -> bool {
+        let volume_id = lease.record.as_ref().ok().and_then(|record| record.volume_id);
+        volume_id.is_some_and(|volume_id| self.is_other_volume(volume_id))
+    }
+
+    /// Reads the leases of every volume id, except those with `excluded_keys`.
     pub(crate) async fn read_leases_except(
         &self,
         excluded_keys: &BTreeSet<String>,

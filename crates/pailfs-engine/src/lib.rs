@@ -9,6 +9,7 @@ mod cache;
 mod cache_sweep;
 mod catalog;
 mod collector;
+mod damaged_logs;
 mod deletion;
 mod difference;
 mod error;
@@ -42,12 +43,13 @@ mod upgrade;
 mod verify;
 mod version_selector;
 mod volume;
+mod volume_objects;
 mod writer;
 
 pub use bulk::DownloadedChunk;
 pub use cache::{CacheMetrics, ReadLatencies};
 pub use collector::CollectionReport;
-pub use deletion::{VolumeObjects, list_volumes};
+pub use deletion::DeletionPlan;
 pub use difference::IndexDifference;
 pub use error::{Error, Result};
 pub use fetch::ReadClass;
@@ -73,6 +75,7 @@ pub use tasks::TaskError;
 pub use verify::{Damage, Verification};
 pub use version_selector::{TimeSelector, VersionSelector, format_time};
 pub use volume::Volume;
+pub use volume_objects::{VolumeObjects, list_volumes};
 pub use writer::{
     Batch, ChunkSlot, ResetSource, SortedBatch, StagedChunk, Writer, check_inactive_version,
 };

@@ -5,14 +5,17 @@
 //! - A snapshot is stored as pending under a lease, and confirmed only if that lease was still
 //!   valid afterwards. A creator that stalls and crashes cannot leave a usable snapshot whose
 //!   objects are deleted.
+//! - It is also confirmed only if its volume still existed afterwards. A record that lands in the next
+//!   volume at the URL counts there as deleted.
 //! - A delete writes a tombstone. A late DELETE could remove a newer snapshot of the same name.
 
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::{join, join3};
-use pailfs_store::{Condition, ETag, PutOutcome};
+use pailfs_store::{Condition, ETag, Object, PutOutcome};
 
 use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
 use crate::format::{Envelope, FeatureRole, NamedSnapshotRecord};
@@ -61,19 +64,22 @@ impl Volume {
     /// Names the newest version, and returns the version of its last sync.
     pub async fn create_named_snapshot(self: &Arc<Self>, name: &SnapshotName) -> Result<Version> {
         let open = Reader::open_if(self, |manifest| manifest.check_features(FeatureRole::Writer));
-        let (reader, condition) = join(open, self.check_name_unused(name)).await;
+        let (reader, object) = join(open, self.store.get(&name.format_key())).await;
         let reader = reader?;
         let snapshot = reader.get_head().snapshot;
         let manifest = snapshot.get_manifest();
-        let pending_etag =
-            async { self.replace_record(name, Pending(manifest.clone()), condition?).await }.await;
+        let store_pending = async {
+            let condition = self.check_name_unused(name, object?)?;
+            self.replace_record(name, Pending(manifest.clone()), condition).await
+        };
+        let pending_etag = store_pending.await;
         // This is the lease under which `manifest` was read. The reader may have a newer one.
-        let was_protected = snapshot.check_lease().is_ok();
+        let lease_check = snapshot.check_lease();
         let confirm = async {
             let condition = Condition::IfMatch(pending_etag?);
-            if !was_protected {
+            if let Err(error) = lease_check.and(self.read_manifest().await) {
                 self.replace_record(name, Deleted, condition).await?;
-                return Err(Error::LeaseExpired);
+                return Err(error);
             }
             self.replace_record(name, Confirmed(manifest.clone()), condition).await?;
             Ok(manifest.sync_version)
@@ -83,15 +89,14 @@ impl Volume {
         join3(reader.close(), confirm, self.update_snapshot_summary()).await.1
     }
 
-    /// Returns the condition under which a new snapshot is stored as `name`.
-    async fn check_name_unused(&self, name: &SnapshotName) -> Result<Condition> {
-        let key = name.format_key();
-        let Some(object) = self.store.get(&key).await? else { return Ok(Condition::IfAbsent) };
-        match NamedSnapshotRecord::decode(&key, &object.body)?.state {
-            Confirmed(_) => {
+    /// Returns the condition under which a new snapshot replaces `object`, the record of `name`.
+    fn check_name_unused(&self, name: &SnapshotName, object: Option<Object>) -> Result<Condition> {
+        let Some(object) = object else { return Ok(Condition::IfAbsent) };
+        match NamedSnapshotRecord::decode(&name.format_key(), &object.body)?.state {
+            Confirmed(manifest) if !self.is_other_volume(manifest.volume_id) => {
                 Err(Error::InvalidArgument(format!("snapshot {:?} already exists", name.0)))
             }
-            Pending(_) | Deleted => Ok(Condition::IfMatch(object.etag)),
+            _ => Ok(Condition::IfMatch(object.etag)),
         }
     }
 
@@ -122,15 +127,19 @@ impl Volume {
         })
     }
 
+    pub(crate) fn encode_snapshot_record(&self, state: NamedSnapshotState) -> Bytes {
+        let nonce = self.generate_random().to_le_bytes();
+        NamedSnapshotRecord { format: self.get_format(), nonce, state }.encode()
+    }
+
     async fn replace_record(
         &self,
         name: &SnapshotName,
         state: NamedSnapshotState,
         condition: Condition,
     ) -> Result<ETag> {
-        let nonce = self.generate_random().to_le_bytes();
-        let record = NamedSnapshotRecord { format: self.get_format(), nonce, state };
-        match self.store.put_if(&name.format_key(), record.encode(), condition).await? {
+        let body = self.encode_snapshot_record(state);
+        match self.store.put_if(&name.format_key(), body, condition).await? {
             PutOutcome::Applied(etag) => Ok(etag),
             PutOutcome::Superseded(_) => Err(Error::InvalidArgument(format!(
                 "snapshot {:?} was changed by another process",

@@ -147,7 +147,8 @@ impl Volume {
         Ok(records.into_iter().filter_map(describe).collect())
     }
 
-    /// Returns `None` for a missing object, a tombstone, and one that pailfs has not written.
+    /// Returns `None` for a missing object, a tombstone, a record of another volume, and an object
+    /// that pailfs has not written.
     async fn download_entry(
         &self,
         key: String,
@@ -160,7 +161,9 @@ impl Volume {
             let state = NamedSnapshotRecord::decode(&key, &object.body)?.state;
             let is_confirmed = matches!(state, Confirmed(_));
             let (Pending(manifest) | Confirmed(manifest)) = state else { return Ok(None) };
-            let manifest = self.accept_manifest(manifest)?;
+            if self.is_other_volume(manifest.volume_id) {
+                return Ok(None);
+            }
             Ok::<_, Error>(Some(SnapshotSummaryEntry {
                 etag: unquote_etag(&object.etag).into(),
                 key: key.clone(),

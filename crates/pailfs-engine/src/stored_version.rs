@@ -10,8 +10,8 @@ use crate::format::Manifest;
 use crate::history::{SAME_TIME_STEP, get_latest_write_time};
 use crate::lease::{Lease, LeaseHolder};
 use crate::{
-    Error, Reader, RestorePoint, Result, SnapshotName, TimeSelector, VersionSelector, Volume,
-    format_time,
+    Error, NamedSnapshotInfo, Reader, RestorePoint, Result, SnapshotName, TimeSelector,
+    VersionSelector, Volume, format_time,
 };
 
 /// A restore point can be thinned between the listing and the lease.
@@ -39,12 +39,10 @@ impl Reader {
     /// Opens the named snapshot `name`, as [`Reader::open_version`] does.
     pub async fn open_named(volume: &Arc<Volume>, name: &SnapshotName) -> Result<Self> {
         let (current, stored) =
-            join(volume.read_manifest(), volume.read_named_manifest(name)).await;
-        match stored? {
-            Some(stored) => {
-                ignore_lost_manifest(current)?;
-                Self::open_stored(volume, stored, name.report_missing()).await
-            }
+            join(volume.read_manifest_or_loss(), volume.read_named_manifest(name)).await;
+        let current = current?;
+        match stored?.filter(|stored| !volume.is_other_volume(stored.manifest.volume_id)) {
+            Some(stored) => Self::open_stored(volume, stored, name.report_missing()).await,
             None => Err(current.err().unwrap_or_else(|| name.report_missing())),
         }
     }
@@ -71,23 +69,35 @@ impl Reader {
     }
 }
 
-/// Returns `None` for a missing or corrupt manifest.
-fn ignore_lost_manifest(current: Result<(Manifest, ETag)>) -> Result<Option<Manifest>> {
-    match current {
-        Err(Error::VolumeNotFound | Error::VolumeReplaced(_) | Error::Corrupt { .. }) => Ok(None),
-        result => Ok(Some(result?.0)),
-    }
-}
-
 impl Volume {
+    /// Returns the manifest, or the error for a missing or corrupt one. Fails for a deleted volume.
+    async fn read_manifest_or_loss(&self) -> Result<Result<Manifest>> {
+        let object = self.read_manifest_object().await?;
+        let is_missing = object.is_none();
+        match self.decode_manifest(object) {
+            Err(error) if is_missing || matches!(error, Error::Corrupt { .. }) => Ok(Err(error)),
+            result => Ok(Ok(result?.0)),
+        }
+    }
+
+    /// Returns the named snapshots, even if the manifest is lost, because they are needed to restore
+    /// the volume. If there is none, it fails for such a volume.
+    pub async fn list_restorable_snapshots(&self) -> Result<Vec<NamedSnapshotInfo>> {
+        // The manifest comes first, because its volume id selects the records.
+        let current = self.read_manifest_or_loss().await?;
+        let snapshots = self.list_named_snapshots().await;
+        let has_snapshots = snapshots.as_ref().is_ok_and(|snapshots| !snapshots.is_empty());
+        if has_snapshots { snapshots } else { current.and(snapshots) }
+    }
+
     /// Returns the restore points, oldest version first. If there is none, it fails for a volume
     /// that is absent, has a damaged manifest, or has format 1.
     pub async fn list_history(&self) -> Result<Vec<RestorePoint>> {
-        let (current, points) = join(self.read_manifest(), self.list_restore_points()).await;
-        if points.as_ref().is_ok_and(|points| !points.is_empty()) {
-            ignore_lost_manifest(current)?;
-        } else {
-            current?.0.require_format_2("history")?;
+        let (current, points) =
+            join(self.read_manifest_or_loss(), self.list_restore_points()).await;
+        let current = current?;
+        if !points.as_ref().is_ok_and(|points| !points.is_empty()) {
+            current?.require_format_2("history")?;
         }
         points
     }

@@ -156,6 +156,11 @@ impl Volume {
         self.get_identity().0
     }
 
+    /// Returns `None` until a manifest has been read.
+    pub(crate) fn find_id(&self) -> Option<VolumeId> {
+        self.identity.get().map(|identity| identity.0)
+    }
+
     /// Returns the seed of the volume's content hashes. A manifest must have been read.
     pub fn get_hash_seed(&self) -> HashSeed {
         self.get_identity().1
@@ -187,18 +192,32 @@ impl Volume {
         Ok(manifest)
     }
 
+    /// Whether this connection is bound to another volume than the one with `volume_id`.
+    pub(crate) fn is_other_volume(&self, volume_id: VolumeId) -> bool {
+        self.find_id().is_some_and(|own_id| own_id != volume_id)
+    }
+
     /// Decodes the manifest in `object`, where `None` stands for a missing one.
     pub(crate) fn decode_manifest(&self, object: Option<Object>) -> Result<(Manifest, ETag)> {
-        let object = object.ok_or_else(|| match self.identity.get() {
-            Some(_) => Error::VolumeReplaced("its manifest is missing".into()),
+        let report_absence = |cause: &str| match self.identity.get() {
+            Some(_) => Error::VolumeReplaced(cause.into()),
             None => Error::VolumeNotFound,
-        })?;
-        Ok((self.accept_manifest(Manifest::decode(MANIFEST_KEY, &object.body)?)?, object.etag))
+        };
+        let object = object.ok_or_else(|| report_absence("its manifest is missing"))?;
+        let manifest = Manifest::decode(MANIFEST_KEY, &object.body)?;
+        if manifest.is_tombstone() {
+            return Err(report_absence("`pailfs delete` has deleted it"));
+        }
+        Ok((self.accept_manifest(manifest)?, object.etag))
     }
 
     /// Reads the newest manifest. Without a lease, the objects that it refers to can be deleted.
     pub async fn read_manifest(&self) -> Result<(Manifest, ETag)> {
-        self.decode_manifest(match self.identity.get() {
+        self.decode_manifest(self.read_manifest_object().await?)
+    }
+
+    pub(crate) async fn read_manifest_object(&self) -> Result<Option<Object>> {
+        Ok(match self.identity.get() {
             Some(_) => self.store.get(MANIFEST_KEY).await?,
             None => self.store.get_first_object(MANIFEST_KEY).await?,
         })

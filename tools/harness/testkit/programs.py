@@ -20,12 +20,17 @@ def get_minio_binary() -> Path:
     return Path(os.environ.get("PAILFS_MINIO", REPOSITORY_ROOT / ".tools/minio/bin/minio"))
 
 
+def get_first_format_2_binary() -> Path:
+    """Returns the first release that has format 2, from `scripts/install-previous-release`."""
+    return REPOSITORY_ROOT / ".tools/pailfs-b5c6ab1/pailfs"
+
+
 def is_installed(program: str) -> bool:
     """Returns whether the tests can run `program`."""
     if program == "faketime":
         return _find_faketime_library() is not None
     if program == "previous-release":
-        return get_previous_release_binary().exists()
+        return get_previous_release_binary().exists() and get_first_format_2_binary().exists()
     path = get_minio_binary() if program == "minio" else get_tool_path(program)
     return shutil.which(path) is not None
 

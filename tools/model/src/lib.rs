@@ -13,12 +13,14 @@
 //! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
 //! | [`repair`] | A rebuilt manifest has the last commit | `commit`, a lease that outlasts its writer |
 //! | [`reset`] | A reset commit loses no object to a paused collector | `commit`, `flush`, `lease` |
+//! | [`deletion`] | A deletion harms neither a new writer nor the next volume | Atomic conditional PUT |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
 //! `cargo run --release -p pailfs-model --example large -- MODEL` checks larger bounds.
 
 pub mod commit;
+pub mod deletion;
 pub mod expiry;
 pub mod flush;
 pub mod history;

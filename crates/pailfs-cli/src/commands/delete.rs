@@ -5,7 +5,7 @@ use std::io;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use pailfs_engine::{Volume, VolumeObjects};
+use pailfs_engine::VolumeObjects;
 
 use crate::connection::connect_for_command;
 use crate::output::print_text;
@@ -22,17 +22,17 @@ pub struct Arguments {
 pub async fn run_delete(Arguments { url, yes }: Arguments) -> Result<()> {
     let volume = connect_for_command(&url).await?;
     let deletion = async {
-        let objects = volume.list_own_objects().await?;
+        let plan = volume.plan_deletion().await?;
         if !yes {
-            confirm_deletion(&volume, &url, &objects).await?;
+            confirm_deletion(&url, &plan.objects)?;
         }
-        volume.delete_volume().await?;
-        anyhow::Ok(objects)
+        volume.delete_volume(&plan).await?;
+        anyhow::Ok(plan.objects)
     };
     let objects = deletion.await.with_context(|| format!("cannot delete {url}"))?;
     print_text(format_args!("deleted {url}: {}\n", describe_objects(&objects)))?;
-    if objects.foreign_count > 0 {
-        print_text(format_args!("kept {} objects that are not pailfs's\n", objects.foreign_count))?;
+    if !objects.foreign.is_empty() {
+        print_text(format_args!("kept {} objects that are not pailfs's\n", objects.foreign.len()))?;
     }
     Ok(())
 }
@@ -42,8 +42,7 @@ fn describe_objects(objects: &VolumeObjects) -> String {
     format!("{} objects, {size}", objects.own.len())
 }
 
-async fn confirm_deletion(volume: &Volume, url: &str, objects: &VolumeObjects) -> Result<()> {
-    volume.check_no_live_writer().await?;
+fn confirm_deletion(url: &str, objects: &VolumeObjects) -> Result<()> {
     eprint!(
         "Delete {url} ({}), with its history and snapshots? This cannot be undone. [y/N] ",
         describe_objects(objects)

@@ -48,13 +48,7 @@ pub async fn run_snapshot(command: Command) -> Result<()> {
             print_text(format_args!("deleted snapshot {name}\n"))
         }
         Command::List { url, json } => {
-            let volume = connect_for_command(&url).await?;
-            let (manifest, snapshots) =
-                tokio::join!(volume.read_manifest(), volume.list_named_snapshots());
-            // The snapshots are listed even if the manifest is damaged, because they are needed to
-            // restore the volume.
-            let has_snapshots = snapshots.as_ref().is_ok_and(|snapshots| !snapshots.is_empty());
-            let snapshots = if has_snapshots { snapshots } else { manifest.and(snapshots) };
+            let snapshots = connect_for_command(&url).await?.list_restorable_snapshots().await;
             let snapshots = snapshots.with_context(|| format!("cannot read {url}"))?;
             print_snapshots(&snapshots, json)
         }

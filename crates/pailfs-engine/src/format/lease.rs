@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::envelope::count_nanoseconds;
-use super::{Envelope, Format, decode_fields, decode_value, encode_value};
+use super::{Envelope, Format, VolumeId, decode_fields, decode_value, encode_value};
 use crate::{Epoch, Result, Version};
 
 /// Format 1 has no field for a flag, so it appends these to `host`, in this order. An older
@@ -28,6 +28,8 @@ pub struct LeaseRecord {
     pub is_single_version: bool,
     /// Whether the holder continues to work after an upgrade to format 2.
     pub supports_format_2: bool,
+    /// The holder's volume. Format 1, and the first release of format 2, do not store it.
+    pub volume_id: Option<VolumeId>,
 }
 
 #[derive(prost::Message)]
@@ -42,6 +44,8 @@ struct LeaseFields {
     host: String,
     #[prost(bool, tag = "5")]
     is_single_version: bool,
+    #[prost(fixed64, optional, tag = "6")]
+    volume_id: Option<u64>,
 }
 
 /// Removes `suffix` from `text`, and returns whether it was there.
@@ -74,6 +78,7 @@ impl Envelope for LeaseRecord {
                 writer_epoch: self.writer_epoch.map(|epoch| epoch.0),
                 host,
                 is_single_version: self.is_single_version,
+                volume_id: self.volume_id.map(|id| id.0),
             }),
         };
         (self.format, payload)
@@ -90,6 +95,7 @@ impl Envelope for LeaseRecord {
                 is_single_version: remove_suffix(&mut host, SINGLE_VERSION_SUFFIX),
                 supports_format_2: remove_suffix(&mut host, FORMAT_2_SUFFIX),
                 host,
+                volume_id: None,
             });
         }
         let fields: LeaseFields = decode_fields(key, payload)?;
@@ -101,6 +107,7 @@ impl Envelope for LeaseRecord {
             host: fields.host,
             is_single_version: fields.is_single_version,
             supports_format_2: true,
+            volume_id: fields.volume_id.map(VolumeId),
         })
     }
 }

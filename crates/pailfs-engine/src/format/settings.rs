@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use super::{Format, Manifest};
+use super::{Format, Manifest, WriterId};
 use crate::{Error, Result, Version};
 
 const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// Marks the manifest of a deleted volume, which a release without tombstones thus refuses.
+const TOMBSTONE_FEATURE: &str = "deleted-volume";
 /// The features that this release implements beyond format 2.
-const KNOWN_FEATURES: [&str; 0] = [];
+const KNOWN_FEATURES: [&str; 1] = [TOMBSTONE_FEATURE];
 
 /// A volume's settings. Format 1 stores none, and has those of [`Settings::new`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -100,6 +102,19 @@ impl Manifest {
     /// Returns the format in which the manifest is encoded.
     pub fn get_format(&self) -> Format {
         self.settings.format
+    }
+
+    /// Returns the manifest by which `writer_id` deletes the volume. It keeps only the counters.
+    pub(crate) fn create_tombstone(&self, writer_id: WriterId) -> Self {
+        let Self { volume_id, version, epoch, .. } = self.create_takeover(writer_id, "");
+        let mut tombstone = Self { volume_id, version, epoch, writer_id, ..Self::default() };
+        tombstone.settings.features.reader.push(TOMBSTONE_FEATURE.into());
+        tombstone
+    }
+
+    /// Whether this manifest records the deletion of its volume.
+    pub fn is_tombstone(&self) -> bool {
+        self.settings.features.reader.iter().any(|name| name == TOMBSTONE_FEATURE)
     }
 
     /// Fails if this release lacks a feature that `role` requires.

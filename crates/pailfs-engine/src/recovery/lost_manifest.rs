@@ -11,7 +11,7 @@ use crate::{Epoch, Error, LeaseInfo, Result, Snapshot, Version, Volume};
 
 /// Nothing in the bucket bounds the lost versions and epochs, so a reset skips this many beyond the
 /// highest that it finds. Half of it is 18 months at 100 commits a second.
-const COUNTER_GAP: u64 = 10_000_000_000;
+pub(crate) const COUNTER_GAP: u64 = 10_000_000_000;
 
 /// The state of a manifest from which no writer can continue.
 pub struct LostManifest {

@@ -22,5 +22,6 @@ mod stored_versions;
 mod table;
 
 pub(crate) use liveness::LivenessBuilder;
+pub(crate) use lost_manifest::COUNTER_GAP;
 pub use lost_manifest::LostManifest;
 pub use stored_versions::{StoredVersion, StoredVersions};

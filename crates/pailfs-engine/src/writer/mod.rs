@@ -35,7 +35,7 @@ use futures::future::{OptionFuture, join3};
 pub(crate) use idle_check::FIRST_LEASE_TIMEOUT;
 pub(crate) use log_object::LogObject;
 pub(crate) use notice::NoticeSender;
-use pailfs_store::{Condition, ETag, Priority, RetryPolicy, Store};
+use pailfs_store::{ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
 pub use reset::ResetSource;
 pub use sorted_batch::SortedBatch;
@@ -189,7 +189,7 @@ impl Writer {
 
     async fn replace_writer(
         volume: &Arc<Volume>,
-        predecessor: (Manifest, Condition),
+        predecessor: takeover::Predecessor,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
         let started_at = volume.get_time();

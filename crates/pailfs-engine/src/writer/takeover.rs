@@ -2,21 +2,29 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, try_join, try_join_all};
-use pailfs_store::{
-    Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, Store, StoreError,
-};
+use futures::future::{join, try_join};
+use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome};
 
 use super::NoticeSender;
+use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, MANIFEST_KEY, is_random_key};
 use crate::{Epoch, Error, Result, Volume};
+
+/// What the first PUT of a new writer replaces.
+pub(super) struct Predecessor {
+    /// Has version 0 for a new volume.
+    manifest: Manifest,
+    condition: Condition,
+    /// Set if a new volume follows a deleted one, whose counters it continues.
+    tombstone: Option<Manifest>,
+}
 
 /// Publishes a manifest that has a new epoch and a new writer id, and returns it. The first
 /// attempt replaces a result of [`read_predecessor`].
 pub(super) async fn acquire_epoch(
     volume: &Arc<Volume>,
-    (mut current, mut condition): (Manifest, Condition),
+    Predecessor { manifest: mut current, mut condition, mut tombstone }: Predecessor,
     check_manifest: impl Fn(&Manifest) -> Result<()>,
 ) -> Result<(Manifest, ETag)> {
     let check_manifest = |manifest: &Manifest| {
@@ -34,7 +42,11 @@ pub(super) async fn acquire_epoch(
     let mut notices = NoticeSender::new(volume);
     loop {
         let sent_at = volume.get_time();
-        let manifest = current.create_takeover(writer_id, &volume.host);
+        let mut manifest = current.create_takeover(writer_id, &volume.host);
+        if let Some(tombstone) = tombstone.take() {
+            let Manifest { version, epoch, .. } = tombstone.create_takeover(writer_id, "");
+            manifest = Manifest { version, sync_version: version, epoch, ..manifest };
+        }
         let competing: Option<Object> =
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
                 PutOutcome::Superseded(competing) => competing,
@@ -63,24 +75,38 @@ pub(super) async fn acquire_epoch(
     }
 }
 
-/// Returns the manifest to replace, which has version 0 for a new volume, and the condition.
-pub(super) async fn read_predecessor(volume: &Volume) -> Result<(Manifest, Condition)> {
+/// Returns the manifest to replace. For a new volume, it checks the prefix, and completes the
+/// deletion of an earlier volume.
+pub(super) async fn read_predecessor(volume: &Volume) -> Result<Predecessor> {
     let mut foreign_key = None;
     loop {
-        match (volume.read_manifest().await, foreign_key) {
-            (Ok((manifest, etag)), _) => return Ok((manifest, Condition::IfMatch(etag))),
+        let object = volume.read_manifest_object().await?;
+        let tombstone = object.as_ref().and_then(decode_tombstone);
+        let etag = object.as_ref().map(|object| object.etag.clone());
+        match (volume.decode_manifest(object), foreign_key) {
+            (Ok((manifest, etag)), _) => {
+                return Ok(Predecessor {
+                    manifest,
+                    condition: Condition::IfMatch(etag),
+                    tombstone,
+                });
+            }
             (Err(Error::VolumeNotFound), Some(key)) => return Err(Error::PrefixNotEmpty(key)),
             (Err(Error::VolumeNotFound), None) => {}
             (Err(error), _) => return Err(error),
         }
         // The objects can belong to a volume that another writer has just created, so the
         // manifest is read once more before they count as foreign.
-        let ancestor_checks = volume.store.list_ancestors().into_iter().map(check_ancestor);
-        (foreign_key, _) =
-            try_join(find_foreign_key(volume), try_join_all(ancestor_checks)).await?;
+        (foreign_key, ()) =
+            try_join(clear_prefix(volume, etag.as_ref()), check_ancestors(volume)).await?;
         if foreign_key.is_none() {
             volume.store.check_new_volume_url()?;
-            return Ok((create_empty_manifest(volume), Condition::IfAbsent));
+            let condition = etag.map_or(Condition::IfAbsent, Condition::IfMatch);
+            return Ok(Predecessor {
+                manifest: create_empty_manifest(volume),
+                condition,
+                tombstone,
+            });
         }
     }
 }
@@ -99,27 +125,33 @@ fn create_empty_manifest(volume: &Volume) -> Manifest {
     manifest
 }
 
-/// Fails if the prefix at `url`, which contains a new volume, holds a volume itself.
-async fn check_ancestor((url, store): (String, Store)) -> Result<()> {
-    match store.get_range(MANIFEST_KEY, 0..Manifest::MAGIC.len() as u64).await {
-        Ok(magic) if magic[..] == Manifest::MAGIC[..] => Err(Error::NestedVolume(url)),
-        Err(error @ (StoreError::Throttled(_) | StoreError::Unreachable(_))) => Err(error.into()),
-        // This includes a refusal: credentials may be limited to the new volume's prefix.
-        _ => Ok(()),
-    }
+/// Fails if a prefix that contains the new volume holds a volume itself.
+async fn check_ancestors(volume: &Volume) -> Result<()> {
+    volume.find_enclosing_volume().await?.map_or(Ok(()), |url| Err(Error::NestedVolume(url)))
+}
+
+/// Deletes what a deleted volume has left, and returns the key of an object that is not pailfs's.
+async fn clear_prefix(volume: &Volume, tombstone_etag: Option<&ETag>) -> Result<Option<String>> {
+    let Some(etag) = tombstone_etag else { return find_foreign_key(volume).await };
+    let objects = volume.list_own_objects().await?;
+    volume.delete_remnants(&objects, etag).await?;
+    volume
+        .skip_deleted_volumes(objects.foreign.into_iter().map(|object| object.key).collect())
+        .await
 }
 
 async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
     let mut cursor = None;
     loop {
         let page = volume.store.list_page("", cursor.as_ref()).await?;
-        let mut keys = page.objects.into_iter().map(|object| object.key);
-        let foreign_key = keys.find(|key| {
+        let keys = page.objects.into_iter().map(|object| object.key);
+        let keys = keys.filter(|key| {
             // A writer or a standby can store these before it notices that its volume was deleted.
             !is_random_key(key, PROBE_PREFIX)
                 && key != HEARTBEAT_KEY
                 && key != HEARTBEAT_REQUEST_KEY
         });
+        let foreign_key = volume.skip_deleted_volumes(keys.collect()).await?;
         cursor = page.next;
         if foreign_key.is_some() || cursor.is_none() {
             return Ok(foreign_key);

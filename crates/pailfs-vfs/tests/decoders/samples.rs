@@ -8,7 +8,7 @@ use pailfs_engine::format::{
     ChunkRef, ContentHash, Entry, Envelope, Format, HashSeed, Heartbeat, Layer, LeaseRecord,
     Location, LogIndex, Manifest, NamedSnapshotRecord, NamedSnapshotState, ObjectId, ObjectKind,
     ObjectRecord, Settings, SnapshotSummary, SnapshotSummaryEntry, Table, TableRef, TakeoverNotice,
-    WriterId, compress_chunk, encode_value,
+    VolumeId, WriterId, compress_chunk, encode_value,
 };
 use pailfs_engine::{ChunkKey, Epoch, FileId, Version};
 use pailfs_vfs::{FileRecord, Grid, Namespace, PrefetchHints};
@@ -91,6 +91,7 @@ pub fn build_lease(format: Format) -> LeaseRecord {
         host: "host".into(),
         is_single_version: true,
         supports_format_2: true,
+        volume_id: (format == Format::V2).then_some(VolumeId(5)),
     }
 }
 

@@ -1,0 +1,160 @@
+//! Finding the volumes under or above a prefix, and the objects of one volume.
+//!
+//! That needs no manifest: pailfs's objects are recognized by the form of their keys, or by their
+//! first bytes.
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
+
+use crate::deletion::decode_tombstone;
+use crate::format::{Envelope, Manifest, NamedSnapshotRecord, VolumeId};
+use crate::history::is_history_object;
+use crate::ids::ObjectId;
+use crate::keys::{
+    COPY_RECORD_KEY, LEASE_PREFIX, MANIFEST_KEY, SNAPSHOT_PREFIX, is_fixed_key, is_random_key,
+};
+use crate::{Error, Result, Volume};
+
+/// The start of every frame's magic.
+const MAGIC_PREFIX: &[u8] = b"pailfs";
+const CONCURRENT_READS: usize = 64;
+const FINGERPRINT_DIGITS: usize = 64;
+
+async fn starts_with(store: &Store, key: &str, expected: &[u8]) -> Result<bool> {
+    match store.get_range(key, 0..expected.len() as u64).await {
+        Err(StoreError::NotFound(_) | StoreError::InvalidRange(_)) => Ok(false),
+        result => Ok(result? == expected),
+    }
+}
+
+/// Whether `key` holds the manifest of a volume that has not been deleted.
+async fn is_volume_manifest(store: &Store, key: &str) -> Result<bool> {
+    Ok(starts_with(store, key, Manifest::MAGIC).await?
+        && store.get(key).await?.is_some_and(|object| decode_tombstone(&object).is_none()))
+}
+
+/// Returns the prefix of each manifest among `objects`. It is empty, or ends with a slash.
+async fn find_volume_prefixes(store: &Store, objects: &[ObjectInfo]) -> Result<Vec<String>> {
+    let mut prefixes = Vec::new();
+    for ObjectInfo { key, .. } in objects {
+        if let Some(prefix) = key.strip_suffix(MANIFEST_KEY)
+            && (prefix.is_empty() || prefix.ends_with('/'))
+            && is_volume_manifest(store, key).await?
+        {
+            prefixes.push(prefix.to_owned());
+        }
+    }
+    Ok(prefixes)
+}
+
+/// Returns the sorted prefixes of the volumes in `store`, each empty or with a final slash.
+pub async fn list_volumes(store: &Store) -> Result<Vec<String>> {
+    let (mut prefixes, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = store.list_page("", cursor.as_ref()).await?;
+        prefixes.extend(find_volume_prefixes(store, &page.objects).await?);
+        cursor = page.next;
+        if cursor.is_none() {
+            prefixes.sort();
+            return Ok(prefixes);
+        }
+    }
+}
+
+/// Returns the log or the table that `key` names, of whichever volume id.
+pub(crate) fn parse_data_key(key: &str) -> Option<ObjectId> {
+    let id = u64::from_str_radix(key.split(['/', '-']).nth(1)?, 16).ok()?;
+    ObjectId::parse_key(key, VolumeId(id))
+}
+
+fn is_peer_key(key: &str) -> bool {
+    matches!(key.split('/').collect::<Vec<_>>()[..], ["peers", _, fingerprint]
+        if fingerprint.len() == FINGERPRINT_DIGITS && fingerprint.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
+    let key = object.key.as_str();
+    if parse_data_key(key).is_some()
+        || is_peer_key(key)
+        || is_history_object(object)
+        || [LEASE_PREFIX, PROBE_PREFIX].iter().any(|prefix| is_random_key(key, prefix))
+    {
+        return Ok(true);
+    }
+    Ok(match key.strip_prefix(SNAPSHOT_PREFIX) {
+        Some(name) => !name.contains('/') && starts_with(store, key, MAGIC_PREFIX).await?,
+        // Under `URL/snapshots`, the name of a snapshot can equal a fixed key.
+        None => {
+            is_fixed_key(key)
+                && starts_with(store, key, MAGIC_PREFIX).await?
+                && !starts_with(store, key, NamedSnapshotRecord::MAGIC).await?
+        }
+    })
+}
+
+/// What a deletion finds under a volume's prefix.
+#[derive(Default)]
+pub struct VolumeObjects {
+    /// The objects that pailfs has written.
+    pub own: Vec<ObjectInfo>,
+    /// The other objects, which a deletion keeps.
+    pub foreign: Vec<ObjectInfo>,
+}
+
+impl Volume {
+    /// Fails if there is no object of pailfs, or if the prefix contains another volume.
+    pub(crate) async fn list_own_objects(&self) -> Result<VolumeObjects> {
+        let listed = self.store.list("").await?;
+        let prefixes = find_volume_prefixes(&self.store, &listed).await?;
+        if let Some(prefix) = prefixes.iter().find(|prefix| !prefix.is_empty()) {
+            return Err(Error::InvalidArgument(format!(
+                "it contains the volume {prefix:?}; delete each volume by its own URL"
+            )));
+        }
+        let classify = |object: ObjectInfo| async move {
+            Ok::<_, Error>((is_own_object(&self.store, &object).await?, object))
+        };
+        let mut classified = stream::iter(listed).map(classify).buffered(CONCURRENT_READS);
+        let mut objects = VolumeObjects::default();
+        while let Some((is_own, object)) = classified.try_next().await? {
+            if is_own { &mut objects.own } else { &mut objects.foreign }.push(object);
+        }
+        if objects.own.is_empty() {
+            return Err(Error::VolumeNotFound);
+        }
+        // Beside objects of pailfs, this is a manifest with a damaged magic number.
+        objects.own.extend(objects.foreign.extract_if(.., |object| object.key == MANIFEST_KEY));
+        Ok(objects)
+    }
+
+    /// Returns the first of `keys` that is not one which a deletion below this prefix has left.
+    pub(crate) async fn skip_deleted_volumes(&self, keys: Vec<String>) -> Result<Option<String>> {
+        for key in keys {
+            let (parent, name) = key.rsplit_once('/').unwrap_or_default();
+            let fixed_parent = [MANIFEST_KEY, COPY_RECORD_KEY].contains(&name).then_some(parent);
+            let Some(prefix) = parent.strip_suffix("/snapshots").or(fixed_parent) else {
+                return Ok(Some(key));
+            };
+            let manifest = self.store.get(&format!("{prefix}/{MANIFEST_KEY}")).await?;
+            if manifest.as_ref().and_then(decode_tombstone).is_none() {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the URL of a volume whose prefix contains this one.
+    pub(crate) async fn find_enclosing_volume(&self) -> Result<Option<String>> {
+        let find_volume = |(url, store): (String, Store)| async move {
+            match is_volume_manifest(&store, MANIFEST_KEY).await {
+                Ok(true) => Ok(Some(url)),
+                Err(error) if error.is_outage() => Err(error),
+                // This includes a refusal: credentials may be limited to this volume's prefix.
+                _ => Ok(None),
+            }
+        };
+        let urls = try_join_all(self.store.list_ancestors().into_iter().map(find_volume)).await?;
+        Ok(urls.into_iter().flatten().next())
+    }
+}
