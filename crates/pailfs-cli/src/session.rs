@@ -102,13 +102,13 @@ pub async fn run_with_snapshot<T>(
     .await
 }
 
-/// Runs `prepare` on the version of `selector`, and then `work` on its result, under one lease.
+/// Runs `prepare` on the version of `selector`, and then `work` on its result and on the reader.
 /// `work` must handle signals itself, as [`run_with_writer`] does.
 pub async fn run_with_prepared_snapshot<P, T>(
     volume: &Arc<Volume>,
     selector: &VersionSelector,
     prepare: impl AsyncFnOnce(&Snapshot) -> Result<P>,
-    work: impl AsyncFnOnce(P) -> Result<T>,
+    work: impl AsyncFnOnce(P, &Reader) -> Result<T>,
 ) -> Result<T> {
     let (prepared, (snapshot, reader)) = run_session(
         open_snapshot(volume, selector),
@@ -123,7 +123,8 @@ pub async fn run_with_prepared_snapshot<P, T>(
         },
     )
     .await?;
-    let result = work(prepared).await.map_err(|error| attribute_to_expiry(&snapshot, error));
+    let result =
+        work(prepared, &reader).await.map_err(|error| attribute_to_expiry(&snapshot, error));
     release_lease(reader.close(), result.is_ok()).await;
     result
 }

@@ -17,7 +17,8 @@ pub struct Arguments {
     source_url: String,
     /// A new or empty volume, or an unmodified earlier copy of the source
     target_url: String,
-    /// Also replace other files of the target, in one version that its readers follow
+    /// Also replace other files of the target, in one version that its readers follow. Reads the
+    /// whole target, to replace its damaged blocks too
     #[arg(long)]
     replace: bool,
     /// Reach the target with the endpoint, region and credentials of this AWS profile, and without
@@ -48,15 +49,20 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
         Ok((source.context("cannot read the target")?, target))
     };
     let selector = version.get_selector();
-    let copy =
-        run_with_prepared_snapshot(&volume, &selector, open_target, async |(source, target)| {
+    let copy = run_with_prepared_snapshot(
+        &volume,
+        &selector,
+        open_target,
+        async |(source, target), reader| {
             let check_target = |manifest: &_| source.check_target(manifest);
             run_with_writer(&target, &writer, check_target, async |writer| {
-                let report = source.copy_files(writer, &TransferBar::new("copying")).await?;
+                let report =
+                    source.copy_files(reader, writer, &TransferBar::new("copying")).await?;
                 Ok(summarize_files(&writer.get_snapshot())? + &describe_changes(&report))
             })
             .await
-        });
+        },
+    );
     let summary =
         copy.await.with_context(|| format!("cannot copy {source_url} to {target_url}"))?;
     print_text(format_args!("copied {source_url} to {target_url}: {summary}\n"))

@@ -22,7 +22,8 @@ pub struct Arguments {
     /// Restore the newest restore point at or before TIME: 2027-01-08T09:30:00Z, or an age such as 20m
     #[arg(long, value_name = "TIME")]
     at: Option<TimeSelector>,
-    /// End once the files are published, without reading all of them to find and repair damage
+    /// End once the files are published, without reading all of them to find and repair damage,
+    /// unless an object is missing or truncated
     #[arg(long)]
     no_verify: bool,
     #[command(flatten)]
@@ -51,7 +52,7 @@ pub async fn run_restore(arguments: Arguments) -> Result<()> {
         print_text(format_args!("to undo it: {command}\n"))?;
         print_text("that restore point is kept for the volume's whole retention\n")?;
     }
-    if no_verify {
+    if no_verify && snapshot.find_incomplete_logs().await.is_ok_and(|logs| logs.is_empty()) {
         return Ok(());
     }
     // A writer that runs now has opened the restored version, and must not be fenced.

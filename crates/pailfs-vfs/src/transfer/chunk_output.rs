@@ -5,10 +5,11 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use pailfs_engine::format::ContentHash;
-use pailfs_engine::{ChunkKey, Error, Snapshot, SortedBatch};
+use pailfs_engine::{ChunkKey, Error, SortedBatch};
 
 use super::Progress;
 use super::join::join_by_index;
+use super::replace::ReplacedVersion;
 use crate::FileRecord;
 use crate::prefetch::AccessRecorder;
 
@@ -43,17 +44,19 @@ impl<'a, 'b, P: Progress> ChunkOutput<'a, 'b, P> {
     pub async fn write_differences<E: From<Error>>(
         &mut self,
         chunks: impl Stream<Item = Result<(ChunkKey, Bytes), E>>,
-        current: &Snapshot,
+        current: &ReplacedVersion,
     ) -> Result<(), E> {
-        let seed = current.get_manifest().hash_seed;
+        let seed = current.snapshot.get_manifest().hash_seed;
         let chunk_count = self.target.grid.count_chunks(self.target.size);
-        let mut pairs = pin!(join_by_index(chunks, current.scan_file(self.target.id).err_into()));
+        let stored_chunks = current.snapshot.scan_file(self.target.id).err_into();
+        let mut pairs = pin!(join_by_index(chunks, stored_chunks));
         while let Some((index, content, stored)) = pairs.try_next().await?
             && index < chunk_count
         {
             match (content, stored) {
                 (Some(content), Some(stored))
-                    if ContentHash::compute(seed, &content) == stored.hash =>
+                    if ContentHash::compute(seed, &content) == stored.hash
+                        && !current.is_damaged(&stored) =>
                 {
                     self.progress.add_completed_bytes(content.len() as u64);
                 }

@@ -6,14 +6,20 @@
 //!   source has published. That check is atomic with the takeover of the target.
 //! - The target's [`CopyRecord`] is stored before the commit, and names the files both before and
 //!   after it. A copy that is interrupted at any step can therefore be repeated.
-//! - A record that is lost, damaged or outdated causes a refusal, never an overwrite.
+//! - A record that is lost, damaged or outdated causes a refusal, never an overwrite. Its PUT is
+//!   conditional, so a late one changes nothing.
+//! - The newest version of the source is chosen after the takeover of the target. It therefore
+//!   includes whatever an overlapping copy has published.
+
+use std::time::Duration;
 
 use pailfs_engine::format::{Envelope, Manifest, TaggedRecord};
-use pailfs_engine::{COPY_RECORD_KEY, Error, Result, Snapshot, Volume, Writer};
+use pailfs_engine::{COPY_RECORD_KEY, Error, Reader, Result, Snapshot, Volume, Writer};
+use pailfs_store::{Condition, Object, PutOutcome, RetryPolicy};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::database_name::keep_database_name;
-use super::replace::{COMPACTION_DIVISOR, Replacement};
+use super::replace::{COMPACTION_DIVISOR, ReplacedVersion, Replacement};
 use super::{Progress, ReplacementReport, RestoreSource};
 use crate::Namespace;
 
@@ -26,6 +32,9 @@ pub struct CopyRecord {
     /// Digests of the manifest's metadata, in which any write changes a file's revision.
     #[prost(bytes = "vec", repeated, tag = "2")]
     pub digests: Vec<Vec<u8>>,
+    /// Gives each record its own ETag.
+    #[prost(fixed64, tag = "3")]
+    pub nonce: u64,
 }
 
 impl TaggedRecord for CopyRecord {
@@ -36,15 +45,22 @@ impl TaggedRecord for CopyRecord {
 pub struct CopySource {
     snapshot: Snapshot,
     last_copy: CopyRecord,
+    /// Holds while the target has the record `last_copy`.
+    record_condition: Condition,
     may_replace: bool,
+}
+
+fn build_condition(object: Option<Object>) -> Condition {
+    object.map_or(Condition::IfAbsent, |object| Condition::IfMatch(object.etag))
 }
 
 impl CopySource {
     /// Reads the record of the last copy into `target`. Fences no one.
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let object = target.get_store().get(COPY_RECORD_KEY).await?;
-        let record = object.and_then(|object| Envelope::decode(COPY_RECORD_KEY, &object.body).ok());
-        Ok(Self { snapshot, last_copy: record.unwrap_or_default(), may_replace })
+        let decode_record = |object: &Object| Envelope::decode(COPY_RECORD_KEY, &object.body).ok();
+        let last_copy = object.as_ref().and_then(decode_record).unwrap_or_default();
+        Ok(Self { snapshot, last_copy, record_condition: build_condition(object), may_replace })
     }
 
     fn get_source_id(&self) -> u64 {
@@ -82,26 +98,61 @@ impl CopySource {
         Err(Error::InvalidArgument(cause))
     }
 
-    /// Publishes the source's files as one version of the volume of `writer`.
+    /// Returns a head of `reader` that has every sync which completed before the call.
+    async fn refresh_source(&self, reader: &Reader) -> Result<Snapshot> {
+        let volume = self.snapshot.get_volume();
+        let started_at = volume.get_time();
+        loop {
+            let head = reader.wait_for_head(Duration::ZERO).await?;
+            if head.confirmed_at >= started_at {
+                return Ok(head.snapshot);
+            }
+            // The store is unreachable. This waits for it, or fails.
+            volume.read_manifest().await?;
+        }
+    }
+
+    async fn store_record(&self, writer: &Writer, digests: Vec<Vec<u8>>) -> Result<()> {
+        let volume = writer.get_snapshot().get_volume().clone();
+        let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
+        let store = volume.get_store().with_retry_policy(policy);
+        let nonce = store.get_platform().generate_random();
+        let record = CopyRecord { source_id: self.get_source_id(), digests, nonce };
+        let mut condition = self.record_condition.clone();
+        while let PutOutcome::Superseded(other) =
+            store.put_if(COPY_RECORD_KEY, record.encode(), condition).await?
+        {
+            // Unless this writer is fenced, `other` is the record of an earlier one.
+            writer.confirm_ownership().await?;
+            condition = build_condition(other);
+        }
+        Ok(())
+    }
+
+    /// Publishes the files of `reader`, which has opened the source, as one version of the volume of
+    /// `writer`.
     pub async fn copy_files(
         &self,
+        reader: &Reader,
         writer: &Writer,
         progress: &impl Progress,
     ) -> Result<ReplacementReport> {
         writer.limit_compaction(0);
         writer.store_restore_point().await?;
-        let current = writer.get_snapshot();
-        let target = current.get_manifest();
-        let mut files = Namespace::decode(self.snapshot.get_manifest())?;
+        let snapshot = self.refresh_source(reader).await?;
+        // A plain repeat transfers only the changes, so it does not download the target.
+        let current = ReplacedVersion::find_damage(writer.get_snapshot(), self.may_replace).await?;
+        let target = current.snapshot.get_manifest();
+        let mut files = Namespace::decode(snapshot.get_manifest())?;
         let kept_name = keep_database_name(&mut files, &Namespace::decode(target)?);
-        let source = RestoreSource::new(self.snapshot.clone())?;
-        let replacement = Replacement::upload_changes(&source, &files, writer, progress).await?;
+        let source = RestoreSource::new(snapshot)?;
+        let replacement =
+            Replacement::upload_changes(&source, &files, writer, &current, progress).await?;
 
         let previous = self.is_unmodified_copy(target).then_some(&target.metadata);
         let states = previous.into_iter().chain([&replacement.metadata]);
         let digests = states.map(|metadata| self.compute_digest(metadata)).collect();
-        let record = CopyRecord { source_id: self.get_source_id(), digests };
-        current.get_volume().get_store().put(COPY_RECORD_KEY, record.encode()).await?;
+        self.store_record(writer, digests).await?;
         let copied_bytes = replacement.commit().await?;
         writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
         Ok(ReplacementReport { copied_bytes, kept_name })

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use pailfs_duckdb::file_names::strip_wal_suffix;
+use pailfs_engine::Writer;
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Snapshot, Writer};
 
 use super::chunk_output::ChunkOutput;
 use super::database_name::keep_database_name;
-use super::replace::{COMPACTION_DIVISOR, ChunkSource, FilePlan, Replacement};
+use super::replace::{COMPACTION_DIVISOR, ChunkSource, FilePlan, ReplacedVersion, Replacement};
 use super::source_file::SourceFile;
 use super::{Progress, ReplacementReport, TransferError, TransferResult, refuse_path};
 use crate::{Error, FileRecord, MAX_FILE_COUNT, Namespace};
@@ -69,7 +69,9 @@ impl ImportSource {
         }
         let published = Namespace::decode(writer.get_snapshot().get_manifest())?;
         let kept_name = keep_database_name(&mut files, &published);
-        let replacement = Replacement::upload_changes(self, &files, writer, progress).await?;
+        let current = ReplacedVersion::find_damage(writer.get_snapshot(), true).await?;
+        let replacement =
+            Replacement::upload_changes(self, &files, writer, &current, progress).await?;
         self.files.iter().try_for_each(SourceFile::check_unmodified)?;
         let copied_bytes = replacement.commit().await?;
         writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
@@ -84,14 +86,14 @@ impl ChunkSource for ImportSource {
         false
     }
 
-    async fn count_bytes(&self, plan: FilePlan, _: &Snapshot) -> TransferResult<u64> {
+    async fn count_bytes(&self, plan: FilePlan, _: &ReplacedVersion) -> TransferResult<u64> {
         Ok(plan.source.size)
     }
 
     async fn write_file(
         &self,
         plan: FilePlan,
-        current: &Snapshot,
+        current: &ReplacedVersion,
         output: &mut ChunkOutput<'_, '_, impl Progress>,
     ) -> TransferResult<()> {
         let file = &self.files[plan.source.id.0 as usize];

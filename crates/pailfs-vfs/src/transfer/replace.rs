@@ -3,10 +3,10 @@
 //!
 //! A file that changes gets a higher revision, so its id and revision keep identifying its content.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pailfs_engine::format::Manifest;
+use pailfs_engine::format::{ChunkRef, Manifest, ObjectId};
 use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Writer};
 
 use super::Progress;
@@ -16,6 +16,33 @@ use crate::{FileRecord, Namespace};
 /// A copy or an import compacts at most this fraction of the bytes that it has changed. Without the
 /// limit, scattered changes made a repeat transfer 3.7 times as much. See `journal/copy.md`.
 pub(super) const COMPACTION_DIVISOR: u64 = 10;
+
+/// The version whose files are replaced.
+pub(super) struct ReplacedVersion {
+    pub snapshot: Snapshot,
+    /// The chunks of these objects are written again, even if they equal those of the source.
+    damaged_logs: BTreeSet<ObjectId>,
+}
+
+impl ReplacedVersion {
+    /// For a caller that checks the result instead.
+    pub fn assume_intact(snapshot: Snapshot) -> Self {
+        Self { snapshot, damaged_logs: BTreeSet::new() }
+    }
+
+    /// Finds the missing and truncated objects, and with `reads_chunks` all damaged ones.
+    pub async fn find_damage(snapshot: Snapshot, reads_chunks: bool) -> Result<Self, Error> {
+        let damaged_logs = match reads_chunks {
+            true => snapshot.find_damaged_logs().await?,
+            false => snapshot.find_incomplete_logs().await?,
+        };
+        Ok(Self { snapshot, damaged_logs })
+    }
+
+    pub fn is_damaged(&self, chunk: &ChunkRef) -> bool {
+        self.damaged_logs.contains(&chunk.location.object_id)
+    }
+}
 
 /// A file of the source, and the file of the volume that becomes equal to it.
 #[derive(Clone, Copy)]
@@ -35,13 +62,17 @@ pub(super) trait ChunkSource {
     fn has_file_ids_of(&self, manifest: &Manifest) -> bool;
 
     /// Returns the bytes that [`Self::write_file`] will pass to its output.
-    async fn count_bytes(&self, plan: FilePlan, current: &Snapshot) -> Result<u64, Self::Error>;
+    async fn count_bytes(
+        &self,
+        plan: FilePlan,
+        current: &ReplacedVersion,
+    ) -> Result<u64, Self::Error>;
 
     /// Writes the file of `plan`, whose target `current` holds, to `output`.
     async fn write_file(
         &self,
         plan: FilePlan,
-        current: &Snapshot,
+        current: &ReplacedVersion,
         output: &mut ChunkOutput<'_, '_, impl Progress>,
     ) -> Result<(), Self::Error>;
 }
@@ -93,22 +124,23 @@ fn list_truncations(published: &Namespace, plans: &[(String, FilePlan)]) -> BTre
 }
 
 impl<'a> Replacement<'a> {
-    /// Uploads what the volume of `writer` needs to hold exactly the `files` of `source`.
+    /// Uploads what `current`, the version of `writer`, needs to hold exactly the `files` of `source`.
     pub async fn upload_changes<S: ChunkSource>(
         source: &S,
         files: &Namespace,
         writer: &'a Writer,
+        current: &ReplacedVersion,
         progress: &impl Progress,
     ) -> Result<Self, S::Error> {
-        let current = writer.get_snapshot();
-        let published = Namespace::decode(current.get_manifest())?;
-        let (plans, mut replaced) = plan_files(source, files, &current)?;
+        let manifest = current.snapshot.get_manifest();
+        let published = Namespace::decode(manifest)?;
+        let (plans, mut replaced) = plan_files(source, files, &current.snapshot)?;
         let mut plans = Vec::from_iter(plans);
         // A batch takes its keys in ascending order.
         plans.sort_by_key(|(_, plan)| plan.target.id);
         let mut total_bytes = 0;
         for (_, plan) in &plans {
-            total_bytes += source.count_bytes(*plan, &current).await?;
+            total_bytes += source.count_bytes(*plan, current).await?;
         }
         progress.set_total_bytes(total_bytes);
 
@@ -116,7 +148,7 @@ impl<'a> Replacement<'a> {
         let mut copied_bytes = 0;
         for (name, mut plan) in plans {
             let mut output = ChunkOutput::new(&mut batch, plan.target, progress);
-            source.write_file(plan, &current, &mut output).await?;
+            source.write_file(plan, current, &mut output).await?;
             let ChunkOutput { recorder, changed_bytes, is_changed, .. } = output;
             if is_changed || plan.target != plan.base {
                 plan.target.raise_revision();
@@ -127,7 +159,6 @@ impl<'a> Replacement<'a> {
             replaced.files.insert(name, plan.target);
             copied_bytes += changed_bytes;
         }
-        let manifest = current.get_manifest();
         let (batch, metadata) = match replaced.has_same_files(&published) {
             true => (None, manifest.metadata.clone()),
             false => (Some(batch), replaced.encode(manifest.get_format())),

@@ -12,7 +12,7 @@ use pailfs_engine::{ChunkKey, Error, IndexDifference, Result, Snapshot, Writer};
 use super::Progress;
 use super::chunk_output::ChunkOutput;
 use super::join::join_by_index;
-use super::replace::{ChunkSource, FilePlan, Replacement, plan_files};
+use super::replace::{ChunkSource, FilePlan, ReplacedVersion, Replacement, plan_files};
 use crate::Namespace;
 
 /// A snapshot whose files replace those of a writer's version.
@@ -29,9 +29,10 @@ impl RestoreSource {
 
     /// Fails if an object is missing from which [`Self::restore_files`] would copy into `current`.
     pub async fn check_objects_exist(&self, current: &Snapshot) -> Result<()> {
+        let replaced = ReplacedVersion::assume_intact(current.clone());
         for plan in plan_files(self, &self.namespace, current)?.0.into_values() {
-            let difference = self.compare_file(plan, current);
-            let changes = self.scan_changes(plan, current, &difference);
+            let difference = self.compare_file(plan, &replaced);
+            let changes = self.scan_changes(plan, &replaced, &difference);
             let chunks = changes.try_filter_map(|(_, chunk)| ready(Ok(chunk)));
             self.snapshot.check_objects_exist(chunks).await?;
         }
@@ -40,17 +41,19 @@ impl RestoreSource {
 
     /// Publishes the snapshot's files as one version. Returns the number of bytes copied.
     pub async fn restore_files(&self, writer: &Writer, progress: &impl Progress) -> Result<u64> {
-        Replacement::upload_changes(self, &self.namespace, writer, progress).await?.commit().await
+        let current = ReplacedVersion::assume_intact(writer.get_snapshot());
+        let upload = Replacement::upload_changes(self, &self.namespace, writer, &current, progress);
+        upload.await?.commit().await
     }
 
     /// Whether `current` has the snapshot's hash seed. If not, only a download shows which chunks
     /// differ.
-    fn has_hash_seed_of(&self, current: &Snapshot) -> bool {
-        self.snapshot.get_manifest().hash_seed == current.get_manifest().hash_seed
+    fn has_hash_seed_of(&self, current: &ReplacedVersion) -> bool {
+        self.snapshot.get_manifest().hash_seed == current.snapshot.get_manifest().hash_seed
     }
 
-    fn compare_file(&self, plan: FilePlan, current: &Snapshot) -> IndexDifference {
-        IndexDifference::new((&self.snapshot, plan.source.id), (current, plan.target.id))
+    fn compare_file(&self, plan: FilePlan, current: &ReplacedVersion) -> IndexDifference {
+        IndexDifference::new((&self.snapshot, plan.source.id), (&current.snapshot, plan.target.id))
     }
 
     /// Returns the entries that the target of `plan`, which `current` holds, needs to equal its
@@ -58,17 +61,18 @@ impl RestoreSource {
     fn scan_changes<'a>(
         &'a self,
         FilePlan { source, target, .. }: FilePlan,
-        current: &'a Snapshot,
+        current: &'a ReplacedVersion,
         difference: &'a IndexDifference,
     ) -> impl Stream<Item = Result<(ChunkKey, Option<ChunkRef>)>> + use<'a> {
         let chunk_count = source.grid.count_chunks(source.size);
         let find_change =
             move |(index, expected, actual): (_, Option<ChunkRef>, Option<ChunkRef>)| {
-                let is_equal = expected.map(|chunk| chunk.hash) == actual.map(|chunk| chunk.hash);
+                let is_equal = expected.map(|chunk| chunk.hash) == actual.map(|chunk| chunk.hash)
+                    && !actual.is_some_and(|chunk| current.is_damaged(&chunk));
                 ready(Ok((!is_equal).then_some((target.get_chunk_key(index), expected))))
             };
         let expected = difference.scan_file(&self.snapshot, source.id);
-        join_by_index(expected, difference.scan_file(current, target.id))
+        join_by_index(expected, difference.scan_file(&current.snapshot, target.id))
             .try_take_while(move |(index, ..)| ready(Ok(*index < chunk_count)))
             .try_filter_map(find_change)
     }
@@ -81,7 +85,7 @@ impl ChunkSource for RestoreSource {
         self.snapshot.get_manifest().volume_id == manifest.volume_id
     }
 
-    async fn count_bytes(&self, plan: FilePlan, current: &Snapshot) -> Result<u64> {
+    async fn count_bytes(&self, plan: FilePlan, current: &ReplacedVersion) -> Result<u64> {
         if !self.has_hash_seed_of(current) {
             return Ok(plan.source.size);
         }
@@ -95,7 +99,7 @@ impl ChunkSource for RestoreSource {
     async fn write_file(
         &self,
         plan: FilePlan,
-        current: &Snapshot,
+        current: &ReplacedVersion,
         output: &mut ChunkOutput<'_, '_, impl Progress>,
     ) -> Result<()> {
         if !self.has_hash_seed_of(current) {
