@@ -11,13 +11,7 @@ from .errors import raise_converted
 from .extension import connect_with_extension
 from .interruptible import execute_interruptibly
 from .options import Options
-from .sql import (
-    fetch_value,
-    format_literal,
-    parse_boolean,
-    quote_identifier,
-    quote_string,
-)
+from .sql import fetch_value, parse_boolean, quote_identifier, quote_string
 
 PrepareInstance: TypeAlias = Callable[[duckdb.DuckDBPyConnection], object]
 
@@ -59,20 +53,17 @@ def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
     """Attaches the volume, and returns the name of its catalog."""
     values = options.attach_options
     thread_count = _get_thread_count(root)
-    # An error message can quote its statement, so credentials and keys are passed in variables.
+    # Logs and error messages quote a statement's text, so credentials and keys are parameters.
+    parameters = [item if isinstance(item, int | list) else str(item) for item in values.values()]
     with root.cursor() as connection:
-        for name, value in values.items():
-            connection.execute(f"SET VARIABLE {quote_identifier(name)} = {format_literal(value)}")
-        arguments = ", ".join(
-            f"{quote_identifier(name)} getvariable({quote_string(name)})" for name in values
-        )
+        arguments = ", ".join(f"{quote_identifier(name)} ?" for name in values)
         path = quote_string("pailfs:" + options.url.partition("?")[0])
         statement = f"ATTACH {path} ({arguments})"
         try:
             if values.get("if_active", "fence") == "fence":
-                connection.execute(statement)
+                connection.execute(statement, parameters)
             else:
-                execute_interruptibly(connection, statement)
+                execute_interruptibly(connection, statement, parameters)
         except duckdb.Error as error:
             raise_converted(error)
     # In a container, ATTACH lowers the default, and cannot tell it from an equal value in `config`.

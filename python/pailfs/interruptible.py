@@ -8,7 +8,9 @@ import duckdb
 _INTERRUPT_INTERVAL_SECONDS = 0.05
 
 
-def execute_interruptibly(connection: duckdb.DuckDBPyConnection, statement: str) -> None:
+def execute_interruptibly(
+    connection: duckdb.DuckDBPyConnection, statement: str, parameters: object
+) -> None:
     """Executes `statement`. An exception of a signal handler cancels it, and is raised unchanged.
 
     DuckDB itself delays the handlers, or replaces their exception with a RuntimeError.
@@ -17,7 +19,7 @@ def execute_interruptibly(connection: duckdb.DuckDBPyConnection, statement: str)
 
     def execute_statement() -> None:
         try:
-            outcome.set_result(connection.execute(statement))
+            outcome.set_result(connection.execute(statement, parameters))
         except Exception as error:
             outcome.set_exception(error)
 

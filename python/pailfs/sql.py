@@ -19,13 +19,6 @@ def quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
-def format_literal(value: SettingValue) -> str:
-    """Returns `value` as a literal. A query parameter would make DuckDB import pandas."""
-    if isinstance(value, list):
-        return f"[{', '.join(map(format_literal, value))}]::VARCHAR[]"
-    return str(value) if isinstance(value, int) else quote_string(str(value))
-
-
 def fetch_value(connection: duckdb.DuckDBPyConnection, expression: str) -> Any:
     """Returns the value of `expression`, and leaves no result or transaction open."""
     try:
@@ -36,4 +29,4 @@ def fetch_value(connection: duckdb.DuckDBPyConnection, expression: str) -> Any:
 
 def parse_boolean(connection: duckdb.DuckDBPyConnection, value: SettingValue) -> bool:
     """Returns `value` as DuckDB reads a Boolean setting, or raises DuckDB's error."""
-    return bool(fetch_value(connection, f"{format_literal(value)}::BOOLEAN"))
+    return bool(fetch_value(connection, f"{quote_string(str(value))}::BOOLEAN"))
