@@ -10,7 +10,7 @@ from typing import Any, Literal, Self
 
 import duckdb
 
-from .batching import can_share_transaction
+from .batching import can_share_transaction, try_copy_settings
 from .connection import Connection
 from .errors import MountError, is_storage_error
 from .instance import Instance
@@ -29,8 +29,9 @@ class WriterCursor(Connection):
     """A further connection to a writer's database, for another thread or transaction."""
 
     def __init__(self, instance: Instance) -> None:
-        # Keeps other threads' statements out of the transaction of an `executemany`.
+        # Keeps other threads' statements from conflicting with the transaction of an `executemany`.
         self._statement_lock = threading.RLock()
+        self._batch_connection: Connection | None = None
         self._batch_row_count: int | None = None
         super().__init__(instance)
 
@@ -64,25 +65,42 @@ class WriterCursor(Connection):
                 self._call_from(sys._getframe(1), "executemany", query, parameters)
         return self
 
+    def interrupt(self) -> None:
+        """Interrupts the running statement or `executemany`."""
+        self.duckdb_connection.interrupt()
+        if (batch_connection := self._batch_connection) is not None:
+            with suppress(duckdb.ConnectionException):  # The batch has just ended.
+                batch_connection.interrupt()
+
     def _try_one_transaction(self, query: duckdb.Statement | str, parameters: object) -> bool:
-        """Rolls back and returns false if a statement fails, since earlier ones must commit."""
-        if not can_share_transaction(self, query):
-            return False
+        """Saves nothing and returns false if a statement fails, since earlier ones must commit.
+
+        The transaction has a private connection, whose close rolls it back. Relations, signal
+        handlers and `duckdb_connection` can use this cursor's own connection at any time.
+        """
+        connection, is_committing = self.duckdb_connection, False
+        outer_batch_connection = self._batch_connection
         try:
-            self.begin()
-            self._call_from(sys._getframe(), "executemany", query, parameters)
-            row_count, [(last_row_count,)] = self.rowcount, self.fetchall()
-            self.commit()
-        except BaseException as error:
-            with suppress(duckdb.Error):
-                self.rollback()
-            # After a storage error, the outcome of the commit can be unknown.
-            is_repeatable = isinstance(error, duckdb.Error) and not is_storage_error(error)
-            if is_repeatable and not isinstance(error, duckdb.InterruptException):
+            if not can_share_transaction(connection, query):
+                return False
+        except duckdb.Error as error:
+            self._instance.raise_error(error)
+        try:
+            with Connection(self._instance) as batch_connection:
+                self._batch_connection = batch_connection
+                if not try_copy_settings(connection, batch_connection):
+                    return False
+                row_count = batch_connection.begin().executemany(query, parameters).rowcount
+                # Sets this cursor's result. After the commit, a failure would misreport the batch.
+                connection.executemany('SELECT ?::BIGINT AS "Count"', batch_connection.fetchall())
+                is_committing = True
+                batch_connection.commit()
+        except duckdb.Error as error:
+            if _is_batch_repeatable(error, is_committing):
                 return False
             raise
-        # The COMMIT has replaced the result of the last statement.
-        self.execute('SELECT ?::BIGINT AS "Count"', [last_row_count])
+        finally:
+            self._batch_connection = outer_batch_connection
         self._batch_row_count = row_count
         return True
 
@@ -95,6 +113,14 @@ class WriterCursor(Connection):
             if name in _STATEMENT_METHODS:
                 self._batch_row_count = None
             return super()._call_from(caller, name, *args, **kwargs)
+
+
+def _is_batch_repeatable(error: duckdb.Error, is_committing: bool) -> bool:
+    """Returns whether `error` can be due to a row, and proves that the batch is not saved."""
+    if isinstance(error, duckdb.InterruptException | duckdb.ResourceInUseException):
+        return False
+    is_conflict = isinstance(error, duckdb.TransactionException | duckdb.ConstraintException)
+    return not is_storage_error(error) and (is_conflict or not is_committing)
 
 
 class Writer(WriterCursor):

@@ -1,6 +1,10 @@
 """`executemany` commits once, and leaves the rows, the result and the error of a local database."""
 
+import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import duckdb
 import pytest
@@ -50,6 +54,31 @@ def run_case(connection, setup, query, parameters, probe):
             [(1,), (2,)],
             'SELECT count(DISTINCT name) FROM "my table"',
         ),
+        (
+            f"{TABLE}; {TABLE.replace('TABLE', 'TEMP TABLE')}",
+            INSERT,
+            ROWS,
+            'FROM temp."my table"',
+        ),
+        (f"{TABLE}; CREATE SCHEMA s; USE s; {TABLE}", INSERT, ROWS, 'FROM s."my table"'),
+        (
+            "CREATE TABLE t (value DOUBLE); SET SESSION integer_division = true",
+            "INSERT INTO t VALUES (?::INT / 2)",
+            [(1,), (3,)],
+            "FROM t",
+        ),
+        (
+            "CREATE TABLE t (value TEXT); CREATE TYPE code AS TEXT; CREATE TEMP TYPE code AS INT",
+            "INSERT INTO t VALUES (?::code)",
+            [("01",), ("02",)],
+            "FROM t",
+        ),
+        (
+            "CREATE TABLE t (value TEXT)",
+            r"INSERT INTO t VALUES (e'\'' || txid_current() || '' || $$'$$ || ?)",
+            [("a",), ("a",)],
+            "SELECT count(DISTINCT value) FROM t",
+        ),
     ],
     ids=[
         "plain",
@@ -60,6 +89,11 @@ def run_case(connection, setup, query, parameters, probe):
         "sequence",
         "timestamp",
         "function",
+        "temporary table",
+        "search path",
+        "session setting",
+        "temporary type",
+        "function between literals",
     ],
 )
 def test_outcome_is_that_of_a_local_database(open_writer, setup, query, parameters, probe):
@@ -94,3 +128,112 @@ def test_failed_batch_rolls_back_no_statement_of_another_thread(open_writer):
             insert_count += 1
         batches.result()
     assert writer.execute("SELECT count(*) FROM other").fetchall() == [(insert_count,)]
+
+
+@pytest.mark.parametrize(
+    ("setup", "query"),
+    [
+        ("(id INT, current_location TEXT)", "(id, current_location) VALUES (?, ?)"),
+        ('(id INT, "from" TEXT)', '(id, "from") VALUES (?, ?)'),
+        ("(id DECIMAL(10, 2), name TEXT)", "VALUES (?::DECIMAL(10, 2), CAST(? AS VARCHAR(9)))"),
+        ("(id INT, name TEXT)", "VALUES (?, ? || ' sent from depot (north); -- it''s late');"),
+        ("(id INT, name TEXT CHECK (length(name) > 0))", "VALUES (?, ?)"),
+        ("(id INT, name TEXT, note TEXT DEFAULT 'from depot')", "(id, name) VALUES (?, ?)"),
+        ("(id INT, name TEXT); USE main; SET SESSION integer_division = true", "VALUES (?, ?)"),
+    ],
+)
+def test_names_constants_and_settings_do_not_split_a_batch(open_writer, setup, query):
+    writer = open_writer().execute(f"CREATE TABLE t {setup}")
+    version = writer.version
+    assert writer.executemany(f"INSERT INTO t {query}", ROWS).rowcount == len(ROWS)
+    assert 1 <= writer.version - version < len(ROWS) // 4
+
+
+class RowWithCallback(list):
+    """Runs `callback` once, while `executemany` is between two rows, as a signal handler can."""
+
+    def __init__(self, values, callback):
+        super().__init__(values)
+        self.callbacks = [callback]
+
+    def __iter__(self):
+        while self.callbacks:
+            self.callbacks.pop()()
+        return super().__iter__()
+
+
+@pytest.mark.parametrize("route", ["writer", "duckdb_connection", "relation"])
+def test_failed_batch_keeps_an_insert_that_returned_during_it(open_writer, route):
+    writer = open_writer().execute(f"{TABLE}; CREATE TABLE other (id INT)")
+    relation = writer.table("other")
+    insert_row = {
+        "writer": lambda: writer.execute("INSERT INTO other VALUES (1)"),
+        "duckdb_connection": lambda: writer.duckdb_connection.sql("INSERT INTO other VALUES (1)"),
+        "relation": lambda: relation.insert([1]),
+    }[route]
+    with pytest.raises(duckdb.ConstraintException):
+        writer.executemany(INSERT, [ROWS[0], RowWithCallback(ROWS[1], insert_row), ROWS[0]])
+    assert open_writer().execute("FROM other").fetchall() == [(1,)]
+
+
+def test_batches_beside_a_relation_of_another_thread_are_saved(open_writer):
+    def retry_while_busy(function, *arguments):
+        while True:
+            with suppress(duckdb.ResourceInUseException):
+                return function(*arguments)
+            time.sleep(0.001)
+
+    def insert_batches():
+        for index in range(100):
+            retry_while_busy(writer.executemany, "INSERT INTO t VALUES (?)", [[index]] * 2)
+
+    writer = open_writer().execute("CREATE TABLE t (id INT)")
+    relation = writer.sql("SELECT count(*) FROM t, range(2000) WHERE hash(id + range) = 0")
+    with ThreadPoolExecutor() as pool:
+        batches = pool.submit(insert_batches)
+        while not batches.done():
+            retry_while_busy(relation.fetchall)
+            time.sleep(0.05)
+        batches.result()
+    assert open_writer().execute("SELECT count(*), count(DISTINCT id) FROM t").fetchone() == (
+        200,
+        100,
+    )
+
+
+def test_sigint_during_the_commit_does_not_fail_a_saved_batch(store, start_python):
+    process = start_python("""
+        import signal, time, pailfs
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        writer = pailfs.open_writer(url).execute("CREATE TABLE t (id INT)")
+        print("ready")
+        input()
+        try:
+            writer.executemany("INSERT INTO t VALUES (?)", [[1], [2]])
+            print("saved")
+            time.sleep(600)
+        except BaseException as error:
+            print(repr(error))
+    """)
+    assert process.read_line() == "ready"
+    with store.add_rule("pause", method="PUT", key_contains="manifest") as rule:
+        process.send_line()
+        rule.wait_until_triggered()
+        process.send_signal(signal.SIGINT)
+    # A commit that the store has blocked for 1 s is ended, and its error says so.
+    if "unknown" not in (line := process.read_line()):
+        assert (line, process.read_line()) == ("saved", "KeyboardInterrupt()")
+
+
+def test_interrupt_rolls_back_a_batch(open_writer):
+    writer = open_writer().execute("CREATE TABLE t (id INT)")
+    with ThreadPoolExecutor() as pool:
+        has_started = threading.Event()
+        rows = [[0], RowWithCallback([1], has_started.set), *[[2]] * 1_000_000]
+        batch = pool.submit(writer.executemany, "INSERT INTO t VALUES (?)", rows)
+        assert has_started.wait(60)
+        while not batch.done():
+            writer.interrupt()
+        assert isinstance(batch.exception(), duckdb.InterruptException)
+    writer.execute("INSERT INTO t VALUES (3)")
+    assert open_writer().execute("FROM t").fetchall() == [(3,)]
