@@ -30,6 +30,13 @@ public:
 	virtual void LogWarning(rust::Str message) const = 0;
 };
 
+class DatabaseNameCheck {
+public:
+	virtual ~DatabaseNameCheck() = default;
+	// Throws if the instance could not attach the database `file_name`, because the attachment's name is in use.
+	virtual void CheckDatabaseName(rust::Str file_name) const = 0;
+};
+
 class MergeSource {
 public:
 	virtual ~MergeSource() = default;

@@ -7,6 +7,7 @@
 #include "duckdb/execution/executor.hpp"
 #include "duckdb/execution/index/fixed_size_allocator.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
+#include "duckdb/execution/operator/set/physical_recursive_cte.hpp"
 #include "duckdb/function/cast/cast_function_set.hpp"
 #include "duckdb/function/table_function.hpp"
 #include "duckdb/main/active_query_context.hpp"
@@ -92,6 +93,17 @@ PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<Active
 PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
 PAILFS_EXPOSE_MEMBER(MetaTransactionLock, MetaTransaction, lock, mutex)
 PAILFS_EXPOSE_MEMBER(BufferedBytes, SimpleBufferedData, buffered_count, atomic<idx_t>)
+
+// workarounds/idle_results.cpp, which writes `cancelled`, both sizes and the pool. adapter/attach_names.cpp uses
+// ActiveQuery.
+PAILFS_EXPOSE_MEMBER(ExecutorLock, Executor, executor_lock, mutex)
+PAILFS_EXPOSE_MEMBER(TaskCount, Executor, executor_tasks, atomic<idx_t>)
+PAILFS_EXPOSE_MEMBER(BlockedTasks, Executor, to_be_rescheduled_tasks, reference_map_t<Task, shared_ptr<Task>>)
+PAILFS_EXPOSE_MEMBER(CancellationFlag, Executor, cancelled, bool)
+PAILFS_EXPOSE_MEMBER(BufferLock, BufferedData, glock, annotated_mutex)
+PAILFS_EXPOSE_MEMBER(BufferLimit, BufferedData, total_buffer_size, const idx_t)
+PAILFS_EXPOSE_MEMBER(SimpleBufferLimit, SimpleBufferedData, buffer_size, const idx_t)
+PAILFS_EXPOSE_MEMBER(ExecutorPool, PhysicalRecursiveCTE, shared_executor_pool, shared_ptr<RecursiveExecutorPool>)
 
 // workarounds/replay_isolation.cpp, which writes `is_invalidated`
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)

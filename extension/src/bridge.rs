@@ -6,7 +6,8 @@ use pailfs_duckdb::database_file::get_block_offset;
 use pailfs_duckdb::index_policy::{is_index_large, list_order_samples, should_unload_indexes};
 use pailfs_duckdb::reader::should_discard_absent_oids;
 use pailfs_duckdb::writer::{
-    count_thresholds, should_cancel_idle_results, should_wait_before_alter,
+    count_thresholds, get_max_result_bytes, get_result_completion_timeout_seconds,
+    should_cancel_idle_results, should_wait_before_alter,
 };
 use pailfs_duckdb::zones::count_extremes;
 
@@ -22,6 +23,7 @@ use crate::prefetch::{
     create_rewritten_blocks, plan_merges,
 };
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
+use crate::spill::{SpillDirectory, create_spill_directory};
 use crate::writer::{Writer, connect_writer};
 use crate::zones::{
     CheckpointZones, TableZones, ZoneCache, ZoneListBuilder, create_zone_cache, create_zone_list,
@@ -98,13 +100,23 @@ pub(crate) mod ffi {
         fn is_writer(self: &Options) -> bool;
         fn is_main_database(self: &Options) -> bool;
         fn get_url(self: &Options) -> &str;
-        fn get_spill_path(self: &Options) -> String;
+        fn has_fixed_version(self: &Options) -> bool;
+        fn get_cache_directory(self: &Options) -> String;
         fn apply_secret(
             self: &mut Options,
             name: &str,
             provider: &str,
             values: Vec<OptionValue>,
         ) -> Result<()>;
+    }
+
+    extern "Rust" {
+        /// See [`pailfs_duckdb::SpillDirectory`].
+        type SpillDirectory;
+        /// An empty `cache_directory` stands for the default.
+        fn create_spill_directory(cache_directory: &str) -> Box<SpillDirectory>;
+        fn get_path(self: &SpillDirectory) -> String;
+        fn create_if_absent(self: &SpillDirectory) -> Result<()>;
     }
 
     extern "Rust" {
@@ -255,6 +267,11 @@ pub(crate) mod ffi {
         fn should_stop(self: &WarmUp) -> bool;
     }
 
+    unsafe extern "C++" {
+        type DatabaseNameCheck;
+        fn CheckDatabaseName(&self, file_name: &str) -> Result<()>;
+    }
+
     extern "Rust" {
         type Writer;
         /// Opens the database read-only in `trial_host`, and then fences.
@@ -262,6 +279,7 @@ pub(crate) mod ffi {
             options: &Options,
             instance_id: usize,
             trial_host: &ReplicaHost,
+            name_check: &DatabaseNameCheck,
         ) -> Result<Box<Writer>>;
         fn get_database(self: &Writer) -> &str;
         /// `verifier` opens each checkpoint before its header is written.
@@ -410,6 +428,8 @@ pub(crate) mod ffi {
             threshold_bytes: u64,
         ) -> bool;
         fn get_idle_result_timeout_seconds() -> u64;
+        fn get_result_completion_timeout_seconds() -> u64;
+        fn get_max_result_bytes(memory_limit: u64) -> u64;
 
         type Permit;
         fn enter_transaction(self: &Writer) -> Result<Box<Permit>>;

@@ -52,8 +52,12 @@ impl Options {
             .apply_to(&mut self.0.command)
     }
 
-    pub fn get_spill_path(&self) -> String {
-        self.0.get_spill_path().to_string_lossy().into_owned()
+    pub fn has_fixed_version(&self) -> bool {
+        self.0.has_fixed_version()
+    }
+
+    pub fn get_cache_directory(&self) -> String {
+        self.0.cache_directory.to_string_lossy().into_owned()
     }
 
     pub fn get_url(&self) -> &str {

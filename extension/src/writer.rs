@@ -25,12 +25,21 @@ pub(crate) fn connect_writer(
     options: &Options,
     instance_id: usize,
     trial_host: &ffi::ReplicaHost,
+    name_check: &ffi::DatabaseNameCheck,
 ) -> Result<Box<Writer>> {
+    let check_name = |file_name: &str| {
+        name_check
+            .CheckDatabaseName(file_name)
+            .map_err(|exception| Error::new(ErrorKind::InvalidArgument, exception.what()))
+    };
     contain_panic(|| {
-        let writer =
-            writer::Writer::open(options.0.clone(), instance_id, check_writer_wait, |files| {
-                open_trial_replica(trial_host, files)
-            })?;
+        let writer = writer::Writer::open(
+            options.0.clone(),
+            instance_id,
+            check_writer_wait,
+            check_name,
+            |files| open_trial_replica(trial_host, files),
+        )?;
         Ok(Box::new(Writer {
             writer: Arc::new(writer),
             gate: CheckpointGate::new(check_writer_wait),

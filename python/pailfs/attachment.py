@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 from typing import TypeAlias
 
 import duckdb
@@ -23,16 +22,20 @@ _ASYNC_THREADS_PER_THREAD = 4
 _MAX_ASYNC_THREAD_COUNT = 256
 
 
-def create_root(options: Options, spill_directory: Path) -> duckdb.DuckDBPyConnection:
+def create_root(options: Options) -> duckdb.DuckDBPyConnection:
     """Returns a connection to a new instance. An invalid setting fails here, and fences no one."""
     config = {name: value for name, value in options.config.items() if name not in _RESTRICTIONS}
-    config.setdefault("temp_directory", str(spill_directory))
     for name in _THREAD_SETTINGS & config.keys():
         # DuckDB reports a value that is not a number.
         with suppress(ValueError):
             thread_count = _ASYNC_THREADS_PER_THREAD * int(str(config[name]))
             config.setdefault("async_threads", max(0, min(thread_count, _MAX_ASYNC_THREAD_COUNT)))
     root = connect_with_extension(options.extension_path, config)
+    # The volume would otherwise become this connection's default, which it cannot detach.
+    root.execute("USE memory")
+    if "temp_directory" not in config:
+        cache_directory = quote_string(str(options.cache_directory or ""))
+        fetch_value(root, f"pailfs_set_spill_directory({cache_directory})")
     _list_restrictions(root, options)
     return root
 

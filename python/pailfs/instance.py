@@ -15,7 +15,6 @@ from typing import Any, NoReturn
 import duckdb
 
 from .attachment import PrepareInstance, attach_volume, create_root, restrict_instance, run_hook
-from .directories import create_spill_directory
 from .errors import raise_converted
 from .forking import leak_object, register_finalizer, register_for_fork
 from .options import Options
@@ -43,9 +42,7 @@ class Instance:
         self._connection_ids = itertools.count()
         self._finalizers: dict[int, weakref.finalize[[], Any]] = {}
         with ExitStack() as cleanup:
-            spill_directory = create_spill_directory(options.cache_directory)
-            cleanup.callback(spill_directory.release)
-            self.root = cleanup.enter_context(create_root(options, spill_directory.path))
+            self.root = cleanup.enter_context(create_root(options))
             register_for_fork(self)
             if prepare_instance is not None:
                 run_hook(self.root, prepare_instance)
@@ -114,7 +111,7 @@ class Instance:
         return status
 
     def close_at_exit(self) -> None:
-        """Closes the instance at interpreter shutdown, before its spill directory is removed."""
+        """Closes the instance at interpreter shutdown."""
         self._cleanup.callback(register_finalizer(self, self.close).detach)
 
     def close_when_unused(self) -> None:

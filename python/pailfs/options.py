@@ -1,11 +1,13 @@
 """The arguments that `open_writer` and `open_reader` share. The extension validates them."""
 
+import errno
 import os
 import re
 from collections.abc import Mapping, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
 
+from .errors import MountError
 from .extension import check_duckdb_version, get_extension_path
 from .sql import SettingValue
 
@@ -54,6 +56,7 @@ class Options:
         self.cache_directory = None
         if cache_directory is not None:
             self.cache_directory = Path(cache_directory).expanduser().resolve()
+            _create_cache_directory(self.cache_directory)
             self.attach_options["cache_directory"] = str(self.cache_directory)
         if database is not None:
             self.attach_options["database"] = os.fspath(database)
@@ -70,6 +73,15 @@ def format_time(at: datetime | timedelta | str | None) -> str | None:
     if at is None or isinstance(at, str):
         return at
     raise TypeError(f"at must be a datetime, a timedelta or a str, not {type(at).__name__}")
+
+
+def _create_cache_directory(path: Path) -> None:
+    """On a full disk, the daemon creates it later."""
+    try:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise MountError(f"cache_directory is not usable: {error}") from error
 
 
 def _lower_names(values: Mapping[str, SettingValue] | None) -> dict[str, SettingValue]:

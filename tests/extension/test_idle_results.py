@@ -1,8 +1,11 @@
 """A result that is not fetched to its end blocks nothing for ever, and never gives other rows."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import pyarrow
 import pytest
 
 from e2e.support import wait_until
@@ -151,3 +154,89 @@ def test_migration_does_not_cancel_a_result_that_does_not_block_it(sql_writer):
     time.sleep(5.5)
     sql_writer.execute("ALTER TABLE counters ADD COLUMN second INTEGER")
     assert fetch_ids(result) == list(range(1, LARGE_COUNT))
+
+
+RECURSIVE_QUERY = """
+    WITH RECURSIVE chain AS (
+        SELECT 0::BIGINT AS id
+        UNION SELECT t.id FROM db.large t, chain WHERE t.id = chain.id + 400000
+    ) SELECT count(*) FROM chain
+"""
+
+
+@pytest.mark.parametrize(
+    ("query", "fetch"),
+    [
+        (RECURSIVE_QUERY, "fetchone()"),
+        (f"PREPARE q AS {RECURSIVE_QUERY}; EXECUTE q", "fetchall()[0]"),
+    ],
+    ids=["unfinished", "prepared"],
+)
+def test_plan_of_a_recursive_query_outlives_its_replica(
+    sql_writer, start_python, monkeypatch, tmp_path, query, fetch
+):
+    sql_writer.close()
+    # With this, glibc overwrites freed memory.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=165:glibc.malloc.tcache_count=0")
+    process = start_python(f"""
+        from extension.test_idle_results import *
+        from extension.attachments import attach_volume
+        writer = attach_volume(url, {str(tmp_path / "writer")!r}, writer=True)
+        reader = attach_volume(url, {str(tmp_path / "reader")!r}, max_replicas=2)
+        cursor = reader.cursor()
+        for _ in range(2):
+            print(cursor.execute({query!r}).{fetch})
+            for _ in range(4):
+                advance_reader(reader, writer.execute("CHECKPOINT"))
+        cursor.close()
+        print("closed")
+    """)
+    assert [process.read_line() for _ in range(3)] == ["(3,)", "(3,)", "closed"]
+
+
+def test_reader_does_not_wait_for_a_task_of_an_idle_result(attach, sql_writer):
+    """The task runs the client's generator, which can be waiting for another connection."""
+
+    def generate_batches():
+        yield from [batch] * 30
+        while threading.current_thread() is client_thread:
+            yield batch
+        has_blocked.set()
+        may_continue.wait()
+
+    has_blocked, may_continue = threading.Event(), threading.Event()
+    client_thread = threading.current_thread()
+    batch = pyarrow.record_batch({"id": range(2048)})
+    reader = attach("reader", max_replicas=2)
+    result = reader.cursor().execute("USE db; SET max_streaming_buffer_size = '400KB'")
+    stream = pyarrow.RecordBatchReader.from_batches(batch.schema, generate_batches())
+    result.register("batches", stream.__arrow_c_stream__())
+    with ThreadPoolExecutor() as pool:
+        try:
+            result.execute("FROM batches UNION ALL FROM small")
+            while not has_blocked.wait(0.1):
+                result.fetchmany(2048)
+            pool.submit(lambda: [advance_reader(reader, sql_writer) for _ in range(3)]).result(60)
+        finally:
+            may_continue.set()
+
+
+@pytest.mark.parametrize("preserves_order", [True, False])
+def test_migration_keeps_a_slow_result_that_fits_into_memory(sql_writer, preserves_order):
+    sql_writer.execute(
+        f"SET memory_limit = '1GB'; SET preserve_insertion_order = {preserves_order}"
+    )
+    # The 32 MB exceed the default buffer.
+    result = sql_writer.cursor().execute("SELECT id, id + 1, id + 2, id + 3 FROM db.large")
+    rows = result.fetchmany(1000)
+    sql_writer.execute(f"UPDATE large SET id = -1 WHERE id = {LARGE_COUNT - 1}; {CHANGE_TYPE}")
+    ids = [row[0] for row in rows] + fetch_ids(result)
+    assert (ids if preserves_order else sorted(ids)) == list(range(LARGE_COUNT))
+
+
+def test_migration_cancels_a_slow_result_that_exceeds_an_eighth_of_memory_limit(sql_writer):
+    sql_writer.execute("SET memory_limit = '160MB'")
+    result = sql_writer.cursor().execute("USE db; SELECT id, id + 1, id + 2, id + 3 FROM large")
+    result.fetchone()
+    sql_writer.execute(f"UPDATE small SET id = -1 WHERE id = 9999; {CHANGE_TYPE}")
+    check_cancellation(result, "it was idle for 5 s and prevented a checkpoint")

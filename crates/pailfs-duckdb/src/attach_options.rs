@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -89,6 +88,38 @@ fn normalize_url(url: &str) -> Result<String> {
     Ok(format!("{}://{}", scheme.to_lowercase(), location.trim_end_matches('/')))
 }
 
+/// Fails if an option that selects the role, the fence or the database has two different values.
+fn check_repeated_options(options: &[(String, String)]) -> Result<()> {
+    let mut first_values = BTreeMap::new();
+    for (name, value) in options {
+        let value = match name.as_str() {
+            "writer" | "takeover" | "lease" | "main_database" => {
+                parse_boolean(name, value)?.to_string()
+            }
+            "if_active" => value.trim().to_lowercase(),
+            "database" => value.clone(),
+            _ => continue,
+        };
+        let first_value = first_values.entry(name).or_insert_with(|| value.clone());
+        if *first_value != value {
+            reject_option(format!(
+                "{name} is given as '{first_value}' and as '{value}': give one"
+            ))?;
+        }
+    }
+    Ok(())
+}
+
+fn get_path(environment: &BTreeMap<OsString, OsString>, name: &str) -> Option<PathBuf> {
+    environment.get(&OsString::from(name)).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+/// Returns the default of `cache_directory` for a process with `environment`.
+pub fn find_default_cache_directory(environment: &BTreeMap<OsString, OsString>) -> Option<PathBuf> {
+    let home_cache = get_path(environment, "HOME").map(|home| home.join(".cache"));
+    get_path(environment, "XDG_CACHE_HOME").or(home_cache).map(|path| path.join("pailfs"))
+}
+
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
     pub const NAMES: [&str; 17] = [
@@ -145,7 +176,9 @@ impl AttachOptions {
         if parameters.iter().any(|(name, _)| name == "environment") {
             reject_option("environment must be an option of ATTACH, not part of the path".into())?;
         }
-        for (name, value) in parameters.into_iter().chain(options) {
+        let options = [parameters, options].concat();
+        check_repeated_options(&options)?;
+        for (name, value) in options {
             match name.as_str() {
                 "cache_directory" => cache_directory = Some(PathBuf::from(value)),
                 _ => parsed.set_option(&name, value)?,
@@ -228,16 +261,12 @@ impl AttachOptions {
             // A later argument overrides this one.
             command.arguments.insert(0, format!("--memory-limit={}", budget.daemon_bytes).into());
         }
-        let get_path = |name: &str| {
-            let value = command.environment.get(&OsString::from(name));
-            value.filter(|value| !value.is_empty()).map(PathBuf::from)
-        };
         let beside_extension = Some(command.binary.clone()).filter(|binary| binary.is_file());
-        command.binary = get_path("PAILFS_BINARY").or(beside_extension).unwrap_or("pailfs".into());
-        let user_cache =
-            get_path("XDG_CACHE_HOME").or(get_path("HOME").map(|home| home.join(".cache")));
-        if let Some(mut directory) = cache_directory.or(user_cache.map(|path| path.join("pailfs")))
-        {
+        command.binary = get_path(&command.environment, "PAILFS_BINARY")
+            .or(beside_extension)
+            .unwrap_or("pailfs".into());
+        let default_directory = find_default_cache_directory(&command.environment);
+        if let Some(mut directory) = cache_directory.or(default_directory) {
             // The daemon expands a leading `~`.
             if !directory.starts_with("~") {
                 directory = std::path::absolute(&directory).or_else(|error| {
@@ -251,12 +280,9 @@ impl AttachOptions {
         Ok(())
     }
 
-    /// Returns the path that DuckDB makes its spill directory, by adding `.tmp`. Processes can
-    /// share that: DuckDB names each file after its process, and removes those of dead ones. It
-    /// cannot see the processes of another PID namespace, so each namespace has its own path.
-    pub fn get_spill_path(&self) -> PathBuf {
-        let namespace_id = std::fs::metadata("/proc/self/ns/pid").map_or(0, |status| status.ino());
-        self.cache_directory.join(format!("duckdb-spill-{namespace_id}"))
+    /// Whether the attachment reads a named snapshot or a restore point.
+    pub fn has_fixed_version(&self) -> bool {
+        !matches!(self.command.role, DaemonRole::Reader | DaemonRole::Writer)
     }
 
     /// Whether the attachment is the volume's writer.
@@ -290,6 +316,7 @@ mod tests {
             ("write=true", "unknown option 'write'"),
             ("writer=maybe", "writer must be true or false"),
             ("writer=true&snapshot=s", "not both"),
+            ("writer&writer=no", "writer is given as 'true' and as 'false'"),
             ("snapshot=s&at=20m", "not both"),
             ("lease=false&writer=true", "lease=false is an option of readers"),
             ("max_staleness=-1", "max_staleness must be at least 0"),

@@ -12,12 +12,14 @@ pub mod lookup_prefetch;
 pub mod reader;
 mod scan_window;
 mod secret;
+mod spill_directory;
 pub mod wal;
 pub mod writer;
 pub mod zones;
 
-pub use attach_options::AttachOptions;
+pub use attach_options::{AttachOptions, find_default_cache_directory};
 pub use container::MemoryBudget;
 pub use files::{DatabaseFiles, File, FileCursor};
 pub use scan_window::{ScanKind, ScanWindow};
 pub use secret::Secret;
+pub use spill_directory::SpillDirectory;

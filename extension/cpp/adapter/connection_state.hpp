@@ -17,10 +17,7 @@ public:
 	mutex lock;
 };
 
-// Gives each new connection a ConnectionState, and the search path of the main database.
+// Gives each new connection a ConnectionState, and the states of the extension's other modules.
 void RegisterConnectionCallback(DatabaseInstance &instance);
-
-// Makes `name` the main database of `context` and of every later connection.
-void SetMainDatabase(ClientContext &context, const Identifier &name);
 
 } // namespace pailfs

@@ -1,16 +1,18 @@
 // The entry point, and `ATTACH 'pailfs:...'`.
+#include "adapter/attach_names.hpp"
 #include "adapter/connection_state.hpp"
+#include "adapter/default_database.hpp"
 #include "adapter/extension_state.hpp"
 #include "adapter/file_system.hpp"
 #include "adapter/main_database.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
+#include "adapter/spill_files.hpp"
 #include "adapter/sql_functions.hpp"
 #include "adapter/statement_hooks.hpp"
 #include "adapter/verifier_pool.hpp"
 #include "adapter/writer_catalog.hpp"
-#include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/extension_manager.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
@@ -51,15 +53,17 @@ rust::Box<Options> TakeOptions(DatabaseInstance &instance, const string &path, A
 	return CallRust([&] { return parse_options(path, std::move(values), FindExtensionPath(instance)); });
 }
 
-// DuckDB would detect a name conflict only after a writer has fenced.
-void CheckNameIsFree(ClientContext &context, const Identifier &name, const AttachInfo &info) {
-	if (info.on_conflict != OnCreateConflict::REPLACE_ON_CONFLICT && DatabaseManager::Get(context).GetDatabase(name)) {
-		throw BinderException("Failed to attach database: database with name %s already exists", name);
-	}
-}
+// One ATTACH of a volume.
+struct Request {
+	const Options &parsed;
+	const AttachmentName &name;
+	// An ATTACH OR REPLACE keeps the attachment if it has this path, and no options. Empty if none does.
+	string equivalent_path;
+};
 
 unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &database, AttachInfo &info,
-                                 AttachOptions &options, const Options &parsed) {
+                                 AttachOptions &options, const Request &request) {
+	auto &parsed = request.parsed;
 	auto is_access_mode = [](auto &entry) { return AttachOptions::OptionSetting(entry.first) == "access_mode"; };
 	if (options.access_mode == AccessMode::READ_WRITE &&
 	    std::any_of(info.options.begin(), info.options.end(), is_access_mode)) {
@@ -71,17 +75,17 @@ unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &datab
 	}
 	database.SetReadOnlyDatabase();
 	auto reader = CallRust([&] { return connect_reader(parsed); });
-	if (parsed.is_main_database()) {
-		database.SetName(DeriveDatabaseName(context, string(reader->get_database())));
-	}
+	request.name.ApplyFileName(reader->get_database());
 	// The pool takes DuckDB's own options, so that `duckdb_databases()` does not show an encryption key.
 	auto pool =
 	    std::make_shared<ReplicaPool>(*context.db, database.GetName(), std::exchange(options.options, {}), false);
-	return make_uniq<ProxyCatalog>(database, info.path, string(parsed.get_url()), std::move(reader), std::move(pool));
+	return make_uniq<ProxyCatalog>(database, request.equivalent_path, string(parsed.get_url()), std::move(reader),
+	                               std::move(pool));
 }
 
 unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &database, AttachInfo &info,
-                                 AttachOptions &options, const Options &parsed) {
+                                 AttachOptions &options, const Request &request) {
+	auto &parsed = request.parsed;
 	if (options.access_mode == AccessMode::READ_ONLY || options.recovery_mode != RecoveryMode::DEFAULT) {
 		throw InvalidInputException("pailfs: writer=true cannot be combined with READ_ONLY or RECOVERY_MODE");
 	}
@@ -95,14 +99,13 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	}
 	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
 	auto instance_id = CastPointerToValue(context.db.get());
-	auto writer = CallRust([&] { return connect_writer(parsed, instance_id, trial_pool); });
-	if (parsed.is_main_database()) {
-		database.SetName(DeriveDatabaseName(context, string(writer->get_database())));
-	}
+	auto writer = CallRust([&] { return connect_writer(parsed, instance_id, trial_pool, request.name); });
+	request.name.ApplyFileName(writer->get_database());
 	if (trial_pool.has_unreliable_wal) {
 		trial_pool.TryCheckpoint(writer->get_directory(CreateCheckpointVerifier(database, options)));
 	}
-	auto catalog = make_uniq<WriterCatalog>(database, info.path, string(parsed.get_url()), std::move(writer), options);
+	auto catalog = make_uniq<WriterCatalog>(database, request.equivalent_path, string(parsed.get_url()),
+	                                        std::move(writer), options);
 	info.path = catalog->registration.GetPath();
 	return std::move(catalog);
 }
@@ -113,26 +116,28 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	if (!Settings::Get<EnableExternalAccessSetting>(config)) {
 		throw PermissionException("pailfs: ATTACH is disabled, because enable_external_access is false");
 	}
+	auto option_count = options.options.size();
 	auto parsed = TakeOptions(*context.db, info.path, options);
+	// A snapshot's name or an age can select another version later.
+	auto is_defined_by_path = options.options.size() == option_count && !parsed->has_fixed_version();
 	ApplyMatchingSecret(context, *parsed);
 	if (options.is_main_database) {
-		SetDefaultSpillPath(*context.db, string(parsed->get_spill_path()));
+		SetDefaultSpillDirectory(*context.db, create_spill_directory(parsed->get_cache_directory()));
 	}
-	// The statement hooks derive a default name, but do not run for the main database, nor for an ATTACH that loads the
-	// extension.
-	if (database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, FileSystem::GetFileSystem(context))) {
-		database.SetName(DeriveDatabaseName(context, string(parsed->get_url())));
-	}
+	AttachmentName name(context, database, info, *parsed);
 	if (parsed->is_writer()) {
 		AcquireAttachLock(context);
 		context.InterruptCheck();
 	}
-	CheckNameIsFree(context, database.GetName(), info);
+	if (!parsed->is_main_database()) {
+		name.CheckNameIsFree();
+	}
 	// Only a main database changes the limits. Otherwise the instance is the host's, which has its own databases.
 	if (options.is_main_database || parsed->is_main_database()) {
 		FitIntoContainer(*context.db);
 	}
-	auto catalog = (parsed->is_writer() ? AttachWriter : AttachReader)(context, database, info, options, *parsed);
+	Request request {*parsed, name, is_defined_by_path ? info.path : ""};
+	auto catalog = (parsed->is_writer() ? AttachWriter : AttachReader)(context, database, info, options, request);
 	if (parsed->is_main_database()) {
 		SetMainDatabase(context, database.GetName());
 	}

@@ -12,8 +12,10 @@ struct ExtensionState : InstanceState {
 	}
 
 	StoredIndexes stored_indexes;
-	// The attachment with `main_database=true`, which starts the search path of each new connection. Guarded by `lock`.
+	// The attachment with `main_database=true`, which is every connection's default. Guarded by `lock`.
 	Identifier main_database;
+	idx_t main_database_oid = DConstants::INVALID_INDEX;
+	atomic<idx_t> main_database_change_count {0};
 };
 
 } // namespace pailfs

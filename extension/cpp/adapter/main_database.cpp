@@ -1,7 +1,5 @@
 #include "adapter/main_database.hpp"
 
-#include "duckdb/storage/buffer_manager.hpp"
-
 #include <mutex>
 #include <pthread.h>
 
@@ -23,16 +21,6 @@ void DropCacheEntriesInChild() {
 }
 
 } // namespace
-
-void SetDefaultSpillPath(DatabaseInstance &instance, const string &path) {
-	auto &options = instance.config.options;
-	// After the main database's attach, only `RESET temp_directory` reads this.
-	options.database_path = path;
-	if (StringUtil::Contains(options.temporary_directory, "pailfs:")) {
-		instance.config.SetDefaultTempDirectory();
-		instance.GetBufferManager().SetTemporaryDirectory(options.temporary_directory);
-	}
-}
 
 void ExcludeFromCacheAfterFork(DatabaseInstance &instance) {
 	static std::once_flag registration;

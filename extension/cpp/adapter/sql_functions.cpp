@@ -3,6 +3,7 @@
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/query_reads.hpp"
+#include "adapter/spill_files.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "common/cancellation.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
@@ -156,6 +157,7 @@ void RegisterSqlFunctions(ExtensionLoader &loader) {
 	loader.RegisterFunction(CreateFunction("pailfs_release_snapshot", {}, LogicalType::BOOLEAN, ReleaseSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_status", {}, LogicalType::VARCHAR, GetStatus));
 	loader.RegisterFunction(CreateQueryReadsFunction());
+	loader.RegisterFunction(CreateSpillDirectoryFunction());
 }
 
 } // namespace pailfs

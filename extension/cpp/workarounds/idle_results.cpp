@@ -1,9 +1,13 @@
 #include "workarounds/idle_results.hpp"
 
+#include "duckdb/execution/operator/set/physical_recursive_cte_state.hpp"
+#include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/main/query_profiler.hpp"
+#include "duckdb/parallel/pipeline_executor.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
 
@@ -38,6 +42,31 @@ private:
 	Clock::time_point idle_since;
 };
 
+// The enlargement of the streaming buffer of a connection's current result.
+struct BufferEnlargement : ClientContextState {
+	static BufferEnlargement &Get(ClientContext &context) {
+		return *context.registered_state->GetOrCreate<BufferEnlargement>("pailfs_buffer_enlargement");
+	}
+	void QueryEnd() override {
+		reserved_bytes = 0;
+	}
+
+	// Zero unless the buffer has been enlarged.
+	atomic<idx_t> reserved_bytes {0};
+	Clock::time_point deadline;
+};
+
+void SetBufferLimit(BufferedData &buffer, idx_t limit_bytes) {
+	{
+		annotated_lock_guard<annotated_mutex> guard(GetBufferLock(buffer));
+		const_cast<idx_t &>(GetBufferLimit(buffer)) = limit_bytes;
+		if (auto simple_buffer = dynamic_cast<SimpleBufferedData *>(&buffer)) {
+			const_cast<idx_t &>(GetSimpleBufferLimit(*simple_buffer)) = limit_bytes;
+		}
+	}
+	buffer.UnblockSinks();
+}
+
 // A retained result is excluded, because its client runs the query to its end without a pause.
 bool HasOpenAutocommitResult(ClientContext &context) {
 	auto &query = GetActiveQuery(context);
@@ -53,11 +82,69 @@ bool IsReadOnlyUserOf(MetaTransaction &transaction, const IdleResults::Selector 
 	return guard && !transaction.ModifiedDatabase() && std::any_of(databases.begin(), databases.end(), is_selected);
 }
 
-// Waits for the query's tasks, and destroys the scan states, which refer to the snapshot.
-void DestroyPipelines(Executor &executor) {
+Clock::duration MeasureIdleDuration(ClientContext &context) {
+	auto observer = context.registered_state->GetOrCreate<FetchObserver>("pailfs_fetch_observer");
+	return observer->MeasureIdleDuration(*context.GetExecutor().GetResultBuffer());
+}
+
+// With one thread, a query runs only inside a fetch.
+bool HasWorkerThreads(ClientContext &context) {
+	return TaskScheduler::GetScheduler(context).NumberOfThreads() > 1;
+}
+
+bool IsStalled(ClientContext &context, std::chrono::milliseconds timeout) {
+	auto buffer = context.GetExecutor().GetResultBuffer();
+	auto is_suspended = buffer->Lifetime() == ResultLifetime::DRAINING && !HasWorkerThreads(context);
+	auto &enlargement = BufferEnlargement::Get(context);
+	// The tasks that fill an enlarged buffer do not indicate a fetch.
+	auto is_idle =
+	    enlargement.reserved_bytes > 0 ? Clock::now() >= enlargement.deadline : MeasureIdleDuration(context) >= timeout;
+	return is_idle && (is_suspended || buffer->WaitsOnConsumer() || buffer->HasObservableUnit());
+}
+
+// Discards the query's tasks, unless a thread is running one. That task could be waiting for the calling thread.
+bool TryDiscardTasks(ClientContext &context) {
+	auto &executor = context.GetExecutor();
+	auto &scheduler = TaskScheduler::GetScheduler(context);
+	vector<shared_ptr<Task>> queued_tasks;
+	if (auto task = std::exchange(GetPartialTask(executor), nullptr)) {
+		queued_tasks.push_back(std::move(task));
+	}
+	for (shared_ptr<Task> task; scheduler.GetTaskFromProducer(executor.GetToken(), task);) {
+		queued_tasks.push_back(task);
+	}
+	unique_lock<mutex> guard(GetExecutorLock(executor));
+	if (GetTaskCount(executor) == queued_tasks.size() + GetBlockedTasks(executor).size()) {
+		// From now on, DuckDB does not schedule a blocked task again.
+		GetCancellationFlag(executor) = true;
+		return true;
+	}
+	guard.unlock();
+	for (auto &task : queued_tasks) {
+		scheduler.ScheduleTask(executor.GetToken(), std::move(task));
+	}
+	return false;
+}
+
+void DestroyOperatorStates(PhysicalOperator &plan) {
+	plan.op_state.reset();
+	plan.sink_state.reset();
+	if (plan.type == PhysicalOperatorType::RECURSIVE_CTE) {
+		// The sink state has moved its pipeline executors, with their table scans, into this pool.
+		GetExecutorPool(plan.Cast<PhysicalRecursiveCTE>())->executors.clear();
+	}
+	for (auto &child : plan.GetChildren()) {
+		DestroyOperatorStates(const_cast<PhysicalOperator &>(child.get()));
+	}
+}
+
+// Destroys every state of the query's execution, since those refer to the snapshot. Requires TryDiscardTasks.
+void DestroyExecutionStates(ClientContext &context) {
+	auto &executor = context.GetExecutor();
 	auto buffer = executor.GetResultBuffer();
 	executor.CancelTasks();
 	executor.SetResultBuffer(std::move(buffer));
+	DestroyOperatorStates(GetActiveQuery(context)->prepared->physical_plan->Root());
 }
 
 // DuckDB expects a transaction for as long as a result is open.
@@ -81,98 +168,124 @@ void ReplaceTransaction(ClientContext &context) {
 
 } // namespace
 
-IdleResults::IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context,
-                         const Selector &is_selected) {
+IdleResults::IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context, Selector is_selected)
+    : instance(instance), is_selected(std::move(is_selected)) {
 	for (auto &context : ConnectionManager::Get(instance).GetConnectionList()) {
-		if (context.get() == own_context.get()) {
-			continue;
-		}
-		unique_lock<mutex> context_guard(GetContextLock(*context), std::try_to_lock);
-		if (!context_guard || !HasOpenAutocommitResult(*context) ||
-		    !IsReadOnlyUserOf(context->ActiveTransaction(), is_selected)) {
-			continue;
-		}
-		auto observer = context->registered_state->GetOrCreate<FetchObserver>("pailfs_fetch_observer");
-		auto idle_duration = observer->MeasureIdleDuration(*context->GetExecutor().GetResultBuffer());
-		results.push_back({context, std::move(context_guard), idle_duration});
-	}
-}
-
-IdleResults::IdleResults(AttachedDatabase &database, optional_ptr<ClientContext> own_context)
-    : IdleResults(database.GetDatabase(), own_context, [&](AttachedDatabase &opened) { return &opened == &database; }) {
-}
-
-bool IdleResults::Result::IsStalled(std::chrono::milliseconds timeout) const {
-	auto buffer = context->GetExecutor().GetResultBuffer();
-	// With one thread, a query runs only inside a fetch.
-	auto is_suspended =
-	    buffer->Lifetime() == ResultLifetime::DRAINING && TaskScheduler::GetScheduler(*context).NumberOfThreads() == 1;
-	return idle_duration >= timeout && (is_suspended || buffer->WaitsOnConsumer() || buffer->HasObservableUnit());
-}
-
-void IdleResults::EndTransactions(const std::function<bool(const Result &)> &prepare) {
-	vector<Result> remaining_results;
-	for (auto &result : results) {
-		if (prepare(result)) {
-			ReplaceTransaction(*result.context);
-		} else {
-			remaining_results.push_back(std::move(result));
+		if (context.get() != own_context.get()) {
+			contexts.push_back(context);
 		}
 	}
-	results.swap(remaining_results);
-}
-
-void IdleResults::ReleaseCompleteResults() {
-	EndTransactions([](const Result &result) {
-		auto &executor = result.context->GetExecutor();
-		if (!executor.ExecutionIsFinished()) {
-			// A fetch runs part of a task on the client's thread, and keeps the rest for the next fetch.
-			if (auto task = std::exchange(GetPartialTask(executor), nullptr)) {
-				TaskScheduler::GetScheduler(*result.context).ScheduleTask(*task->token, task);
-			}
-			return false;
-		}
-		DestroyPipelines(executor);
+	RetainResults([](ClientContext &context) {
+		MeasureIdleDuration(context);
 		return true;
 	});
 }
 
-void IdleResults::RetainBlockers(const rust::Vec<Blocker> &blockers) {
-	vector<Result> blocking_results;
-	for (auto &result : results) {
-		auto is_its_blocker = [&](auto &blocker) { return blocker.connection_id == result.context->GetConnectionId(); };
-		if (std::any_of(blockers.begin(), blockers.end(), is_its_blocker)) {
-			blocking_results.push_back(std::move(result));
+IdleResults::IdleResults(AttachedDatabase &database, optional_ptr<ClientContext> own_context)
+    : IdleResults(database.GetDatabase(), own_context,
+	              [selected = &database](AttachedDatabase &opened) { return &opened == selected; }) {
+}
+
+void IdleResults::VisitResults(const std::function<void(ClientContext &)> &visit) const {
+	for (auto &context : contexts) {
+		unique_lock<mutex> guard(GetContextLock(*context), std::try_to_lock);
+		if (guard && HasOpenAutocommitResult(*context) && IsReadOnlyUserOf(context->ActiveTransaction(), is_selected)) {
+			visit(*context);
 		}
 	}
-	results.swap(blocking_results);
+}
+
+void IdleResults::RetainResults(const std::function<bool(ClientContext &)> &should_retain) {
+	vector<shared_ptr<ClientContext>> retained_contexts;
+	VisitResults([&](ClientContext &context) {
+		if (should_retain(context)) {
+			retained_contexts.push_back(context.shared_from_this());
+		}
+	});
+	contexts.swap(retained_contexts);
+}
+
+void IdleResults::ReleaseCompleteResults() {
+	VisitResults([](ClientContext &context) {
+		auto &executor = context.GetExecutor();
+		if (!executor.ExecutionIsFinished()) {
+			// A fetch runs part of a task on the client's thread, and keeps the rest for the next fetch.
+			if (auto task = std::exchange(GetPartialTask(executor), nullptr)) {
+				TaskScheduler::GetScheduler(context).ScheduleTask(*task->token, task);
+			}
+		} else if (TryDiscardTasks(context)) {
+			auto &reserved_bytes = BufferEnlargement::Get(context).reserved_bytes;
+			reserved_bytes = MinValue<idx_t>(reserved_bytes, executor.GetResultBuffer()->PeakBufferedBytes());
+			DestroyExecutionStates(context);
+			ReplaceTransaction(context);
+		}
+	});
+}
+
+void IdleResults::RetainBlockers(const rust::Vec<Blocker> &blockers) {
+	RetainResults([&](ClientContext &context) {
+		auto is_its_blocker = [&](auto &blocker) { return blocker.connection_id == context.GetConnectionId(); };
+		return std::any_of(blockers.begin(), blockers.end(), is_its_blocker);
+	});
 }
 
 idx_t IdleResults::CountStalledResults(std::chrono::milliseconds timeout) const {
-	auto is_stalled = [&](const Result &result) { return result.IsStalled(timeout); };
-	return NumericCast<idx_t>(std::count_if(results.begin(), results.end(), is_stalled));
+	idx_t count = 0;
+	VisitResults([&](ClientContext &context) { count += IsStalled(context, timeout); });
+	return count;
+}
+
+void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout) {
+	RetainResults([&](ClientContext &context) { return IsStalled(context, timeout); });
+	if (contexts.empty()) {
+		return;
+	}
+	auto free_bytes = get_max_result_bytes(instance.GetBufferManager().GetMaxMemory());
+	for (auto &context : ConnectionManager::Get(instance).GetConnectionList()) {
+		free_bytes -= MinValue<idx_t>(free_bytes, BufferEnlargement::Get(*context).reserved_bytes);
+	}
+	auto limit_bytes = free_bytes / contexts.size();
+	const auto default_bytes = ClientConfig().max_streaming_buffer_size;
+	VisitResults([&](ClientContext &context) {
+		auto &enlargement = BufferEnlargement::Get(context);
+		auto buffer = context.GetExecutor().GetResultBuffer();
+		// A limit that the client has set stays in effect.
+		if (context.config.max_streaming_buffer_size != default_bytes) {
+			return;
+		}
+		if (enlargement.reserved_bytes > 0) {
+			// The time is up, so the tasks must block.
+			SetBufferLimit(*buffer, default_bytes);
+		} else if (limit_bytes > default_bytes && buffer->Lifetime() == ResultLifetime::DRAINING &&
+		           HasWorkerThreads(context)) {
+			enlargement.reserved_bytes = limit_bytes;
+			enlargement.deadline = Clock::now() + std::chrono::seconds(get_result_completion_timeout_seconds());
+			SetBufferLimit(*buffer, limit_bytes);
+		}
+	});
 }
 
 void IdleResults::FailStalledResults(std::chrono::milliseconds timeout, const string &cause) {
 	ReleaseCompleteResults();
-	EndTransactions([&](const Result &result) {
-		if (!result.IsStalled(timeout)) {
-			return false;
+	VisitResults([&](ClientContext &context) {
+		if (!IsStalled(context, timeout) || !TryDiscardTasks(context)) {
+			return;
 		}
-		auto &executor = result.context->GetExecutor();
+		auto &executor = context.GetExecutor();
 		executor.PushError(ErrorData(TransactionException(
 		    "pailfs: this result was cancelled before it was fetched to its end, because %s; run the query again and "
 		    "fetch it without a pause, or run it between BEGIN and COMMIT",
 		    cause)));
-		DestroyPipelines(executor);
+		DestroyExecutionStates(context);
 		// The interrupt has cut batches short, so the buffered rows can have gaps.
 		auto buffer = executor.GetResultBuffer();
 		for (buffer->UnblockSinks(); buffer->HasObservableUnit(); buffer->UnblockSinks()) {
 			buffer->Scan();
 		}
 		// Until its next query, the connection can still bind relations.
-		result.context->ClearInterrupt();
-		return true;
+		context.ClearInterrupt();
+		BufferEnlargement::Get(context).reserved_bytes = 0;
+		ReplaceTransaction(context);
 	});
 }
 
@@ -184,6 +297,7 @@ void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const 
 	auto timeout_seconds = get_idle_result_timeout_seconds();
 	auto threshold_bytes = DBConfig::Get(writer).options.checkpoint_wal_size;
 	if (should_cancel_idle_results(is_checkpoint_required, writer.GetStorageManager().GetWALSize(), threshold_bytes)) {
+		results.EnlargeStalledBuffers(std::chrono::seconds(timeout_seconds));
 		results.FailStalledResults(std::chrono::seconds(timeout_seconds),
 		                           StringUtil::Format("it was idle for %d s and prevented a checkpoint of database %s",
 		                                              timeout_seconds, writer.GetName()));

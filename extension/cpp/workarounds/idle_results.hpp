@@ -15,14 +15,14 @@
 
 namespace pailfs {
 
-// The open results of one instance whose transactions use a certain database. Their connections stay locked for the
-// lifetime of this object.
+// The open results of one instance whose transactions use a certain database. A task or a destructor of one query can
+// call another connection, so the methods lock one connection at a time, and never wait for a task.
 class IdleResults {
 public:
 	using Selector = std::function<bool(AttachedDatabase &)>;
 
 	// `own_context` is the connection that the calling thread has locked, if any.
-	IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context, const Selector &is_selected);
+	IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context, Selector is_selected);
 	// Selects the transactions that have accessed `database`.
 	IdleResults(AttachedDatabase &database, optional_ptr<ClientContext> own_context);
 
@@ -30,33 +30,34 @@ public:
 	// fetched. The other queries continue until their buffers are full, so that a later call can find them complete.
 	void ReleaseCompleteResults();
 
-	// Unlocks and ignores the results of all other connections.
+	// Ignores the results of all other connections.
 	void RetainBlockers(const rust::Vec<Blocker> &blockers);
 
 	// Returns the number of results that wait for a fetch, and have seen none for `timeout`. That time starts when an
 	// IdleResults first selects the result.
 	idx_t CountStalledResults(std::chrono::milliseconds timeout) const;
 
+	// Lets the queries of those results continue for a limited time into larger buffers, so that they can complete.
+	// Ignores all other results from now on.
+	void EnlargeStalledBuffers(std::chrono::milliseconds timeout);
+
 	// Ends the transactions of those results. The next fetch of each fails with an error that has `cause`.
 	void FailStalledResults(std::chrono::milliseconds timeout, const string &cause);
 
 private:
-	struct Result {
-		shared_ptr<ClientContext> context;
-		unique_lock<mutex> context_guard;
-		std::chrono::steady_clock::duration idle_duration;
+	// Calls `visit` with each connection that still has such a result, while it holds that connection's lock.
+	void VisitResults(const std::function<void(ClientContext &)> &visit) const;
+	// Does the same, and from now on ignores the connections for which `should_retain` is false.
+	void RetainResults(const std::function<bool(ClientContext &)> &should_retain);
 
-		bool IsStalled(std::chrono::milliseconds timeout) const;
-	};
-
-	// Ends the transactions of the results for which `prepare` returns true, and removes them from `results`.
-	void EndTransactions(const std::function<bool(const Result &)> &prepare);
-
-	vector<Result> results;
+	DatabaseInstance &instance;
+	Selector is_selected;
+	vector<shared_ptr<ClientContext>> contexts;
 };
 
 // To be called before a checkpoint of `writer`. Releases the complete results. Fails the stalled ones among `blockers`
-// only if a commit requires the checkpoint, or if the WAL is far above `checkpoint_threshold`.
+// that do not fit into a larger buffer, and only if a commit requires the checkpoint, or if the WAL is far above
+// `checkpoint_threshold`.
 void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const rust::Vec<Blocker> &blockers,
                     bool is_checkpoint_required);
 

@@ -23,10 +23,11 @@ pub(super) fn acquire_volume(
     session: &Arc<Session>,
     registration: &Registration,
     options: &AttachOptions,
+    check_name: impl Fn(&str) -> Result<()>,
     open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
 ) -> Result<()> {
     // A standby runs this too, so that a wrong option fails now, and not when it is needed.
-    let checked_version = check_database(session, options, None, &open_trial)?;
+    let checked_version = check_database(session, options, None, &check_name, &open_trial)?;
     if options.if_active == IfActive::Fence {
         return registration.fence_writers(None);
     }
@@ -41,7 +42,7 @@ pub(super) fn acquire_volume(
             }
             result => result?,
         };
-        check_database(session, options, checked_version, &open_trial)?;
+        check_database(session, options, checked_version, &check_name, &open_trial)?;
         match registration.fence_writers(Some(inactive_version)) {
             // The newer version can be the last one of a writer that has closed since.
             Err(error)
@@ -59,6 +60,7 @@ fn check_database(
     session: &Arc<Session>,
     options: &AttachOptions,
     checked_version: Option<u64>,
+    check_name: impl Fn(&str) -> Result<()>,
     open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
 ) -> Result<Option<u64>> {
     let snapshot = session.open_snapshot()?;
@@ -67,6 +69,7 @@ fn check_database(
     let files = snapshot.as_deref().map_or(&no_files as &dyn FileSource, |snapshot| snapshot);
     let database =
         choose_writable_database(&options.command.url, files, options.database.as_deref())?;
+    check_name(&database)?;
     if let Some(snapshot) = snapshot
         && version != checked_version
         && snapshot.find_file(&database).is_some_and(|file| file.size > 0)

@@ -7,6 +7,18 @@ pub const IDLE_RESULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// An optional checkpoint cancels results from this many `checkpoint_threshold`s of WAL bytes on.
 const CANCELLATION_THRESHOLD_COUNT: u64 = 4;
 
+/// Returns the bytes that all idle results of an instance may buffer instead of being cancelled.
+/// DuckDB does not count them toward `memory_limit`.
+pub fn get_max_result_bytes(memory_limit: u64) -> u64 {
+    (memory_limit / 8).min(1 << 30)
+}
+
+/// Returns the seconds that such a result's query has to complete. Together with
+/// [`IDLE_RESULT_TIMEOUT`], that is less than the time after which a blocked commit is refused.
+pub fn get_result_completion_timeout_seconds() -> u64 {
+    3
+}
+
 /// Returns whether a checkpoint cancels the results that have exceeded [`IDLE_RESULT_TIMEOUT`].
 /// `is_required` says whether a commit needs that checkpoint.
 pub fn should_cancel_idle_results(is_required: bool, wal_bytes: u64, threshold_bytes: u64) -> bool {

@@ -29,7 +29,10 @@ pub use self::checkpoint_wait::{
     Blocker, CheckpointReason, CheckpointWait, count_thresholds, should_wait_before_alter,
 };
 use self::confirmation::Confirmation;
-pub use self::idle_results::{IDLE_RESULT_TIMEOUT, should_cancel_idle_results};
+pub use self::idle_results::{
+    IDLE_RESULT_TIMEOUT, get_max_result_bytes, get_result_completion_timeout_seconds,
+    should_cancel_idle_results,
+};
 pub use self::merge_plan::{MergePlan, RowCounts, plan_merges};
 use self::registry::Registration;
 pub use self::rewritten_blocks::RewrittenBlocks;
@@ -57,16 +60,18 @@ pub struct Writer {
 
 impl Writer {
     /// Starts a daemon, and opens the volume as its writer. Before any writer is fenced,
-    /// `open_trial` must open the database's files read-only, and return the replayed WAL bytes.
+    /// `open_trial` must open the database's files read-only, and return the replayed WAL bytes,
+    /// and `check_name` must accept its file name.
     pub fn open(
         options: AttachOptions,
         instance_id: usize,
         check_interrupt: InterruptCheck,
+        check_name: impl Fn(&str) -> Result<()>,
         open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
     ) -> Result<Self> {
         let session = options.command.open_session(check_interrupt)?;
         let registration = Registration::register_writer(&options, instance_id, session.clone())?;
-        acquire_volume(&session, &registration, &options, open_trial)?;
+        acquire_volume(&session, &registration, &options, check_name, open_trial)?;
         let confirmation = Confirmation::new(session.clone());
         let mut writer = Self {
             session,

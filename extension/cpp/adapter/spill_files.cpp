@@ -1,0 +1,99 @@
+#include "adapter/spill_files.hpp"
+
+#include "duckdb/common/local_file_system.hpp"
+#include "duckdb/execution/expression_executor_state.hpp"
+#include "duckdb/main/settings.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
+
+namespace pailfs {
+namespace {
+
+// Serves the spill directory and its files. DuckDB itself creates a directory only once, and with mode 0755.
+class SpillFileSystem : public LocalFileSystem {
+public:
+	SpillFileSystem(FileSystem &parent, rust::Box<SpillDirectory> directory)
+	    : parent(parent), directory_path(directory->get_path()), directory(std::move(directory)) {
+	}
+
+	string GetName() const override {
+		return "PailfsSpillFileSystem";
+	}
+	bool CanHandleFile(const string &path) override {
+		auto length = directory_path.size();
+		return path.compare(0, length, directory_path) == 0 && (path.size() == length || path.rfind('/') == length) &&
+		       !parent.SubSystemIsDisabled(LocalFileSystem::GetName());
+	}
+	// DuckDB calls this before its first spill.
+	bool DirectoryExists(const string &path, optional_ptr<FileOpener> opener) override {
+		CallRust([&] { directory->create_if_absent(); });
+		return LocalFileSystem::DirectoryExists(path, opener);
+	}
+	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener> opener) override {
+		if (flags.OpenForWriting()) {
+			CallRust([&] { directory->create_if_absent(); });
+		}
+		return LocalFileSystem::OpenFile(path, flags, opener);
+	}
+	// A file that was deleted with the cache directory has stayed usable through its descriptor.
+	void RemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
+		try {
+			LocalFileSystem::RemoveFile(path, opener);
+		} catch (IOException &) {
+			if (FileExists(path, opener)) {
+				throw;
+			}
+		}
+	}
+
+private:
+	FileSystem &parent;
+	const string directory_path;
+	rust::Box<SpillDirectory> directory;
+};
+
+// Returns the path of `directory`.
+string RegisterSpillDirectory(DatabaseInstance &instance, rust::Box<SpillDirectory> directory) {
+	string path(directory->get_path());
+	auto &file_system = *instance.config.file_system;
+	file_system.RegisterSubSystem(make_uniq<SpillFileSystem>(file_system, std::move(directory)));
+	// After the main database's attach, only `RESET temp_directory` reads this, and appends the suffix again.
+	instance.config.options.database_path = path.substr(0, path.rfind('.'));
+	return path;
+}
+
+void SetTemporaryDirectory(DatabaseInstance &instance, const string &path) {
+	instance.GetBufferManager().SetTemporaryDirectory(path);
+	instance.config.options.temporary_directory = path;
+}
+
+} // namespace
+
+void SetDefaultSpillDirectory(DatabaseInstance &instance, rust::Box<SpillDirectory> directory) {
+	auto path = RegisterSpillDirectory(instance, std::move(directory));
+	if (StringUtil::Contains(instance.config.options.temporary_directory, "pailfs:")) {
+		SetTemporaryDirectory(instance, path);
+	}
+}
+
+ScalarFunction CreateSpillDirectoryFunction() {
+	auto callback = [](DataChunk &input, ExpressionState &state, Vector &result) {
+		auto &instance = *state.GetContext().db;
+		// These are the conditions of `SET temp_directory`.
+		instance.config.CheckLock(Identifier(TempDirectorySetting::Name));
+		if (!Settings::Get<EnableExternalAccessSetting>(instance.config)) {
+			throw PermissionException("pailfs: temp_directory is fixed, because enable_external_access is false");
+		}
+		for (idx_t row = 0; row < input.size(); row++) {
+			auto path = RegisterSpillDirectory(instance, create_spill_directory(input.GetValue(0, row).ToString()));
+			SetTemporaryDirectory(instance, path);
+			result.SetValue(row, Value(path));
+		}
+	};
+	ScalarFunction function(Identifier("pailfs_set_spill_directory"), {LogicalType::VARCHAR}, LogicalType::VARCHAR,
+	                        callback);
+	function.SetVolatile();
+	function.SetFallible();
+	return function;
+}
+
+} // namespace pailfs
