@@ -143,6 +143,8 @@ impl Poller {
         };
         match select(pin!(self.poll_once(store)), pin!(probe)).await {
             Either::Left((outcome @ Err(Error::Store(StoreError::Unreachable(_))), probe)) => {
+                // The status has the cause by the time that it reports a stale head.
+                self.volume.record_outcome("poll", &outcome);
                 poll_failure.notify_one();
                 probe.await;
                 outcome
