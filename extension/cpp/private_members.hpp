@@ -64,7 +64,7 @@ namespace pailfs {
 // adapter/writer_catalog.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database, bool)
 
-// common/undo_entries.cpp
+// common/undo_entries.cpp, which also uses LocalTables
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
@@ -78,6 +78,10 @@ PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
                      reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
 PAILFS_EXPOSE_METHOD(DependencyCheck, DependencyManager::VerifyCommitDrop,
                      void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &))
+
+// workarounds/commit_validation.cpp, which also uses DependencyCheck
+PAILFS_EXPOSE_METHOD(SubjectCheck, DependencyManager::VerifyExistence,
+                     void (DependencyManager::*)(CatalogTransaction, DependencyEntry &))
 
 // workarounds/index_builds.cpp, which also uses TransactionLock, FinishedTransactions, EntryLock and Deltas, and writes
 // ScannedDelta

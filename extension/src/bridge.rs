@@ -46,6 +46,7 @@ pub(crate) mod ffi {
     /// The values of [`pailfs_client::ErrorKind`] with which C++ creates errors.
     enum ErrorKind {
         InvalidArgument,
+        Fenced,
         Storage,
     }
 
@@ -434,7 +435,7 @@ pub(crate) mod ffi {
         type Permit;
         fn enter_transaction(self: &Writer) -> Result<Box<Permit>>;
         fn block_starts(self: &Writer) -> Result<Box<Permit>>;
-        fn lock_commits(self: &Writer, is_exclusive: bool) -> Result<Box<Permit>>;
+        fn lock_commits(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits_for_rollback(self: &Writer) -> Box<Permit>;
         fn record_transaction_end(self: &Writer);
 

@@ -60,8 +60,8 @@ impl Writer {
         self.acquire_permit(|| self.gate.block_starts())
     }
 
-    pub fn lock_commits(&self, is_exclusive: bool) -> Result<Box<Permit>> {
-        self.acquire_permit(|| self.gate.lock_commits(is_exclusive))
+    pub fn lock_commits(&self) -> Result<Box<Permit>> {
+        self.acquire_permit(|| self.gate.lock_commits())
     }
 
     /// The second check covers a commit that failed during the wait, and is still in memory.

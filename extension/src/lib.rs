@@ -34,6 +34,7 @@ fn contain_panic<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
 fn format_error(kind: bridge::ffi::ErrorKind, message: &str) -> String {
     let kind = match kind {
         bridge::ffi::ErrorKind::InvalidArgument => ErrorKind::InvalidArgument,
+        bridge::ffi::ErrorKind::Fenced => ErrorKind::Fenced,
         _ => ErrorKind::Storage,
     };
     Error::new(kind, message).to_string()

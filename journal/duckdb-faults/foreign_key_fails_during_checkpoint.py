@@ -6,7 +6,7 @@
 # Expected: None, no error
 # Actual:   INTERNAL Error: Non-inlined leaf?
 #
-# Workaround: extension/cpp/workarounds/foreign_key_checks.hpp
+# Workaround: extension/cpp/workarounds/shared_checkpoints.hpp
 
 import tempfile
 import time

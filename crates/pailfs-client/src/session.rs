@@ -40,6 +40,13 @@ fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
     Request::Hello { protocol_version: PROTOCOL_VERSION, token: address.token.clone(), session_id }
 }
 
+/// Returns the session's `failure` as the result of `request`, which has ended with `error`. A sync
+/// reports a fence only if the daemon has replied so, since that means that it saved nothing.
+pub(crate) fn select_error(request: &Request, error: Error, failure: Error) -> Error {
+    let is_sync = matches!(request, Request::Sync { .. });
+    if is_sync && failure.kind == ErrorKind::Fenced { error } else { failure }
+}
+
 impl Session {
     /// Starts a session with the daemon at `address`.
     pub fn connect(address: &DaemonAddress, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
@@ -152,16 +159,30 @@ impl Session {
             let idle_connection = call.connection.take();
             let connection = idle_connection.map_or_else(|| self.join_session(&check_wait), Ok)?;
             connection.send_request(request, payload, &check_wait)?;
-            let reply = connection.receive_reply(output, &check_wait)?;
+            let check_reply_wait = |blocked_for| self.check_reply_wait(&connection, blocked_for);
+            let reply = connection.receive_reply(output, &check_reply_wait)?;
             call.connection = Some(connection);
             reply
         };
         exchange().map_err(|error| match error.kind {
             ErrorKind::Disconnected => {
-                self.check_failure().err().unwrap_or_else(|| self.record_failure(error))
+                let failure = self.check_failure().err();
+                let failure = failure.unwrap_or_else(|| self.record_failure(error.clone()));
+                select_error(request, error, failure)
             }
             _ => error,
         })
+    }
+
+    /// Returns an error if the wait for a reply on `connection` should end. Only the reply tells
+    /// whether a sync has succeeded, so it takes precedence over a later failure of the session.
+    fn check_reply_wait(&self, connection: &Connection, blocked_for: Duration) -> Result<()> {
+        let result = match self.check_failure() {
+            // A fenced daemon replies to every request.
+            Err(error) if error.kind != ErrorKind::Fenced => Err(error),
+            _ => (self.check_interrupt)(blocked_for),
+        };
+        if connection.is_readable() { Ok(()) } else { result }
     }
 
     fn join_session(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<Connection> {

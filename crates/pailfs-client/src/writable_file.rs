@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::protocol::{MAX_PAYLOAD_BYTES, Request};
+use crate::session::select_error;
 use crate::{Error, ErrorKind, Result, Session};
 
 /// DuckDB appends to its WAL 4 KiB at a time. Appends are sent once they reach this size.
@@ -108,11 +109,9 @@ impl WritableFile {
         self.session.exchange_payloads(request, payload, &mut []).map_err(|error| {
             let message = "a write was interrupted, so the writer must be opened again";
             let is_interrupted = error.kind == ErrorKind::Interrupted;
-            self.session.record_failure(if is_interrupted {
-                Error::new(ErrorKind::Storage, message)
-            } else {
-                error
-            })
+            let error =
+                if is_interrupted { Error::new(ErrorKind::Storage, message) } else { error };
+            select_error(request, error.clone(), self.session.record_failure(error))
         })
     }
 }

@@ -15,6 +15,9 @@ pub enum Error {
     /// A newer writer has opened the volume. Permanent.
     #[error("this writer was fenced by epoch {0}: a newer writer has opened the volume")]
     Fenced(Epoch),
+    /// The manifest no longer records whether the last write of this fenced writer has landed.
+    #[error("{0} newer writers have opened the volume, so the outcome of the last sync is unknown")]
+    UnknownOutcome(u64),
     /// The store did not confirm a write in time. Permanent, and the write may still land.
     #[error(
         "the store confirmed no write for {timeout:?}; the outcome of the last sync is unknown ({cause})"

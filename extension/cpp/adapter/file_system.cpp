@@ -2,6 +2,7 @@
 
 #include "common/volume_files.hpp"
 #include "duckdb/common/file_system.hpp"
+#include "workarounds/commit_outcome.hpp"
 #include "workarounds/guarded_writer.hpp"
 #include "workarounds/replay_manager.hpp"
 
@@ -27,11 +28,11 @@ rust::Slice<BYTE> CreateSlice(void *buffer, int64_t length) {
 }
 
 template <class FUNCTION>
-auto CallFile(FUNCTION function, bool is_read = false) -> decltype(function()) {
+auto CallFile(FUNCTION function) -> decltype(function()) {
 	try {
 		return CallRust(function);
 	} catch (IOException &exception) {
-		RecordFileError(ErrorData(exception).RawMessage(), is_read);
+		RecordFileError(ErrorData(exception).RawMessage());
 		throw;
 	}
 }
@@ -93,11 +94,11 @@ public:
 		return NumericCast<int64_t>(CallFile([&] { return GetFile(handle).get_size(); }));
 	}
 	void Read(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
-		CallFile([&] { GetFile(handle).read_at(offset, CreateSlice<uint8_t>(buffer, length)); }, true);
+		CallFile([&] { GetFile(handle).read_at(offset, CreateSlice<uint8_t>(buffer, length)); });
 	}
 	int64_t Read(FileHandle &handle, void *buffer, int64_t length) override {
 		return NumericCast<int64_t>(
-		    CallFile([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }, true));
+		    CallFile([&] { return GetFile(handle).read_next(CreateSlice<uint8_t>(buffer, length)); }));
 	}
 	void Seek(FileHandle &handle, idx_t offset) override {
 		GetFile(handle).set_offset(offset);
@@ -110,10 +111,14 @@ public:
 	}
 	void Write(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
 		CallFile([&] { GetFile(handle).write_at(offset, CreateSlice<const uint8_t>(buffer, length)); });
+		if (offset == Storage::FILE_HEADER_SIZE || offset == 2 * Storage::FILE_HEADER_SIZE) {
+			RecordFileWrite(CommitPoint::HEADER_WRITE);
+		}
 	}
 	// DuckDB writes without an offset only to a WAL that it has opened for appending, or has emptied.
 	int64_t Write(FileHandle &handle, void *buffer, int64_t length) override {
 		CallFile([&] { GetFile(handle).append(CreateSlice<const uint8_t>(buffer, length)); });
+		RecordFileWrite(CommitPoint::WAL_APPEND);
 		return length;
 	}
 	void Truncate(FileHandle &handle, int64_t size) override {
@@ -121,8 +126,7 @@ public:
 	}
 	// `fsync_mode` applies only to the local file system, so no setting skips this.
 	void FileSync(FileHandle &handle) override {
-		RecordFileSync();
-		CallFile([&] { GetFile(handle).sync(); });
+		ObserveSync([&] { CallFile([&] { GetFile(handle).sync(); }); });
 	}
 
 private:

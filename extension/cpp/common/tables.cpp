@@ -17,11 +17,14 @@ vector<reference<DuckTableEntry>> ListCommittedTables(AttachedDatabase &database
 	return tables;
 }
 
-optional_ptr<SegmentNode<RowGroup>> FindRowGroup(RowGroupCollection &collection, idx_t row_id) {
+std::shared_ptr<SegmentNode<RowGroup>> FindRowGroup(RowGroupCollection &collection, idx_t row_id) {
 	auto tree = collection.GetRowGroups();
 	auto lock = tree->Lock();
 	idx_t index = 0;
-	return tree->TryGetSegmentIndex(lock, row_id, index) ? tree->GetSegmentByIndex(lock, int64_t(index)) : nullptr;
+	if (!tree->TryGetSegmentIndex(lock, row_id, index)) {
+		return nullptr;
+	}
+	return {std::make_shared<decltype(tree)>(tree), tree->GetSegmentByIndex(lock, int64_t(index)).get()};
 }
 
 } // namespace pailfs

@@ -11,7 +11,8 @@ namespace pailfs {
 // Returns the newest committed version of each table. It needs no transaction.
 vector<reference<DuckTableEntry>> ListCommittedTables(AttachedDatabase &database);
 
-// Returns the row group that has `row_id`, or null, as for a row that is not committed.
-optional_ptr<SegmentNode<RowGroup>> FindRowGroup(RowGroupCollection &collection, idx_t row_id);
+// Returns the row group that has `row_id`, or null, as for a row that is not committed. The result owns its tree,
+// which a checkpoint can replace at any time.
+std::shared_ptr<SegmentNode<RowGroup>> FindRowGroup(RowGroupCollection &collection, idx_t row_id);
 
 } // namespace pailfs

@@ -36,4 +36,14 @@ vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction
 	return tables;
 }
 
+vector<shared_ptr<LocalTableStorage>> ListAppends(DuckTransaction &transaction) {
+	vector<shared_ptr<LocalTableStorage>> appends;
+	for (auto &rows : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
+		if (!rows->is_dropped && rows->GetCollection().GetTotalRows() > rows->deleted_rows) {
+			appends.push_back(rows);
+		}
+	}
+	return appends;
+}
+
 } // namespace pailfs

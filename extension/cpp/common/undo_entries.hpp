@@ -4,6 +4,7 @@
 #include "common.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
+#include "duckdb/transaction/local_storage.hpp"
 
 namespace pailfs {
 
@@ -15,5 +16,8 @@ void ScanCatalogEntries(DuckTransaction &transaction, const std::function<void(C
 
 // Returns each version of a table that `transaction` has created, by a CREATE or an ALTER.
 vector<reference<DuckTableEntry>> ListChangedTables(DuckTransaction &transaction);
+
+// Returns the rows that the commit of `transaction` appends, for each table that gets any.
+vector<shared_ptr<LocalTableStorage>> ListAppends(DuckTransaction &transaction);
 
 } // namespace pailfs

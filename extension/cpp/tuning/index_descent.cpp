@@ -114,7 +114,8 @@ bool HasKeyColumn(IndexEntry &entry, const ColumnDefinition &column) {
 		return false;
 	}
 	auto index = entry.GetReadHandle<ART>();
-	return index->unbound_expressions.size() == 1 &&
+	// An index of a newer version of the table can have another column at that position.
+	return index->unbound_expressions.size() == 1 && index->types[0] == column.Type().InternalType() &&
 	       index->unbound_expressions[0]->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF &&
 	       index->GetColumnIds() == vector<column_t> {column.StorageOid()};
 }

@@ -47,7 +47,10 @@ void MarkStatement(LogicalOperator &plan, TableCatalogEntry &table, const vector
 	}
 	if (updated_columns.empty()) {
 		for (auto column : table.GetStorage().GetDataTableInfo()->GetIndexes().GetIndexedColumns()) {
-			changed->columns.emplace_back(column);
+			// Another transaction can have added a column, and an index on it.
+			if (column < table.GetColumns().PhysicalColumnCount()) {
+				changed->columns.emplace_back(column);
+			}
 		}
 	}
 	MarkScans(plan, table, changed);

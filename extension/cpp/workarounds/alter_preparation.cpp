@@ -27,6 +27,16 @@ bool HasRowsAfterSnapshot(DuckTransaction &transaction, DataTable &table) {
 	return false;
 }
 
+// Whether `alter`, the current statement, is followed by an UPDATE that DuckDB has generated.
+bool HasGeneratedUpdate(ClientContext &context, const AlterInfo &alter) {
+	if (!HasAlterType(alter, AlterTableType::ADD_COLUMN) || !GetActiveQuery(context)->HasNextStatement()) {
+		return false;
+	}
+	// NULL is the placeholder for the default. The other generated statements add constraints.
+	auto &column = alter.Cast<AddColumnInfo>().new_column;
+	return column.HasDefaultValue() && column.DefaultValue().ToString() == "NULL";
+}
+
 } // namespace
 
 bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter) {
@@ -36,13 +46,11 @@ bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter)
 	                                               transaction.catalog_version >= TRANSACTION_ID_START);
 }
 
-bool HasGeneratedUpdate(ClientContext &context, const AlterInfo &alter) {
-	if (!HasAlterType(alter, AlterTableType::ADD_COLUMN) || !GetActiveQuery(context)->HasNextStatement()) {
-		return false;
-	}
-	// NULL is the placeholder for the default. The other generated statements add constraints.
-	auto &column = alter.Cast<AddColumnInfo>().new_column;
-	return column.HasDefaultValue() && column.DefaultValue().ToString() == "NULL";
+bool IsDestructiveAlter(ClientContext &context, const AlterInfo &alter) {
+	auto types = {AlterTableType::REMOVE_COLUMN, AlterTableType::ALTER_COLUMN_TYPE, AlterTableType::ADD_FIELD,
+	              AlterTableType::REMOVE_FIELD, AlterTableType::RENAME_FIELD};
+	return HasGeneratedUpdate(context, alter) ||
+	       std::any_of(types.begin(), types.end(), [&](auto type) { return HasAlterType(alter, type); });
 }
 
 void PrepareSnapshot(ClientContext &context, DuckTransaction &transaction, const AlterInfo &alter) {

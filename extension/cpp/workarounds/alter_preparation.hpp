@@ -18,8 +18,8 @@ namespace pailfs {
 // Whether `alter` should wait for the blockers of a checkpoint before it executes.
 bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter);
 
-// Whether the current statement, which is an ALTER, is followed by an UPDATE that DuckDB has generated.
-bool HasGeneratedUpdate(ClientContext &context, const AlterInfo &alter);
+// Whether the checkpoint of `alter`, the current statement, will destroy values that older snapshots can read.
+bool IsDestructiveAlter(ClientContext &context, const AlterInfo &alter);
 
 // Throws if the generated UPDATE would miss a row. No commit may be in progress.
 void PrepareSnapshot(ClientContext &context, DuckTransaction &transaction, const AlterInfo &alter);

@@ -1,22 +1,38 @@
 #include "workarounds/checkpoint_group.hpp"
 
 #include "common/tables.hpp"
+#include "common/undo_entries.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
-#include "workarounds/foreign_key_checks.hpp"
+#include "workarounds/commit_outcome.hpp"
+#include "workarounds/commit_validation.hpp"
 
 namespace pailfs {
 namespace {
 
 thread_local idx_t checkpoint_depth = 0;
 
+// An ALTER keeps all stored values only if it keeps the row groups, or adds a column to them.
+bool HasReplacedColumns(DuckTransaction &transaction) {
+	bool has_match = false;
+	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
+		if (old_entry.type == CatalogType::TABLE_ENTRY && old_entry.Parent().type == CatalogType::TABLE_ENTRY) {
+			auto &old_table = old_entry.Cast<DuckTableEntry>().GetStorage();
+			auto &new_table = old_entry.Parent().Cast<DuckTableEntry>().GetStorage();
+			has_match |= new_table.GetRowGroupCollection() != old_table.GetRowGroupCollection() &&
+			             new_table.ColumnCount() <= old_table.ColumnCount();
+		}
+	});
+	return has_match;
+}
+
 bool IsDestructive(DuckTransaction &transaction) {
 	auto properties = transaction.GetUndoProperties();
-	return properties.has_updates ||
+	return properties.has_updates || (properties.has_catalog_changes && HasReplacedColumns(transaction)) ||
 	       (properties.has_dropped_entries && !ListDroppedEntries(transaction, CatalogType::TABLE_ENTRY).empty());
 }
 
@@ -109,7 +125,7 @@ unique_ptr<StorageLockKey> CheckpointGroup::TryLockExclusively(StorageLockKey &s
 	return exclusive_key;
 }
 
-ErrorData CheckpointGroup::CommitMembers(ClientContext &context) {
+ErrorData CheckpointGroup::CommitMembers(ClientContext &context, bool may_vacuum) {
 	auto group = std::exchange(members, {});
 	auto wal_bytes = database.GetStorageManager().GetWALSize();
 	GetRecoveryMode(database) = RecoveryMode::NO_WAL_WRITES;
@@ -122,7 +138,10 @@ ErrorData CheckpointGroup::CommitMembers(ClientContext &context) {
 	GetRecoveryMode(database) = RecoveryMode::DEFAULT;
 	// DuckDB has added each commit's estimated size, even if it failed, and would later truncate the WAL to the sum.
 	database.GetStorageManager().SetWALSize(wal_bytes);
-	auto error = unsaved_members.empty() ? ErrorData() : RunCheckpoint(context, true);
+	if (unsaved_members.empty()) {
+		return {};
+	}
+	auto error = SaveCommit(CommitPoint::HEADER_WRITE, [&] { return RunCheckpoint(context, true, may_vacuum); });
 	for (auto member : unsaved_members) {
 		member->result = error;
 	}
@@ -131,35 +150,24 @@ ErrorData CheckpointGroup::CommitMembers(ClientContext &context) {
 
 // Ends the member's transaction, whatever the result.
 ErrorData CheckpointGroup::CommitMember(Member &member) {
-	ErrorData refusal;
 	try {
 		CallRust([&] { writer.check_failure(); });
-		CheckCatalogConflicts(member.transaction, true);
+		ValidateCommit(member.transaction);
 		manager.CheckIndexNames(member.transaction);
-		CheckForeignKeys(member.transaction);
 	} catch (std::exception &exception) {
-		refusal = ErrorData(exception);
+		ApplyRollback(manager, writer, member.transaction);
+		return ErrorData(exception);
 	}
-	try {
-		if (!refusal.HasError()) {
-			return manager.ReplayManager::CommitTransaction(member.context, member.transaction);
-		}
-		manager.ReplayManager::RollbackTransaction(member.transaction);
-		return refusal;
-	} catch (std::exception &exception) {
-		ErrorData error(exception);
-		writer.record_failure(error.RawMessage());
-		return error;
-	}
+	return ApplyCommit(manager, writer, member.context, member.transaction);
 }
 
-ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_required) {
+ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_required, bool may_vacuum) {
 	auto &storage = database.GetStorageManager();
 	auto &block_manager = storage.GetBlockManager().Cast<SingleFileBlockManager>();
 	auto iteration = block_manager.GetCheckpointIteration();
 	CheckpointOptions options;
 	options.action = is_required ? CheckpointAction::ALWAYS_CHECKPOINT : CheckpointAction::CHECKPOINT_IF_REQUIRED;
-	if (manager.GetLastCommit() >= manager.LowestVisibilityBound()) {
+	if (!may_vacuum) {
 		options.type = CheckpointType::CONCURRENT_CHECKPOINT;
 	}
 	try {

@@ -43,16 +43,17 @@ public:
 	// Releases the keys of members and of finished transactions, which `shared_key` replaces.
 	unique_ptr<StorageLockKey> TryLockExclusively(StorageLockKey &shared_key);
 	// Requires the exclusive checkpoint lock, and that no transaction starts or commits. Empties `members`.
-	ErrorData CommitMembers(ClientContext &context);
+	ErrorData CommitMembers(ClientContext &context, bool may_vacuum);
 	// Requires the exclusive checkpoint lock. Unless `is_required`, DuckDB skips it if the WAL is empty.
-	ErrorData RunCheckpoint(ClientContext &context, bool is_required);
+	ErrorData RunCheckpoint(ClientContext &context, bool is_required, bool may_vacuum);
 	// Requires DuckDB's transaction lock.
 	void RecordCommit(DuckTransaction &transaction);
 
 	// Whether a takeover has failed to checkpoint a schema change that a writer on a mount left in the WAL. Another
 	// replay might give it other values, so no commit may follow it there.
 	atomic<bool> has_unreliable_wal {false};
-	// The last commit that has updated rows or dropped a table. A checkpoint destroys their old values and blocks.
+	// The last commit that has updated rows, dropped a table, or dropped or converted a column. A checkpoint destroys
+	// their old values and blocks.
 	atomic<transaction_t> last_destructive_commit {0};
 	vector<Member *> members;
 

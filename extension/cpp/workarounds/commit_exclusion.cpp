@@ -36,7 +36,7 @@ public:
 		return *context.registered_state->GetOrCreate<ExclusionState>("pailfs_commit_exclusion");
 	}
 
-	// `alter` is null for a CREATE INDEX, and `indexed_table` for a statement that builds no index.
+	// `alter` is null for any other statement, and `indexed_table` for a statement that builds no index.
 	void BeginSchemaChange(ClientContext &context, optional_ptr<const AlterInfo> alter,
 	                       optional_ptr<DuckTableEntry> indexed_table) {
 		auto manager = FindModifiedWriter(context);
@@ -45,7 +45,7 @@ public:
 		}
 		auto &transaction = DuckTransaction::Get(context, manager->GetDB());
 		if (alter && !alter_wait && ShouldWaitForBlockers(transaction, *alter)) {
-			alter_wait = manager->WaitBeforeAlter(transaction, HasGeneratedUpdate(context, *alter));
+			alter_wait = manager->WaitBeforeAlter(transaction, IsDestructiveAlter(context, *alter));
 		}
 		LockCommits(context);
 		if (alter) {
@@ -72,6 +72,10 @@ public:
 				*error = ErrorData(exception);
 			}
 		}
+		UnlockCommits();
+	}
+
+	void UnlockCommits() {
 		permit.reset();
 	}
 
@@ -85,7 +89,7 @@ private:
 	void LockCommits(ClientContext &context) {
 		if (auto manager = FindModifiedWriter(context); manager && !permit) {
 			EnableCancellation(context);
-			permit = CallRust([&] { return manager->writer.lock_commits(true); });
+			permit = CallRust([&] { return manager->writer.lock_commits(); });
 		}
 	}
 
@@ -110,14 +114,28 @@ struct PhysicalCommitExclusion : PhysicalOperator {
 		auto build = FindIndexBuild(change);
 		ExclusionState::Get(context).BeginSchemaChange(context, alter.get(), build ? &build->table : nullptr);
 		change.BuildPipelines(current, meta_pipeline);
+		if (change.type == PhysicalOperatorType::CREATE_TABLE_AS ||
+		    change.type == PhysicalOperatorType::BATCH_CREATE_TABLE_AS) {
+			// This call creates or replaces the table. The query, which can be long, runs without the permit.
+			change.sink_state = change.GetGlobalSinkState(context);
+			ExclusionState::Get(context).UnlockCommits();
+		}
 	}
 
 	unique_ptr<AlterInfo> alter;
 };
 
+// A CREATE TABLE can replace a table, and gives the parents of its foreign keys new versions.
+bool CanReplaceTable(LogicalOperator &plan) {
+	return plan.type == LogicalOperatorType::LOGICAL_DROP || plan.type == LogicalOperatorType::LOGICAL_CREATE_TABLE;
+}
+
 struct LogicalCommitExclusion : LogicalExtensionOperator {
 	PhysicalOperator &CreatePlan(ClientContext &, PhysicalPlanGenerator &planner) override {
 		auto &change = *children[0];
+		if (CanReplaceTable(change)) {
+			return planner.Make<PhysicalCommitExclusion>(planner.CreatePlan(change), nullptr);
+		}
 		const AlterInfo *alter = change.type == LogicalOperatorType::LOGICAL_ALTER
 		                             ? change.Cast<LogicalAlter>().info.get()
 		                             : change.Cast<LogicalCreateIndex>().alter_table_info.get();
@@ -147,7 +165,7 @@ void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan) {
 	ExclusionState::Get(context);
 	if (plan->type == LogicalOperatorType::LOGICAL_EXPLAIN) {
 		ExcludeCommits(context, plan->children[0]);
-	} else if (plan->type == LogicalOperatorType::LOGICAL_ALTER ||
+	} else if (CanReplaceTable(*plan) || plan->type == LogicalOperatorType::LOGICAL_ALTER ||
 	           plan->type == LogicalOperatorType::LOGICAL_CREATE_INDEX) {
 		if (plan->type == LogicalOperatorType::LOGICAL_CREATE_INDEX) {
 			ScanLastCommit(plan->children[0]->Cast<LogicalGet>());

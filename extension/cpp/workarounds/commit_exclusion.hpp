@@ -5,6 +5,8 @@
 //
 // - No commit is in progress while an ALTER or a CREATE INDEX executes. Otherwise the new version of the table keeps a
 //   reverted row, or the new index lacks a committed one.
+// - Nor is one while a DROP or a CREATE TABLE changes the catalog, so no table gets a new version between a commit's
+//   validation and its end.
 // - A constraint error is returned only after the commits in progress have ended, since it can name one of their keys.
 //   If one of them has failed the writer, that failure is returned instead.
 //
@@ -18,7 +20,7 @@
 
 namespace pailfs {
 
-// Applies both rules to `plan`, whose statement changes a writer's database.
+// Applies these rules to `plan`, whose statement changes a writer's database.
 void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan);
 
 // Returns the wait that has preceded an ALTER of the current query, if any. It pauses new transactions.

@@ -32,17 +32,6 @@ vector<const ForeignKeyInfo *> ListForeignKeys(const DuckTableEntry &table, bool
 	return foreign_keys;
 }
 
-vector<shared_ptr<LocalTableStorage>> ListChildInserts(DuckTransaction &transaction) {
-	vector<shared_ptr<LocalTableStorage>> inserts;
-	for (auto &rows : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
-		if (!rows->is_dropped && rows->GetCollection().GetTotalRows() > rows->deleted_rows &&
-		    !ListForeignKeys(*rows->table_entry, true).empty()) {
-			inserts.push_back(rows);
-		}
-	}
-	return inserts;
-}
-
 reference_map_t<DuckTableEntry, vector<row_t>> ListParentDeletes(DuckTransaction &transaction) {
 	reference_map_t<DuckTableEntry, vector<row_t>> row_ids;
 	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
@@ -202,24 +191,8 @@ void CheckDeletedParents(DuckTransaction &transaction, DuckTableEntry &parent, v
 
 } // namespace
 
-void ExcludeCheckpointsIfDeletingChildren(DuckTransaction &transaction) {
-	bool has_child_delete = false;
-	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
-		has_child_delete |= type == UndoFlags::DELETE_TUPLE &&
-		                    !ListForeignKeys(*reinterpret_cast<DeleteInfo *>(payload)->table, true).empty();
-	});
-	if (has_child_delete) {
-		// The only effect of this type is a key of the checkpoint lock.
-		transaction.SetModifications(DatabaseModificationType::UPDATE_DATA);
-	}
-}
-
-bool RequiresForeignKeyCheck(DuckTransaction &transaction) {
-	return !ListChildInserts(transaction).empty() || !ListParentDeletes(transaction).empty();
-}
-
 void CheckForeignKeys(DuckTransaction &transaction) {
-	for (auto &rows : ListChildInserts(transaction)) {
+	for (auto &rows : ListAppends(transaction)) {
 		for (auto foreign_key : ListForeignKeys(*rows->table_entry, true)) {
 			CheckInsertedChildren(transaction, *rows, *foreign_key);
 		}

@@ -1,7 +1,7 @@
 #include "workarounds/guarded_writer.hpp"
 
 #include "common/cancellation.hpp"
-#include "workarounds/foreign_key_checks.hpp"
+#include "workarounds/commit_outcome.hpp"
 #include "workarounds/replay_isolation.hpp"
 #include "workarounds/sequence_values.hpp"
 
@@ -52,8 +52,6 @@ struct WriteScope {
 	std::optional<InvalidationMask> mask;
 	// The message of the first I/O error in this scope.
 	string file_error;
-	bool has_started_sync = false;
-	bool has_read_failed_before_sync = false;
 };
 
 bool HasFailed(const Writer &writer) {
@@ -67,7 +65,7 @@ bool HasFailed(const Writer &writer) {
 
 } // namespace
 
-void RecordFileError(const string &message, bool is_read) {
+void RecordFileError(const string &message) {
 	auto scope = current_scope;
 	if (scope && !scope->mask) {
 		scope->writer.record_failure(
@@ -76,13 +74,6 @@ void RecordFileError(const string &message, bool is_read) {
 		    message);
 		scope->mask.emplace(scope->instance);
 		scope->file_error = message;
-		scope->has_read_failed_before_sync = is_read && !scope->has_started_sync;
-	}
-}
-
-void RecordFileSync() {
-	if (current_scope) {
-		current_scope->has_started_sync = true;
 	}
 }
 
@@ -95,7 +86,6 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 	try {
 		SaveSequenceValues(context, duck_transaction);
 		if (duck_transaction.ChangesMade()) {
-			ExcludeCheckpointsIfDeletingChildren(duck_transaction);
 			EnableCancellation(context);
 			sigint_deferral = defer_sigints();
 			if (IsQueryInterrupted()) {
@@ -112,12 +102,16 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes) {
 	auto may_save = has_changes && !HasFailed(writer);
 	WriteScope scope(db.GetDatabase(), writer);
-	auto error = scope.RunOperation([&] { return WriterManager::CommitTransaction(context, transaction); });
+	bool is_unknown = false;
+	auto error = scope.RunOperation([&] {
+		auto result = WriterManager::CommitTransaction(context, transaction);
+		is_unknown = HasUnknownOutcome(result);
+		return result;
+	});
 	if (!error.HasError() || !may_save || !HasFailed(writer)) {
 		return error;
 	}
-	auto outcome =
-	    scope.has_read_failed_before_sync ? "the transaction was not saved" : "the outcome of the commit is unknown";
+	auto outcome = is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved";
 	return ErrorData(ExceptionType::TRANSACTION,
 	                 StringUtil::Format("%s; %s, and the writer has ended", error.RawMessage(), outcome));
 }

@@ -28,8 +28,7 @@ private:
 	ErrorData CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes);
 };
 
-// The file system calls these after an I/O error of the calling thread, and before each of its syncs.
-void RecordFileError(const string &message, bool is_read);
-void RecordFileSync();
+// The file system calls this after an I/O error of the calling thread.
+void RecordFileError(const string &message);
 
 } // namespace pailfs

@@ -30,11 +30,6 @@ void MaskInvalidation(DatabaseInstance &instance, bool is_masked) {
 	                            __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST);
 }
 
-bool IsConflict(ExceptionType type) {
-	return type == ExceptionType::TRANSACTION || type == ExceptionType::CONSTRAINT ||
-	       type == ExceptionType::DEPENDENCY || type == ExceptionType::CATALOG || type == ExceptionType::INTERRUPT;
-}
-
 // DuckDB does not record which statement has invalidated the instance. So if a statement fails with an error type
 // that can invalidate it, any invalidation during that statement is attributed to the host, and takes effect.
 struct InvalidationObserver : ClientContextState {
@@ -73,6 +68,11 @@ struct InvalidationObserver : ClientContextState {
 
 } // namespace
 
+bool IsConflict(ExceptionType type) {
+	return type == ExceptionType::TRANSACTION || type == ExceptionType::CONSTRAINT ||
+	       type == ExceptionType::DEPENDENCY || type == ExceptionType::CATALOG || type == ExceptionType::INTERRUPT;
+}
+
 InvalidationMask::InvalidationMask(DatabaseInstance &instance)
     : instance(instance), state(InstanceState::Get(instance)) {
 	lock_guard<mutex> guard(state.lock);
@@ -88,11 +88,13 @@ InvalidationMask::~InvalidationMask() {
 	}
 }
 
-void InvalidationMask::WithdrawInvalidation() {
+bool InvalidationMask::WithdrawInvalidation() {
 	lock_guard<mutex> guard(state.lock);
-	if (!state.is_invalidated_by_host && GetInvalidationFlag(ValidChecker::Get(instance)).exchange(false)) {
-		state.withdrawal_count++;
+	if (state.is_invalidated_by_host || !GetInvalidationFlag(ValidChecker::Get(instance)).exchange(false)) {
+		return false;
 	}
+	state.withdrawal_count++;
+	return true;
 }
 
 void RegisterInvalidationObserver(ClientContext &context) {

@@ -12,13 +12,16 @@
 
 namespace pailfs {
 
+// Whether a commit that fails with `type` has only been refused.
+bool IsConflict(ExceptionType type);
+
 class InvalidationMask {
 public:
 	explicit InvalidationMask(DatabaseInstance &instance);
 	InvalidationMask(const InvalidationMask &) = delete;
 	~InvalidationMask();
-	// To be called once the commit has failed.
-	void WithdrawInvalidation();
+	// To be called once the commit has failed. Returns whether it had invalidated the instance.
+	bool WithdrawInvalidation();
 
 private:
 	DatabaseInstance &instance;

@@ -42,6 +42,11 @@ void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction
 	records.emplace(transaction.GetTransactionId(), Record {context, std::move(activity), now, &transaction});
 }
 
+idx_t RunningTransactions::CountTransactions() {
+	lock_guard<mutex> guard(lock);
+	return records.size();
+}
+
 RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTransaction &transaction)
     : transactions(transactions) {
 	lock_guard<mutex> guard(transactions.lock);

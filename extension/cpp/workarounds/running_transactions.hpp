@@ -37,6 +37,7 @@ public:
 	}
 
 	void AddTransaction(ClientContext &context, DuckTransaction &transaction);
+	idx_t CountTransactions();
 
 	// Returns the transactions outside `ignored_ids` that have a key of the checkpoint lock, or cannot see the commit
 	// `destructive_commit`, whose old data the checkpoint would destroy.

@@ -3,6 +3,7 @@
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/sequence_catalog_entry.hpp"
+#include "duckdb/catalog/duck_catalog.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "private_members.hpp"
 
@@ -62,6 +63,26 @@ void SaveSequenceValues(ClientContext &context, DuckTransaction &transaction) {
 			transaction.PushSequenceUsage(*value.entry, data);
 		}
 	}
+}
+
+void SavedSequences::AddUnsavedValues(DuckTransaction &transaction) {
+	pending_counts.clear();
+	transaction.manager.GetDB().GetCatalog().Cast<DuckCatalog>().ScanSchemas([&](SchemaCatalogEntry &schema) {
+		schema.Scan(CatalogType::SEQUENCE_ENTRY, [&](CatalogEntry &entry) {
+			auto &sequence = entry.Cast<SequenceCatalogEntry>();
+			auto data = sequence.GetData();
+			pending_counts[sequence.oid] = data.usage_count;
+			if (data.usage_count != saved_counts[sequence.oid]) {
+				// An existing undo entry can have been evicted, so this adds another one.
+				GetSequenceUsage(transaction).erase(sequence);
+				transaction.PushSequenceUsage(sequence, data);
+			}
+		});
+	});
+}
+
+void SavedSequences::RecordCommit() {
+	saved_counts.swap(pending_counts);
 }
 
 } // namespace pailfs

@@ -133,17 +133,19 @@ SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &conte
 	if (!attempt.blockers.empty()) {
 		return attempt;
 	}
-	std::optional<rust::Box<Permit>> commit_permit, start_permit;
-	if (!members.empty()) {
-		commit_permit = CallRust([&] { return writer.lock_commits(true); });
-		start_permit = CallRust([&] { return writer.block_starts(); });
-		// Only now can no transaction start or commit.
-		attempt.blockers = group.FindBlockers();
-	}
+	auto commit_permit = CallRust([&] { return writer.lock_commits(); });
+	std::optional start_permit = CallRust([&] { return writer.block_starts(); });
+	// Only now can no transaction start or commit.
+	attempt.blockers = group.FindBlockers();
 	auto shared_key = manager.SharedCheckpointLock();
 	if (auto exclusive_key = attempt.blockers.empty() ? group.TryLockExclusively(*shared_key) : nullptr) {
 		wait.end_pause();
-		attempt.result = members.empty() ? group.RunCheckpoint(context, false) : group.CommitMembers(context);
+		auto may_vacuum = running_transactions.CountTransactions() == members.size();
+		if (members.empty() && !may_vacuum) {
+			start_permit.reset();
+		}
+		attempt.result = members.empty() ? group.RunCheckpoint(context, false, may_vacuum)
+		                                 : group.CommitMembers(context, may_vacuum);
 	}
 	return attempt;
 }

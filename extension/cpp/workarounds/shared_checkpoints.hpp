@@ -1,6 +1,13 @@
 // The wait for a writer's checkpoints. Whichever thread first finds no blocker runs one for every waiting transaction.
 // `pailfs_duckdb::writer::CheckpointWait` decides how long each one waits.
 //
+// Invariants:
+// - No commit overlaps a checkpoint. DuckDB keeps the keys of such a commit in separate indexes, and fails on some.
+// - A checkpoint vacuums only while no transaction runs, and none starts until it ends. A vacuum changes row ids and
+//   row groups, which a query or a transaction can have recorded.
+//
+// Reproduction: journal/duckdb-faults/checkpoint_changes_row_ids.py
+// Reproduction: journal/duckdb-faults/foreign_key_fails_during_checkpoint.py
 // Reproduction: journal/duckdb-faults/finished_transaction_blocks_checkpoint.py
 #pragma once
 

@@ -6,6 +6,7 @@
 #include "duckdb/planner/planner_extension.hpp"
 #include "workarounds/commit_exclusion.hpp"
 #include "workarounds/commit_statement.hpp"
+#include "workarounds/early_commit.hpp"
 #include "workarounds/sequence_values.hpp"
 
 namespace pailfs {
@@ -20,6 +21,9 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 			continue;
 		}
 		ExcludeCommits(input.context, statement.plan);
+		if (properties.return_type == StatementReturnType::QUERY_RESULT) {
+			CommitBeforeFirstRow(statement.plan);
+		}
 		auto &transaction = DuckTransaction::Get(input.context, *database);
 		if (change.modifications.Sequence()) {
 			ReserveSequenceValues(input.context, transaction);

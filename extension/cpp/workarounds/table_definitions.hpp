@@ -25,8 +25,7 @@ void CheckTableIsNewest(TableCatalogEntry &table);
 // index that `context` cannot see.
 optional_ptr<TableCatalogEntry> CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter);
 
-// Makes the storage of `table` writable again after a failed ALTER. A CREATE TABLE or a DROP takes no permit, and can
-// have changed it meanwhile.
+// Makes the storage of `table` writable again after a failed ALTER.
 void RestoreStorage(ClientContext &context, TableCatalogEntry &table);
 
 } // namespace pailfs

@@ -4,7 +4,8 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
-#include "workarounds/foreign_key_checks.hpp"
+#include "workarounds/commit_outcome.hpp"
+#include "workarounds/commit_validation.hpp"
 #include "workarounds/storage_upgrade.hpp"
 
 namespace pailfs {
@@ -34,7 +35,7 @@ void WriterManager::FinishRecovery() {
 	if (PrepareStorageUpgrade(db)) {
 		auto connection = Connection::CreateInternal(db.GetDatabase());
 		auto lock = TryGetCheckpointLock();
-		auto error = checkpoints.group.RunCheckpoint(*connection.context, true);
+		auto error = checkpoints.group.RunCheckpoint(*connection.context, true, true);
 		if (error.HasError()) {
 			error.Throw();
 		}
@@ -64,7 +65,7 @@ void WriterManager::RollbackChanges(DuckTransaction &transaction) {
 	if (!IsInternal() && transaction.catalog_version >= TRANSACTION_ID_START) {
 		permit = writer.lock_commits_for_rollback();
 	}
-	ReplayManager::RollbackTransaction(transaction);
+	ApplyRollback(*this, writer, transaction);
 }
 
 ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &transaction) {
@@ -95,19 +96,20 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		if (auto result = TryCommitByCheckpoint(context, transaction, properties)) {
 			return *result;
 		}
-		auto has_key_check = RequiresForeignKeyCheck(transaction);
-		permit = CallRust([&] { return writer.lock_commits(properties.has_catalog_changes || has_key_check); });
-		CheckCatalogConflicts(transaction, properties.has_catalog_changes);
-		if (has_key_check) {
-			CheckForeignKeys(transaction);
-		}
+		permit = CallRust([&] { return writer.lock_commits(); });
+		ValidateCommit(transaction);
+		saved_sequences.AddUnsavedValues(transaction);
 		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction));
 	} catch (std::exception &exception) {
 		permit.reset();
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	return ReplayManager::CommitTransaction(context, transaction);
+	auto error = SaveCommit(CommitPoint::WAL_APPEND, [&] { return ApplyCommit(*this, writer, context, transaction); });
+	if (!error.HasError()) {
+		saved_sequences.RecordCommit();
+	}
+	return error;
 }
 
 std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
@@ -138,11 +140,18 @@ void WriterManager::OnCommitCheckpointDecision(const CheckpointDecision &, DuckT
 
 void WriterManager::Checkpoint(ClientContext &context, bool force) {
 	CallRust([&] { writer.check_failure(); });
-	if (Transaction::TryGet(context, db) || !checkpoints.RunStatement(context, force)) {
-		// DuckDB checks the connection's own transaction, and refuses at once if another has the lock.
-		CheckpointScope scope;
-		ReplayManager::Checkpoint(context, force);
+	if (!Transaction::TryGet(context, db)) {
+		if (!checkpoints.RunStatement(context, force)) {
+			throw TransactionException("Cannot CHECKPOINT: there are other write transactions active, or older "
+			                           "snapshots. Try using FORCE CHECKPOINT to wait until they are finished");
+		}
+		return;
 	}
+	// DuckDB checks the connection's own transaction, and refuses if another has the lock.
+	auto permit = CallRust([&] { return writer.lock_commits(); });
+	auto vacuum_key = SharedVacuumLock();
+	CheckpointScope scope;
+	ReplayManager::Checkpoint(context, force);
 }
 
 } // namespace pailfs

@@ -14,6 +14,7 @@
 #include "workarounds/omitted_updates.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_conflicts.hpp"
+#include "workarounds/sequence_values.hpp"
 #include "workarounds/shared_checkpoints.hpp"
 
 namespace pailfs {
@@ -55,6 +56,7 @@ private:
 	RepeatedUpdates repeated_updates;
 	RunningTransactions running_transactions;
 	RowConflicts row_conflicts;
+	SavedSequences saved_sequences;
 	SharedCheckpoints checkpoints;
 };
 

@@ -4,8 +4,9 @@
 //!
 //! - While a [`CheckpointGate::block_starts`] permit exists, no transaction takes its snapshot. So
 //!   none can read a commit that skipped the WAL before the checkpoint has saved it.
-//! - An exclusive commit permit excludes all other commit permits, and later ones wait behind it.
+//! - At most one commit permit exists. Waiters get it in the order of their requests.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,8 +25,10 @@ pub struct CheckpointGate {
 
 #[derive(Default)]
 struct State {
-    /// The number of permits of each [`Role`].
-    permit_counts: [u64; 5],
+    start_count: u64,
+    pause_count: u64,
+    /// The lowest ticket has the commit permit, and the others wait for it.
+    commit_tickets: BTreeSet<u64>,
     ended_transaction_count: u64,
 }
 
@@ -33,9 +36,7 @@ struct State {
 enum Role {
     Start,
     Pause,
-    SharedCommit,
-    ExclusiveCommit,
-    ExclusiveCommitWaiter,
+    Commit { ticket: u64 },
 }
 
 /// Holds its part of the gate until it is dropped.
@@ -52,34 +53,30 @@ impl CheckpointGate {
 
     /// Waits for the end of every pause. The permit must last until the transaction has its snapshot.
     pub fn enter_transaction(self: &Arc<Self>) -> Result<Permit> {
-        let state = self.wait_until_free(&[Role::Pause], self.check_interrupt)?;
-        Ok(self.create_permit(state, Role::Start))
+        self.wait_until(|state| state.pause_count == 0, self.check_interrupt)?.start_count += 1;
+        Ok(Permit { gate: self.clone(), role: Role::Start })
     }
 
     /// Delays new transactions, so that the running ones can end before a checkpoint.
     pub fn pause_starts(self: &Arc<Self>) -> Permit {
-        self.create_permit(self.state.lock(), Role::Pause)
+        self.state.lock().pause_count += 1;
+        Permit { gate: self.clone(), role: Role::Pause }
     }
 
     /// Delays new transactions, and waits until those that have entered have their snapshots.
     pub fn block_starts(self: &Arc<Self>) -> Result<Permit> {
         let pause = self.pause_starts();
-        drop(self.wait_until_free(&[Role::Start], self.check_interrupt)?);
+        drop(self.wait_until(|state| state.start_count == 0, self.check_interrupt)?);
         Ok(pause)
     }
 
-    /// Returns the permit for a commit. An exclusive one waits for all commits in progress.
-    pub fn lock_commits(self: &Arc<Self>, is_exclusive: bool) -> Result<Permit> {
-        if is_exclusive {
-            return self.lock_commits_exclusively(self.check_interrupt);
-        }
-        let roles = [Role::ExclusiveCommit, Role::ExclusiveCommitWaiter];
-        let state = self.wait_until_free(&roles, self.check_interrupt)?;
-        Ok(self.create_permit(state, Role::SharedCommit))
+    /// Returns the commit permit, which each commit, checkpoint and schema change holds.
+    pub fn lock_commits(self: &Arc<Self>) -> Result<Permit> {
+        self.lock_commits_exclusively(self.check_interrupt)
     }
 
-    /// Returns an exclusive commit permit. It ignores interrupts, because an interrupted query must
-    /// still roll back.
+    /// Returns the commit permit. It ignores interrupts, because an interrupted query must still
+    /// roll back.
     pub fn lock_commits_for_rollback(self: &Arc<Self>) -> Result<Permit> {
         self.lock_commits_exclusively(|_| Ok(()))
     }
@@ -102,40 +99,38 @@ impl CheckpointGate {
     }
 
     fn lock_commits_exclusively(self: &Arc<Self>, check: InterruptCheck) -> Result<Permit> {
-        let _waiter = self.create_permit(self.state.lock(), Role::ExclusiveCommitWaiter);
-        let state = self.wait_until_free(&[Role::ExclusiveCommit, Role::SharedCommit], check)?;
-        Ok(self.create_permit(state, Role::ExclusiveCommit))
+        let mut state = self.state.lock();
+        let ticket = state.commit_tickets.last().map_or(0, |last| last + 1);
+        state.commit_tickets.insert(ticket);
+        drop(state);
+        let permit = Permit { gate: self.clone(), role: Role::Commit { ticket } };
+        drop(self.wait_until(|state| state.commit_tickets.first() == Some(&ticket), check)?);
+        Ok(permit)
     }
 
-    /// Waits until no permit has one of `roles`.
-    fn wait_until_free(
+    fn wait_until(
         &self,
-        roles: &[Role],
+        condition: impl Fn(&State) -> bool,
         check_interrupt: InterruptCheck,
     ) -> Result<MutexGuard<'_, State>> {
         let (started_at, mut state) = (Instant::now(), self.state.lock());
-        while roles.iter().any(|&role| *state.select_count(role) > 0) {
+        while !condition(&state) {
             self.state_changed.wait_for(&mut state, INTERRUPT_CHECK_INTERVAL);
             MutexGuard::unlocked(&mut state, || check_interrupt(started_at.elapsed()))?;
         }
         Ok(state)
     }
-
-    fn create_permit(self: &Arc<Self>, mut state: MutexGuard<'_, State>, role: Role) -> Permit {
-        *state.select_count(role) += 1;
-        Permit { gate: self.clone(), role }
-    }
-}
-
-impl State {
-    fn select_count(&mut self, role: Role) -> &mut u64 {
-        &mut self.permit_counts[role as usize]
-    }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        *self.gate.state.lock().select_count(self.role) -= 1;
+        let mut state = self.gate.state.lock();
+        match self.role {
+            Role::Start => state.start_count -= 1,
+            Role::Pause => state.pause_count -= 1,
+            Role::Commit { ticket } => drop(state.commit_tickets.remove(&ticket)),
+        }
+        drop(state);
         self.gate.state_changed.notify_all();
     }
 }
@@ -173,27 +168,32 @@ mod tests {
     }
 
     #[test]
-    fn shares_only_shared_commit_permits() {
+    fn grants_one_commit_permit_and_forgets_an_interrupted_waiter() {
         let gate = create_interrupted_gate();
-        for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
-            let _permit = gate.lock_commits(first).unwrap();
-            assert_eq!(gate.lock_commits(second).is_ok(), !first && !second);
-        }
+        let permit = gate.lock_commits().unwrap();
+        assert!(gate.lock_commits().is_err());
+        drop(permit);
+        assert!(gate.lock_commits().is_ok());
     }
 
     #[test]
-    fn queues_commits_behind_a_rollback_that_ignores_interrupts() {
-        let gate = create_interrupted_gate();
-        let commit = gate.lock_commits(false).unwrap();
+    fn grants_the_commit_permit_to_rollbacks_in_order_despite_interrupts() {
+        let (gate, order) = (&create_interrupted_gate(), &Mutex::new(Vec::new()));
+        let commit = gate.lock_commits().unwrap();
         thread::scope(|scope| {
-            let rollback = scope.spawn(|| gate.lock_commits_for_rollback().map(drop));
-            while gate.lock_commits(false).is_ok() {
-                thread::yield_now();
+            for index in 1..=4 {
+                scope.spawn(move || {
+                    let _permit = gate.lock_commits_for_rollback().unwrap();
+                    order.lock().push(index);
+                });
+                while gate.state.lock().commit_tickets.len() == index {
+                    thread::yield_now();
+                }
             }
-            assert!(!rollback.is_finished());
+            assert!(order.lock().is_empty());
             drop(commit);
-            assert_eq!(rollback.join().unwrap(), Ok(()));
         });
+        assert_eq!(*order.lock(), [1, 2, 3, 4]);
     }
 
     #[test]

@@ -49,7 +49,7 @@ impl Edit {
 pub(super) type Requests = mpsc::UnboundedReceiver<Request>;
 
 pub(super) enum Request {
-    Publish(Edit, oneshot::Sender<Version>),
+    Publish(Edit, oneshot::Sender<Result<Version>>),
     /// Ends the wait of a delayed edit.
     Expedite,
 }
@@ -60,7 +60,7 @@ impl WriterState {
         let (sender, receiver) = oneshot::channel();
         // Both channels close only when the committer ends, which is after the writer has failed.
         drop(self.edits.send(Request::Publish(edit, sender)));
-        receiver.await.map_err(|_| self.fail(Error::Closed))
+        receiver.await.map_err(|_| self.fail(Error::Closed))?
     }
 
     /// Whether the recent layers are too many or too large to wait for the next round.
@@ -152,9 +152,9 @@ pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Request
         }
         for (edit, reply) in group {
             drop(edit);
-            if is_published {
+            if !matches!(is_published, Ok(false)) {
                 // The caller may have timed out.
-                reply.send(version).unwrap_or(());
+                reply.send(is_published.clone().map(|_| version)).unwrap_or(());
             }
         }
         if state.check_failure().is_err() {
@@ -169,21 +169,21 @@ async fn replace_manifest(
     state: &WriterState,
     mut manifest: Manifest,
     mut etag: ETag,
-) -> (bool, Option<Error>) {
+) -> (Result<bool>, Option<Error>) {
     let (store, sent_at) = (state.get_store(Priority::Control), state.volume.get_time());
     let current = loop {
         let outcome = store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await;
         let current = match outcome {
             Ok(PutOutcome::Applied(etag)) => {
                 state.record_publication(manifest, etag, sent_at);
-                return (true, None);
+                return (Ok(true), None);
             }
             Ok(PutOutcome::Superseded(current)) => state.volume.decode_manifest(current),
             Err(error) => Err(error.into()),
         };
         let (current, current_etag) = match current {
             Ok(current) => current,
-            Err(error) => return (false, Some(error)),
+            Err(error) => return (Ok(false), Some(error)),
         };
         // Another process may have changed the settings, before or after this write landed.
         let has_new_settings = current.writer_id == manifest.writer_id
@@ -191,7 +191,7 @@ async fn replace_manifest(
         if has_new_settings && current.version == manifest.version {
             let failure = state.check_owner(&current).err();
             state.record_publication(current, current_etag, sent_at);
-            return (true, failure);
+            return (Ok(true), failure);
         }
         let is_predecessor = has_new_settings && current.version.0 + 1 == manifest.version.0;
         if !is_predecessor || state.check_owner(&current).is_err() {
@@ -206,9 +206,14 @@ async fn replace_manifest(
         ))
     };
     let failure = state.check_owner(&current).err().unwrap_or_else(create_replaced_error);
-    let is_published = current.find_last_version(manifest.writer_id) == Some(manifest.version);
+    let last_version = current.find_last_version(manifest.writer_id);
+    if let (None, Error::Fenced(epoch)) = (last_version, &failure) {
+        let takeover_count = u64::from(epoch.0 - manifest.epoch.0);
+        return (Err(Error::UnknownOutcome(takeover_count)), Some(failure));
+    }
+    let is_published = last_version == Some(manifest.version);
     if is_published {
         state.head.lock().0 = Snapshot::new(&state.volume, manifest, &state.version_pins);
     }
-    (is_published, Some(failure))
+    (Ok(is_published), Some(failure))
 }

@@ -119,6 +119,10 @@ impl WriterState {
 
     /// Fails the writer permanently, and returns its first failure.
     pub fn fail(&self, error: Error) -> Error {
+        // This error follows a fence, which would tell the caller that nothing was published.
+        if matches!(error, Error::UnknownOutcome(_)) && self.failure.get().is_some() {
+            return error;
+        }
         let failure = self.failure.get_or_init(|| {
             if !matches!(error, Error::Closed) {
                 tracing::error!(%error, "the writer has failed; all further writes and syncs fail");

@@ -1,0 +1,121 @@
+#include "workarounds/commit_validation.hpp"
+
+#include "common/undo_entries.hpp"
+#include "duckdb/catalog/catalog_entry/dependency/dependency_entry.hpp"
+#include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
+#include "duckdb/catalog/catalog_entry/trigger_catalog_entry.hpp"
+#include "duckdb/catalog/duck_catalog.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "duckdb/transaction/delete_info.hpp"
+#include "duckdb/transaction/update_info.hpp"
+#include "private_members.hpp"
+#include "workarounds/appended_keys.hpp"
+#include "workarounds/catalog_changes.hpp"
+#include "workarounds/foreign_key_checks.hpp"
+
+namespace pailfs {
+namespace {
+
+// The id of no transaction. It stands for the commit's id in a dry run, whose entries thus stay invisible to others.
+const transaction_t DRY_RUN_ID = NumericLimits<transaction_t>::Maximum() - 2;
+
+[[noreturn]] void ThrowTableConflict(DataTable &table) {
+	throw TransactionException("pailfs: conflict: Attempting to modify table %s but another transaction has altered or "
+	                           "dropped this table; repeat this transaction",
+	                           table.GetTableName());
+}
+
+// Visits the changes in the order of a commit. Each check sees the catalog entries that precede it as committed.
+class DryRun {
+public:
+	explicit DryRun(DuckTransaction &transaction)
+	    : transaction(transaction), catalog(transaction.manager.GetDB().GetCatalog()) {
+	}
+	DryRun(const DryRun &) = delete;
+	~DryRun() {
+		for (CatalogEntry &entry : visited_entries) {
+			entry.timestamp = transaction.GetTransactionId();
+		}
+	}
+
+	void CheckUndoEntry(UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::UPDATE_TUPLE) {
+			CheckRowChange(*reinterpret_cast<UpdateInfo *>(payload)->table);
+		} else if (type == UndoFlags::DELETE_TUPLE) {
+			CheckRowChange(*reinterpret_cast<DeleteInfo *>(payload)->table);
+		} else if (type == UndoFlags::CATALOG_ENTRY) {
+			auto &old_entry = *Load<CatalogEntry *>(payload);
+			CheckCatalogChange(old_entry, old_entry.Parent());
+			visited_entries.push_back(old_entry.Parent());
+			old_entry.Parent().timestamp = DRY_RUN_ID;
+		}
+	}
+
+	void CheckRowChange(DuckTableEntry &table) {
+		if (table.HasParent() && table.Parent().timestamp != transaction.GetTransactionId()) {
+			ThrowTableConflict(table.GetStorage());
+		}
+	}
+
+private:
+	CatalogTransaction CreateView(transaction_t id, VisibilityBound bound = VisibilityBound::AllCommitted()) {
+		return {catalog.GetDatabase(), id, bound};
+	}
+
+	void CheckCatalogChange(CatalogEntry &old_entry, CatalogEntry &entry) {
+		auto &dependencies = *catalog.GetDependencyManager();
+		if (entry.type == CatalogType::TABLE_ENTRY && old_entry.type == CatalogType::TABLE_ENTRY) {
+			auto &old_storage = old_entry.Cast<DuckTableEntry>().GetStorage();
+			if (&old_storage != &entry.Cast<DuckTableEntry>().GetStorage() && old_storage.IsMainTable()) {
+				ThrowTableConflict(old_storage);
+			}
+		} else if (entry.type == CatalogType::DEPENDENCY_ENTRY) {
+			if (auto &dependency = entry.Cast<DependencyEntry>(); dependency.Side() == DependencyEntryType::SUBJECT) {
+				(dependencies.*GetSubjectCheck())(CreateView(DRY_RUN_ID), dependency);
+			}
+		} else if (entry.type == CatalogType::DELETED_ENTRY && old_entry.set) {
+			(dependencies.*GetDependencyCheck())(CreateView(MAX_TRANSACTION_ID), transaction.view.visibility_bound,
+			                                     old_entry);
+		} else if (entry.type == CatalogType::TRIGGER_ENTRY && old_entry.type != CatalogType::TRIGGER_ENTRY) {
+			CheckNewTrigger(entry.Cast<TriggerCatalogEntry>());
+		}
+	}
+
+	// A trigger on columns conflicts with another transaction's version of its table.
+	void CheckNewTrigger(TriggerCatalogEntry &trigger) {
+		auto table = trigger.schema.GetEntry(CreateView(DRY_RUN_ID, transaction.view.visibility_bound),
+		                                     CatalogType::TABLE_ENTRY, trigger.base_table->Table());
+		if (!trigger.columns.empty() && table && table->type == CatalogType::TABLE_ENTRY) {
+			CheckRowChange(table->Cast<DuckTableEntry>());
+		}
+	}
+
+	DuckTransaction &transaction;
+	Catalog &catalog;
+	vector<reference<CatalogEntry>> visited_entries;
+};
+
+void CheckVersions(DuckTransaction &transaction) {
+	DryRun run(transaction);
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) { run.CheckUndoEntry(type, payload); });
+	for (auto &rows : ListAppends(transaction)) {
+		run.CheckRowChange(*rows->table_entry);
+		if (!rows->table_ref.get().IsMainTable()) {
+			ThrowTableConflict(rows->table_ref);
+		}
+	}
+}
+
+} // namespace
+
+void ValidateCommit(DuckTransaction &transaction) {
+	CheckCatalogConflicts(transaction, transaction.catalog_version >= TRANSACTION_ID_START);
+	CheckVersions(transaction);
+	CheckForeignKeys(transaction);
+	for (auto &rows : ListAppends(transaction)) {
+		CheckAppendedKeys(transaction, *rows);
+	}
+}
+
+} // namespace pailfs

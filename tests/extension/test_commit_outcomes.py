@@ -1,0 +1,140 @@
+"""A commit is whole or absent, and its result says which."""
+
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+from e2e.support import wait_until
+from extension.attachments import create_attach_function, fetch_row, get_status  # noqa: F401
+
+MANIFEST = {"client": "writer", "key_contains": "manifest"}
+SCHEMA = "CREATE TABLE items (id INT PRIMARY KEY, weight INT); INSERT INTO items VALUES (1, 0)"
+REPLACE_KEY = "DELETE FROM items; INSERT INTO items VALUES (1, 1)"
+# Each change, and the number of its commit's syncs. The last one saves it.
+CHANGES = {
+    "wal": (REPLACE_KEY, 1),
+    "bulk": (f"{REPLACE_KEY}; CREATE TABLE large AS FROM range(130_000)", 2),
+    "checkpoint": (f"{REPLACE_KEY}; CREATE SEQUENCE ids", 3),
+}
+WEIGHT = "SELECT weight FROM db.items"
+
+
+@contextlib.contextmanager
+def commit_with_lost_reply(store, writer, sync_index):
+    """Yields the commit's future. The writer learns the sync's outcome only after the block."""
+    with (
+        ThreadPoolExecutor() as pool,
+        store.add_rule("pause", method="GET", **MANIFEST),
+        store.add_rule(
+            "apply_then_drop", method="PUT", skip=sync_index, count=1, **MANIFEST
+        ) as rule,
+    ):
+        commit = pool.submit(writer.execute, "COMMIT")
+        rule.wait_until_completed()
+        yield commit
+
+
+@pytest.mark.parametrize(
+    ("case", "sync_index"),
+    [(case, index) for case, (_, sync_count) in CHANGES.items() for index in range(sync_count)],
+)
+def test_commit_beside_a_takeover_succeeds_if_and_only_if_it_is_saved(
+    store, attach, case, sync_index
+):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {CHANGES[case][0]}")
+    with commit_with_lost_reply(store, writer, sync_index) as commit:
+        [is_saved] = fetch_row(attach("successor", writer=True), WEIGHT)
+    if is_saved:
+        commit.result()
+    else:
+        with pytest.raises(duckdb.TransactionException, match=r"writer fenced.*was not saved"):
+            commit.result()
+    with pytest.raises(duckdb.Error, match="writer fenced"):
+        writer.execute("DELETE FROM items")
+
+
+@pytest.mark.parametrize("case", ["wal", "checkpoint"])
+def test_commit_is_unknown_and_not_fenced_after_17_takeovers(store, attach, case):
+    store.set_network(latency_ms=(0, 0))
+    change, sync_count = CHANGES[case]
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {change}")
+    with commit_with_lost_reply(store, writer, sync_count - 1) as commit:
+        for _ in range(17):
+            attach("successor", writer=True).close()
+    assert "the outcome of the commit is unknown" in str(commit.exception())
+    assert "writer fenced" not in str(commit.exception())
+
+
+def test_paused_client_reads_the_reply_that_preceded_the_fence(
+    store, attach, start_python, tmp_path
+):
+    process = start_python(f"""
+        from extension.attachments import *
+        client = attach_volume(url, {str(tmp_path / "client")!r}, writer=True).execute({SCHEMA!r})
+        print("attached")
+        input()
+        print(fetch_row(client, "UPDATE items SET weight = 1"))
+    """)
+    assert process.read_line() == "attached"
+    with store.add_rule("pause", method="PUT", key_contains="manifest") as rule:
+        process.send_line()
+        rule.wait_until_triggered()
+        process.send_signal(signal.SIGSTOP)
+    reader = attach("reader")
+    wait_until(lambda: fetch_row(reader, WEIGHT) == (1,))
+    attach("successor", writer=True)
+    wait_until(lambda: any("fenced" in log.read_text() for log in tmp_path.glob("client/logs/*")))
+    process.send_signal(signal.SIGCONT)
+    assert process.read_line() == "(1,)"
+
+
+@pytest.mark.parametrize("case", ["wal", "checkpoint"])
+@pytest.mark.parametrize("step", ["commit", "flush_append"])
+def test_failure_inside_a_commit_ends_only_the_writer(attach, case, step):
+    writer = attach("writer", writer=True).execute(
+        f"{SCHEMA}; CREATE TABLE memory.notes AS SELECT 42"
+    )
+    writer.execute(f"SET debug_force_{step}_failure = true; BEGIN; {CHANGES[case][0]}")
+    with pytest.raises(duckdb.TransactionException, match="not saved, and the writer has ended"):
+        writer.execute("COMMIT")
+    assert fetch_row(writer, "FROM memory.main.notes") == (42,)
+    writer.close()
+    assert fetch_row(attach("reader"), WEIGHT) == (0,)
+
+
+def fill_memory(connection):
+    """The query evicts other transactions' undo buffers, and the tables prevent their reload."""
+    with pytest.raises(duckdb.OutOfMemoryException):
+        fetch_row(connection, "SELECT len(list(range)) FROM range(100_000_000)")
+    for row_count in [500_000, 20_000, 1]:
+        rows = f"SELECT hash(random()) FROM range({row_count})"
+        with contextlib.suppress(duckdb.Error):
+            for index in range(1000):
+                connection.execute(f"CREATE TEMP TABLE staging_{row_count}_{index} AS {rows}")
+
+
+def test_commit_that_runs_out_of_memory_saves_nothing(store, attach, tmp_path):
+    limits = {"memory_limit": "64MB", "max_temp_directory_size": "32MB", "threads": 1}
+    writer = attach(
+        "writer", writer=True, config=limits | {"temp_directory": str(tmp_path / "spill")}
+    )
+    writer.execute("""
+        CREATE TABLE items AS SELECT range AS id, 0 AS weight FROM range(130_000);
+        CREATE TABLE events (id BIGINT); CHECKPOINT;
+        BEGIN; UPDATE items SET weight = 1; INSERT INTO events SELECT id FROM items
+    """)
+    with writer.cursor() as other, ThreadPoolExecutor() as pool:
+        with store.add_rule("pause", method="PUT", **MANIFEST) as rule:
+            commit = pool.submit(writer.execute, "COMMIT")
+            rule.wait_until_triggered()
+            fill_memory(other)
+        error = commit.exception()
+    with contextlib.suppress(duckdb.IOException):
+        writer.execute("INSERT INTO items VALUES (-1, 0)")
+    writer.close()
+    query = "SELECT sum(weight), (SELECT count(*) FROM events) FROM items"
+    assert fetch_row(attach("reader"), query) == (0, 0)
+    assert "the transaction was not saved" in str(error)

@@ -1,0 +1,103 @@
+"""No row or sequence value is returned as saved before it is."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+from e2e.support import wait_until
+from extension.attachments import create_attach_function, fetch_row  # noqa: F401
+
+SCHEMA = "CREATE SEQUENCE ids; CREATE TABLE items (id BIGINT PRIMARY KEY, weight INT DEFAULT 0)"
+INSERT = "INSERT INTO items (id) SELECT nextval('ids') FROM range(5000) RETURNING id"
+QUERY = f"WITH added AS ({INSERT}) FROM added ORDER BY id DESC"
+STATE = "SELECT count(*), sum(weight), (SELECT last_value FROM duckdb_sequences()) FROM items"
+ENDLESS_QUERY = f"WITH added AS ({INSERT}) SELECT max(hash(range)) FROM range(1e15::BIGINT)"
+
+
+def test_statement_is_saved_once_its_first_row_is_fetched(attach):
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    local = duckdb.connect().execute(SCHEMA)
+    for statement in [
+        QUERY,
+        INSERT,
+        f"PREPARE add_rows AS {QUERY}; EXECUTE add_rows; EXECUTE add_rows",
+        "PREPARE add_weight AS WITH rows AS (UPDATE items SET weight = weight + 1 RETURNING 1) "
+        "FROM rows; EXECUTE add_weight; EXECUTE add_weight",
+        "WITH rows AS (DELETE FROM items WHERE id % 2 = 0 RETURNING id) FROM rows ORDER BY id",
+        "MERGE INTO items USING (SELECT 1 AS id) USING (id) WHEN MATCHED THEN DELETE RETURNING id",
+        "SELECT nextval('ids'), repeat('a', 100) FROM range(100_000)",
+        "CREATE VIEW next_id AS SELECT nextval('ids'); FROM next_id",
+        "FROM query('SELECT setval(''ids'', 1_000_000)')",
+    ]:
+        with writer.cursor().execute("USE db") as cursor:
+            assert cursor.execute(statement).fetchone() == local.execute(statement).fetchall()[0]
+        assert fetch_row(writer, STATE) == fetch_row(local, STATE), statement
+    assert fetch_row(attach("successor", writer=True), STATE) == fetch_row(local, STATE)
+
+
+def test_unfetched_rows_outlive_their_table_and_database(attach):
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    cursor = writer.cursor().execute("USE db; PRAGMA enable_profiling = 'no_output'")
+    assert cursor.execute(QUERY).fetchone() == (5000,)
+    writer.execute("DROP TABLE items; CHECKPOINT; USE memory; DETACH db")
+    assert cursor.fetchall() == [(value,) for value in range(4999, 0, -1)]
+
+
+def test_failed_commit_returns_no_row_and_a_transaction_stays_open(attach):
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    other = writer.cursor().execute("BEGIN; COMMENT ON TABLE db.items IS 'text'")
+    with pytest.raises(duckdb.TransactionException, match="conflict"):
+        writer.execute(QUERY).fetchone()
+    other.execute("ROLLBACK")
+    assert writer.execute(f"BEGIN; {QUERY}").fetchone() == (10_000,)
+    assert fetch_row(writer, "ROLLBACK; SELECT count(*) FROM items") == (0,)
+
+
+@pytest.mark.parametrize("ending", ["SELECT 1", "ROLLBACK"], ids=["open", "rolled_back"])
+def test_commit_saves_a_value_that_another_transaction_has_drawn(attach, ending):
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    cursors = [writer.cursor() for _ in range(3)]
+    for cursor in cursors:
+        row = fetch_row(cursor, "BEGIN; SELECT nextval('db.ids')")
+        cursor.execute(ending).fetchall()
+        writer.execute("INSERT INTO items (id) VALUES (?)", row)
+    assert fetch_row(attach("successor", writer=True), "SELECT nextval('ids')") == (4,)
+
+
+def test_interrupt_and_timeout_roll_the_statement_back(attach):
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(fetch_row, writer, ENDLESS_QUERY)
+        wait_until(lambda: writer.interrupt() or future.done())
+    assert isinstance(future.exception(), duckdb.InterruptException)
+    with pytest.raises(duckdb.InterruptException):
+        fetch_row(writer.cursor(), f"USE db; SET max_execution_time = 500; {ENDLESS_QUERY}")
+    assert fetch_row(writer, "SELECT count(*) FROM items") == (0,)
+
+
+def test_sigint_rolls_the_statement_back(start_python, tmp_path):
+    process = start_python(f"""
+        import signal
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = attach_volume(url, {str(tmp_path / "client")!r}, writer=True).execute({SCHEMA!r})
+        def report_start():
+            query = "SELECT last_value FROM duckdb_sequences()"
+            wait_until(lambda: fetch_row(observer, query)[0])
+            print("started")
+        import threading, time
+        observer = client.cursor()
+        threading.Thread(target=report_start).start()
+        try:
+            try:
+                client.execute({ENDLESS_QUERY!r}).fetchall()
+            finally:
+                time.sleep(0.01)
+        except BaseException as error:
+            print("interrupt" in repr(error).lower(), fetch_row(client, "SELECT count(*) FROM items"))
+    """)
+    assert process.read_line() == "started"
+    process.send_signal(signal.SIGINT)
+    assert process.read_line() == "True (0,)"
