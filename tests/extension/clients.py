@@ -1,9 +1,13 @@
 """One interface over the Python package and over plain SQL on the extension."""
 
 from contextlib import contextmanager
+from pathlib import Path
+
+import duckdb
 
 import pailfs
 from testkit.instances import connect_with_extension
+from testkit.mount import read_status
 
 INTERFACES = ("python", "sql")
 BASE_CONFIG = {"autoinstall_known_extensions": False}
@@ -55,10 +59,31 @@ class SqlClient:
         self._root.close()
 
 
+class MountClient:
+    """Stock DuckDB on a writer mount. Unlike the extension, it commits during a checkpoint."""
+
+    def __init__(self, mountpoint):
+        self._mountpoint = Path(mountpoint)
+        self._root = duckdb.connect(self._mountpoint / "latest/db.duckdb", config=BASE_CONFIG)
+
+    def connect(self, min_version=None):
+        return self._root.cursor()
+
+    def get_version(self):
+        return read_status(self._mountpoint)["version"]
+
+    def close(self):
+        self._root.close()
+
+
 @contextmanager
 def open_client(interface, url, cache_directory, *, is_writer=False, config=None):
-    client_class = {"python": PythonClient, "sql": SqlClient}[interface]
-    client = client_class(url, cache_directory, is_writer, config or {})
+    """For the interface "mount", `url` is the mountpoint."""
+    if interface == "mount":
+        client = MountClient(url)
+    else:
+        client_class = {"python": PythonClient, "sql": SqlClient}[interface]
+        client = client_class(url, cache_directory, is_writer, config or {})
     try:
         yield client
     finally:

@@ -96,8 +96,8 @@ def test_sigint_rolls_the_statement_back(start_python, tmp_path):
             finally:
                 time.sleep(0.01)
         except BaseException as error:
-            print("interrupt" in repr(error).lower(), fetch_row(client, "SELECT count(*) FROM items"))
+            print("interrupt" in repr(error).lower(), client.execute("FROM items").fetchall())
     """)
     assert process.read_line() == "started"
     process.send_signal(signal.SIGINT)
-    assert process.read_line() == "True (0,)"
+    assert process.read_line() == "True []"

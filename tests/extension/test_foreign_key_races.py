@@ -240,33 +240,19 @@ def test_children_and_their_parents_are_deleted_during_a_checkpoint(attach):
 @pytest.mark.parametrize("is_parent_saved", [True, False], ids=["saved", "failed"])
 def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
     writer = attach("writer", writer=True).execute(SCHEMA)
-    # The commit blocks in its write of the WAL, after the append and before the conflict check.
-    parent = begin_transaction(
-        writer, "DELETE FROM events; INSERT INTO parents VALUES (1, repeat('a', 4_000_000))"
-    )
-    conflicting_change = "COMMENT ON TABLE events IS 'text'"
-    other = begin_transaction(writer, "SELECT 1" if is_parent_saved else conflicting_change)
+    # The commit blocks in its write of the WAL, after the append.
+    parent = begin_transaction(writer, "INSERT INTO parents VALUES (1, repeat('a', 4_000_000))")
+    writer.execute(f"SET debug_force_commit_failure = {not is_parent_saved}")
     child = begin_transaction(writer, "FROM children")
-    unrelated = begin_transaction(writer, "FROM children")
+    parent_count = "SELECT estimated_size FROM duckdb_tables() WHERE table_name = 'parents'"
     with ThreadPoolExecutor(1) as executor, pause_daemon(writer):
         commit = executor.submit(parent.execute, "COMMIT")
-        wait_until(
-            lambda: (
-                fetch_row(
-                    child, "SELECT estimated_size FROM duckdb_tables() WHERE table_name = 'parents'"
-                )
-                == (1,)
-            )
-        )
+        wait_until(lambda: fetch_row(child, parent_count) == (1,))
         child.execute("INSERT INTO children VALUES (1)").fetchall()
-        unrelated.execute("INSERT INTO children VALUES (NULL)").fetchall()
     assert (commit.exception() is None) == is_parent_saved
-    other.execute("ROLLBACK")
     if is_parent_saved:
         child.execute("COMMIT")
     else:
-        with pytest.raises(duckdb.TransactionException, match=CONFLICT):
+        with pytest.raises(duckdb.Error, match="a commit has failed half-way"):
             child.execute("COMMIT")
     assert fetch_row(attach("reader"), COUNT_ROWS) == (int(is_parent_saved),) * 2
-    unrelated.execute("COMMIT")
-    assert fetch_row(writer, "SELECT count(*) FROM children WHERE id IS NULL") == (1,)

@@ -3,8 +3,9 @@
 import pytest
 
 from e2e.commands import get_status
-from e2e.daemons import kill_daemons
 from e2e.support import wait_until
+from extension.oracle import Oracle
+from extension.writer_process import WriterProcess
 
 LABELS = "SELECT id, if(id = 7, NULL, 'label' || id % 10) AS label FROM range(1000) AS ids(id)"
 INDEXED_TABLE = f"CREATE TABLE items AS {LABELS}; CREATE INDEX items_id ON items (id)"
@@ -44,14 +45,19 @@ def test_update_of_a_null_string(start_oracle, case):
 
 @pytest.mark.parametrize("completed_sync_count", [0, 1, 2])
 @pytest.mark.parametrize("columns", ["range AS id, 0 AS value", "range AS id"], ids=["two", "one"])
-def test_delete_that_overlaps_a_checkpoint(store, url, start_oracle, columns, completed_sync_count):
-    """The writer is killed after `completed_sync_count` further syncs of its checkpoint."""
-    oracle = start_oracle(
+def test_delete_that_overlaps_a_checkpoint(
+    store, url, start_mount, cleanup, open_client, columns, completed_sync_count
+):
+    """A mount's writer is killed after `completed_sync_count` further syncs of its checkpoint."""
+    mount = start_mount("original", writer=True)
+    writer = cleanup.enter_context(WriterProcess("mount", str(mount.mountpoint), None))
+    oracle = Oracle(
+        writer,
+        open_client,
         f"CREATE TABLE items AS SELECT {columns} FROM range(10_000); "
         "CREATE INDEX items_id ON items (id)",
         ["FROM items WHERE id = 7", "FROM items WHERE id = 8"],
     )
-    writer = oracle.writer
     # A DELETE can overlap a checkpoint only while an older transaction is open.
     oracle.run_steps(
         [
@@ -73,7 +79,7 @@ def test_delete_that_overlaps_a_checkpoint(store, url, start_oracle, columns, co
                 rule.get_status().triggered_count or not writer.call_method("is_checkpoint_running")
             )
         )
-        kill_daemons(url, "writer")
+        mount.kill()
         writer.kill()
         writer.wait()
     assert oracle.expected["FROM items WHERE id = 7"] == []

@@ -208,7 +208,7 @@ async fn replace_manifest(
     let failure = state.check_owner(&current).err().unwrap_or_else(create_replaced_error);
     let last_version = current.find_last_version(manifest.writer_id);
     if let (None, Error::Fenced(epoch)) = (last_version, &failure) {
-        let takeover_count = u64::from(epoch.0 - manifest.epoch.0);
+        let takeover_count = epoch.0 - manifest.epoch.0;
         return (Err(Error::UnknownOutcome(takeover_count)), Some(failure));
     }
     let is_published = last_version == Some(manifest.version);
