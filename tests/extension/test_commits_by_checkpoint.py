@@ -205,7 +205,7 @@ def test_schema_change_waits_for_a_reader_of_updated_rows(writer, executor):
     assert change.result() == []
 
 
-def test_open_transaction_reads_a_dropped_column_after_checkpoints(attach):
+def test_drop_of_a_column_waits_for_a_transaction_that_reads_it(attach, executor):
     """The strings are in overflow blocks, and the memory limit evicts them."""
     writer = attach("writer", writer=True, config={"memory_limit": "64MB", "threads": 1})
     rows = "SELECT range AS id, repeat(sha256(range || '{}'), 100) AS text FROM range(2000)"
@@ -213,13 +213,14 @@ def test_open_transaction_reads_a_dropped_column_after_checkpoints(attach):
     digest = "SELECT sum(hash(text)) FROM texts"
     expected = fetch_row(writer, digest)
     writer = attach("next", writer=True, config={"memory_limit": "64MB", "threads": 1})
-    report = open_cursor(writer)
+    report, other = open_cursor(writer), open_cursor(writer)
     run_statement(report, "BEGIN; SELECT max(id) FROM texts")
-    run_statement(writer, "ALTER TABLE texts DROP text")
-    for index in range(2):
-        run_statement(writer, f"CREATE TABLE new_{index} AS {rows.format(index)}")
-        run_statement(writer, f"COMMENT ON TABLE new_{index} IS 'text'")
+    drop = start_blocked_statement(executor, writer, "ALTER TABLE texts DROP text")
+    run_statement(other, f"CREATE TABLE new AS {rows.format('new')}")
     assert fetch_row(report, digest) == expected
+    assert not drop.done()
+    run_statement(report, "COMMIT")
+    assert drop.result() == []
 
 
 @pytest.mark.parametrize(

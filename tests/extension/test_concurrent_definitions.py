@@ -1,7 +1,7 @@
 """Overlapping changes of one table's definition, and index builds beside older transactions."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
 import pytest
@@ -80,15 +80,18 @@ def test_table_stays_writable_if_it_gets_a_foreign_key_during_an_alter(writer):
     writer.create_function("get_new_value", get_new_value, [], "INTEGER", side_effects=True)
     creator = begin_transaction(writer)
     change = "ALTER TABLE items ALTER value TYPE INTEGER USING get_new_value()"
-    with ThreadPoolExecutor(1) as executor:
+    create_child = "CREATE TABLE children (id BIGINT REFERENCES items (id))"
+    with ThreadPoolExecutor(2) as executor:
         alter = executor.submit(run_statement, writer, change)
         try:
             assert has_started.wait(60)
-            run_statement(creator, "CREATE TABLE children (id BIGINT REFERENCES items (id))")
+            creation = executor.submit(run_statement, creator, create_child)
+            assert not wait([creation], timeout=0.5).done
         finally:
             may_end.set()
-    assert "write-write conflict" in str(alter.exception())
-    run_statement(creator, "COMMIT")
+        assert "write-write conflict" in str(creation.exception())
+        run_statement(creator, "ROLLBACK")
+    alter.result()
     assert run_statement(writer, "INSERT INTO items (id) VALUES (3)") == [(1,)]
 
 
@@ -115,9 +118,13 @@ def test_index_follows_deletes_that_are_not_cleaned_up(writer, attach, change):
     migration = begin_transaction(writer, f"DELETE FROM items WHERE id = 1; {change}")
     lookups = [f"SELECT id FROM items WHERE {column} IN (0, 1)" for column in ("id", "value")]
     assert [sorted(run_statement(report, query)) for query in lookups] == [[(0,), (1,)]] * 2
-    run_statement(migration, "COMMIT")
-    assert [sorted(run_statement(report, query)) for query in lookups] == [[(0,), (1,)]] * 2
-    run_statement(report, "COMMIT")
+    with ThreadPoolExecutor(1) as executor:
+        commit = executor.submit(run_statement, migration, "COMMIT")
+        # The commit of a conversion waits for `report`.
+        wait([commit], timeout=0.5 if "TYPE" in change else None)
+        assert [sorted(run_statement(report, query)) for query in lookups] == [[(0,), (1,)]] * 2
+        run_statement(report, "COMMIT")
+    commit.result()
     run_statement(writer, "INSERT INTO items (id) VALUES (0)")
     check_next_writer(attach, [0, 2], ["by_value"])
 

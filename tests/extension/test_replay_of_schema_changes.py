@@ -167,14 +167,28 @@ def test_schema_change(start_oracle, change):
         # convert_to_date is of the same kind as convert_to_timestamptz.
         for change in sorted(COMMON_CHANGES.keys() - {"convert_to_date"})
         for context in CONTEXTS
-        # The next test has these.
-        if not (change == "drop_sequence_owner" and context.startswith("open_"))
+        # The next tests have these.
+        if not (change.startswith(("convert_", "drop_")) and context.startswith("open_"))
     ],
 )
 def test_schema_change_with_other_statements(start_oracle, change, context):
     earlier_steps, later_steps = CONTEXTS[context]
     oracle = start_oracle(SCHEMA)
     oracle.run_steps([*earlier_steps, *COMMON_CHANGES[change], *later_steps])
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("context", ["open_read_transaction", "open_write_transaction"])
+@pytest.mark.parametrize("change", ["convert_to_timestamptz", "convert_using_uuid"])
+def test_conversion_waits_for_an_open_transaction(start_oracle, change, context):
+    """Its checkpoint frees the blocks of a column that the transaction can still read."""
+    *preparation, conversion = COMMON_CHANGES[change]
+    oracle = start_oracle(SCHEMA)
+    oracle.run_steps([*CONTEXTS[context][0], *preparation])
+    oracle.writer.start_blocked_statement(conversion, "main")
+    oracle.writer.run_statement("FROM items; COMMIT", "other")
+    oracle.writer.finish_statement()
+    oracle.run_steps([INSERT])
     oracle.check_takeover()
 
 

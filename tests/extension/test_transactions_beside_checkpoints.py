@@ -125,9 +125,16 @@ def test_delete_ignores_an_index_that_was_rolled_back_after_its_planning(attach)
     writer.execute(
         "BEGIN; ALTER TABLE items ADD COLUMN weight INT; CREATE INDEX i ON items (weight)"
     )
-    cursor = writer.cursor().execute("PREPARE delete_row AS DELETE FROM db.items WHERE id = 5")
-    writer.execute("ROLLBACK")
-    assert fetch_row(cursor, "EXECUTE delete_row") == (1,)
+    cursor = writer.cursor()
+
+    def roll_back_index():
+        return run_statement(writer, "ROLLBACK") == []
+
+    cursor.create_function("roll_back_index", roll_back_index, [], "BOOLEAN", side_effects=True)
+    statement = (
+        "DELETE FROM db.items WHERE id = 5 AND EXISTS (FROM range(1) WHERE roll_back_index())"
+    )
+    assert fetch_row(cursor, statement) == (1,)
 
 
 def test_lookups_and_top_n_queries_are_right_beside_checkpoints(store, attach):
