@@ -121,7 +121,9 @@ def test_lookup_ignores_an_index_on_a_newer_type_of_its_column(attach):
 
 def test_delete_ignores_an_index_that_was_rolled_back_after_its_planning(attach):
     writer = attach("writer", writer=True)
-    writer.execute("CREATE TABLE items (id INT PRIMARY KEY); INSERT INTO items FROM range(1000)")
+    writer.execute(
+        "CREATE TABLE items AS FROM range(1000) AS t(id); CREATE INDEX ids ON items (id)"
+    )
     writer.execute(
         "BEGIN; ALTER TABLE items ADD COLUMN weight INT; CREATE INDEX i ON items (weight)"
     )
