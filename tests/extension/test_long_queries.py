@@ -60,6 +60,37 @@ def test_replica_limit_fails_the_oldest_transaction(attach, sql_writer, has_chan
     assert [count_rows(transaction) for transaction in transactions] == [4, 2, 3]
 
 
+@pytest.mark.parametrize(
+    ("options", "count"),
+    [({"max_replicas": 4}, 3), ({"config": {"memory_limit": "64MB"}}, 12)],
+    ids=["below_max_replicas", "default"],
+)
+def test_transactions_on_many_versions_all_finish(attach, sql_writer, options, count):
+    reader, transactions = attach("reader", **options).execute("USE memory"), []
+    for _ in range(count):
+        transactions.append(reader.cursor().execute("USE db; BEGIN; FROM items"))
+        commit_item(reader, sql_writer)
+    for statement in ("SELECT 1", "CHECKPOINT", "SELECT 1"):
+        commit_item(reader, sql_writer.execute(statement))
+    assert [count_rows(transaction) for transaction in transactions] == [*range(1, count + 1)]
+    assert count_rows(reader, "db.items") == count + 4
+
+
+def test_lack_of_memory_fails_the_oldest_transaction(attach, sql_writer):
+    sql_writer.execute("CREATE TABLE texts (text TEXT)")
+    # Each replica keeps the rows of the WAL in memory.
+    sql_writer.execute("INSERT INTO texts SELECT repeat('x', 1000) FROM range(4000)")
+    reader = attach("reader", config={"memory_limit": "80MB", "temp_directory": ""})
+    transactions = []
+    for _ in range(24):
+        transactions.append(reader.cursor().execute("USE db; BEGIN; FROM items"))
+        transactions[-1].fetchall()
+        commit_item(reader, sql_writer)
+    with pytest.raises(duckdb.IOException, match="used all memory within memory_limit"):
+        count_rows(transactions[0])
+    assert (count_rows(transactions[-1]), count_rows(reader)) == (24, 25)
+
+
 def test_replica_limit_fails_the_oldest_running_query(attach, sql_writer):
     reader = attach("reader", max_replicas=3, config={"threads": 1})
     cursor = reader.cursor().execute("BEGIN; FROM db.items")
@@ -68,7 +99,8 @@ def test_replica_limit_fails_the_oldest_running_query(attach, sql_writer):
         try:
             commit_item(reader, sql_writer)
             transaction = reader.cursor().execute("USE db; BEGIN; FROM items")
-            for _ in range(2):
+            commit_item(reader, sql_writer)
+            with reader.cursor().execute("BEGIN; FROM db.items"):
                 commit_item(reader, sql_writer)
             with pytest.raises(duckdb.IOException, match=REVOCATION_ERROR):
                 future.result(timeout=30)
@@ -85,7 +117,8 @@ def test_revoked_lookup_reports_the_revocation_from_its_prefetch(store, attach, 
         with add_rules_for_stored_blocks(store, "pause", "reader") as count_blocked_reads:
             future = pool.submit(fetch_row, cursor, "SELECT value FROM keys WHERE id = hash(7)")
             wait_until(count_blocked_reads)
-            for _ in range(2):
+            commit_item(reader, sql_writer)
+            with reader.cursor().execute("BEGIN; FROM db.items"):
                 commit_item(reader, sql_writer)
             assert get_status(reader)["reader"]["revocation_count"] == 1
         with pytest.raises(duckdb.IOException, match="snapshot expired: open queries"):

@@ -55,17 +55,20 @@ pub async fn elect_daemon(
 ) -> Result<Election> {
     let manifest = OnceCell::new();
     for address in shared_addresses {
-        for _ in 0..MAX_ATTEMPTS_PER_NAME {
+        let mut failure_count = 0;
+        while failure_count < MAX_ATTEMPTS_PER_NAME {
             if let Ok(listener) = bind_socket(&address.name) {
                 return Ok(Election::Won(address, listener));
             }
             let manifest = manifest.get_or_try_init(|| read_manifest()).await?;
             match check_sharing(&address, manifest.volume_id.0) {
-                Ok(()) => {
+                Ok(false) => tokio::time::sleep(RETRY_INTERVAL).await,
+                Ok(true) => {
                     let stored_version = Some(manifest.sync_version.0);
                     return Ok(Election::Lost(DaemonAddress { stored_version, ..address }));
                 }
                 Err(error) if error.kind == ErrorKind::Disconnected => {
+                    failure_count += 1;
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
                 Err(_) => break,

@@ -18,6 +18,7 @@ mod session;
 mod single_file;
 mod socket_table;
 mod standby;
+mod start_mode;
 mod startup;
 mod status;
 mod termination;

@@ -10,7 +10,8 @@ use pailfs_peer::GroupConfig;
 use pailfs_peer::record::GroupName;
 use pailfs_store::Store;
 use pailfs_vfs::SharedCache;
-use tokio::net::TcpListener;
+
+use crate::startup::bind_port;
 
 /// With the default lease, a member sends one PUT and one LIST every 5 minutes.
 const REFRESHES_PER_LEASE_DURATION: u32 = 6;
@@ -46,7 +47,7 @@ impl PeerArguments {
     ) -> Result<Option<Arc<SharedCache>>> {
         let Some(address) = self.peer_address else { return Ok(None) };
         let context = || format!("cannot listen on --peer-address {address}");
-        let listener = TcpListener::bind(address).await.with_context(context)?;
+        let listener = bind_port(address).await.with_context(context)?;
         let config = GroupConfig {
             store,
             name: self.peer_group.clone(),

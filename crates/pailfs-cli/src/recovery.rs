@@ -88,7 +88,7 @@ impl Recovery {
             volume: self.volume.clone(),
             token: address.token,
             role: Some(Role::Reader(SnapshotSet::open(&self.volume).await?)),
-            open_writer: Some(Box::new(move |_| {
+            open_writer: Some(Box::new(move |_, _| {
                 Box::pin(std::future::ready(Ok(directory.clone())))
             })),
             is_writer_borrowed: true,

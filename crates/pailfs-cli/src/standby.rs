@@ -11,6 +11,7 @@ use pailfs_vfs::{Role, SnapshotSet, wait_as_standby};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::commands::daemon_arguments::DaemonArguments;
+use crate::start_mode::StartMode;
 use crate::startup::open_writer;
 
 /// Returns the kind of a standby's failed takeover, if a later one can succeed.
@@ -32,6 +33,7 @@ pub async fn open_as_standby(
     snapshots: &mut Option<Arc<SnapshotSet>>,
 ) -> Result<(PendingMount, Role)> {
     let may_wait = if_active == IfActive::Wait;
+    let mode = if may_wait { StartMode::Standby } else { StartMode::First };
     // A refused takeover does not show that the writer is still active.
     let mut may_repeat = true;
     let mut should_repeat =
@@ -40,14 +42,16 @@ pub async fn open_as_standby(
     set_parent_process_death_signal((!arguments.foreground).then_some(Signal::TERM))?;
     loop {
         if may_wait && snapshots.is_none() {
-            *snapshots = SnapshotSet::open_if_present(volume).await?;
+            let open = || async { Ok(SnapshotSet::open_if_present(volume).await?) };
+            *snapshots = mode.retry_open(volume, open).await?;
         }
         let version = match may_wait {
             true => wait_as_standby(volume, snapshots.as_deref()).await?,
             false => volume.find_inactive_version(|_| Ok(())).await?,
         };
         let pending_mount = attach_mount()?;
-        match open_writer(volume, arguments, Some(version)).await {
+        let open = || open_writer(volume, arguments, Some(version), |_| Ok(()));
+        match mode.retry_open(volume, open).await {
             Err(error) if classify_failed_takeover(&error).is_some_and(&mut should_repeat) => {}
             directory => {
                 set_parent_process_death_signal(None)?;

@@ -1,14 +1,17 @@
 //! What a mount and a socket daemon both do before they serve.
 
+use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Options, Version, Volume, check_inactive_version};
+use pailfs_engine::{Options, Version, Volume, check_inactive_version, retry_open};
 use pailfs_store::{StoreConnection, VolumeUrl};
 use pailfs_vfs::{Role, SharedCache, SnapshotSet, WritableDirectory};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -18,11 +21,13 @@ use crate::cache_directory::{create_cache_directory, open_disk_cache};
 use crate::commands::daemon_arguments::DaemonArguments;
 use crate::connection::{connect_backend, create_store, create_volume};
 use crate::logging::LogFile;
+use crate::start_mode::StartMode;
 use crate::termination::TerminationSignals;
 use crate::writer_id_file::resume_writer;
 use crate::{daemon, logging, metrics};
 
 const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The local resources of a daemon. Opening a writer fences the previous one, so all of them are
 /// acquired first.
@@ -44,17 +49,26 @@ impl Startup {
         arguments: &DaemonArguments,
         default_log_name: &str,
     ) -> Result<Self> {
-        Self::prepare_with_backend(url, connect_backend(url), options, arguments, default_log_name)
-            .await
+        Self::prepare_with_backend(
+            url,
+            connect_backend(url),
+            options,
+            arguments,
+            default_log_name,
+            false,
+        )
+        .await
     }
 
-    /// Like [`Startup::prepare`]. `backend` is awaited once logging has started.
+    /// Like [`Startup::prepare`]. `backend` is awaited once logging has started. With
+    /// `are_ports_optional`, a port that is in use is only reported in the status.
     pub async fn prepare_with_backend(
         url: &VolumeUrl,
         backend: impl Future<Output = Result<StoreConnection>>,
         options: Options,
         arguments: &DaemonArguments,
         default_log_name: &str,
+        are_ports_optional: bool,
     ) -> Result<Self> {
         let cache_directory = create_cache_directory(arguments)?;
         let default_log_path = (!arguments.foreground).then(|| match &cache_directory {
@@ -75,8 +89,10 @@ impl Startup {
         let cache_directory = cache_directory.unwrap_or_else(std::env::temp_dir);
         let backend = backend.await?;
         let volume = create_volume(backend.clone(), options, disk_cache);
-        let shared_cache = arguments.peers.bind_listener(&volume, create_store(backend)).await?;
-        let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
+        let shared_cache = arguments.peers.bind_listener(&volume, create_store(backend)).await;
+        let shared_cache = skip_optional_port(&volume, shared_cache, are_ports_optional)?;
+        let metrics_listener = metrics::bind_listener(arguments.metrics_address).await;
+        let metrics_listener = skip_optional_port(&volume, metrics_listener, are_ports_optional)?;
         if arguments.foreground {
             // Tests the socket. An empty status is the initial one.
             notify_supervisor(NotifyState::Status(""))?;
@@ -132,31 +148,62 @@ impl Startup {
     }
 }
 
+/// Listens on `address`. Waits briefly for a daemon that is exiting, which frees its socket's name
+/// before its ports.
+pub async fn bind_port(address: SocketAddr) -> io::Result<TcpListener> {
+    let is_in_use = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    retry_open(PORT_RELEASE_TIMEOUT, is_in_use, || TcpListener::bind(address)).await
+}
+
+fn skip_optional_port<T>(
+    volume: &Volume,
+    result: Result<Option<T>>,
+    is_optional: bool,
+) -> Result<Option<T>> {
+    match result {
+        Err(error) if is_optional => {
+            volume.record_outcome("listen", &Err::<(), _>(format!("{error:#}")));
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
 fn notify_supervisor(state: NotifyState) -> Result<()> {
     sd_notify::notify(&[state]).context("cannot write to NOTIFY_SOCKET")
 }
 
-/// Opens the volume in the role that `arguments` ask for.
+/// Opens the volume of a mount in the role that `arguments` ask for.
 pub async fn open_role(volume: &Arc<Volume>, arguments: &DaemonArguments) -> Result<Role> {
-    Ok(match arguments.writer {
-        true => Role::Writer(open_writer(volume, arguments, None).await?),
-        false => Role::Reader(
-            SnapshotSet::open_version(volume, &arguments.version.get_selector()).await?,
-        ),
-    })
+    let open = || async {
+        Ok(match arguments.writer {
+            true => Role::Writer(open_writer(volume, arguments, None, |_| Ok(())).await?),
+            false => Role::Reader(
+                SnapshotSet::open_version(volume, &arguments.version.get_selector()).await?,
+            ),
+        })
+    };
+    // A background process must not take over after the command that waits for it was killed.
+    set_parent_process_death_signal(daemon::is_daemon().then_some(Signal::TERM))?;
+    let role = StartMode::First.retry_open(volume, open).await?;
+    set_parent_process_death_signal(None)?;
+    Ok(role)
 }
 
-/// Fences all older writers. With `inactive_version`, replaces only the manifest of that version.
+/// Fences all older writers. Replaces only a manifest that `check_manifest` accepts, and with
+/// `inactive_version`, only that of this version.
 pub async fn open_writer(
     volume: &Arc<Volume>,
     arguments: &DaemonArguments,
     inactive_version: Option<Version>,
+    check_manifest: impl Fn(&Manifest) -> pailfs_engine::Result<()>,
 ) -> Result<Arc<WritableDirectory>> {
     let check_version = |manifest: &Manifest| {
+        check_manifest(manifest)?;
         inactive_version.map_or(Ok(()), |version| check_inactive_version(manifest, version))
     };
     let directory = match &arguments.writer_id_file {
-        Some(path) => resume_writer(volume, path, inactive_version).await?,
+        Some(path) => resume_writer(volume, path, inactive_version, check_version).await?,
         None => WritableDirectory::open_if(volume, check_version).await?,
     };
     // `import` and `restore` of earlier releases recognize a running writer by its lease. The epoch

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Error, Version, Volume, check_inactive_version};
+use pailfs_engine::{Error, Version, Volume};
 use pailfs_vfs::WritableDirectory;
 
 /// The exit code of a mount that fails with [`WriterReplaced`], after which a restart is useless.
@@ -26,13 +26,15 @@ pub async fn resume_writer(
     volume: &Arc<Volume>,
     path: &Path,
     inactive_version: Option<Version>,
+    check_takeover: impl Fn(&Manifest) -> pailfs_engine::Result<()>,
 ) -> Result<Arc<WritableDirectory>> {
     let (file, recorded_id) =
         read_writer_id(path).with_context(|| format!("cannot use --writer-id-file {path:?}"))?;
     let refusal = OnceLock::new();
     let check_manifest = |manifest: &Manifest| {
-        if let Some(version) = inactive_version {
-            return check_inactive_version(manifest, version);
+        check_takeover(manifest)?;
+        if inactive_version.is_some() {
+            return Ok(());
         }
         let Manifest { writer_id, writer_host, epoch, .. } = manifest;
         if recorded_id.is_empty() || epoch.0 == 0 || writer_id.to_string() == recorded_id {

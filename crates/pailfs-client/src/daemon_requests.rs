@@ -6,7 +6,7 @@ use crate::connection::Connection;
 use crate::protocol::Request;
 use crate::{DaemonAddress, Error, ErrorKind, Result};
 
-/// A daemon that is starting answers once it has opened the volume.
+/// A daemon that takes longer to answer is paused.
 const SHARING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A daemon answers [`Request::EndSession`] from memory, so one that takes longer is paused.
 const END_SESSION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,8 +28,9 @@ pub fn request_status(name: &str, timeout: Duration) -> Result<String> {
     Connection::connect_to_daemon(name)?.call_daemon(&Request::GetStatus, &limit_wait(timeout))
 }
 
-/// Succeeds if the daemon at `address` can serve a client that has read `volume_id` by itself.
-pub fn check_sharing(address: &DaemonAddress, volume_id: u64) -> Result<()> {
+/// Fails unless the daemon at `address` can serve a client that has read `volume_id` by itself.
+/// Returns false while that daemon is starting.
+pub fn check_sharing(address: &DaemonAddress, volume_id: u64) -> Result<bool> {
     let request = Request::CheckSharing { token: address.token.clone(), volume_id };
     Connection::connect_to_daemon(&address.name)?
         .call_daemon(&request, &limit_wait(SHARING_TIMEOUT))

@@ -12,15 +12,17 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
-use crate::protocol::{TOKEN_VARIABLE, get_socket_name_prefix};
-use crate::{Error, ErrorKind, InterruptCheck, Result, Session};
+use crate::protocol::{RESTART_ARGUMENT, Request, TOKEN_VARIABLE, get_socket_name_prefix};
+use crate::{Error, ErrorKind, InterruptCheck, Result, Session, Snapshot};
 
-/// An attempt fails if the last other client of its daemon detaches before the session starts.
+/// An attempt fails if its daemon is killed, or loses its last other client, before the session
+/// starts.
 const MAX_START_ATTEMPTS: usize = 10;
 
 /// Where a daemon listens, and what it accepts.
@@ -94,6 +96,29 @@ pub struct DaemonCommand {
 impl DaemonCommand {
     /// Returns a session with a daemon for this command, and starts one if there is none.
     pub fn open_session(&self, check_interrupt: InterruptCheck) -> Result<Arc<Session>> {
+        self.connect_session(check_interrupt, || self.find_daemon(None, &check_interrupt))
+    }
+
+    /// Like [`Self::open_session`], after the daemon has exited. The next one waits through faults
+    /// of the store, until `check_wait` fails. A named snapshot's or a restore point's daemon needs
+    /// `stored_snapshot`, and shows that instead of resolving the name or the time again.
+    pub fn reopen_session(
+        &self,
+        stored_snapshot: Option<&Snapshot>,
+        check_interrupt: InterruptCheck,
+        check_wait: &dyn Fn(Duration) -> Result<()>,
+    ) -> Result<Arc<Session>> {
+        let request = stored_snapshot.map(Snapshot::create_reopen_request).transpose()?;
+        let mut command = self.clone();
+        command.arguments.push(RESTART_ARGUMENT.into());
+        self.connect_session(check_interrupt, || command.find_daemon(request.as_ref(), check_wait))
+    }
+
+    fn connect_session(
+        &self,
+        check_interrupt: InterruptCheck,
+        find_daemon: impl Fn() -> Result<DaemonAddress>,
+    ) -> Result<Arc<Session>> {
         if let Some(name) = self.socket.clone() {
             let token = self.environment.get(&OsString::from(TOKEN_VARIABLE));
             let token = token.map(|token| token.to_string_lossy().into_owned()).unwrap_or_default();
@@ -102,7 +127,7 @@ impl DaemonCommand {
                 check_interrupt,
             );
         }
-        let connect = || Session::connect(&self.find_daemon(check_interrupt)?, check_interrupt);
+        let connect = || Session::connect(&find_daemon()?, check_interrupt);
         for _ in 1..MAX_START_ATTEMPTS {
             match connect() {
                 Err(error) if error.kind == ErrorKind::Disconnected => {}
@@ -113,7 +138,11 @@ impl DaemonCommand {
     }
 
     /// Returns the address of a daemon that is ready.
-    fn find_daemon(&self, check_interrupt: InterruptCheck) -> Result<DaemonAddress> {
+    fn find_daemon(
+        &self,
+        request: Option<&Request>,
+        check_wait: &dyn Fn(Duration) -> Result<()>,
+    ) -> Result<DaemonAddress> {
         let (connection, mut child) = self.spawn_serve().map_err(|error| {
             let remedy = match error.kind() {
                 io::ErrorKind::NotFound => "; put it on PATH, or set PAILFS_BINARY",
@@ -128,15 +157,19 @@ impl DaemonCommand {
         // The child exits as soon as it has started a background copy of itself. A host that
         // ignores SIGCHLD gets no exit status, which the reply makes unnecessary.
         drop(child.wait());
-        match connection.receive_reply(&mut [], &check_interrupt) {
+        let sent =
+            request.map_or(Ok(()), |request| connection.send_request(request, &[], check_wait));
+        match sent.and_then(|()| connection.receive_reply(&mut [], check_wait)) {
             Err(error) if error.kind == ErrorKind::Disconnected => {
                 // An invalid argument, a panic or a signal has ended the command without a reply.
                 let output = child.stderr.take().and_then(|pipe| io::read_to_string(pipe).ok());
-                let cause = match output.as_deref().map_or("", str::trim) {
-                    "" => "`pailfs serve` exited without a message",
-                    output => output.trim_start_matches("error: "),
+                let (kind, cause) = match output.as_deref().map_or("", str::trim) {
+                    "" | "ready" => {
+                        (ErrorKind::Disconnected, "`pailfs serve` exited without a message")
+                    }
+                    output => (ErrorKind::DaemonFailed, output.trim_start_matches("error: ")),
                 };
-                Err(Error::new(ErrorKind::DaemonFailed, cause))
+                Err(Error::new(kind, cause))
             }
             result => result?,
         }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -25,6 +25,12 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// The environment variable that has the token for [`crate::DaemonCommand::socket`].
 pub const TOKEN_VARIABLE: &str = "PAILFS_SOCKET_TOKEN";
+
+/// The argument of `pailfs serve` for a daemon that replaces one that has exited. For a named
+/// snapshot or a restore point, a [`Request::ReopenSnapshot`] follows on its standard input.
+pub const RESTART_ARGUMENT: &str = "--restart";
+/// The argument of `pailfs serve` for a writer that waits until no other is active.
+pub const STANDBY_ARGUMENT: &str = "--standby";
 
 /// Returns what the abstract socket names of all daemons of this user start with.
 pub fn get_socket_name_prefix() -> String {
@@ -45,7 +51,8 @@ pub enum Request {
         /// The session to join.
         session_id: Option<u64>,
     },
-    /// Succeeds if the daemon can serve a further client. Needs no [`Request::Hello`].
+    /// Fails if the daemon cannot serve a further client. Returns a `bool`, which is false while it
+    /// is still opening the volume. Needs no [`Request::Hello`].
     CheckSharing {
         /// As in [`Request::Hello`].
         token: String,
@@ -210,15 +217,13 @@ pub enum Request {
         /// The last [`SnapshotSource`] that the earlier daemon returned for this snapshot.
         source: SnapshotSource,
     },
-    /// Returns a snapshot's [`SnapshotSource`] as an `Option`, which is `None` if it is unchanged.
+    /// Returns a snapshot's [`SnapshotSource`], with an empty manifest if that is unchanged.
     /// It changes while the snapshot is the latest, when the writer moves chunks.
     RefreshSource {
         /// The snapshot.
         handle: u64,
         /// The known [`SnapshotSource::manifest_version`].
         manifest_version: u64,
-        /// The known [`SnapshotSource::lease_id`].
-        lease_id: u64,
     },
     /// Replaces what the daemon's status shows about this session's reader.
     ReportReader(ReaderReport),
@@ -335,6 +340,10 @@ pub struct SnapshotSource {
     pub manifest_version: u64,
     /// The id of the lease.
     pub lease_id: u64,
+    /// The [`crate::read_clock`] time until which the lease is valid without a further renewal.
+    pub lease_ends_at: Duration,
+    /// The [`crate::read_clock`] time at which the snapshot was last known to be the newest.
+    pub confirmed_at: Duration,
 }
 
 /// The state of one attached reader, as its queries see it.

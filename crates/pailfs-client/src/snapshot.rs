@@ -109,8 +109,8 @@ impl Snapshot {
         if Arc::ptr_eq(&old_handle.session, &session) {
             return Ok(old_handle);
         }
-        let (version, source) = (self.info.version, old_handle.source.lock().clone());
-        let new_handle = match session.call_daemon(&Request::ReopenSnapshot { version, source }) {
+        let version = self.info.version;
+        let new_handle = match session.call_daemon(&self.create_reopen_request()?) {
             Ok(SnapshotInfo { volume_id, writer_id, .. })
                 if (volume_id, writer_id) != (self.info.volume_id, self.info.writer_id) =>
             {
@@ -133,17 +133,26 @@ impl Snapshot {
         handle.clone()
     }
 
-    /// Sends [`Request::RefreshSource`], which a snapshot needs until it is superseded.
+    /// Sends [`Request::RefreshSource`], which a snapshot needs until it is superseded. Only one
+    /// thread may call it.
     pub fn refresh_source(&self) -> Result<()> {
         self.call_daemon(|handle| {
-            let SnapshotSource { manifest_version, lease_id, .. } = *handle.source.lock();
-            let request =
-                Request::RefreshSource { handle: handle.number, manifest_version, lease_id };
-            if let Some(source) = handle.session.call_daemon(&request)? {
-                *handle.source.lock() = source;
+            let manifest_version = handle.source.lock().manifest_version;
+            let request = Request::RefreshSource { handle: handle.number, manifest_version };
+            let mut new_source: SnapshotSource = handle.session.call_daemon(&request)?;
+            let mut source = handle.source.lock();
+            if new_source.manifest.is_empty() {
+                new_source.manifest = source.manifest.clone();
             }
+            *source = new_source;
             Ok(())
         })
+    }
+
+    /// Returns the request that reopens the snapshot in a later daemon.
+    pub(crate) fn create_reopen_request(&self) -> Result<Request> {
+        let source = self.handle.lock().clone()?.source.lock().clone();
+        Ok(Request::ReopenSnapshot { version: self.info.version, source })
     }
 
     /// Fills `buffer` from `offset` of `file`.

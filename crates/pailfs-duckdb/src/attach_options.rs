@@ -187,6 +187,9 @@ impl AttachOptions {
         if parsed.if_active != IfActive::Fence && !parsed.is_writer() {
             reject_option("if_active is an option of the writer, and needs writer=true".into())?;
         }
+        if parsed.if_active == IfActive::Wait {
+            parsed.command.arguments.push(pailfs_client::protocol::STANDBY_ARGUMENT.into());
+        }
         if parsed.is_writer() && parsed.command.arguments.contains(&NO_LEASE_ARGUMENT.into()) {
             reject_option("lease=false is an option of readers, not of writer=true".into())?;
         }

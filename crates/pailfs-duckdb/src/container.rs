@@ -44,9 +44,38 @@ impl MemoryBudget {
     }
 }
 
+/// Returns how many bytes this process can still allocate, on its machine and in its cgroups.
+pub(crate) fn measure_available_memory() -> Option<u64> {
+    let machine_bytes = read_counter(Path::new("/proc/meminfo"), "MemAvailable:")? << 10;
+    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let cgroup_bytes =
+        find_cgroup_headroom(Path::new("/sys/fs/cgroup"), &memberships, read_anonymous_bytes);
+    Some(machine_bytes.min(cgroup_bytes.unwrap_or(u64::MAX)))
+}
+
+/// Returns the memory of the cgroup at `directory`, without the page cache.
+fn read_anonymous_bytes(directory: &Path) -> u64 {
+    let path = directory.join("memory.stat");
+    ["anon", "total_rss"].iter().find_map(|name| read_counter(&path, name)).unwrap_or(0)
+}
+
+fn read_counter(path: &Path, name: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    text.split_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
+}
+
 /// Returns the lowest limit of the cgroups in `memberships` and of their ancestors. A container
 /// often has its own cgroup mounted at `root`, which is the last ancestor.
 fn find_memory_limit(root: &Path, memberships: &str) -> Option<u64> {
+    find_cgroup_headroom(root, memberships, |_| 0)
+}
+
+/// Like [`find_memory_limit`], after subtracting `read_usage` of its directory from each limit.
+fn find_cgroup_headroom(
+    root: &Path,
+    memberships: &str,
+    read_usage: fn(&Path) -> u64,
+) -> Option<u64> {
     let find_limit = |membership: &str| {
         let (controllers, cgroup) = membership.split_once(':')?.1.split_once(":/")?;
         let (hierarchy, file_name) = match controllers {
@@ -57,7 +86,10 @@ fn find_memory_limit(root: &Path, memberships: &str) -> Option<u64> {
             _ => return None,
         };
         let read_limit = |cgroup| {
-            fs::read_to_string(hierarchy.join(cgroup).join(file_name)).ok()?.trim().parse().ok()
+            let directory = hierarchy.join(cgroup);
+            let limit: u64 =
+                fs::read_to_string(directory.join(file_name)).ok()?.trim().parse().ok()?;
+            Some(limit.saturating_sub(read_usage(&directory)))
         };
         Path::new(cgroup).ancestors().filter_map(read_limit).min()
     };
@@ -73,6 +105,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         for (name, content) in [
             ("pod/memory.max", "2000\n"),
+            ("pod/memory.stat", "file 900\nanon 700\n"),
             ("pod/container/memory.max", "max\n"),
             ("memory/memory.limit_in_bytes", "9223372036854771712\n"),
             ("memory/job/memory.limit_in_bytes", "1000\n"),
@@ -85,6 +118,8 @@ mod tests {
         assert_eq!(find_memory_limit(&root.path().join("pod"), "0::/\n"), Some(2000));
         assert_eq!(find_memory_limit(root.path(), "4:memory:/job\n1:cpu:/pod\n0::/\n"), Some(1000));
         assert_eq!(find_memory_limit(root.path(), "4:memory:/other\n0::/\n"), None);
+        let headroom = find_cgroup_headroom(root.path(), "0::/pod\n", read_anonymous_bytes);
+        assert_eq!(headroom, Some(1300));
     }
 
     #[test]

@@ -66,7 +66,7 @@ pub use pailfs_disk_cache::{
 };
 pub use pailfs_store::{Priority, SharedPriority};
 pub use peer_source::PeerSource;
-pub use reader::{Head, Reader};
+pub use reader::{Head, Reader, ReopenSource, retry_open};
 pub use recovery::{LostManifest, StoredVersion, StoredVersions};
 pub use retained_chunks::CachePriority;
 pub use snapshot::Snapshot;

@@ -1,13 +1,14 @@
 //! One connection: its frames, and the dispatch of its requests.
 
+use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use pailfs_client::Result;
 use pailfs_client::protocol::{
-    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, ScannedFile, decode_frame_prefix,
-    decode_message, encode_frame,
+    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, ScannedFile, SnapshotSource,
+    decode_frame_prefix, decode_message, encode_frame,
 };
 use pailfs_engine::detect_miss;
 use pailfs_vfs::Client;
@@ -15,10 +16,11 @@ use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::UnixStream;
 use tokio::net::unix::pipe::Receiver;
+use tokio::net::{UnixListener, UnixStream};
 
 use crate::error::{convert_error, describe_invalid_request};
+use crate::server::{accept_connection, check_token};
 use crate::session::{Handle, Session};
 use crate::writer::FileChange;
 use crate::{Server, reader, standby, writer};
@@ -49,6 +51,15 @@ impl Reply {
 struct Connection(BufReader<UnixStream>);
 
 impl Connection {
+    /// Fails if the peer of `stream` is another user.
+    fn new(stream: UnixStream) -> io::Result<Self> {
+        if stream.peer_cred()?.uid() != geteuid().as_raw() {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
+        Ok(Self(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)))
+    }
+
     /// A malformed frame is answered with an error, and ends the connection.
     async fn receive_request(&mut self) -> io::Result<(Request, Bytes)> {
         let mut prefix = [0; FRAME_PREFIX_BYTES];
@@ -99,7 +110,7 @@ impl Connection {
             let reply = match self.receive_request().await?.0 {
                 Request::GetStatus => server.render_status().into(),
                 Request::CheckSharing { token, volume_id } => {
-                    server.check_sharing(&token, volume_id).into()
+                    server.check_sharing(&token, volume_id).map(|()| true).into()
                 }
                 Request::EndSession { token, session_id } => {
                     let result = server.end_session(&token, session_id);
@@ -188,8 +199,8 @@ async fn run_request(
         Request::ReopenSnapshot { version, source } => {
             reader::reopen_snapshot(server, session, version, &source).await.into()
         }
-        Request::RefreshSource { handle, manifest_version, lease_id } => {
-            reader::refresh_source(session, handle, (manifest_version, lease_id)).into()
+        Request::RefreshSource { handle, manifest_version } => {
+            reader::refresh_source(server, session, handle, manifest_version).into()
         }
         Request::ReportReader(report) => {
             session.set_reader_report(report, server.config.volume.get_time());
@@ -216,7 +227,7 @@ async fn run_request(
         ),
         Request::Close { handle } => close_handle(session, handle).await.into(),
         Request::Fence { predecessor, inactive_version } => {
-            writer::fence_writers(server, predecessor, inactive_version).await.into()
+            writer::fence_writers(server, session, predecessor, inactive_version).await.into()
         }
         Request::FindInactiveVersion { may_wait } => {
             standby::find_inactive_version(server, may_wait).await.into()
@@ -326,13 +337,32 @@ async fn wait_for_exit(pid: Option<i32>) {
     }
 }
 
+/// Receives the version that a restarted daemon must show, from the client that starts it.
+pub async fn receive_stored_source(stream: UnixStream) -> io::Result<SnapshotSource> {
+    match Connection::new(stream)?.receive_request().await?.0 {
+        Request::ReopenSnapshot { source, .. } => Ok(source),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// Tells the clients that have `token` to wait for this daemon, which is opening the volume.
+pub async fn defer_clients(listener: &UnixListener, token: &str) -> Infallible {
+    loop {
+        let (stream, own_token) = (accept_connection(listener).await, token.to_owned());
+        tokio::spawn(async move {
+            let mut connection = Connection::new(stream)?;
+            let result = match connection.receive_request().await?.0 {
+                Request::CheckSharing { token, .. } => check_token(&token, &own_token),
+                _ => Err(describe_invalid_request("the volume is not open yet")),
+            };
+            connection.send_reply(result.map(|()| false).into()).await
+        });
+    }
+}
+
 pub(crate) async fn serve_connection(server: Arc<Server>, stream: UnixStream) -> io::Result<()> {
     let credentials = stream.peer_cred()?;
-    if credentials.uid() != geteuid().as_raw() {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-    let mut connection = Connection(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream));
+    let mut connection = Connection::new(stream)?;
     let (session, is_owner) = connection.receive_hello(&server).await?;
     tokio::select! {
         _ = connection.serve_requests(&server, &session) => {}

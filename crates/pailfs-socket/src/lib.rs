@@ -11,4 +11,6 @@ mod session;
 mod standby;
 mod writer;
 
-pub use server::{OpenWriter, Server, ServerConfig, bind_socket};
+pub use connection::{defer_clients, receive_stored_source};
+pub use reader::convert_source;
+pub use server::{CheckManifest, OpenWriter, Server, ServerConfig, bind_socket};

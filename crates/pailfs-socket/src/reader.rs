@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pailfs_client::protocol::{BlockGroup, FileInfo, Freshness, SnapshotInfo, SnapshotSource};
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_engine::{Snapshot, Version};
+use pailfs_engine::{ReopenSource, Version};
 use pailfs_vfs::{FileRecord, GroupKind, GroupPart, Role, SnapshotDirectory, SnapshotSet};
 use tokio::time::timeout;
 
@@ -89,7 +90,7 @@ pub(crate) fn open_snapshot(server: &Server, session: &Session) -> Result<Option
     // Unlike `get_latest` alone, this checks the lease.
     let directory =
         snapshots.get_snapshot(snapshots.get_latest().version).map_err(convert_error)?;
-    insert_snapshot(session, directory).map(Some)
+    insert_snapshot(server, session, directory).map(Some)
 }
 
 pub(crate) async fn reopen_snapshot(
@@ -99,42 +100,61 @@ pub(crate) async fn reopen_snapshot(
     source: &SnapshotSource,
 ) -> Result<SnapshotInfo> {
     let snapshots = server.get_snapshots()?;
-    let directory = snapshots.reopen_snapshot(Version(version), &source.manifest, source.lease_id);
-    insert_snapshot(session, directory.await.map_err(convert_error)?)
+    let reopen_source = convert_source(source);
+    let directory =
+        snapshots.reopen_snapshot(Version(version), &reopen_source, source.confirmed_at);
+    insert_snapshot(server, session, directory.await.map_err(convert_error)?)
 }
 
-/// Returns the manifest version and the lease id of `snapshot`.
-fn identify_source(snapshot: &Snapshot) -> (u64, u64) {
-    (snapshot.get_manifest().version.0, snapshot.get_lease_id().unwrap_or_default())
+/// Returns `source` in the engine's terms.
+pub fn convert_source(source: &SnapshotSource) -> ReopenSource<'_> {
+    let SnapshotSource { ref manifest, lease_id, lease_ends_at, .. } = *source;
+    ReopenSource { encoded_manifest: manifest, lease_id, lease_ends_at }
 }
 
-fn describe_source(snapshot: &Snapshot) -> SnapshotSource {
-    let (manifest_version, lease_id) = identify_source(snapshot);
-    SnapshotSource { manifest: snapshot.encode_manifest(), manifest_version, lease_id }
-}
-
+/// Returns the source of the snapshot `handle`, without a manifest if that has `known_version`.
 pub(crate) fn refresh_source(
+    server: &Server,
     session: &Session,
     handle: u64,
-    known_source: (u64, u64),
-) -> Result<Option<SnapshotSource>> {
-    let snapshot = session.get_snapshot(handle)?.get_snapshot().map_err(convert_error)?;
-    Ok((identify_source(&snapshot) != known_source).then(|| describe_source(&snapshot)))
+    known_version: u64,
+) -> Result<SnapshotSource> {
+    let (directory, now) = (session.get_snapshot(handle)?, server.config.volume.get_time());
+    let (snapshot, token) = directory.pin_manifest().map_err(convert_error)?;
+    let manifest_version = token.0;
+    session.add_manifest_token(handle, token, known_version);
+    let confirmed_at = server.get_snapshots()?.find_confirmation_time(directory.version);
+    Ok(SnapshotSource {
+        manifest: if manifest_version == known_version {
+            Bytes::new()
+        } else {
+            snapshot.encode_manifest()
+        },
+        manifest_version,
+        lease_id: snapshot.get_lease_id().unwrap_or_default(),
+        lease_ends_at: now + snapshot.get_lease_remaining().unwrap_or_default(),
+        confirmed_at: confirmed_at.unwrap_or_default(),
+    })
 }
 
-fn insert_snapshot(session: &Session, directory: Arc<SnapshotDirectory>) -> Result<SnapshotInfo> {
+fn insert_snapshot(
+    server: &Server,
+    session: &Session,
+    directory: Arc<SnapshotDirectory>,
+) -> Result<SnapshotInfo> {
     let snapshot = directory.get_snapshot().map_err(convert_error)?;
     let manifest = snapshot.get_manifest();
     // A writer that has opened and not synced yet is not the author of these files.
     let author =
         manifest.previous_writers.iter().find(|writer| writer.last_version >= directory.version);
+    let handle = session.insert_handle(Handle::Snapshot(directory.clone()));
     Ok(SnapshotInfo {
         volume_id: manifest.volume_id.0,
         version: directory.version.0,
         writer_id: author.map_or(manifest.writer_id, |writer| writer.writer_id).0,
         files: directory.namespace.files.iter().map(describe_file).collect(),
-        source: describe_source(&snapshot),
-        handle: session.insert_handle(Handle::Snapshot(directory)),
+        source: refresh_source(server, session, handle, 0)?,
+        handle,
     })
 }
 

@@ -10,10 +10,11 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use pailfs_client::protocol::{PROTOCOL_VERSION, ReaderReport};
 use pailfs_client::{Error, ErrorKind, Result};
+use pailfs_engine::format::Manifest;
 use pailfs_engine::{Version, Volume};
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
 use parking_lot::Mutex;
-use tokio::net::UnixListener;
+use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -25,9 +26,13 @@ use crate::session::Session;
 const FIRST_SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Fences older writers, given the `inactive_version` of the client's request.
+/// Fails if a new writer must not replace the manifest.
+pub type CheckManifest = Box<dyn Fn(&Manifest) -> pailfs_engine::Result<()> + Send + Sync>;
+/// Fences older writers, given the `inactive_version` of the client's request and a further check.
 pub type OpenWriter = Box<
-    dyn Fn(Option<Version>) -> BoxFuture<'static, Result<Arc<WritableDirectory>>> + Send + Sync,
+    dyn Fn(Option<Version>, CheckManifest) -> BoxFuture<'static, Result<Arc<WritableDirectory>>>
+        + Send
+        + Sync,
 >;
 type RenderStatus = Box<dyn Fn(&Role, &Server) -> String + Send + Sync>;
 
@@ -54,6 +59,8 @@ pub struct Server {
     pub(crate) role: watch::Sender<Option<Role>>,
     /// Held while the role changes or ends.
     pub(crate) role_change: tokio::sync::Mutex<()>,
+    /// Ends a takeover that is in progress.
+    pub(crate) role_closing: CancellationToken,
     sessions: watch::Sender<HashMap<u64, Arc<Session>>>,
     /// `None` once the server has decided to end.
     next_session_id: Mutex<Option<u64>>,
@@ -69,7 +76,24 @@ pub fn bind_socket(name: &str) -> io::Result<UnixListener> {
     UnixListener::from_std(listener)
 }
 
-fn create_ended_error() -> Error {
+pub(crate) async fn accept_connection(listener: &UnixListener) -> UnixStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_RETRY_INTERVAL).await;
+    }
+}
+
+pub(crate) fn check_token(token: &str, expected: &str) -> Result<()> {
+    if token != expected {
+        return Err(Error::new(ErrorKind::DaemonFailed, "the daemon refused the client's token"));
+    }
+    Ok(())
+}
+
+pub(crate) fn create_ended_error() -> Error {
     Error::new(ErrorKind::Disconnected, "the daemon has ended the session")
 }
 
@@ -81,6 +105,7 @@ impl Server {
         Arc::new(Self {
             role: watch::Sender::new(config.role.take()),
             role_change: tokio::sync::Mutex::default(),
+            role_closing: CancellationToken::new(),
             sessions: watch::Sender::default(),
             next_session_id: Mutex::new(Some(first_session_id)),
             last_client_release: CancellationToken::new(),
@@ -129,34 +154,15 @@ impl Server {
         }
     }
 
-    /// Serves connections until the volume is found deleted or replaced. Then frees the socket's
-    /// name, so that a later client starts a daemon for the new volume.
+    /// Serves connections, and never returns.
     pub async fn accept_connections(self: Arc<Self>, listener: UnixListener) {
         loop {
-            let accepted = listener.accept().await;
-            let error =
-                self.get_snapshots().ok().and_then(|set| set.get_reader().get_manifest_error());
-            if matches!(error, Some(pailfs_engine::Error::VolumeReplaced(_))) {
-                return;
-            }
-            match accepted {
-                Ok((stream, _)) => drop(tokio::spawn(serve_connection(self.clone(), stream))),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
-            }
+            tokio::spawn(serve_connection(self.clone(), accept_connection(&listener).await));
         }
     }
 
     fn check_token(&self, token: &str) -> Result<()> {
-        if token != self.config.token {
-            return Err(Error::new(
-                ErrorKind::DaemonFailed,
-                "the daemon refused the client's token",
-            ));
-        }
-        Ok(())
+        check_token(token, &self.config.token)
     }
 
     /// Fails unless the daemon serves `volume_id`, with credentials that the store accepts.
@@ -168,6 +174,11 @@ impl Server {
         if own_id != volume_id {
             let message = format!("the daemon serves volume {own_id:016x}, not {volume_id:016x}");
             return Err(describe_invalid_request(&message));
+        }
+        if let Some(error @ pailfs_engine::Error::VolumeReplaced(_)) =
+            snapshots.get_reader().get_manifest_error()
+        {
+            return Err(describe_invalid_request(error));
         }
         if self.config.volume.get_store().is_read_rejected() {
             return Err(describe_invalid_request("the store refuses the daemon's credentials"));
@@ -246,6 +257,7 @@ impl Server {
     /// A reader's daemon that still has a client leaves its leases to expire, as if it was killed.
     /// They protect the client's snapshots until the next daemon has reopened them.
     pub async fn close_role(&self) {
+        self.role_closing.cancel();
         let _guard = self.role_change.lock().await;
         if let (Ok(snapshots), None) = (self.get_snapshots(), &self.config.open_writer)
             && !self.stop_if_unused()

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pailfs_client::Result;
 use pailfs_client::protocol::ReaderReport;
+use pailfs_engine::Version;
 use pailfs_vfs::{SnapshotDirectory, WritableFile};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -25,6 +26,8 @@ pub(crate) struct Session {
     /// Ends all connections of the session.
     pub shutdown: CancellationToken,
     handles: Mutex<HashMap<u64, Handle>>,
+    /// For each snapshot's handle, the tokens of the manifests that the client can have.
+    manifest_tokens: Mutex<HashMap<u64, Vec<Arc<Version>>>>,
     next_handle: AtomicU64,
     /// The last report of the session's reader, and when it arrived.
     reader_report: Mutex<Option<(ReaderReport, Duration)>>,
@@ -36,6 +39,7 @@ impl Session {
             id,
             shutdown: CancellationToken::new(),
             handles: Mutex::default(),
+            manifest_tokens: Mutex::default(),
             next_handle: AtomicU64::new(1),
             reader_report: Mutex::default(),
         }
@@ -67,7 +71,16 @@ impl Session {
     }
 
     pub fn remove_handle(&self, number: u64) -> Option<Handle> {
+        self.manifest_tokens.lock().remove(&number);
         self.handles.lock().remove(&number)
+    }
+
+    /// Keeps `token`, and that of `known_version`: the client may never receive the newer manifest.
+    pub fn add_manifest_token(&self, number: u64, token: Arc<Version>, known_version: u64) {
+        let mut manifest_tokens = self.manifest_tokens.lock();
+        let tokens = manifest_tokens.entry(number).or_default();
+        tokens.retain(|other| other.0 == known_version && *other != token);
+        tokens.push(token);
     }
 
     pub fn get_handle(&self, number: u64) -> Result<Handle> {

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use pailfs_client::Result;
+use pailfs_engine::retry_open;
+use pailfs_vfs::Error::Engine;
 use pailfs_vfs::{Role, SnapshotSet, wait_as_standby};
 
 use crate::Server;
@@ -13,24 +15,31 @@ pub(crate) async fn find_inactive_version(server: &Server, may_wait: bool) -> Re
     if !may_wait {
         return Ok(volume.find_inactive_version(|_| Ok(())).await.map_err(convert_error)?.0);
     }
+    let is_transient =
+        |error: &pailfs_vfs::Error| matches!(error, Engine(cause) if cause.is_transient());
+    let wait = retry_open(Duration::MAX, is_transient, || wait_for_inactive_version(server));
+    wait.await.map_err(convert_error)
+}
+
+async fn wait_for_inactive_version(server: &Server) -> pailfs_vfs::Result<u64> {
     open_missing_reader(server).await?;
     let snapshots = server.get_snapshots().ok();
-    let version = wait_as_standby(volume, snapshots.as_deref()).await.map_err(convert_error)?;
+    let version = wait_as_standby(&server.config.volume, snapshots.as_deref()).await?;
     if let Some(snapshots) = snapshots {
         // The client opens the latest snapshot next, which needs that version and a valid lease.
         let is_behind = snapshots.get_latest_snapshot().get_manifest().version < version;
         let max_staleness = if is_behind { Duration::ZERO } else { Duration::MAX };
-        snapshots.wait_for_snapshot(max_staleness).await.map_err(convert_error)?;
+        snapshots.wait_for_snapshot(max_staleness).await?;
     }
     Ok(version.0)
 }
 
 /// Follows a volume that another writer has created since this daemon started.
-async fn open_missing_reader(server: &Server) -> Result<()> {
+async fn open_missing_reader(server: &Server) -> pailfs_vfs::Result<()> {
     let _guard = server.role_change.lock().await;
     if server.get_role().is_none() {
-        let snapshots = SnapshotSet::open_if_present(&server.config.volume).await;
-        server.role.send_replace(snapshots.map_err(convert_error)?.map(Role::Reader));
+        let snapshots = SnapshotSet::open_if_present(&server.config.volume).await?;
+        server.role.send_replace(snapshots.map(Role::Reader));
     }
     Ok(())
 }

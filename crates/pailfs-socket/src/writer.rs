@@ -1,5 +1,6 @@
 //! The requests of a writer.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use pailfs_vfs::{Role, ScanId, WritableDirectory, WritableFile};
 use crate::Server;
 use crate::error::{convert_error, describe_invalid_request};
 use crate::reader::describe_file;
+use crate::server::create_ended_error;
 use crate::session::{Handle, Session};
 
 pub(crate) enum FileChange {
@@ -40,12 +42,8 @@ fn identify_directory(directory: &WritableDirectory) -> WriterIdentity {
 }
 
 /// Fails if another writer has opened the volume since `predecessor`, unless it is a new volume.
-async fn check_predecessor(server: &Server, predecessor: WriterIdentity) -> Result<()> {
-    let manifest = match server.config.volume.read_manifest().await {
-        Err(pailfs_engine::Error::VolumeNotFound) => return Ok(()),
-        result => result.map_err(convert_error)?.0,
-    };
-    let current = identify_writer(&manifest);
+fn check_predecessor(manifest: &Manifest, predecessor: WriterIdentity) -> Result<()> {
+    let current = identify_writer(manifest);
     if current == predecessor || current.volume_id != predecessor.volume_id {
         return Ok(());
     }
@@ -57,8 +55,24 @@ async fn check_predecessor(server: &Server, predecessor: WriterIdentity) -> Resu
     Err(Error::new(ErrorKind::Fenced, message))
 }
 
-/// Replaces the reader that showed the files for the client's checks with the writer.
+/// Opens the writer, unless `session` or the daemon ends first: a takeover that outlived its client
+/// would fence a later writer, and leave none.
 pub(crate) async fn fence_writers(
+    server: &Server,
+    session: &Session,
+    predecessor: Option<WriterIdentity>,
+    inactive_version: Option<u64>,
+) -> Result<WriterIdentity> {
+    tokio::select! {
+        biased;
+        () = session.shutdown.cancelled() => Err(create_ended_error()),
+        () = server.role_closing.cancelled() => Err(create_ended_error()),
+        result = replace_role(server, predecessor, inactive_version) => result,
+    }
+}
+
+/// Replaces the reader that showed the files for the client's checks with the writer.
+async fn replace_role(
     server: &Server,
     predecessor: Option<WriterIdentity>,
     inactive_version: Option<u64>,
@@ -71,15 +85,22 @@ pub(crate) async fn fence_writers(
     let open_writer = server.config.open_writer.as_ref();
     let open_writer = open_writer
         .ok_or_else(|| describe_invalid_request("the daemon was started as a reader"))?;
-    if let Some(predecessor) = predecessor {
-        check_predecessor(server, predecessor).await?;
-    }
+    let refusal = Arc::new(OnceLock::new());
+    let shared_refusal = refusal.clone();
+    let check_manifest = move |manifest: &Manifest| {
+        let result = predecessor.map_or(Ok(()), |writer| check_predecessor(manifest, writer));
+        result.map_err(|error| {
+            shared_refusal.get_or_init(|| error);
+            pailfs_engine::Error::Fenced(manifest.epoch)
+        })
+    };
     let close_reader = async {
         if let Some(role) = previous_role {
             role.close().await;
         }
     };
-    let open = open_writer(inactive_version.map(Version));
+    let open = open_writer(inactive_version.map(Version), Box::new(check_manifest));
+    let open = async { open.await.map_err(|error| refusal.get().cloned().unwrap_or(error)) };
     let directory = if inactive_version.is_some() {
         // A standby that loses the race needs its reader again.
         let directory = open.await?;

@@ -126,6 +126,12 @@ impl Store {
         self.executor.is_reachable()
     }
 
+    /// Returns whether the store has processed or throttled a request, which shows that the
+    /// settings are right.
+    pub fn has_answered(&self) -> bool {
+        self.executor.health.count_answers() > 0
+    }
+
     /// Returns when the store last processed, throttled or refused a request, on the platform's clock.
     pub fn get_last_reply_time(&self) -> Duration {
         self.executor.health.get_last_reply_time()

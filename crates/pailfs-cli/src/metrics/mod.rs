@@ -2,6 +2,7 @@
 //!
 //! Both are computed from [`MountStatus`], so neither sends a request to the store.
 
+mod connections;
 mod families;
 mod latencies;
 
@@ -14,8 +15,10 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
 
 pub use self::latencies::Latencies;
+use crate::startup::bind_port;
 use crate::status::{MountState, MountStatus};
 
 /// Parses `[HOST:]PORT`. The default host is loopback.
@@ -30,19 +33,19 @@ pub fn parse_address(text: &str) -> Result<SocketAddr> {
 /// Listens on `address`, if there is one. Connections wait until [`start_server`] is called.
 pub async fn bind_listener(address: Option<SocketAddr>) -> Result<Option<TcpListener>> {
     let Some(address) = address else { return Ok(None) };
-    let listener = TcpListener::bind(address).await;
+    let listener = bind_port(address).await;
     let listener =
         listener.with_context(|| format!("cannot listen on --metrics-address {address}"))?;
     tracing::info!(address = %listener.local_addr()?, "serving metrics");
     Ok(Some(listener))
 }
 
-/// Serves requests in the background, until the process ends. `collect_status` returns `None`
+/// Serves requests in the returned task. `collect_status` returns `None`
 /// while no volume is open.
 pub fn start_server(
     listener: TcpListener,
     collect_status: impl Fn() -> Option<MountStatus> + Clone + Send + Sync + 'static,
-) {
+) -> JoinHandle<()> {
     let collect_health = collect_status.clone();
     let router = Router::new()
         .route(
@@ -57,7 +60,7 @@ pub fn start_server(
                 collect_health().as_ref().map(render_health).ok_or(StatusCode::SERVICE_UNAVAILABLE)
             }),
         );
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(connections::serve_connections(listener, router))
 }
 
 fn render_metrics(status: &MountStatus) -> Response {

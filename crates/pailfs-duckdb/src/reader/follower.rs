@@ -223,8 +223,11 @@ impl Follower {
         loop {
             let State { replicas, freshness, .. } = &mut *state;
             if let Some(current) = replicas.current.as_mut().filter(|_| !must_poll)
+                && replicas.draining_id != Some(current.id)
                 && (current.version >= polled_version || freshness.is_outage(arrived_at))
-                && freshness.accepts_version(current.version, requirements, arrived_at)?
+                // The outage can have ended since its report, so a request polls before it fails.
+                && (freshness.accepts_version(current.version, requirements, arrived_at))
+                    .or_else(|error| if next_poll_at > arrived_at { Err(error) } else { Ok(false) })?
             {
                 return Ok(self.pin_replica(current));
             }

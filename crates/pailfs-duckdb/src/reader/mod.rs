@@ -10,8 +10,8 @@
 //! - Only the background thread opens, changes or closes a replica. It first takes the replica out
 //!   of the set, so that no transaction can reach it.
 //! - A replica is discarded after any error in a replay.
-//! - At the replica limit, the oldest long transaction is **revoked**. A short one never is, and
-//!   no new request fails.
+//! - At the replica limit, the oldest long transaction is **revoked** for a request that waits. A
+//!   short one never is, and no new request fails.
 //! - The current version never decreases.
 //! - A request that the current replica satisfies does not access the daemon.
 

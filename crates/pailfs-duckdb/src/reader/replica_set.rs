@@ -55,7 +55,7 @@ pub(super) struct ReplicaSet {
     pub current: Option<Replica>,
     pub standbys: Vec<Replica>,
     pub held_versions: BTreeMap<u64, HeldVersion>,
-    /// The standby that gets no further pin, because the replica limit blocks an advance or an open.
+    /// The replica that gets no further pin, because the replica limit blocks an advance or an open.
     pub draining_id: Option<u64>,
 }
 
@@ -72,14 +72,6 @@ impl ReplicaSet {
     pub fn find_pinnable_replica(&mut self, version: u64) -> Option<&mut Replica> {
         let draining_id = self.draining_id;
         self.find_replica(|replica| replica.version == version && Some(replica.id) != draining_id)
-    }
-
-    /// Returns the snapshot of `version`, if a replica or a hold retains it.
-    pub fn find_snapshot(&self, version: u64) -> Option<Arc<Snapshot>> {
-        (self.current.iter().chain(&self.standbys))
-            .filter(|replica| replica.version == version)
-            .find_map(|replica| replica.files.get_exact_snapshot())
-            .or_else(|| self.held_versions.get(&version)?.snapshot.clone())
     }
 
     /// Returns when the oldest open transaction has begun.
@@ -211,6 +203,12 @@ impl ReplicaSet {
         standbys.retain(|replica| replica.pin_times.iter().all(|&time| time <= pinned_before));
         standbys.sort_by_key(|replica| replica.version);
         standbys.iter().map(|replica| (replica.id, replica.pin_times.len())).collect()
+    }
+
+    /// Removes the current replica, if it has no pin and no hold depends on it.
+    pub fn take_unpinned_current(&mut self) -> Option<Replica> {
+        let current = self.current.as_ref()?;
+        (current.pin_times.is_empty() && self.is_reusable(current)).then(|| self.current.take())?
     }
 
     /// Removes the standby `id`, if it has no pin and no hold depends on it.

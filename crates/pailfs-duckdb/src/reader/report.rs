@@ -30,13 +30,15 @@ impl Follower {
         self.source.get_session().call_daemon(&Request::ReportReader(report)).unwrap_or(());
     }
 
-    /// Keeps the newest snapshot ready to be reopened, and reopens it if its daemon has exited.
-    /// Older snapshots do not change, and are reopened by their next read.
+    /// Keeps the snapshots of the newest version ready to be reopened, and reopens them if their
+    /// daemon has exited. Older snapshots do not change, and are reopened by their next read.
     pub(super) fn refresh_newest_snapshot(&self) {
-        let state = self.state.lock();
-        let snapshot = state.replicas.find_snapshot(state.status.version);
-        drop(state);
-        // A query that reads the snapshot gets the same error.
-        snapshot.map_or(Ok(()), |snapshot| snapshot.refresh_source()).unwrap_or(());
+        let version = self.state.lock().status.version;
+        for snapshot in self.source.list_snapshots() {
+            if snapshot.get_info().version >= version {
+                // A query that reads the snapshot gets the same error.
+                snapshot.refresh_source().unwrap_or(());
+            }
+        }
     }
 }

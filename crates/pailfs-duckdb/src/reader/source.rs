@@ -1,7 +1,7 @@
 //! A reader's connection to its daemon, which is started again if it has exited.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use pailfs_client::protocol::Request;
 use pailfs_client::{
@@ -24,6 +24,7 @@ pub(super) struct Source {
     reconnection: Mutex<()>,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
+    snapshots: Mutex<Vec<Weak<Snapshot>>>,
     is_closed: AtomicBool,
 }
 
@@ -35,6 +36,7 @@ impl Source {
             check_interrupt,
             reconnection: Mutex::default(),
             first_state: OnceLock::new(),
+            snapshots: Mutex::default(),
             is_closed: AtomicBool::new(false),
         })
     }
@@ -78,13 +80,35 @@ impl Source {
             }
         };
         if self.get_session().check_failure().is_err() && !self.is_closed.load(SeqCst) {
-            let session = self.command.open_session(self.check_interrupt)?;
+            let session = self.open_next_session()?;
             *self.session.lock() = session;
             if self.is_closed.load(SeqCst) {
                 self.close();
             }
         }
         Ok(self.get_session())
+    }
+
+    fn open_next_session(&self) -> Result<Arc<Session>> {
+        let check_wait = |blocked_for| match self.is_closed.load(SeqCst) {
+            true => Err(Error::create_detach_error()),
+            false => (self.check_interrupt)(blocked_for),
+        };
+        match self.is_named_snapshot().then(|| self.list_snapshots().pop()) {
+            // The attach has not chosen its version yet.
+            Some(None) => self.command.open_session(self.check_interrupt),
+            stored => {
+                let stored = stored.flatten();
+                self.command.reopen_session(stored.as_deref(), self.check_interrupt, &check_wait)
+            }
+        }
+    }
+
+    /// Returns the snapshots that are in use. Several can have one version.
+    pub fn list_snapshots(&self) -> Vec<Arc<Snapshot>> {
+        let mut snapshots = self.snapshots.lock();
+        snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+        snapshots.iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Retains the latest snapshot of the last session's daemon. Later daemons reopen it.
@@ -95,10 +119,12 @@ impl Source {
         self.check_identity(snapshot.get_info().volume_id, snapshot.get_info().version)?;
         let source = self.clone();
         snapshot.enable_reopening(Box::new(move || source.reconnect()));
+        self.snapshots.lock().push(Arc::downgrade(&snapshot));
         Ok(snapshot)
     }
 
-    /// A new daemon resolves the URL, and the snapshot's name or the time, again.
+    /// A new daemon resolves the URL again. One that a forked child has started also resolves the
+    /// snapshot's name or the time again.
     fn check_identity(&self, volume_id: u64, version: u64) -> Result<()> {
         let &(first_volume_id, first_version) =
             self.first_state.get_or_init(|| (volume_id, version));

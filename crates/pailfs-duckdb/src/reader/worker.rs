@@ -1,5 +1,6 @@
 //! The background thread of a reader, which opens, advances and closes its replicas.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub(super) struct Worker {
     is_last_advance_incremental: bool,
     /// Whether the replica limit has prevented an advance or an open in this round.
     is_blocked: bool,
+    is_out_of_memory: Cell<bool>,
     next_warning_at: Duration,
 }
 
@@ -48,6 +50,7 @@ impl Worker {
             needs_standby: false,
             is_last_advance_incremental: false,
             is_blocked: false,
+            is_out_of_memory: Cell::new(false),
             next_warning_at: Duration::ZERO,
         }
     }
@@ -248,8 +251,35 @@ impl Worker {
         standby: Option<Replica>,
         snapshot: &Arc<Snapshot>,
     ) -> Result<Option<Replica>> {
-        let limit = ReplicaLimit::compute(&self.follower, &*self.host);
-        if let Some(mut replica) = standby.or_else(|| limit.reclaim_standby()) {
+        let was_out_of_memory = self.is_out_of_memory.get();
+        let result = self.replay_or_open(standby, snapshot);
+        if !matches!(result, Ok(None)) {
+            // DuckDB passes on nothing but text.
+            let is_out_of_memory = |error: &Error| error.message.contains("Out of Memory");
+            self.is_out_of_memory.set(result.as_ref().is_err_and(is_out_of_memory));
+        }
+        let limit = ReplicaLimit::compute(&self.follower, &*self.host, &self.is_out_of_memory);
+        // The next round frees a replica. If that does not help, requests must fail: one that kept
+        // waiting would end every transaction.
+        if self.is_out_of_memory.get() && !was_out_of_memory && limit.is_reached() {
+            Ok(None)
+        } else {
+            result
+        }
+    }
+
+    fn replay_or_open(
+        &mut self,
+        standby: Option<Replica>,
+        snapshot: &Arc<Snapshot>,
+    ) -> Result<Option<Replica>> {
+        let limit = ReplicaLimit::compute(&self.follower, &*self.host, &self.is_out_of_memory);
+        let is_other_version =
+            snapshot.get_info().version != self.follower.state.lock().status.version;
+        let standby = standby.or_else(|| limit.reclaim_standby());
+        if let Some(mut replica) =
+            standby.or_else(|| is_other_version.then(|| limit.reclaim_current())?)
+        {
             let result = self.replay_commits(&mut replica, snapshot);
             if result == Ok(true) {
                 return Ok(Some(replica));

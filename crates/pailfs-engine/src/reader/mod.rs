@@ -11,7 +11,9 @@
 //! - A store that throttles or refuses requests, or that answers for another key, is reachable.
 //! - A reader writes nothing but its leases, and can [do without them](crate::leaseless).
 
+mod open_retries;
 mod poller;
+mod stored_reopen;
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -24,9 +26,11 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+pub use self::open_retries::retry_open;
 use self::poller::{PollState, Poller};
 use crate::format::Manifest;
 use crate::lease::{Lease, LeaseHolder, LeaseTerm};
+pub use crate::reopen::ReopenSource;
 use crate::stored_version::StoredManifest;
 use crate::{Error, Result, Snapshot, Volume};
 
@@ -79,7 +83,7 @@ impl Reader {
     ) -> Result<Self> {
         let (manifest, etag) = volume.read_manifest().await?;
         check_manifest(&manifest)?;
-        Self::start(volume, None, manifest, etag).await
+        Self::start(volume, None, manifest, etag, None).await
     }
 
     /// Takes a lease on `stored`, and then fails with `missing_error` unless it still exists.
@@ -88,8 +92,14 @@ impl Reader {
         StoredManifest { key, manifest, etag }: StoredManifest,
         missing_error: Error,
     ) -> Result<Self> {
-        Self::start(volume, Some((key, missing_error)), volume.accept_manifest(manifest)?, etag)
-            .await
+        Self::start(
+            volume,
+            Some((key, missing_error)),
+            volume.accept_manifest(manifest)?,
+            etag,
+            None,
+        )
+        .await
     }
 
     async fn start(
@@ -97,6 +107,7 @@ impl Reader {
         stored_version: Option<(String, Error)>,
         manifest: Manifest,
         etag: ETag,
+        source: Option<&ReopenSource<'_>>,
     ) -> Result<Self> {
         let (holder, confirmed_at) = match stored_version {
             Some(_) => (LeaseHolder::NamedSnapshot, Duration::MAX),
@@ -120,6 +131,12 @@ impl Reader {
             shutdown: CancellationToken::new(),
         }));
         let poller = &reader.0;
+        if let Some(source) = source
+            && let Err(error) = poller.inherit_protection(source).await
+        {
+            reader.close().await;
+            return Err(error);
+        }
         loop {
             poller.acquire_lease(&volume.store).await.map_err(Error::describe_lease_rejection)?;
             match poller.poll_once(&volume.store).await {
@@ -207,7 +224,7 @@ impl Reader {
             let head = heads.borrow_and_update().clone();
             let is_usable = head.confirmed_at >= required_at && head.has_full_lease();
             match self.get_manifest_error() {
-                Some(error @ Error::VolumeReplaced(_)) => return Err(error),
+                Some(error @ Error::VolumeReplaced(_)) if is_usable => return Err(error),
                 _ if is_usable => return Ok(head),
                 Some(error) if waited > MIN_PROBE_TIMEOUT => return Err(error),
                 _ => {}
@@ -251,15 +268,11 @@ impl Reader {
         }
     }
 
-    /// Returns the snapshot of `encoded_manifest`, which another process has read under the lease
-    /// `lease_id`. Fails with [`Error::LeaseExpired`] if that lease no longer protects it.
-    pub async fn reopen_snapshot(
-        &self,
-        encoded_manifest: &[u8],
-        lease_id: u64,
-    ) -> Result<Snapshot> {
+    /// Returns the snapshot of `source`. Fails with [`Error::LeaseExpired`] if its lease no longer
+    /// protects it.
+    pub async fn reopen_snapshot(&self, source: &ReopenSource<'_>) -> Result<Snapshot> {
         let Poller { volume, shutdown, reopened_leases, .. } = &*self.0;
-        reopened_leases.reopen_snapshot(volume, shutdown, encoded_manifest, lease_id).await
+        reopened_leases.reopen_snapshot(volume, shutdown, source).await
     }
 
     /// Stops polls and renewals. The leases protect the snapshots until they expire.

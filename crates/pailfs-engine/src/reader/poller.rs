@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Head;
 use crate::format::Manifest;
 use crate::lease::{Lease, LeaseTerm};
-use crate::reopen::ReopenedLeases;
+use crate::reopen::{ReopenSource, ReopenedLeases};
 use crate::snapshot::VersionPins;
 use crate::{Error, Result, Snapshot, Volume};
 
@@ -26,7 +26,7 @@ const INTERVALS_PER_IDLE_POLL: u32 = 10;
 /// themselves, so only this many of them run.
 const MAX_THROTTLED_POLLS: usize = 3;
 /// A key that no process writes, so that no request can lock it.
-const UNWRITTEN_KEY: &str = "probes/reachability";
+pub(super) const UNWRITTEN_KEY: &str = "probes/reachability";
 /// A poll without a result for this long also reads [`UNWRITTEN_KEY`].
 const SLOW_POLL_DURATION: Duration = Duration::from_secs(2);
 
@@ -49,6 +49,8 @@ pub(super) struct PollState {
     pub last_activity_at: Duration,
     /// Why the last manifest that the store returned could not be used.
     pub manifest_error: Option<Error>,
+    /// Set once the store's manifest did not continue from the head. A missing one can come back.
+    pub has_diverged: bool,
     /// The number of polls that the store has answered.
     pub answered_count: u64,
     /// The number of polls that have failed since the last answered one.
@@ -73,7 +75,9 @@ impl Poller {
             // A renewal follows a poll, and a short lease would end between two idle polls.
             let is_due = tick % u64::from(INTERVALS_PER_IDLE_POLL) == 0
                 || !self.head.borrow().has_full_lease();
-            if is_due || !self.is_idle() {
+            let staleness = self.volume.get_time().saturating_sub(self.head.borrow().confirmed_at);
+            let has_missed_poll = staleness > interval * INTERVALS_PER_IDLE_POLL;
+            if is_due || has_missed_poll || !self.is_idle() {
                 self.start_poll(interval * 3 / 2);
             }
         }
@@ -97,10 +101,7 @@ impl Poller {
         let is_saturated =
             state.running_count >= MAX_THROTTLED_POLLS && self.volume.store.is_throttling();
         let is_running = state.running_count > 0 && now - state.last_started_at <= max_age;
-        if is_saturated
-            || is_running
-            || matches!(state.manifest_error, Some(Error::VolumeReplaced(_)))
-        {
+        if is_saturated || is_running || state.has_diverged {
             return;
         }
         state.running_count += 1;
@@ -122,7 +123,8 @@ impl Poller {
             _ => None,
         };
         state.failed_count += u64::from(state.store_error.is_some());
-        let is_permanent = matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
+        let is_permanent =
+            state.has_diverged && matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
         if !is_permanent && !matches!(outcome, Err(Error::Store(_))) {
             state.manifest_error = outcome.err();
         }
@@ -156,6 +158,15 @@ impl Poller {
 
     pub async fn acquire_lease(&self, store: &Store) -> Result<()> {
         if self.volume.options.has_reader_lease { self.lease.acquire(store).await } else { Ok(()) }
+    }
+
+    /// Protects the head by this reader's lease, if the lease of `source` still does.
+    pub async fn inherit_protection(&self, source: &ReopenSource<'_>) -> Result<()> {
+        let manifest = self.head.borrow().snapshot.get_manifest().clone();
+        let term = source.transfer_protection(&self.volume, &self.lease, manifest.version).await?;
+        let snapshot = Snapshot::new_with_lease(&self.volume, manifest, &self.pins, Some(term));
+        self.head.send_modify(|head| head.snapshot = snapshot);
+        Ok(())
     }
 
     /// Gives the lease its whole duration again, and returns whether that succeeded. Polls do not
@@ -244,7 +255,8 @@ impl Poller {
     ) -> Result<Option<(Manifest, ETag)>> {
         let reply = self.volume.poll_manifest(store, &known.etag).await?;
         if let Some((manifest, _)) = &reply {
-            manifest.check_descent(known.snapshot.get_manifest().get_origin())?;
+            let descent = manifest.check_descent(known.snapshot.get_manifest().get_origin());
+            descent.inspect_err(|_| self.state.lock().has_diverged = true)?;
         }
         Ok(reply)
     }

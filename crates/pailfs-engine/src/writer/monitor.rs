@@ -16,6 +16,8 @@ use crate::keys::TAKEOVER_KEY;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds what a notice can cost the current writer, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
+/// Replaces [`MAX_PAUSE`] for a sender that an earlier pause has not helped, and that is still alive.
+const MAX_REPEATED_PAUSE: Duration = Duration::from_secs(24);
 /// A sender that is still waiting replaces its notice within this time, or no pause can help it.
 const MAX_NOTICE_SPACING: Duration = Duration::from_secs(16);
 
@@ -52,7 +54,8 @@ async fn watch_notices(state: Arc<WriterState>) {
                 // A period as long as the pause has had the effect of one.
                 let follows_notice =
                     last_notice.is_some_and(|(_, seen_at)| seen_at.elapsed() < MAX_NOTICE_SPACING);
-                let pause = notice.pause.min(MAX_PAUSE);
+                let pause =
+                    notice.pause.min(if follows_notice { MAX_REPEATED_PAUSE } else { MAX_PAUSE });
                 if idle_duration.is_zero() || follows_notice && idle_duration < pause {
                     tracing::info!(?pause, "found a takeover notice");
                     *state.paused_until.lock() = Some(Instant::now() + pause);

@@ -103,6 +103,12 @@ impl<'a> WriterWatch<'a> {
         self.last_request = requested_id.map(|id| (id, sent_at)).or(self.last_request);
         let get_etag = |object: &Option<Object>| object.as_ref().map(|object| object.etag.clone());
         let previous = (self.get_version(), get_etag(&self.heartbeat));
+        if let (Some((old, _)), Some((new, _))) = (&self.manifest, &manifest)
+            && old.writer_id != new.writer_id
+        {
+            // The silence of a dead writer says nothing about the gaps of its successor.
+            self.detector = FailureDetector::default();
+        }
         (self.manifest, self.heartbeat) = (manifest.or(self.manifest.take()), heartbeat);
         Ok(previous != (self.get_version(), get_etag(&self.heartbeat)))
     }

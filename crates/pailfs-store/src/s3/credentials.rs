@@ -135,14 +135,14 @@ async fn load_credentials(settings: &Settings) -> Result<Credentials> {
     };
     let result = timeout(LOAD_TIMEOUT, provider.provide_credentials()).await;
     result.unwrap_or(Err(CredentialsError::provider_timed_out(LOAD_TIMEOUT))).map_err(|error| {
-        let summary = match error {
-            CredentialsError::CredentialsNotLoaded(_) => {
-                "missing credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE"
-            }
-            _ => "cannot load the credentials",
-        };
         let cause = describe_error(error.source().unwrap_or(&error));
-        StoreError::InvalidConfiguration(format!("{summary}: {cause}"))
+        match error {
+            CredentialsError::CredentialsNotLoaded(_) => StoreError::InvalidConfiguration(format!(
+                "missing credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
+                 AWS_PROFILE: {cause}"
+            )),
+            _ => StoreError::Rejected(format!("cannot load the credentials: {cause}")),
+        }
     })
 }
 

@@ -1,12 +1,12 @@
 //! The immutable files of one snapshot.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::grid::{Span, slice_spans};
@@ -21,6 +21,8 @@ pub struct SnapshotDirectory {
     pub namespace: Namespace,
     /// `None` once the snapshot is released.
     snapshot: RwLock<Option<Snapshot>>,
+    /// The manifests that clients could reopen, each until its token is dropped.
+    pinned_manifests: Mutex<Vec<(Weak<Version>, Snapshot)>>,
     prefetcher: Arc<Prefetcher>,
 }
 
@@ -28,12 +30,34 @@ impl SnapshotDirectory {
     pub(super) fn new(snapshot: Snapshot, prefetcher: Arc<Prefetcher>) -> Result<Self> {
         let manifest = snapshot.get_manifest();
         let (version, namespace) = (manifest.sync_version, Namespace::decode(manifest)?);
-        Ok(Self { version, namespace, snapshot: RwLock::new(Some(snapshot)), prefetcher })
+        Ok(Self {
+            version,
+            namespace,
+            snapshot: RwLock::new(Some(snapshot)),
+            pinned_manifests: Mutex::default(),
+            prefetcher,
+        })
     }
 
     /// Returns the engine's snapshot.
     pub fn get_snapshot(&self) -> Result<Snapshot> {
         self.snapshot.read().clone().ok_or(Error::SnapshotReleased(self.version))
+    }
+
+    /// Returns the engine's snapshot, and a token that has the version of its manifest. While the
+    /// token exists and the directory is retained, the lease covers that manifest, despite a rebase.
+    pub fn pin_manifest(&self) -> Result<(Snapshot, Arc<Version>)> {
+        let mut pinned_manifests = self.pinned_manifests.lock();
+        let snapshot = self.get_snapshot()?;
+        let token = Arc::new(snapshot.get_manifest().version);
+        pinned_manifests.push((Arc::downgrade(&token), snapshot.clone()));
+        Ok((snapshot, token))
+    }
+
+    pub(super) fn release_unused_manifests(&self) {
+        let mut pinned_manifests = self.pinned_manifests.lock();
+        pinned_manifests
+            .retain(|(token, pin)| token.strong_count() > 0 && pin.check_lease().is_ok());
     }
 
     /// Returns the time until the snapshot's lease ends unless it is renewed.
@@ -158,5 +182,6 @@ impl SnapshotDirectory {
 
     pub(super) fn release(&self) {
         *self.snapshot.write() = None;
+        self.pinned_manifests.lock().clear();
     }
 }

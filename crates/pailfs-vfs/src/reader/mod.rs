@@ -200,6 +200,7 @@ impl SnapshotSet {
     fn release_unused_snapshots(&self) {
         let now = self.volume.get_time();
         self.retained.lock().retain(|_, entry| {
+            entry.directory.release_unused_manifests();
             if entry.is_open() {
                 entry.last_used_at = Some(now);
             }

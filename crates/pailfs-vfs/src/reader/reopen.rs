@@ -3,19 +3,35 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::Version;
+use pailfs_engine::{Reader, ReopenSource, Version, VersionSelector, Volume};
 
 use super::{Retained, SnapshotDirectory, SnapshotSet};
+use crate::prefetch::Prefetcher;
 use crate::{Error, Result};
 
 impl SnapshotSet {
-    /// Returns the snapshot `version`. Unless it is retained, it is reopened from
-    /// `encoded_manifest`, which the lease `lease_id` must still protect.
+    /// Like [`SnapshotSet::open_version`], for the version of `source`, which `selector` once chose.
+    pub async fn reopen_version(
+        volume: &Arc<Volume>,
+        selector: &VersionSelector,
+        source: &ReopenSource<'_>,
+    ) -> Result<Arc<Self>> {
+        let reader = Reader::reopen_version(volume, selector, source).await?;
+        Self::start(volume, reader, Prefetcher::new(volume)).await
+    }
+
+    /// Returns when the retained snapshot `version` was last confirmed to be the newest.
+    pub fn find_confirmation_time(&self, version: Version) -> Option<Duration> {
+        self.retained.lock().get(&version).map(|entry| entry.confirmed_at)
+    }
+
+    /// Returns the snapshot `version`, which was the newest at `confirmed_at`. Unless it is retained,
+    /// it is reopened from `source`, whose lease must still protect it.
     pub async fn reopen_snapshot(
         &self,
         version: Version,
-        encoded_manifest: &[u8],
-        lease_id: u64,
+        source: &ReopenSource<'_>,
+        confirmed_at: Duration,
     ) -> Result<Arc<SnapshotDirectory>> {
         if self.get_latest().version < version {
             self.wait_for_snapshot(Duration::ZERO).await?;
@@ -27,7 +43,7 @@ impl SnapshotSet {
             Err(Error::NotFound) => return Err(Error::SnapshotReleased(version)),
             result => return result,
         }
-        let snapshot = self.reader.reopen_snapshot(encoded_manifest, lease_id).await?;
+        let snapshot = self.reader.reopen_snapshot(source).await?;
         let directory = Arc::new(SnapshotDirectory::new(snapshot, self.prefetcher.clone())?);
         if directory.version != version {
             return Err(Error::SnapshotReleased(version));
@@ -36,9 +52,7 @@ impl SnapshotSet {
         let entry = Retained {
             directory: directory.clone(),
             adopted_at: now,
-            // The time is unknown here, so the client uses its own record of the version's
-            // staleness.
-            confirmed_at: Duration::ZERO,
+            confirmed_at,
             superseded_at: Some(now),
             last_used_at: Some(now),
         };

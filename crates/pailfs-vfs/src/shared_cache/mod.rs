@@ -33,6 +33,8 @@ const SHORT_RUN_CHUNK_COUNT: u64 = 4;
 const FIRST_LONG_RUN_INDEX: u64 = 32 << 10;
 /// How often an owner looks for a new snapshot and for new members.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A reader whose manifest is missing for this long leaves its group.
+const MISSING_MANIFEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a daemon knows about its group and its share.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -87,10 +89,13 @@ fn find_current_snapshot(role: &Role) -> Option<Snapshot> {
             let writer = directory.get_writer();
             writer.check_failure().is_ok().then(|| writer.get_snapshot())
         }
-        Role::Reader(snapshots) => match snapshots.get_reader().get_manifest_error() {
-            Some(Error::VolumeReplaced(_)) => None,
-            _ => Some(snapshots.get_latest_snapshot()),
-        },
+        Role::Reader(snapshots) => {
+            let (reader, latest) = (snapshots.get_reader(), snapshots.get_latest_snapshot());
+            let staleness =
+                latest.get_volume().get_time().saturating_sub(reader.get_head().confirmed_at);
+            let is_replaced = matches!(reader.get_manifest_error(), Some(Error::VolumeReplaced(_)));
+            (!is_replaced || staleness < MISSING_MANIFEST_TIMEOUT).then_some(latest)
+        }
     }
 }
 

@@ -151,7 +151,7 @@ impl Daemon {
                 self.handles.remove(&handle);
                 encode_reply((), &[])
             }
-            Request::RefreshSource { .. } => encode_reply(None::<SnapshotSource>, &[]),
+            Request::RefreshSource { .. } => encode_reply(SnapshotSource::default(), &[]),
             Request::ReportReader(_) => encode_reply((), &[]),
             request => panic!("the simulated daemon does not support {request:?}"),
         }

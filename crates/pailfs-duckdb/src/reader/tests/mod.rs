@@ -290,7 +290,7 @@ fn long_transactions_at_the_replica_limit_fail_no_new_request() {
 
 #[test]
 fn transactions_below_the_replica_limit_are_never_revoked() {
-    assert_eq!(run_seeds(2, MAX_REPLICAS - 2).1, 0);
+    assert_eq!(run_seeds(2, MAX_REPLICAS - 1).1, 0);
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! Opening the named snapshot or the restore point that an earlier process had open, by its version.
+
+use std::sync::Arc;
+
+use pailfs_store::ETag;
+
+use super::{Reader, ReopenSource};
+use crate::format::Manifest;
+use crate::stored_version::StoredManifest;
+use crate::{Error, Result, VersionSelector, Volume};
+
+impl Reader {
+    /// Opens the version of `source`, which `selector` once chose. Since then, its record can have
+    /// been deleted, its name moved, or a later restore point stored.
+    pub async fn reopen_version(
+        volume: &Arc<Volume>,
+        selector: &VersionSelector,
+        source: &ReopenSource<'_>,
+    ) -> Result<Self> {
+        let manifest = volume.accept_manifest(source.decode_manifest()?)?;
+        if let Some(stored) = find_record(volume, selector, &manifest).await? {
+            match Self::open_stored(volume, stored, Error::LeaseExpired).await {
+                Err(Error::LeaseExpired) => {}
+                result => return result,
+            }
+        }
+        // No record protects the version, so it expires with the reader's lease.
+        let stored_version = Some((super::poller::UNWRITTEN_KEY.into(), Error::LeaseExpired));
+        Self::start(volume, stored_version, manifest, ETag("absent".into()), Some(source)).await
+    }
+}
+
+/// Returns the record of the kind of `selector` that has `manifest`, if it still exists.
+async fn find_record(
+    volume: &Volume,
+    selector: &VersionSelector,
+    manifest: &Manifest,
+) -> Result<Option<StoredManifest>> {
+    let stored = if let VersionSelector::Named(name) = selector {
+        volume.read_named_manifest(name).await?
+    } else {
+        let points = volume.list_restore_points().await?;
+        let Some(point) = points.iter().rfind(|point| point.version == manifest.version) else {
+            return Ok(None);
+        };
+        volume.read_stored_restore_point(point).await?
+    };
+    let identify = |manifest: &Manifest| (manifest.volume_id, manifest.version, manifest.writer_id);
+    Ok(stored.filter(|stored| identify(&stored.manifest) == identify(manifest)))
+}

@@ -1,0 +1,195 @@
+"""Transactions and readers outlive a killed daemon, whatever else happens around its restart."""
+
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from e2e.commands import run_successfully
+from e2e.support import count_rows, find_daemons, get_daemon_pid, wait_until
+from extension.attachments import (
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    kill_process,
+    pause_daemon,
+    wait_for_writer,
+)
+from extension.test_reader_health import fetch_page
+
+ROW_COUNT = 400_000
+CHECK_ROWS = "SELECT count_if(payload = hash(rowid)) FROM db.large"
+# Longer than a request that fails fast keeps trying.
+FAULT_SECONDS = 8
+
+
+@pytest.fixture
+def sql_writer(attach):
+    return attach("writer", writer=True).execute(f"""
+        CREATE TABLE items AS SELECT 0 AS id;
+        CREATE TABLE large AS SELECT hash(range) AS payload FROM range({ROW_COUNT}); CHECKPOINT
+    """)
+
+
+@pytest.fixture
+def port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def begin_transaction(reader):
+    transaction = reader.cursor().execute("USE db; BEGIN")
+    assert count_rows(transaction) == 1
+    return transaction
+
+
+def drop_table(writer, reader):
+    writer.execute("DROP TABLE large; CHECKPOINT")
+    wait_for_writer(reader, writer)
+
+
+def check_rows_through_fault(rule, transactions, seconds=FAULT_SECONDS):
+    with ThreadPoolExecutor() as pool, rule:
+        futures = [pool.submit(fetch_row, transaction, CHECK_ROWS) for transaction in transactions]
+        wait(futures, timeout=seconds)
+    assert {future.result() for future in futures} == {(ROW_COUNT,)}
+
+
+def wait_for_renewals(store, client):
+    filters = {"client": client, "operation": "PutObject", "key_contains": "leases"}
+    expected_count = store.count_requests(**filters) + 3
+    wait_until(lambda: store.count_requests(**filters) >= expected_count)
+
+
+@pytest.mark.parametrize("fault", [{"action": "reset"}, {"action": "error", "status": 403}])
+def test_restart_waits_for_the_store(store, attach, sql_writer, fault):
+    reader = attach("reader")
+    transaction, pid = begin_transaction(reader), get_daemon_pid(reader)
+    rule = store.add_rule(**fault, client="reader")
+    kill_process(pid)
+    check_rows_through_fault(rule, [transaction], seconds=2 * FAULT_SECONDS)
+
+
+def test_reopen_waits_for_the_store_and_ignores_a_step_of_its_clock(store, attach, sql_writer):
+    started_at, reader = time.monotonic(), attach("reader")
+    transaction = begin_transaction(reader)
+    drop_table(sql_writer, reader)
+    kill_process(get_daemon_pid(reader))
+    get_daemon_pid(reader)
+    store.set_clock_offset(3600)
+    check_rows_through_fault(store.add_rule("pause", client="reader"), [transaction])
+    age = get_status(reader)["daemon"]["oldest_open_snapshot_age_seconds"]
+    assert FAULT_SECONDS < age < time.monotonic() - started_at
+
+
+def test_daemon_that_is_killed_while_it_starts_is_replaced(store, attach, sql_writer, tmp_path):
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", client="reader") as rule:
+        future = pool.submit(attach, "reader")
+        rule.wait_until_triggered()
+        kill_process(*find_daemons(tmp_path / "reader"))
+    assert count_rows(future.result()) == 1
+
+
+def test_readers_wait_for_one_throttled_daemon(store, attach, sql_writer):
+    readers = [attach("reader") for _ in range(3)]
+    transactions = [begin_transaction(reader) for reader in readers]
+    rule = store.add_rule("error", client="reader", method="PUT", status=503)
+    kill_process(get_daemon_pid(readers[0]))
+    check_rows_through_fault(rule, transactions, seconds=12)
+    assert len({get_daemon_pid(reader) for reader in readers}) == 1
+
+
+def test_port_of_an_exiting_or_paused_daemon_fails_no_attach(store, attach, sql_writer, port):
+    options = {"mount_options": f"--metrics-address={port}"}
+    exiting_reader = attach("reader", **options)
+    filters = {"client": "reader", "operation": "DeleteObjects"}
+    with store.add_rule("pause", **filters) as rule:
+        exiting_reader.close()
+        rule.wait_until_triggered()
+        reader = attach("reader", **options)
+    assert fetch_page(port, "/health")[0] == 200
+    with pause_daemon(reader):
+        assert count_rows(attach("reader", **options)) == 1
+
+
+def test_lease_covers_the_manifest_of_a_paused_client(store, attach, sql_writer, start_python):
+    sql_writer.close()
+    process = start_python(f"""
+        cursor = pailfs.open_reader(url, mount_options=["--lease-duration=60s"]).cursor()
+        print(get_daemon_pid(cursor.execute("BEGIN")))
+        input()
+        print(*cursor.execute({CHECK_ROWS.replace("db.", "")!r}).fetchone())
+    """)
+    pid = int(process.read_line())
+    process.send_signal(signal.SIGSTOP)
+    # Its first manifest has the same files, so the daemon moves the client's snapshot to it.
+    successor = attach("successor", writer=True)
+    wait_for_renewals(store, "default")
+    successor.execute("DROP TABLE large; CHECKPOINT")
+    kill_process(pid)
+    process.send_signal(signal.SIGCONT)
+    process.send_line()
+    assert process.read_line() == str(ROW_COUNT)
+
+
+def test_transaction_that_outlasts_the_idle_timeout_continues(store, attach, sql_writer):
+    sql_writer.close()
+    reader = attach("reader", idle_timeout=0.5, mount_options="--lease-duration=60s")
+    transaction = begin_transaction(reader)
+    time.sleep(2)
+    later_transaction = begin_transaction(reader)
+    successor = attach("successor", writer=True)
+    wait_for_renewals(store, "reader")
+    drop_table(successor, reader)
+    kill_process(get_daemon_pid(reader))
+    for connection in (later_transaction, transaction):
+        assert fetch_row(connection, CHECK_ROWS) == (ROW_COUNT,)
+
+
+def test_stored_versions_are_reopened_by_version(url, attach, sql_writer):
+    sql_writer.close()
+    run_successfully("retention", url, "--min-age=1h")
+    # A restore point's time is rounded up to a second.
+    time.sleep(1)
+    readers = [attach("age", at="0s"), attach("leaseless", at="0s", lease=False)]
+    for name in ("deleted", "moved"):
+        run_successfully("snapshot", "create", url, name)
+        readers.append(attach(name, snapshot=name))
+        run_successfully("snapshot", "delete", url, name)
+    attach("successor", writer=True).execute("DROP TABLE large").close()
+    run_successfully("snapshot", "create", url, "moved")
+    for reader in readers:
+        for _ in range(2):
+            kill_process(get_daemon_pid(reader))
+        assert fetch_row(reader, CHECK_ROWS) == (ROW_COUNT,)
+
+
+def test_reader_follows_a_manifest_that_was_missing(store, url, attach, sql_writer):
+    def wait_for_polls(status):
+        store.reset_counters()
+        filters = {"client": "reader", "status": status, "key_contains": "manifest"}
+        wait_until(lambda: store.count_requests(**filters) >= 2, timeout=30)
+
+    reader = attach("reader")
+    with store.add_rule("error", client="reader", key_contains="manifest", status=404) as rule:
+        rule.wait_until_completed()
+    wait_for_polls(304)
+    sql_writer.execute("INSERT INTO items VALUES (1)")
+    wait_for_writer(reader, sql_writer)
+    sql_writer.close()
+    store.delete_object(url.split("/", 3)[3] + "/manifest")
+    wait_for_polls(404)
+    run_successfully("repair", url)
+    wait_for_polls(304)
+    successor = attach("successor", writer=True).execute("INSERT INTO items VALUES (2)")
+    wait_for_writer(reader, successor)
+    assert count_rows(reader) == 3
+
+
+def test_max_staleness_polls_as_soon_as_an_outage_ends(store, attach, sql_writer):
+    reader = attach("reader", max_staleness=1)
+    with store.add_rule("reset", client="reader"):
+        time.sleep(4.5)
+    assert count_rows(reader) == 1
