@@ -81,6 +81,35 @@ def test_changes_of_other_rows_do_not_conflict(writer):
     assert run_statement(writer, CHANGED_ROWS) == [(952, 0, [1]), (3000, 1, [0]), (3001, 0, [1])]
 
 
+@pytest.mark.parametrize(
+    "change", ["INSERT INTO items VALUES (-1, 1, [])", IN_PLACE_UPDATE.format(1), DELETE.format(1)]
+)
+@pytest.mark.parametrize(
+    "migration",
+    [
+        "CREATE OR REPLACE TABLE items AS FROM items",
+        "CREATE TABLE copy AS FROM items; DROP TABLE items; ALTER TABLE copy RENAME TO items",
+        """ALTER TABLE items ADD COLUMN copy BIGINT; UPDATE items SET copy = amount WHERE id > 1;
+        ALTER TABLE items DROP COLUMN amount""",
+    ],
+    ids=["replace", "rename", "column"],
+)
+def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, migration, change):
+    cursor = begin_transaction(writer)
+    run_statement(writer, change)
+    expected_rows = run_statement(writer, "FROM items")
+    with pytest.raises(duckdb.TransactionException, match='changed rows of table "items"'):
+        run_statement(cursor, f"{migration}; COMMIT")
+    assert run_statement(attach("reader"), "FROM items") == expected_rows
+
+
+def test_plain_drop_does_not_conflict_with_an_earlier_commit(writer):
+    cursor = begin_transaction(writer)
+    run_statement(writer, "INSERT INTO items VALUES (-1, 1, [])")
+    run_statement(cursor, "DROP TABLE items; COMMIT")
+    assert run_statement(writer, "SHOW TABLES") == []
+
+
 def test_failed_commit_causes_no_conflict(writer):
     run_statement(writer, "CREATE TABLE keys (id INTEGER PRIMARY KEY)")
     failing, cursor = begin_transaction(writer), begin_transaction(writer)

@@ -6,8 +6,18 @@
 #include "duckdb/transaction/delete_info.hpp"
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/update_info.hpp"
+#include "private_members.hpp"
 
 namespace pailfs {
+namespace {
+
+bool HasCreatedTable(DuckTransaction &transaction) {
+	auto tables = ListChangedTables(transaction);
+	return std::any_of(tables.begin(), tables.end(),
+	                   [](DuckTableEntry &table) { return table.Child().type != CatalogType::TABLE_ENTRY; });
+}
+
+} // namespace
 
 RowConflicts::ChangedRows RowConflicts::ListChangedRows(DuckTransaction &transaction) {
 	ChangedRows rows;
@@ -25,6 +35,14 @@ RowConflicts::ChangedRows RowConflicts::ListChangedRows(DuckTransaction &transac
 			}
 		}
 	});
+	for (auto set : {&rows.updated, &rows.deleted}) {
+		for (auto &entry : *set) {
+			rows.tables.insert(entry.first.first);
+		}
+	}
+	for (auto &local_table : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
+		rows.tables.insert(local_table->table_ref.get().GetDataTableInfo().get());
+	}
 	return rows;
 }
 
@@ -38,9 +56,29 @@ void RowConflicts::CheckDisjoint(const RowSet &own_rows, const RowSet &other_row
 	}
 }
 
+void RowConflicts::CheckDroppedData(DuckTransaction &transaction, const std::set<DataTableInfo *> &changed_tables) {
+	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
+		if (old_entry.type != CatalogType::TABLE_ENTRY) {
+			return;
+		}
+		auto &table = old_entry.Cast<DuckTableEntry>().GetStorage();
+		auto &entry = old_entry.Parent();
+		auto has_dropped_data = entry.type == CatalogType::DELETED_ENTRY ||
+		                        (entry.type == CatalogType::TABLE_ENTRY &&
+		                         entry.Cast<DuckTableEntry>().GetStorage().ColumnCount() < table.ColumnCount());
+		if (has_dropped_data && changed_tables.count(table.GetDataTableInfo().get())) {
+			throw TransactionException(
+			    "pailfs: conflict on drop: another transaction has changed rows of table %s since "
+			    "this one began, and one of the changes would be lost; repeat this transaction",
+			    old_entry.name);
+		}
+	});
+}
+
 void RowConflicts::BeginCommit(DuckTransaction &transaction) {
 	auto rows = ListChangedRows(transaction);
-	if (rows.updated.empty() && rows.deleted.empty()) {
+	// A transaction that writes no row and creates no table has copied nothing.
+	if (rows.tables.empty() && !HasCreatedTable(transaction)) {
 		return;
 	}
 	auto lowest_bound = transaction.GetTransactionManager().LowestVisibilityBound();
@@ -49,11 +87,17 @@ void RowConflicts::BeginCommit(DuckTransaction &transaction) {
 		commits.erase(commits.begin());
 	}
 	auto bound = transaction.view.visibility_bound;
+	std::set<DataTableInfo *> changed_tables;
 	for (auto other = commits.rbegin(); other != commits.rend() && other->first >= bound; ++other) {
 		CheckDisjoint(rows.updated, other->second.updated);
 		CheckDisjoint(rows.updated, other->second.deleted);
 		CheckDisjoint(rows.deleted, other->second.updated);
+		// A commit that has only begun fails itself if its table has been dropped or altered.
+		if (other->first < TRANSACTION_ID_START) {
+			changed_tables.insert(other->second.tables.begin(), other->second.tables.end());
+		}
 	}
+	CheckDroppedData(transaction, changed_tables);
 	commits.emplace(transaction.GetTransactionId(), std::move(rows));
 }
 

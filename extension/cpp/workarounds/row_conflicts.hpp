@@ -3,6 +3,9 @@
 // DuckDB compares deletes only with deletes, and an update only with those of the same column's values, or of its
 // validity. An update would be lost beside an update to NULL, or beside a delete that moves or replaces its row.
 //
+// A transaction that copies a table or a column and then drops it would likewise lose the commits that it cannot see.
+//
+// Reproduction: journal/duckdb-faults/table_rebuild_loses_concurrent_row.py
 // Reproduction: journal/duckdb-faults/overlapping_updates_lose_one.py
 #pragma once
 
@@ -11,6 +14,7 @@
 
 #include <bitset>
 #include <map>
+#include <set>
 
 namespace pailfs {
 
@@ -27,9 +31,12 @@ private:
 	struct ChangedRows {
 		RowSet updated;
 		RowSet deleted;
+		// Every table with an inserted, updated or deleted row.
+		std::set<DataTableInfo *> tables;
 	};
 
 	static ChangedRows ListChangedRows(DuckTransaction &transaction);
+	static void CheckDroppedData(DuckTransaction &transaction, const std::set<DataTableInfo *> &changed_tables);
 	static void CheckDisjoint(const RowSet &own_rows, const RowSet &other_rows);
 
 	mutex lock;
