@@ -35,6 +35,13 @@ def test_readers_and_new_writers_return_the_writers_answers(route, seeds):
     assert result.stdout.count("without the local file") < len(seeds), result.stdout
 
 
+@pytest.mark.parametrize("step", ["bulk_transactions", "overlapping_changes", "read_beside_vacuum"])
+def test_writer_and_readers_return_the_models_answers(step):
+    result = run_differential("sql", 1, 2, options=("--steps=0", f"--start-with={step}"))
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "2 seeds passed" in result.stdout
+
+
 def check_seed_with_zones(route, seed, *options):
     result = run_differential(route, seed, options=("--row-group-size=2048", *options))
     assert result.returncode == 0, result.stdout + result.stderr

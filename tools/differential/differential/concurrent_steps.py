@@ -34,7 +34,7 @@ def run_concurrent_transactions(executor: Executor, generator: Random) -> None:
     for name in UNMIRRORED_TABLE_NAMES:
         if name not in existing_names or generator.random() < 0.3:
             statements = build_table_creation(generator, name, may_reference=False)
-            _run_sessions(executor, [[["BEGIN", *statements, "COMMIT"]]])
+            run_sessions(executor, [[["BEGIN", *statements, "COMMIT"]]])
     tables = [table for table in executor.tables if not table.is_mirrored]
     if not tables:
         return
@@ -47,7 +47,7 @@ def run_concurrent_transactions(executor: Executor, generator: Random) -> None:
         }
         for _ in range(CONNECTION_COUNT)
     ]
-    refusals = _run_sessions(executor, [list(session.values()) for session in sessions])
+    refusals = run_sessions(executor, [list(session.values()) for session in sessions])
     answers = {
         f"SELECT count(*) FROM {_COMMIT_TABLE} WHERE id = {commit_id}": [
             (int(not refusal and statements[-1] == "COMMIT"),)
@@ -72,9 +72,8 @@ def _draw_transaction(generator: Random, tables: list[Table], commit_id: int) ->
     return ["BEGIN", *statements, ending]
 
 
-def _run_sessions(
-    executor: Executor, sessions: list[list[list[str]]]
-) -> list[list[Refusal | None]]:
+def run_sessions(executor: Executor, sessions: list[list[list[str]]]) -> list[list[Refusal | None]]:
+    """Run each session on a thread of its own, and return the refusal of each transaction."""
     for index, transactions in enumerate(sessions):
         for statements in transactions:
             executor.log.write(f"/* thread {index} */ {' '.join('; '.join(statements).split())};\n")

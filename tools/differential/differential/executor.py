@@ -125,13 +125,15 @@ class Executor:
             self.execute_statement(connection, statement)
             self._outdated_connections.discard(connection)
 
-    def check_commit(self, is_single_commit: bool = True) -> None:
+    def check_commit(
+        self, is_single_commit: bool = True, modelled_answers: Answers | None = None
+    ) -> None:
         """Compare the writer with the local file, and the readers with the writer."""
         self.tables, answers = self.writer.call_method(
             "compute_answers", self._generator.getrandbits(32), self._has_offset_probes
         )
         self.local_file.compare_state(self.mirrored_tables, answers if self.is_repeatable else None)
-        self._record_answers(answers, is_single_commit)
+        self._record_answers(answers | (modelled_answers or {}), is_single_commit)
 
     def kill_writer(self) -> None:
         """Send SIGKILL, which ends the open transactions."""

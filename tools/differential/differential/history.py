@@ -15,6 +15,7 @@ from differential.connections import CONNECTION_COUNT
 from differential.data_statements import build_bulk_delete
 from differential.executor import Executor
 from differential.local_file import Event
+from differential.modelled_steps import MODELLED_STEPS
 from differential.oracle import Answers, DifferenceError
 from differential.readers import Readers
 from differential.routes import ROUTES, StorageOptions
@@ -154,6 +155,8 @@ class History:
         has_zone_table = any(table.name == table_name == ZONE_TABLE_NAME for table in tables)
         if kind in events:
             events[kind]()
+        elif kind in MODELLED_STEPS:
+            self._run_alone(MODELLED_STEPS[kind])
         elif kind in ZONE_TABLE_SERIES:
             self._run_zone_table_series(connection, ZONE_TABLE_SERIES[kind])
         elif len(tables) < _MIN_TABLE_COUNT and not has_zone_table:

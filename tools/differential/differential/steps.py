@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 from random import Random
 
 from differential.data_statements import DATA_STATEMENTS
+from differential.modelled_steps import MODELLED_STEPS
 from differential.object_statements import OBJECT_STATEMENTS
 from differential.schema_statements import SCHEMA_STATEMENTS
 
@@ -71,8 +72,10 @@ ZONE_TABLE_SERIES = {
         *("restore_newest", *_REWRITE, "append", "checkpoint", "check_idle_reader"),
     ),
 }
-# These slow every probe, so they run only if they are preferred.
-_OPTIONAL_STEP_WEIGHTS = {"zone_series": 2} | dict.fromkeys(ZONE_TABLE_SERIES, 0.5)
+# These are slow, or slow every probe, so they run only if they are preferred.
+_OPTIONAL_STEP_WEIGHTS = {"zone_series": 2} | dict.fromkeys(
+    [*ZONE_TABLE_SERIES, *MODELLED_STEPS], 0.5
+)
 _PREFERENCE_FACTOR = 20
 OFFSET_PROBES = "offset_probes"
 EXCLUDABLE_STEPS = (*_STEP_WEIGHTS, *_OPTIONAL_STEP_WEIGHTS, OFFSET_PROBES)
