@@ -11,4 +11,4 @@ input of a lateral join.
 
 **Cost:** none. The lookup takes 0.01 s again.
 
-**Test:** `test_filter_restricts_the_input_of_a_lateral_join` in `tests/extension/test_lateral_join.py`.
+**Test:** `test_filter_restricts_the_input_of_a_lateral_join` in `tests/extension/test_query_plans.py`.

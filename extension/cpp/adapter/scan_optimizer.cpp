@@ -14,6 +14,7 @@
 #include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
+#include "workarounds/sampled_row_numbers.hpp"
 #include "workarounds/scan_pruning.hpp"
 #include "workarounds/wrong_statistics.hpp"
 
@@ -49,17 +50,26 @@ void ReplaceStatistics(FUNCTION &table_scan) {
 	};
 }
 
-void PrepareStatistics(LogicalOperator &plan) {
-	for (auto &child : plan.children) {
-		PrepareStatistics(*child);
-	}
+// Runs before the optimizers. Returns whether `plan` scans a table of a replica or a writer.
+bool PrepareScans(LogicalOperator &plan) {
 	if (IsVolumeScan(plan) && plan.Cast<LogicalGet>().function.function == GetStockScan().function) {
 		ReplaceStatistics(plan.Cast<LogicalGet>().function);
+		return true;
 	}
+	bool has_scan = false;
+	for (auto &child : plan.children) {
+		has_scan |= PrepareScans(*child);
+	}
+	if (!has_scan) {
+		return false;
+	}
+	PreventOffsetPruning(plan);
+	HideRowNumbersOfSample(plan);
 	// The plan depends on the current statistics. DuckDB sets this flag only for a PREPARE outside an EXPLAIN.
-	if (plan.type == LogicalOperatorType::LOGICAL_PREPARE && HasVolumeScan(plan)) {
+	if (plan.type == LogicalOperatorType::LOGICAL_PREPARE) {
 		plan.Cast<LogicalPrepare>().prepared->properties.always_require_rebind = true;
 	}
+	return true;
 }
 
 // The copy of a scan, as in an inlined CTE, gets its callbacks from the system catalog.
@@ -102,7 +112,7 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 	check.post_bind_function = [](PlannerExtensionInput &input, BoundStatement &statement) {
 		CheckOptimizerExtensions(input, statement);
 		if (statement.plan) {
-			PrepareStatistics(*statement.plan);
+			PrepareScans(*statement.plan);
 		}
 	};
 	PlannerExtension::Register(instance.config, check);

@@ -7,6 +7,21 @@
 
 namespace pailfs {
 
+void PreventOffsetPruning(LogicalOperator &plan) {
+	if (plan.type != LogicalOperatorType::LOGICAL_LIMIT ||
+	    plan.Cast<LogicalLimit>().offset_val.Type() == LimitNodeType::UNSET) {
+		return;
+	}
+	// DuckDB prunes only through operators with one input, and not through an aggregate, which needs the partitions.
+	auto input = &plan;
+	while (input->children.size() == 1 && input->type != LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+		input = input->children[0].get();
+	}
+	if (input->type == LogicalOperatorType::LOGICAL_GET) {
+		input->Cast<LogicalGet>().function.get_partition_stats = nullptr;
+	}
+}
+
 void ClearRowGroupPruning(LogicalGet &scan) {
 	// A scan that another optimizer has copied has the options only in its bind data.
 	auto bind_data = dynamic_cast<TableScanBindData *>(scan.bind_data.get());

@@ -15,6 +15,11 @@
 
 namespace pailfs {
 
+// Keeps DuckDB from deducting row groups from the OFFSET of `plan`, if that is a LIMIT. For the small remainder it
+// would choose a top-N, which cannot spill. To be called before the optimizers, after the scans' callbacks have been
+// set.
+void PreventOffsetPruning(LogicalOperator &plan);
+
 // Makes the table scan `scan` return all of its row groups. Each of its ancestors then needs RestoreOffset.
 void ClearRowGroupPruning(LogicalGet &scan);
 
