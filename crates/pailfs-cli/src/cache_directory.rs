@@ -1,4 +1,4 @@
-//! The directory of `--cache-dir`, and the disk cache in it. A full disk fails neither.
+//! The directory of `--cache-dir`, and the disk cache in it. A full or failed disk fails neither.
 
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, ensure};
-use pailfs_engine::{CacheOwner, DiskCache, VersionSelector, is_disk_full};
+use pailfs_engine::{CacheOwner, DiskCache, VersionSelector, is_disk_fault};
 use pailfs_store::VolumeUrl;
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
@@ -48,7 +48,7 @@ fn claim_directory(directory: &Path) -> Result<PathBuf> {
     }
     let check_access = |()| Ok(access(&directory, Access::WRITE_OK | Access::EXEC_OK)?);
     match create_private_directories(&directory).and_then(check_access) {
-        Err(error) if is_disk_full(&error) => {}
+        Err(error) if is_disk_fault(&error, &directory.join(CHUNKS_NAME)) => {}
         result => result.with_context(|| format!("cannot create cache directory {directory:?}"))?,
     }
     Ok(directory)

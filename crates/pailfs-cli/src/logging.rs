@@ -4,7 +4,7 @@
 //! can hold credentials. The AWS SDK does so in warnings too, so it logs nothing.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
@@ -12,14 +12,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
-use pailfs_engine::is_disk_full;
+use pailfs_engine::is_disk_fault;
 use parking_lot::Mutex;
 use tracing::Level;
 use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 use crate::cache_directory::create_private_directories;
+use crate::log_thread::LogThread;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum LogFormat {
@@ -30,16 +30,18 @@ pub enum LogFormat {
 /// A file that is opened for appending, private to the user. Several mounts can share it.
 pub struct LogFile {
     path: PathBuf,
-    /// The file, and whether it is `/dev/null` because the disk was too full to create `path`.
+    /// The file, and whether it is `/dev/null` because a disk fault prevented opening `path`.
     current: Mutex<(Arc<File>, bool)>,
     may_recreate: AtomicBool,
 }
 
 impl LogFile {
-    /// Opens `path`. If its disk is full, messages are discarded until it can be created.
+    /// Opens `path`. If its disk is full or has failed, messages are discarded until that succeeds.
     pub fn open(path: &Path) -> Result<Arc<Self>> {
         let (file, is_discarding) = match open_for_append(path) {
-            Err(error) if is_disk_full(&error) => (open_for_append("/dev/null".as_ref())?, true),
+            Err(error) if is_disk_fault(&error, path) => {
+                (open_for_append("/dev/null".as_ref())?, true)
+            }
             result => (result.with_context(|| format!("cannot open log file {path:?}"))?, false),
         };
         let current = Mutex::new((Arc::new(file), is_discarding));
@@ -94,14 +96,10 @@ pub fn start_logging(default_level: Level, format: LogFormat, file: Option<Arc<L
         .with_target("pailfs", level);
     let use_color = file.is_none() && io::stderr().is_terminal();
     let writer = match file {
-        Some(file) => BoxMakeWriter::new(move || file.get_file()),
-        None => BoxMakeWriter::new(io::stderr),
+        Some(file) => LogThread::new(move |message| file.get_file().write_all(message)),
+        None => LogThread::new(|message| io::stderr().write_all(message)),
     };
-    // Reporting a failed write would panic if standard error is on the same full disk.
-    let layer = tracing_subscriber::fmt::layer()
-        .with_writer(writer)
-        .with_ansi(use_color)
-        .log_internal_errors(false);
+    let layer = tracing_subscriber::fmt::layer().with_writer(Arc::new(writer)).with_ansi(use_color);
     let layer = match format {
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),

@@ -8,6 +8,7 @@ mod daemon;
 mod election;
 mod exported_wals;
 mod local_path;
+mod log_thread;
 mod logging;
 mod metrics;
 mod mount_table;
@@ -137,8 +138,11 @@ fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
     let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
+        .thread_keep_alive(std::time::Duration::MAX)
         .enable_all()
         .build()?;
+    // At the thread limit, a blocking pool without a thread would panic.
+    runtime.spawn_blocking(|| ());
     let result = runtime.block_on(run_command(command));
     // FUSE threads can still be using the runtime, and end with the process.
     std::mem::forget(runtime);

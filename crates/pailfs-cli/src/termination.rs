@@ -34,7 +34,9 @@ pub fn install_panic_handler() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         print_panic(info);
-        process::exit(PANIC_EXIT_CODE);
+        if !pailfs_store::is_panic_contained() {
+            process::exit(PANIC_EXIT_CODE);
+        }
     }));
 }
 

@@ -63,6 +63,13 @@ impl ConnectionPool {
     }
 }
 
+impl Call<'_> {
+    /// Takes this call's connection, or else one that has become idle since the call started.
+    pub fn take_connection(&mut self) -> Option<Connection> {
+        self.connection.take().or_else(|| self.pool.state.lock().idle_connections.pop())
+    }
+}
+
 impl Drop for Call<'_> {
     fn drop(&mut self) {
         let mut state = self.pool.state.lock();

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -12,6 +12,10 @@ use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
+
+/// How long a change waits for an idle connection, or a file descriptor for a new one.
+const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(60);
+const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 thread_local! {
     static HAS_READ_MISSED: Cell<bool> = const { Cell::new(false) };
@@ -34,6 +38,11 @@ pub struct Session {
     /// Once set, every call fails with it.
     failure: OnceLock<Error>,
     check_interrupt: InterruptCheck,
+}
+
+fn is_file_change(request: &Request) -> bool {
+    use Request::{Close, SetSize, Sync, Write};
+    matches!(request, Write { .. } | SetSize { .. } | Sync { .. } | Close { .. })
 }
 
 fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {
@@ -156,8 +165,22 @@ impl Session {
         let mut exchange = || {
             let is_read = matches!(request, Request::Read { .. });
             let mut call = self.pool.start_call(is_read, &check_wait)?;
-            let idle_connection = call.connection.take();
-            let connection = idle_connection.map_or_else(|| self.join_session(&check_wait), Ok)?;
+            let started_at = Instant::now();
+            let connection = loop {
+                let idle_connection = call.take_connection();
+                match idle_connection.map_or_else(|| self.join_session(&check_wait), Ok) {
+                    // A failed change would end the writer, although nothing has been sent.
+                    Err(error)
+                        if error.kind == ErrorKind::DaemonFailed
+                            && is_file_change(request)
+                            && started_at.elapsed() < DESCRIPTOR_TIMEOUT =>
+                    {
+                        check_wait(started_at.elapsed())?;
+                        std::thread::sleep(DESCRIPTOR_RETRY_INTERVAL);
+                    }
+                    result => break result?,
+                }
+            };
             connection.send_request(request, payload, &check_wait)?;
             let check_reply_wait = |blocked_for| self.check_reply_wait(&connection, blocked_for);
             let reply = connection.receive_reply(output, &check_reply_wait)?;

@@ -109,7 +109,9 @@ impl DiskCache {
         }
         match cache.open_storage().await {
             Ok(()) => cache.run_maintenance().await,
-            Err(error) if is_disk_full(&error) => *cache.last_error.lock() = Some(error),
+            Err(error) if is_disk_fault(&error, directory) => {
+                *cache.last_error.lock() = Some(error)
+            }
             Err(error) => return Err(io::Error::new(error.kind(), cache.format_error(&error))),
         }
         Ok(cache)
@@ -301,7 +303,13 @@ fn hash_key(key: u128) -> u64 {
     xxh3_64(&key.to_le_bytes())
 }
 
-/// Returns whether `error` is `ENOSPC` or `EDQUOT`.
-pub fn is_disk_full(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+/// Returns whether `error` means that the disk of `path` is full or has failed.
+///
+/// A failed file system becomes read-only. If `path` was never created, that is a wrong setting.
+pub fn is_disk_fault(error: &io::Error, path: &Path) -> bool {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => true,
+        ErrorKind::ReadOnlyFilesystem => path.exists(),
+        _ => rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO),
+    }
 }

@@ -5,7 +5,7 @@ use std::io;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
-/// Starts threads on demand and stops idle ones. It is separate from the blocking pool of the
+/// Starts threads on demand, and keeps them. It is separate from the blocking pool of the
 /// caller's runtime, so a stalled disk cannot exhaust that pool.
 pub(crate) struct ThreadPool {
     handle: Handle,
@@ -17,7 +17,10 @@ impl ThreadPool {
         let runtime = Builder::new_current_thread()
             .thread_name(name)
             .max_blocking_threads(max_thread_count)
+            .thread_keep_alive(std::time::Duration::MAX)
             .build()?;
+        // At the thread limit, a pool without a thread would panic.
+        runtime.spawn_blocking(|| ());
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 

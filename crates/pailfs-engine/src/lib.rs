@@ -62,7 +62,7 @@ pub use misses::detect_miss;
 pub use named_snapshot::SnapshotName;
 pub use options::Options;
 pub use pailfs_disk_cache::{
-    Admission, CacheOwner, DiskCache, TRANSIENT_SHARE_DIVISOR, is_disk_full,
+    Admission, CacheOwner, DiskCache, TRANSIENT_SHARE_DIVISOR, is_disk_fault,
 };
 pub use pailfs_store::{Priority, SharedPriority};
 pub use peer_source::PeerSource;

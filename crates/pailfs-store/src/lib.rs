@@ -34,6 +34,7 @@ pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};
 pub use platform::{Platform, SystemPlatform};
 pub use priority::{Priority, SharedPriority};
 pub use probe::PROBE_PREFIX;
+pub use remote::contained_panic::is_panic_contained;
 pub use retry::RetryPolicy;
 pub use store::Store;
 pub use url::VolumeUrl;

@@ -12,6 +12,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -36,6 +37,12 @@ pub(super) fn write_file(
         let mut file = File::create(change.get_body_path())?;
         file.write_all(body)?;
         file.sync_all()?;
+        // A change that has been removed, or whose condition is false, must not restart the others.
+        // On a slow disk, they would otherwise restart each other without end.
+        fs::metadata(change.get_body_path())?;
+        if !is_permitted(&path)? {
+            return Ok(false);
+        }
         change.remove_other_changes()?;
         if !is_permitted(&path)? {
             return Ok(false);
@@ -98,6 +105,12 @@ impl Change {
         let directory =
             staging_directory.join(format!("{key_prefix}{:016x}", rand::random::<u64>()));
         fs::create_dir_all(&directory)?;
+        // The volume's owner must be able to remove the change of a killed `sudo` command. Only root
+        // may change the owner.
+        let owner = fs::metadata(root)?;
+        for path in [&staging_directory, &directory] {
+            lchown(path, Some(owner.uid()), Some(owner.gid())).ok();
+        }
         Ok(Self { staging_directory, key_prefix, directory, target: root.join(key) })
     }
 
@@ -171,14 +184,25 @@ mod tests {
         assert_eq!(fs::read_dir(root.join(STAGING_NAME)).unwrap().count(), 0);
     }
 
+    #[test]
+    fn a_change_whose_condition_is_false_restarts_no_other() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        fs::write(root.join("key"), "new").unwrap();
+        let running_change = Change::create(root, "key").unwrap();
+        assert!(!replace_body(root, "old", "new"));
+        assert!(running_change.directory.exists());
+    }
+
     /// Runs `interfere` between the check and the rename of a write that expects the body `old`.
     fn write_with_pause(interfere: impl Fn(&Path)) -> (bool, Option<String>) {
         let directory = tempfile::tempdir().unwrap();
-        let (root, has_paused) = (directory.path(), Cell::new(false));
+        let (root, check_count) = (directory.path(), Cell::new(0));
         fs::write(root.join("key"), "old").unwrap();
         let check_then_pause = |path: &Path| {
             let is_permitted = fs::read(path).is_ok_and(|body| body == b"old");
-            if !has_paused.replace(true) {
+            // The second check is that of step 3.
+            if check_count.replace(check_count.get() + 1) == 1 {
                 interfere(root);
             }
             Ok(is_permitted)

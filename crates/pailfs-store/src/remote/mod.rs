@@ -3,6 +3,7 @@
 mod body;
 mod classify;
 mod connector;
+pub(crate) mod contained_panic;
 mod endpoint;
 mod resolver;
 mod transport;
@@ -141,8 +142,13 @@ impl Backend for RemoteBackend {
     async fn delete(&self, keys: &[String]) -> Result<()> {
         let paths = keys.iter().map(|key| self.build_path(key)).collect::<Result<Vec<_>>>()?;
         let results = self.client.get_objects().delete_stream(stream::iter(paths).map(Ok).boxed());
+        // `object_store` panics if the reply has an error for a key that the request lacks.
+        let results = contained_panic::contain_panic(results.collect::<Vec<_>>()).await;
+        let results = results.ok_or_else(|| {
+            StoreError::Rejected("the reply to a bulk delete is malformed".into())
+        })?;
         // The reply has a result for each key, in the order of the request.
-        for (key, result) in keys.iter().zip(results.collect::<Vec<_>>().await) {
+        for (key, result) in keys.iter().zip(results) {
             // Azure reports a missing key inside a successful reply.
             if matches!(&result, Err(error @ object_store::Error::NotFound { .. })
                 if !classify::has_error_status(error))
