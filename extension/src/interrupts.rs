@@ -2,7 +2,8 @@
 //!
 //! Most hosts, such as DuckDB's CLI, interrupt the connection on SIGINT. Python handles a signal
 //! only on its main thread and between calls, so it cannot cancel a query that blocks that thread.
-//! An observer is therefore put in front of Python's handler. No other handler is ever replaced.
+//! An observer is therefore put in front of Python's handler, or of one that a library such as
+//! Polars has put in front of that. No handler of another host is ever replaced.
 //!
 //! A SIGINT during a commit reaches Python only after that statement has returned, since its
 //! `KeyboardInterrupt` would report a saved commit as failed.
@@ -27,6 +28,9 @@ const SIGINT_DELAY: Duration = Duration::from_millis(250);
 static PYTHON_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// The last handler that was found not to be Python's.
 static FOREIGN_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// The handler behind [`record_chained_sigint`]. It is set only once, since a later handler can
+/// call that observer.
+static CHAINED_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// False while the program has its own handler, as for a graceful shutdown.
 static DOES_SIGINT_CANCEL: AtomicBool = AtomicBool::new(false);
 /// The [`read_clock`] time of the last SIGINT.
@@ -96,14 +100,36 @@ pub(crate) fn check_interrupt(blocked_for: Duration) -> Result<()> {
     Ok(())
 }
 
-extern "C" fn record_sigint(signal: c_int) {
+/// Counts a SIGINT, and returns whether the next handler gets it now.
+fn count_sigint() -> bool {
     if DOES_SIGINT_CANCEL.load(SeqCst) {
         SIGINT_COUNT.fetch_add(1, SeqCst);
         SIGINT_MILLISECONDS.store(read_clock().as_millis() as u64, SeqCst);
         if IS_DEFERRING.load(SeqCst) {
             HAS_DEFERRED_SIGINT.store(true, SeqCst);
-            return;
+            return false;
         }
+    }
+    true
+}
+
+type InfoHandler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+
+extern "C" fn record_chained_sigint(
+    signal: c_int,
+    info: *mut libc::siginfo_t,
+    context: *mut c_void,
+) {
+    if count_sigint() {
+        let handler = CHAINED_HANDLER.load(SeqCst);
+        // SAFETY: `install_sigint_observer` stores an `SA_SIGINFO` handler before it installs this.
+        unsafe { mem::transmute::<usize, InfoHandler>(handler)(signal, info, context) }
+    }
+}
+
+extern "C" fn record_sigint(signal: c_int) {
+    if !count_sigint() {
+        return;
     }
     // SAFETY: `install_sigint_observer` stores a one-argument handler before it installs this one.
     unsafe { mem::transmute::<usize, extern "C" fn(c_int)>(PYTHON_HANDLER.load(SeqCst))(signal) }
@@ -126,6 +152,15 @@ pub(crate) fn install_sigint_observer() -> u64 {
                 DOES_SIGINT_CANCEL.store(has_default_python_handler() == Some(true), SeqCst);
                 PYTHON_HANDLER.store(handler, SeqCst);
                 action.sa_sigaction = observer;
+                libc::sigaction(libc::SIGINT, &action, ptr::null_mut());
+            } else if action.sa_flags & libc::SA_SIGINFO != 0
+                && handler != libc::SIG_IGN
+                && CHAINED_HANDLER.load(SeqCst) == 0
+                && has_default_python_handler() == Some(true)
+            {
+                DOES_SIGINT_CANCEL.store(true, SeqCst);
+                CHAINED_HANDLER.store(handler, SeqCst);
+                action.sa_sigaction = record_chained_sigint as InfoHandler as usize;
                 libc::sigaction(libc::SIGINT, &action, ptr::null_mut());
             } else {
                 FOREIGN_HANDLER.store(handler, SeqCst);

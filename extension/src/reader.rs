@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cxx::SharedPtr;
-use pailfs_client::{Error, Result};
+use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_duckdb::reader::{self, Follower, ReplicaFiles, Requirements};
 use parking_lot::Mutex;
 
@@ -19,7 +19,8 @@ static FOLLOWERS: Mutex<Vec<Weak<Follower>>> = Mutex::new(Vec::new());
 /// Bounds the wait for a lock that a thread of the parent process held at a fork.
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) struct Reader(Arc<Follower>);
+/// The flag is true for a named snapshot or a restore point, whose staleness has no known bound.
+pub(crate) struct Reader(Arc<Follower>, bool);
 pub(crate) struct Pin(reader::Pin);
 pub(crate) struct Hold(reader::Hold);
 pub(crate) struct WarmUp<'a>(&'a dyn Fn() -> bool);
@@ -31,7 +32,7 @@ pub(crate) fn connect_reader(options: &Options) -> Result<Box<Reader>> {
         followers.retain(|follower| follower.strong_count() > 0);
         followers.push(Arc::downgrade(&follower));
     }
-    Ok(Box::new(Reader(follower)))
+    Ok(Box::new(Reader(follower, options.0.has_fixed_version())))
 }
 
 /// Returns once no background thread runs DuckDB's code, whose statics an exit destroys.
@@ -63,6 +64,11 @@ impl Reader {
         } else {
             Duration::try_from_secs_f64(max_staleness).unwrap_or(Duration::MAX)
         };
+        if self.1 && max_staleness != Duration::MAX {
+            let message =
+                "a reader of snapshot or at never advances, so it cannot meet max_staleness";
+            return Err(Error::new(ErrorKind::StaleSnapshot, message));
+        }
         let requirements = Requirements { min_version, max_staleness };
         contain_panic(|| Ok(Box::new(Pin(self.0.pin_newest(requirements)?))))
     }
@@ -72,7 +78,8 @@ impl Reader {
     }
 
     pub fn get_staleness(&self, version: u64) -> Result<f64> {
-        contain_panic(|| Ok(self.0.get_staleness(version)?.as_secs_f64()))
+        let staleness = contain_panic(|| self.0.get_staleness(version))?;
+        Ok(if self.1 { f64::INFINITY } else { staleness.as_secs_f64() })
     }
 
     pub fn find_warning(&self) -> Result<String> {

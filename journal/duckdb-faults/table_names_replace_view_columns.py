@@ -1,12 +1,12 @@
 # DuckDB 2.0.1: `get_table_names` replaces the columns that the catalog lists for a view.
 #
 # It binds the view over placeholder tables, and stores that binding in the shared catalog entry.
-# The next query of the view restores the list. That bind calls no hook of an extension.
+# The next query of the view restores the list.
 #
 # Expected: [('id', 'INTEGER'), ('name', 'VARCHAR')]
 # Actual:   [('__dummy_col0', '"NULL"')]
 #
-# Workaround: none
+# Workaround: extension/cpp/workarounds/view_bindings.hpp
 
 import duckdb
 

@@ -16,6 +16,7 @@ import duckdb
 
 from .attachment import PrepareInstance, attach_volume, create_root, restrict_instance, run_hook
 from .errors import raise_converted
+from .exiting import call_after_exit_handlers
 from .forking import leak_object, register_finalizer, register_for_fork
 from .options import Options
 from .sql import fetch_value, quote_identifier, quote_string
@@ -111,8 +112,8 @@ class Instance:
         return status
 
     def close_at_exit(self) -> None:
-        """Closes the instance at interpreter shutdown."""
-        self._cleanup.callback(register_finalizer(self, self.close).detach)
+        """Closes the instance after the program's exit handlers, which can still use it."""
+        self._cleanup.callback(call_after_exit_handlers(self.close))
 
     def close_when_unused(self) -> None:
         """Closes the instance after its last connection, on the thread that releases that one."""
@@ -136,10 +137,14 @@ class Instance:
             _close_connections(self._list_connections())
             self._cleanup.close()
 
+    def list_resources(self) -> list[duckdb.DuckDBPyConnection]:
+        """Returns all connections, whose destructors would wait for threads that a child lacks."""
+        return [self.root, *self._list_connections()]
+
     def reset_after_fork(self) -> None:
         """Abandons the instance: its threads do not exist, and its destructor would checkpoint."""
         self.is_inherited = True
-        for connection in (self.root, *self._list_connections()):
+        for connection in self.list_resources():
             leak_object(connection)
 
     def _list_connections(self) -> list[duckdb.DuckDBPyConnection]:

@@ -32,6 +32,10 @@ class InstanceSource:
         self.reset_after_fork()
         register_for_fork(self)
 
+    def list_resources(self) -> list[object]:
+        """Returns nothing, since each instance lists its own."""
+        return []
+
     def reset_after_fork(self) -> None:
         """Starts again with no instance. The next request opens one."""
         self._lock = threading.RLock()

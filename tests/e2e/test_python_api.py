@@ -288,7 +288,10 @@ def test_named_snapshot(url, writer, open_reader):
     result = run_pailfs("snapshot", "create", url, "monday")
     assert result.returncode == 0, result.stderr
     writer.execute("INSERT INTO items VALUES (1); CHECKPOINT")
-    reader = open_reader(snapshot="monday", max_staleness=0)
+    reader = open_reader(snapshot="monday")
+    assert reader.cursor().staleness == float("inf")
+    with pytest.raises(pailfs.StaleSnapshotError, match="never advances"):
+        reader.cursor(max_staleness=3600)
     assert count_rows(open_reader()) == 2
     assert count_rows(reader) == 1
     with pytest.raises(pailfs.StaleSnapshotError):

@@ -75,6 +75,11 @@ def test_refused_attach_fences_no_one(url, writer, connection):
         ("&database=first' (DATABASE 'second')", "database is given as"),
         ("&main_database=true'", "already exists"),
         ("&main_database=true&database=other.duckdb'", "already exists"),
+        ("&database=new' (BLOCK_SIZE 1000)", "block size"),
+        ("&database=new' (ROW_GROUP_SIZE 1000)", "multiple of 2048"),
+        ("&database=new' (ROW_GROUP_SIZE 245760, STORAGE_VERSION 'v1.0.0')", "or later"),
+        ("&database=new' (IO_MODE 'MMAP')", "MMAP"),
+        ("&database=new' (COMPRESS true)", "COMPRESS"),
     ]:
         with pytest.raises(duckdb.Error, match=message):
             connection.execute(f"ATTACH 'pailfs:{url}?writer=true{suffix}")

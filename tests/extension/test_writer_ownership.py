@@ -49,6 +49,8 @@ def test_writer_without_a_confirmation_answers_nothing_until_it_has_one(
         (cut_off.cursor(), "FROM pragma_metadata_info('db')"),
         (cut_off.cursor(), "PRAGMA database_size"),
         (prepared, "EXECUTE columns"),
+        (cut_off.cursor(), "SELECT system.main.pailfs_version('db')"),
+        (cut_off.cursor(), "SELECT system.main.pailfs_staleness('db')"),
     ]
     mount = start_mount("mount", writer=True)
     write_file(mount.latest / "file", b"old")

@@ -63,6 +63,16 @@ fn parse_seconds_or_duration(name: &str, value: &str) -> Result<Duration> {
     duration.map_or_else(|| reject_option(message), Ok)
 }
 
+/// Splits `path` into the URL and the query. SQLAlchemy 2.0 passes on the `%3F` of its URL, which
+/// therefore also starts the query if an option follows it.
+fn split_path(path: &str) -> (&str, &str) {
+    let starts_with_option = |(_, query): &(&str, &str)| {
+        query.split_once('=').is_some_and(|(name, _)| AttachOptions::NAMES.contains(&name))
+    };
+    let escaped = path.split_once("%3F").or(path.split_once("%3f")).filter(starts_with_option);
+    path.split_once('?').or(escaped).unwrap_or((path, ""))
+}
+
 fn parse_query(query: &str) -> Result<Vec<(String, String)>> {
     let parse_parameter = |parameter: &str| {
         // A name without a value is a flag.
@@ -149,7 +159,7 @@ impl AttachOptions {
         options: Vec<(String, String)>,
         extension_path: &Path,
     ) -> Result<Self> {
-        let (url, query) = path.split_once('?').unwrap_or((path, ""));
+        let (url, query) = split_path(path);
         let mut parsed = Self {
             command: DaemonCommand {
                 binary: extension_path.with_file_name("pailfs"),
@@ -311,6 +321,14 @@ mod tests {
         assert_eq!(options.command.arguments[..2], ["--cache-dir", "/a&b+c"]);
         assert_eq!(options.max_staleness, Duration::from_secs(2));
         assert!(!parse("s3://b/v").unwrap().is_writer());
+    }
+
+    #[test]
+    fn an_escaped_question_mark_starts_the_query_only_before_an_option() {
+        let options = parse("s3://b/v%3Fwriter=true&database=a").unwrap();
+        assert!(options.is_writer());
+        assert_eq!(options.command.url, "s3://b/v");
+        assert_eq!(parse("s3://b/v%3Fyear=1").unwrap().command.url, "s3://b/v%3Fyear=1");
     }
 
     #[test]

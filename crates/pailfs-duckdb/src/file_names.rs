@@ -1,5 +1,6 @@
 //! The names of DuckDB's files, and the choice of a volume's database.
 
+use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result};
 
 use crate::database_file::{HEADER_BYTES, is_database_header};
@@ -33,13 +34,19 @@ pub fn is_wal_of(name: &str, database_name: &str) -> bool {
     name.strip_prefix(database_name).is_some_and(|suffix| WAL_SUFFIXES.contains(&suffix))
 }
 
+fn has_database_header(files: &dyn FileSource, file: &FileInfo) -> Result<bool> {
+    let mut header = [0; 16];
+    if file.size >= HEADER_BYTES.into() {
+        files.read_at(file, 0, &mut header)?;
+    }
+    Ok(is_database_header(&header))
+}
+
 fn list_databases(files: &dyn FileSource) -> Result<Vec<&str>> {
     let mut names = Vec::new();
     for file in files.list_files() {
-        if !is_wal_name(&file.name) && file.size >= HEADER_BYTES.into() {
-            let mut header = [0; 16];
-            files.read_at(file, 0, &mut header)?;
-            names.extend(is_database_header(&header).then_some(file.name.as_str()));
+        if !is_wal_name(&file.name) && has_database_header(files, file)? {
+            names.push(file.name.as_str());
         }
     }
     Ok(names)
@@ -81,6 +88,15 @@ pub(crate) fn choose_writable_database(
     files: &dyn FileSource,
     requested: Option<&str>,
 ) -> Result<String> {
+    let name = choose_writable_name(url, files, requested)?;
+    reject_database_with_wal_name(url, files, &name).map(|()| name)
+}
+
+fn choose_writable_name(
+    url: &str,
+    files: &dyn FileSource,
+    requested: Option<&str>,
+) -> Result<String> {
     let existing_names = list_databases(files)?;
     let Some(name) = requested.filter(|name| files.find_file(name).is_none()) else {
         return if requested.is_none() && existing_names.is_empty() {
@@ -89,7 +105,27 @@ pub(crate) fn choose_writable_database(
             choose_existing_database(url, files, requested)
         };
     };
-    reject_similar_name(url, name, &existing_names).map(|()| name.to_owned())
+    reject_similar_name(url, name, &existing_names)?;
+    if let Some(other) = strip_wal_suffix(name) {
+        let message = format!("database must not be '{name}', the name of a WAL of '{other}'");
+        return Err(Error::new(ErrorKind::InvalidArgument, message));
+    }
+    Ok(name.to_owned())
+}
+
+/// An earlier release could create a database under such a name. DuckDB would delete it.
+fn reject_database_with_wal_name(url: &str, files: &dyn FileSource, name: &str) -> Result<()> {
+    for file in files.list_files().iter().filter(|file| is_wal_of(&file.name, name)) {
+        if has_database_header(files, file)? {
+            let message = format!(
+                "'{}' in {url} is a database, but has the name of a WAL of '{name}': rename it on \
+                 a mount, or copy its tables to another volume",
+                file.name
+            );
+            return Err(Error::new(ErrorKind::InvalidArgument, message));
+        }
+    }
+    Ok(())
 }
 
 fn reject_similar_name(url: &str, name: &str, existing_names: &[&str]) -> Result<()> {

@@ -15,6 +15,7 @@ mod secret;
 mod spill_directory;
 pub mod wal;
 pub mod writer;
+mod writer_log;
 pub mod zones;
 
 pub use attach_options::{AttachOptions, find_default_cache_directory};

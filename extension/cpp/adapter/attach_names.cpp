@@ -28,7 +28,7 @@ AttachmentName::AttachmentName(ClientContext &context, AttachedDatabase &databas
 	auto has_name = query && query->prepared && HasPlannedName(query->prepared->physical_plan->Root());
 	auto &file_system = FileSystem::GetFileSystem(context);
 	if (!has_name && database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, file_system)) {
-		database.SetName(DeriveDatabaseName(context, string(parsed.get_url())));
+		database.SetName(DeriveDatabaseName(string(parsed.get_url())));
 	}
 }
 
@@ -43,7 +43,7 @@ void AttachmentName::CheckNameIsFree() const {
 
 void AttachmentName::ApplyFileName(rust::Str file_name) const {
 	if (is_named_after_file) {
-		database.SetName(DeriveDatabaseName(context, string(file_name)));
+		database.SetName(DeriveDatabaseName(string(file_name)));
 	}
 	CheckNameIsFree();
 }

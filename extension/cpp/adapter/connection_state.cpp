@@ -2,6 +2,7 @@
 
 #include "adapter/default_database.hpp"
 #include "adapter/query_reads.hpp"
+#include "common/background_references.hpp"
 #include "common/cancellation.hpp"
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
@@ -24,6 +25,7 @@ class ConnectionCallback : public ExtensionCallback {
 public:
 	void OnConnectionOpened(ClientContext &context) override {
 		RegisterStates(context);
+		RegisterBackgroundConnection(context);
 	}
 };
 

@@ -4,19 +4,19 @@
 #include "adapter/default_database.hpp"
 #include "adapter/extension_state.hpp"
 #include "adapter/file_system.hpp"
-#include "adapter/main_database.hpp"
+#include "adapter/inherited_instances.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
 #include "adapter/spill_files.hpp"
 #include "adapter/sql_functions.hpp"
 #include "adapter/statement_hooks.hpp"
+#include "adapter/storage_option_checks.hpp"
 #include "adapter/verifier_pool.hpp"
 #include "adapter/writer_catalog.hpp"
 #include "duckdb/main/extension_manager.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
-#include "duckdb/storage/storage_options.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "workarounds/attach_lock.hpp"
@@ -70,9 +70,6 @@ unique_ptr<Catalog> AttachReader(ClientContext &context, AttachedDatabase &datab
 		throw InvalidInputException("pailfs: a reader cannot be READ_WRITE; to open the volume's writer, which fences "
 		                            "any other, add ?writer=true to the path");
 	}
-	if (options.is_main_database) {
-		ExcludeFromCacheAfterFork(*context.db);
-	}
 	database.SetReadOnlyDatabase();
 	auto reader = CallRust([&] { return connect_reader(parsed); });
 	request.name.ApplyFileName(reader->get_database());
@@ -89,14 +86,7 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	if (options.access_mode == AccessMode::READ_ONLY || options.recovery_mode != RecoveryMode::DEFAULT) {
 		throw InvalidInputException("pailfs: writer=true cannot be combined with READ_ONLY or RECOVERY_MODE");
 	}
-	// DuckDB validates its own options only after the writer has fenced.
-	auto validated_options = options.options;
-	StorageOptions storage_options;
-	storage_options.Initialize(validated_options);
-	if (storage_options.encryption) {
-		// Fails if the loaded cryptography can only read, which the trial open does not detect.
-		context.db->GetEncryptionUtil(false);
-	}
+	CheckStorageOptions(*context.db, options.options);
 	ReplicaPool trial_pool(*context.db, database.GetName(), options.options, true);
 	auto instance_id = CastPointerToValue(context.db.get());
 	auto writer = CallRust([&] { return connect_writer(parsed, instance_id, trial_pool, request.name); });
@@ -124,6 +114,7 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	if (options.is_main_database) {
 		SetDefaultSpillDirectory(*context.db, create_spill_directory(parsed->get_cache_directory()));
 	}
+	RegisterForFork(*context.db, options.is_main_database && !parsed->is_writer());
 	AttachmentName name(context, database, info, *parsed);
 	if (parsed->is_writer()) {
 		AcquireAttachLock(context);

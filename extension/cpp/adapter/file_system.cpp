@@ -1,6 +1,7 @@
 #include "adapter/file_system.hpp"
 
 #include "common/volume_files.hpp"
+#include "duckdb/common/file_opener.hpp"
 #include "duckdb/common/file_system.hpp"
 #include "workarounds/commit_outcome.hpp"
 #include "workarounds/guarded_writer.hpp"
@@ -37,6 +38,13 @@ auto CallFile(FUNCTION function) -> decltype(function()) {
 	}
 }
 
+// SQL, such as COPY or ATTACH, uses its connection's file system. A storage manager does so only while it loads.
+void RejectAccessBySql(optional_ptr<FileOpener> opener) {
+	if (FileOpener::TryGetClientContext(opener) && !ReplayManager::GetReplayedDatabase()) {
+		throw PermissionException("pailfs: SQL cannot access the files of an attached volume");
+	}
+}
+
 class PailfsFileSystem : public FileSystem {
 public:
 	explicit PailfsFileSystem(std::shared_ptr<DirectoryRegistry> registry) : registry(std::move(registry)) {
@@ -59,7 +67,8 @@ public:
 		return ReplayManager::GetReplayedDatabase() || !GetFile(handle).should_prefetch();
 	}
 
-	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener>) override {
+	unique_ptr<FileHandle> OpenFile(const string &path, FileOpenFlags flags, optional_ptr<FileOpener> opener) override {
+		RejectAccessBySql(opener);
 		auto location = ResolvePath(*registry, path);
 		auto may_create = flags.CreateFileIfNotExists() || flags.OverwriteExistingFile();
 		auto file = CallFile([&] { return (*location.directory)->open_file(location.suffix, may_create); });
@@ -78,14 +87,16 @@ public:
 	bool FileExists(const string &path, optional_ptr<FileOpener> opener) override {
 		return OpenFile(path, FileFlags::FILE_FLAGS_READ | FileFlags::FILE_FLAGS_NULL_IF_NOT_EXISTS, opener) != nullptr;
 	}
-	bool TryRemoveFile(const string &path, optional_ptr<FileOpener>) override {
+	bool TryRemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
+		RejectAccessBySql(opener);
 		auto location = ResolvePath(*registry, path);
 		return CallFile([&] { return (*location.directory)->remove_file(location.suffix); });
 	}
 	void RemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
 		TryRemoveFile(path, opener);
 	}
-	void MoveFile(const string &source, const string &target, optional_ptr<FileOpener>) override {
+	void MoveFile(const string &source, const string &target, optional_ptr<FileOpener> opener) override {
+		RejectAccessBySql(opener);
 		auto location = ResolvePath(*registry, source);
 		CallFile([&] { (*location.directory)->rename_file(location.suffix, ResolvePath(*registry, target).suffix); });
 	}

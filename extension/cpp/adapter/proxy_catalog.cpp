@@ -9,6 +9,7 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
 #include "workarounds/replay_manager.hpp"
+#include "workarounds/view_bindings.hpp"
 
 #include <optional>
 
@@ -116,6 +117,11 @@ unique_ptr<TransactionManager> ProxyCatalog::CreateTransactionManager() {
 void ProxyCatalog::Initialize(bool) {
 	StopReadersAtExit();
 	CallRust([&] { reader->start(pool); });
+	if (auto replica = pool->FindAnyReplica()) {
+		auto &catalog = replica->GetCatalog();
+		cipher = catalog.IsEncrypted() ? catalog.GetEncryptionCipher() : "";
+		GetAttached().tags = replica->tags;
+	}
 	// The first open has constructed further statics.
 	StopReadersAtExit();
 }
@@ -144,6 +150,14 @@ string ProxyCatalog::GetDBPath() {
 
 bool ProxyCatalog::InMemory() {
 	return false;
+}
+
+bool ProxyCatalog::IsEncrypted() const {
+	return !cipher.empty();
+}
+
+string ProxyCatalog::GetEncryptionCipher() const {
+	return cipher;
 }
 
 bool ProxyCatalog::SupportsNestedSchemas() const {
@@ -180,7 +194,7 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 	}
 	auto replica_transaction = schema->ParentCatalog().GetCatalogTransaction(transaction.GetContext());
 	auto entry = schema->LookupEntry(replica_transaction, lookup);
-	return {schema, entry, ErrorData()};
+	return {schema, CopyViewOutsideQuery(transaction.context, entry), ErrorData()};
 }
 
 void ProxyCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {

@@ -24,6 +24,8 @@ public:
 	string GetCatalogType() override;
 	string GetDBPath() override;
 	bool InMemory() override;
+	bool IsEncrypted() const override;
+	string GetEncryptionCipher() const override;
 	bool SupportsNestedSchemas() const override;
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 
@@ -57,6 +59,8 @@ private:
 	// The path of the ATTACH. Its parameters can be secret, so only `url` is shown.
 	string path;
 	string url;
+	// Empty unless the database is encrypted.
+	string cipher;
 };
 
 } // namespace pailfs

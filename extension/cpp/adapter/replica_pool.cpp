@@ -2,6 +2,7 @@
 
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/replica_manager.hpp"
+#include "common/background_references.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/main/connection.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
@@ -49,8 +50,13 @@ ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_
 void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
 	auto extension = make_shared_ptr<MergeLimitExtension>();
 	extension->attach = [](optional_ptr<StorageExtensionInfo>, ClientContext &, AttachedDatabase &database,
-	                       const string &, AttachInfo &,
-	                       AttachOptions &) -> unique_ptr<Catalog> { return make_uniq<ReplicaCatalog>(database); };
+	                       const string &, AttachInfo &, AttachOptions &options) -> unique_ptr<Catalog> {
+		// Only a statement sets this.
+		if (options.original_path) {
+			throw PermissionException("pailfs: the type %s is internal; attach the path pailfs:URL", REPLICA_TYPE);
+		}
+		return make_uniq<ReplicaCatalog>(database);
+	};
 	extension->create_transaction_manager = [](optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
 	                                           Catalog &) -> unique_ptr<TransactionManager> {
 		return make_uniq<ReplicaManager>(database);
@@ -60,10 +66,14 @@ void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
 
 bool ReplicaPool::RetainInstance() const {
 	retained_instance = weak_instance.lock();
+	if (retained_instance) {
+		BeginBackgroundWork(retained_instance);
+	}
 	return retained_instance != nullptr;
 }
 
 void ReplicaPool::ReleaseInstance() const {
+	EndBackgroundWork();
 	auto last_reference = std::move(retained_instance);
 	if (is_close_deferred) {
 		CloseAllReplicas();
@@ -92,6 +102,11 @@ void ReplicaPool::RevokeReplica(uint64_t id, rust::Str message) const {
 ReplicaPool::Replica &ReplicaPool::GetReplica(uint64_t id) const {
 	lock_guard<mutex> guard(lock);
 	return replicas.at(id);
+}
+
+shared_ptr<AttachedDatabase> ReplicaPool::FindAnyReplica() const {
+	lock_guard<mutex> guard(lock);
+	return replicas.empty() ? nullptr : replicas.rbegin()->second.database;
 }
 
 shared_ptr<AttachedDatabase> ReplicaPool::GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const {

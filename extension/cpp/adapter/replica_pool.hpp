@@ -45,6 +45,8 @@ public:
 	uint64_t GetMemoryLimit() const override;
 	void LogWarning(rust::Str message) const override;
 
+	// Returns the replica that was opened last, or null. It can be in a replay.
+	shared_ptr<AttachedDatabase> FindAnyReplica() const;
 	// Returns the pinned replica `id`, with the name and oid of `proxy`, or null if it was revoked and closed.
 	shared_ptr<AttachedDatabase> GetPinnedReplica(uint64_t id, const AttachedDatabase &proxy) const;
 	// Replays and checkpoints a writer's `files` in a database of this trial pool, and only logs a failure. A failed

@@ -55,12 +55,16 @@ Value CreateVersionValue(uint64_t version) {
 }
 
 Value GetVersion(const Call &call) {
-	auto writer = call.FindWriter();
-	return CreateVersionValue(writer ? writer->get_version() : call.GetProxy().GetVersion(call.context));
+	if (auto writer = call.FindWriter()) {
+		writer->confirm_epoch();
+		return CreateVersionValue(writer->get_version());
+	}
+	return CreateVersionValue(call.GetProxy().GetVersion(call.context));
 }
 
 Value GetStaleness(const Call &call) {
 	if (auto writer = call.FindWriter()) {
+		writer->confirm_epoch();
 		writer->check_failure();
 		return Value::DOUBLE(0);
 	}

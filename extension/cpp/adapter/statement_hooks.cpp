@@ -3,8 +3,13 @@
 #include "adapter/file_system.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/writer_catalog.hpp"
+#include "common/cancellation.hpp"
+#include "duckdb/common/local_file_system.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/database_path_and_type.hpp"
+#include "duckdb/parser/expression/function_expression.hpp"
+#include "duckdb/parser/query_node/select_node.hpp"
+#include "duckdb/parser/statement/select_statement.hpp"
 #include "duckdb/parser/statement/set_statement.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_attach.hpp"
@@ -31,6 +36,32 @@ void InspectSetting(PlannerExtensionInput &input, SQLStatement &statement) {
 	}
 }
 
+// The lookup of an unqualified function pins the default database's held version, and so fails once that has expired.
+void QualifyHoldFunctions(SQLStatement &statement) {
+	if (statement.type != StatementType::SELECT_STATEMENT ||
+	    statement.Cast<SelectStatement>().node->type != QueryNodeType::SELECT_NODE) {
+		return;
+	}
+	for (auto &column : statement.Cast<SelectStatement>().node->Cast<SelectNode>().select_list) {
+		if (column->GetExpressionClass() != ExpressionClass::FUNCTION) {
+			continue;
+		}
+		auto &call = column->Cast<FunctionExpression>();
+		auto name = call.FunctionName();
+		if (name == "pailfs_release_snapshot" || name == "pailfs_hold_snapshot" || name == "pailfs_hold_version") {
+			call.SetAlias(call.GetName());
+			call.SetQualifiedName(Identifier::SystemCatalog(), Identifier(DEFAULT_SCHEMA), name);
+		}
+	}
+}
+
+void InspectStatement(PlannerExtensionInput &input, SQLStatement &statement) {
+	// A relation is bound without a query, so this thread would still follow the connection of its last one.
+	EnableCancellation(input.context);
+	InspectSetting(input, statement);
+	QualifyHoldFunctions(statement);
+}
+
 void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
 	auto path = info.path;
 	auto type = AttachOptions(info.options, AccessMode::AUTOMATIC).db_type;
@@ -42,7 +73,7 @@ void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
 	}
 	// IF NOT EXISTS and OR REPLACE look this name up before DuckDB calls the extension.
 	if (info.name.empty()) {
-		info.name = DeriveDatabaseName(input.context, path);
+		info.name = DeriveDatabaseName(path);
 	}
 	if (info.on_conflict == OnCreateConflict::IGNORE_ON_CONFLICT) {
 		RequestAttachLock(input.context);
@@ -52,6 +83,8 @@ void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
 }
 
 void InspectPlan(PlannerExtensionInput &input, BoundStatement &statement) {
+	// Earlier, the lookup of a Python variable would consume the signal, and report a missing table.
+	deliver_deferred_sigint();
 	WriterCatalog::RequireRebindIfUnregistered(input.binder.GetStatementProperties());
 	if (statement.plan && statement.plan->type == LogicalOperatorType::LOGICAL_ATTACH) {
 		PrepareAttach(input, *statement.plan->Cast<LogicalAttach>().info);
@@ -69,16 +102,18 @@ void InspectPlan(PlannerExtensionInput &input, BoundStatement &statement) {
 
 void RegisterStatementHooks(DatabaseInstance &instance) {
 	PlannerExtension extension;
-	extension.pre_bind_function = InspectSetting;
+	extension.pre_bind_function = InspectStatement;
 	extension.post_bind_function = InspectPlan;
 	PlannerExtension::Register(instance.config, extension);
 }
 
-Identifier DeriveDatabaseName(ClientContext &context, const string &path) {
+Identifier DeriveDatabaseName(const string &path) {
 	// DuckDB takes the name from the last slash, which can be in a query parameter.
 	auto url = path.substr(0, path.find('?'));
 	StringUtil::Trim(url);
-	auto name = AttachedDatabase::ExtractDatabaseName(url, FileSystem::GetFileSystem(context));
+	// The instance's own refuses even to split a path if `disabled_filesystems` names it.
+	LocalFileSystem file_system;
+	auto name = AttachedDatabase::ExtractDatabaseName(url, file_system);
 	return name == "memory" ? Identifier("memory_db") : name;
 }
 

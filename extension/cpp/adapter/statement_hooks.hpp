@@ -8,6 +8,6 @@ namespace pailfs {
 void RegisterStatementHooks(DatabaseInstance &instance);
 
 // Returns the name of an attachment without an alias. `path` is a volume's URL or a file name.
-Identifier DeriveDatabaseName(ClientContext &context, const string &path);
+Identifier DeriveDatabaseName(const string &path);
 
 } // namespace pailfs

@@ -1,5 +1,6 @@
 #include "common/cancellation.hpp"
 
+#include "common/background_references.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"
 
@@ -20,10 +21,13 @@ struct CancellationState : ClientContextState {
 		running_context = context.shared_from_this();
 		is_client_thread = true;
 		initial_sigint_count = install_sigint_observer();
-		deliver_deferred_sigint();
 	}
-	void QueryEnd() override {
+	void QueryEnd(ClientContext &context, optional_ptr<ErrorData> error) override {
 		initial_sigint_count = UINT64_MAX;
+		// DuckDB sets the flag for any failure. It would cancel this thread's next wait outside a query.
+		if (error && error->HasError()) {
+			context.ClearInterrupt();
+		}
 	}
 	void OnTaskStart(ClientContext &context) override {
 		running_context = context.shared_from_this();
@@ -56,6 +60,10 @@ shared_ptr<ClientContext> FindRunningContext() {
 	return is_client_thread || task_depth > 0 ? running_context.lock() : nullptr;
 }
 
+bool IsRunningTask() {
+	return task_depth > 0;
+}
+
 TimeoutExemption::TimeoutExemption() {
 	exemption_depth++;
 	if (auto context = FindRunningContext()) {
@@ -72,6 +80,9 @@ TimeoutExemption::~TimeoutExemption() {
 }
 
 bool IsQueryInterrupted() {
+	if (IsBackgroundWorkAbandoned()) {
+		return true;
+	}
 	auto context = running_context.lock();
 	return context &&
 	       (context->IsInterrupted() || count_sigints() > CancellationState::Get(*context).initial_sigint_count);

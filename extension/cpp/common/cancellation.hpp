@@ -14,6 +14,9 @@ void EnableCancellation(ClientContext &context);
 // Returns the connection that the calling thread works for, or null.
 shared_ptr<ClientContext> FindRunningContext();
 
+// Whether the calling thread is inside a task of a query.
+bool IsRunningTask();
+
 // For its lifetime, `max_execution_time` ends no wait of the calling thread, nor of the other threads of its query.
 class TimeoutExemption {
 public:

@@ -28,6 +28,9 @@ struct InstanceState : StorageExtensionInfo {
 	atomic<idx_t> withdrawal_count {0};
 	// Whether the instance is invalidated for a reason other than a masked commit.
 	bool is_invalidated_by_host = false;
+	// See background_references.hpp.
+	mutex background_lock;
+	idx_t background_reference_count = 0;
 };
 
 } // namespace pailfs

@@ -8,6 +8,7 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "workarounds/replay_manager.hpp"
+#include "workarounds/view_bindings.hpp"
 
 namespace pailfs {
 namespace {
@@ -39,7 +40,7 @@ CatalogEntryLookup ReplayCatalog::TryLookupEntryInternal(CatalogTransaction tran
 	if (schema && !entry && NeedsPlaceholder(transaction, lookup)) {
 		entry = GetPlaceholder(lookup.GetEntryIdentifier());
 	}
-	return {schema, entry, ErrorData()};
+	return {schema, CopyViewOutsideQuery(transaction.context, entry), ErrorData()};
 }
 
 bool ReplayCatalog::NeedsPlaceholder(CatalogTransaction transaction, const EntryLookupInfo &lookup) {

@@ -14,8 +14,9 @@ use std::sync::{Arc, OnceLock};
 use pailfs_client::protocol::{Request, WriterIdentity};
 use pailfs_client::{Error, ErrorKind, Result, Session};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::AttachOptions;
+use crate::{AttachOptions, writer_log};
 
 /// The URL, and the values of the variables that select the store's endpoint.
 type VolumeKey = (String, Vec<OsString>);
@@ -71,12 +72,24 @@ impl Registration {
     /// Fences all older writers. With `inactive_version`, replaces only the writer of that version.
     pub fn fence_writers(&self, inactive_version: Option<u64>) -> Result<()> {
         let last_writer = VOLUMES.lock().get(&self.key).and_then(|record| record.last_writer);
+        // A forked child starts with its parent's `VOLUMES`, and an empty log.
+        let last_writer = writer_log::find_last_record(self.hash_key()).unwrap_or(last_writer);
         let predecessor = last_writer.filter(|_| !self.is_takeover && inactive_version.is_none());
         let identity =
             self.session.call_daemon(&Request::Fence { predecessor, inactive_version })?;
         let identity = *self.identity.get_or_init(|| identity);
         VOLUMES.lock().entry(self.key.clone()).or_default().last_writer = Some(identity);
+        self.log_last_writer(Some(identity));
         Ok(())
+    }
+
+    fn hash_key(&self) -> u128 {
+        xxh3_128(format!("{:?}", self.key).as_bytes())
+    }
+
+    /// After a failure, as without `/proc`, only this copy of the extension knows `writer`.
+    fn log_last_writer(&self, writer: Option<WriterIdentity>) {
+        drop(writer_log::append_record(self.hash_key(), writer));
     }
 }
 
@@ -91,6 +104,10 @@ impl Drop for Registration {
             return;
         }
         let mut volumes = VOLUMES.lock();
+        let logged_writer = writer_log::find_last_record(self.hash_key()).flatten();
+        if was_owner && logged_writer.is_some_and(|writer| self.identity.get() == Some(&writer)) {
+            self.log_last_writer(None);
+        }
         let record = volumes.entry(self.key.clone()).or_default();
         record.sessions.retain(|(session, _)| !Arc::ptr_eq(session, &self.session));
         record.last_writer.take_if(|writer| was_owner && self.identity.get() == Some(writer));

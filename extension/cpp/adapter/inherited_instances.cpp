@@ -1,0 +1,49 @@
+#include "adapter/inherited_instances.hpp"
+
+#include <mutex>
+#include <pthread.h>
+
+namespace pailfs {
+namespace {
+
+struct Registration {
+	weak_ptr<DatabaseInstance> instance;
+	// Identifies the instance without a reference that could be its last.
+	DatabaseInstance *address;
+	bool should_reopen;
+	// A child sets this, and never releases it.
+	shared_ptr<DatabaseInstance> inherited_instance;
+};
+
+// Held across a fork, so that the child finds `registrations` consistent.
+mutex registrations_lock;
+// Never destroyed. See process_exit.cpp.
+vector<Registration> registrations;
+
+void RetainInstancesInChild() {
+	for (auto &registration : registrations) {
+		registration.inherited_instance = registration.instance.lock();
+		if (registration.inherited_instance && registration.should_reopen) {
+			registration.inherited_instance->config.db_cache_entry.reset();
+		}
+	}
+	registrations_lock.unlock();
+}
+
+} // namespace
+
+void RegisterForFork(DatabaseInstance &instance, bool should_reopen) {
+	static std::once_flag registration;
+	std::call_once(registration, [] {
+		pthread_atfork([] { registrations_lock.lock(); }, [] { registrations_lock.unlock(); }, RetainInstancesInChild);
+	});
+	lock_guard<mutex> guard(registrations_lock);
+	auto is_expired = [](const Registration &entry) { return entry.instance.expired(); };
+	registrations.erase(std::remove_if(registrations.begin(), registrations.end(), is_expired), registrations.end());
+	auto is_same = [&](const Registration &entry) { return entry.address == &instance; };
+	if (std::none_of(registrations.begin(), registrations.end(), is_same)) {
+		registrations.push_back({instance.shared_from_this(), &instance, should_reopen, nullptr});
+	}
+}
+
+} // namespace pailfs

@@ -1,0 +1,11 @@
+// DuckDB validates its own options of ATTACH only when it loads the database, after the writer has fenced.
+#pragma once
+
+#include "common.hpp"
+
+namespace pailfs {
+
+// Throws if a writer could not create a database with `options`. For an existing one, the trial open checks the rest.
+void CheckStorageOptions(DatabaseInstance &instance, unordered_map<string, Value> options);
+
+} // namespace pailfs
