@@ -54,6 +54,24 @@ def test_export_receives_each_byte_once(url, tmp_path):
     assert count_link_bytes() - initial_bytes < MAX_TRAFFIC_RATIO * len(content)
 
 
+def test_reader_receives_a_large_manifest_once(store, start_mount):
+    writer, reader = start_mount("writer", writer=True), start_mount("reader")
+    content = os.urandom(800_000)  # Small enough for the manifest to carry.
+    reader.pause()
+    write_file(writer.latest / "data", content)
+    writer.pause()
+    try:
+        set_link_rate(1)
+        store.reset_counters()
+        reader.resume()
+        assert (reader.mountpoint / "refresh/data").read_bytes() == content
+        # Two polls can start before either has a reply.
+        assert store.count_requests(client="reader", status=200, key_contains="manifest") <= 2
+    finally:
+        set_link_rate(10_000)
+        writer.resume()
+
+
 def check_commits_during(transfer, writer, reader):
     """Syncs a small file until `transfer` ends, and checks the age of each version that is read."""
     synced_at = []

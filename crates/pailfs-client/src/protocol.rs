@@ -299,6 +299,8 @@ pub struct Freshness {
     pub lease_remaining: Option<Duration>,
     /// A version with a higher staleness may be released before the lease duration has passed.
     pub lease_slack: Duration,
+    /// How long a snapshot must stay readable after a request gets it.
+    pub lease_duration: Duration,
     /// The time from the arrival of the request to the measurement of the other fields.
     pub elapsed: Duration,
 }

@@ -82,6 +82,23 @@ async fn notice_from_an_idle_period_causes_a_pause_only_if_it_is_renewed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_repeated_notice_gets_a_long_pause() {
+    let (store, writer) = open_writer().await;
+    for (nonce, expected_seconds) in [(0, 8.0), (1, 20.0)] {
+        let notice = TakeoverNotice { epoch: Epoch(1), nonce, pause: Duration::from_secs(20) };
+        store.put("takeover", notice.encode()).await.unwrap();
+        let mut longest_commit = Duration::ZERO;
+        for _ in 0..20 {
+            let started_at = Instant::now();
+            writer.commit(Batch::default()).await.unwrap();
+            longest_commit = longest_commit.max(started_at.elapsed());
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(longest_commit.as_secs_f64().round(), expected_seconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_lease_in_flight_is_released() {
     let backend = Arc::<MemoryBackend>::default();
     backend.put_delays.lock().insert("leases", Duration::from_millis(40));

@@ -69,12 +69,21 @@ async fn run_with_timeout<T>(
 
 impl PeerGroup {
     /// Asks every owner, this member included, to preload its share of `version`, and waits for
-    /// them up to a timeout. A late reply is no failure, since the store can be the cause.
+    /// them up to a timeout. A late reply is no failure, since the store can be the cause, but its
+    /// owner is not waited for again until it has replied in time.
     pub async fn preload_version(&self, version: u64) {
-        let ask_owner = async |owner: Arc<Member>| {
-            owner.send_request(Request::Preload(version), 0, &AtomicBool::new(false)).await.ok()
+        let ask_owner = |owner: Arc<Member>| {
+            let is_awaited = !owner.is_preload_late.load(Relaxed);
+            let task = tokio::spawn(async move {
+                let has_replied = AtomicBool::new(false);
+                let reply = owner.send_request(Request::Preload(version), 0, &has_replied);
+                owner
+                    .is_preload_late
+                    .store(timeout(PRELOAD_TIMEOUT, reply).await.is_err(), Relaxed);
+            });
+            is_awaited.then_some(task)
         };
-        let others = join_all(self.list_reachable_members().into_iter().map(ask_owner));
+        let others = join_all(self.list_reachable_members().into_iter().filter_map(ask_owner));
         let own = self.cache.preload_version(version, self.get_ownership());
         drop(timeout(PRELOAD_TIMEOUT, join(others, own)).await);
     }

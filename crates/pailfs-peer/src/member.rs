@@ -46,6 +46,8 @@ pub(crate) struct Member {
     pub record: MemberRecord,
     /// Cancelled when the record is gone. Ends the probes, and the connections from the member.
     pub removal: CancellationToken,
+    /// Whether its last preload timed out, so that no read waits for its next one.
+    pub is_preload_late: AtomicBool,
     client: Client<HttpsConnector<HttpConnector>, Empty<Bytes>>,
     health: Mutex<Health>,
     failure: Notify,
@@ -66,7 +68,8 @@ pub(crate) fn list_present_members<'a>(
     let mut present: Vec<_> =
         members.into_iter().filter(|member| member.is_present(probe_interval)).collect();
     let failing_count = present.iter().filter(|member| !member.is_reachable()).count();
-    if failing_count * MIN_MEMBERS_PER_ISOLATED_FAILURE <= present.len() {
+    // This daemon is a member too.
+    if failing_count * MIN_MEMBERS_PER_ISOLATED_FAILURE <= present.len() + 1 {
         present.retain(|member| !member.has_failed_for(probe_interval * INTERVALS_UNTIL_REPLACED));
     }
     present
@@ -93,7 +96,14 @@ impl Member {
             failing_since: Some(Instant::now()),
             backoff: MIN_BACKOFF,
         };
-        Self { record, removal, client, health: Mutex::new(health), failure: Notify::new() }
+        Self {
+            record,
+            removal,
+            is_preload_late: false.into(),
+            client,
+            health: Mutex::new(health),
+            failure: Notify::new(),
+        }
     }
 
     /// Whether the member gets requests.
@@ -182,7 +192,7 @@ impl Member {
 mod tests {
     use super::*;
 
-    /// Returns how many of 20 members are present after `failing_count` have failed for `seconds`.
+    /// Returns how many of 19 other members are present after `failing_count` fail for `seconds`.
     async fn count_present(failing_count: usize, seconds: u64) -> usize {
         let (identity, address) = (Identity::generate(), ([127, 0, 0, 1], 7000).into());
         let create_member = |index| {
@@ -194,14 +204,14 @@ mod tests {
             health.failing_since = (index < failing_count).then(Instant::now);
             Arc::new(member)
         };
-        let members: Vec<_> = (0..20).map(create_member).collect();
+        let members: Vec<_> = (0..19).map(create_member).collect();
         sleep(Duration::from_secs(seconds)).await;
         list_present_members(&members, Duration::from_secs(5)).len()
     }
 
     #[tokio::test(start_paused = true)]
     async fn few_failing_members_lose_their_shares_sooner_than_many() {
-        assert_eq!([count_present(2, 14).await, count_present(2, 16).await], [20, 18]);
-        assert_eq!([count_present(3, 119).await, count_present(3, 121).await], [20, 17]);
+        assert_eq!([count_present(2, 14).await, count_present(2, 16).await], [19, 17]);
+        assert_eq!([count_present(3, 119).await, count_present(3, 121).await], [19, 16]);
     }
 }

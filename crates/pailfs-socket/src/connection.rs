@@ -150,6 +150,7 @@ impl Connection {
                 self.send_reply(Ok(()).into()).await?;
                 continue;
             }
+            let _reservation = server.reply_budget.reserve_reply(&request).await;
             let reply = if is_change(&request) {
                 // A task of its own completes the change, even if this connection ends.
                 let (server, session) = (server.clone(), session.clone());

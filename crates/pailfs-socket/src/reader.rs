@@ -46,6 +46,7 @@ fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Durati
             .collect(),
         lease_remaining: freshness.lease_remaining_seconds.map(Duration::from_secs_f64),
         lease_slack: latest.get_lease_slack(),
+        lease_duration: latest.get_lease_duration(),
         elapsed,
     }
 }

@@ -1,5 +1,7 @@
 //! The listener, its sessions, and when it ends.
 
+mod reply_budget;
+
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::os::linux::net::SocketAddrExt;
@@ -19,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::reply_budget::ReplyBudget;
 use crate::connection::serve_connection;
 use crate::error::describe_invalid_request;
 use crate::session::Session;
@@ -59,6 +62,7 @@ pub struct Server {
     pub(crate) role: watch::Sender<Option<Role>>,
     /// Held while the role changes or ends.
     pub(crate) role_change: tokio::sync::Mutex<()>,
+    pub(crate) reply_budget: ReplyBudget,
     /// Ends a takeover that is in progress.
     pub(crate) role_closing: CancellationToken,
     sessions: watch::Sender<HashMap<u64, Arc<Session>>>,
@@ -105,6 +109,7 @@ impl Server {
         Arc::new(Self {
             role: watch::Sender::new(config.role.take()),
             role_change: tokio::sync::Mutex::default(),
+            reply_budget: ReplyBudget::new(config.volume.get_options().memory_limit),
             role_closing: CancellationToken::new(),
             sessions: watch::Sender::default(),
             next_session_id: Mutex::new(Some(first_session_id)),

@@ -59,8 +59,14 @@ struct State {
     /// When the store last processed a write.
     written_at: Option<Instant>,
     last_write_error: Option<String>,
-    /// The start of each write call that has failed and is still retrying.
-    retrying_writes: Vec<Weak<Instant>>,
+    retrying_writes: Vec<Weak<RetryingWrite>>,
+}
+
+/// A write call that has failed and is still retrying.
+pub(crate) struct RetryingWrite {
+    started_at: Instant,
+    is_control: bool,
+    pub last_error: Mutex<String>,
 }
 
 impl Health {
@@ -133,14 +139,23 @@ impl Health {
             return state.last_error.clone();
         }
         // Reads can succeed meanwhile. A write that is no longer retried proves nothing.
-        let started_at = *state.retrying_writes.iter().filter_map(Weak::upgrade).min()?;
-        let failing_since = state.written_at.map_or(started_at, |time| time.max(started_at));
-        state.last_write_error.clone().filter(|_| failing_since.elapsed() > min_duration)
+        state.retrying_writes.iter().filter_map(Weak::upgrade).find_map(|write| {
+            // Other uploads advance a sync, but nothing replaces the PUT of its manifest.
+            let progressed_at = state.written_at.filter(|_| !write.is_control);
+            let failing_since =
+                progressed_at.map_or(write.started_at, |time| time.max(write.started_at));
+            (failing_since.elapsed() > min_duration).then(|| write.last_error.lock().clone())
+        })
     }
 
     /// Counts a write call as retrying since `started_at`, until the result is dropped.
-    pub fn register_retrying_write(&self, started_at: Instant) -> Arc<Instant> {
-        let (registration, mut state) = (Arc::new(started_at), self.0.lock());
+    pub fn register_retrying_write(
+        &self,
+        started_at: Instant,
+        is_control: bool,
+    ) -> Arc<RetryingWrite> {
+        let write = RetryingWrite { started_at, is_control, last_error: Mutex::default() };
+        let (registration, mut state) = (Arc::new(write), self.0.lock());
         state.retrying_writes.retain(|write| write.strong_count() > 0);
         state.retrying_writes.push(Arc::downgrade(&registration));
         registration

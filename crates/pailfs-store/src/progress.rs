@@ -3,8 +3,8 @@
 //! The transport reports to the [`Transfer`] of the current task. The requests of a backend that
 //! reports nothing make all their progress when they complete.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +25,17 @@ pub(crate) struct Direction {
     pub window: Window,
     /// Rises when a call gets further than before, and when a data request completes.
     pub progress_count: AtomicU64,
+    control_transfers: Mutex<Vec<Weak<Transfer>>>,
+}
+
+impl Direction {
+    /// Whether a running control request has transferred a byte of its body within `interval`.
+    pub fn has_control_progress(&self, interval: Duration) -> bool {
+        let transfers = self.control_transfers.lock();
+        let mut times =
+            transfers.iter().filter_map(|item| item.upgrade()?.get_last_progress_time());
+        times.any(|time| time.elapsed() < interval)
+    }
 }
 
 /// The progress of a call, over all its attempts.
@@ -51,7 +62,14 @@ pub(crate) struct Transfer {
 impl Transfer {
     pub fn new(call: &Arc<CallProgress>, needs_new_connection: bool) -> Arc<Self> {
         let (call, started_at) = (call.clone(), Instant::now());
-        Arc::new(Self { needs_new_connection, call, started_at, position: Mutex::default() })
+        let transfer =
+            Arc::new(Self { needs_new_connection, call, started_at, position: Mutex::default() });
+        if !transfer.call.is_data {
+            let mut transfers = transfer.call.direction.control_transfers.lock();
+            transfers.retain(|other| other.strong_count() > 0);
+            transfers.push(Arc::downgrade(&transfer));
+        }
+        transfer
     }
 
     /// Returns the transfer of the request that this task is sending.

@@ -77,7 +77,7 @@ pub(crate) struct Executor {
     pub read_latency: LatencyHistogram,
     pub write_latency: LatencyHistogram,
     pub uploads: Arc<Direction>,
-    downloads: Arc<Direction>,
+    pub downloads: Arc<Direction>,
     reads: Limiter,
     writes: Limiter,
     scans: Limiter,
@@ -130,8 +130,9 @@ impl Executor {
                 answer => return answer,
             };
             if call.is_write {
-                retrying_write
-                    .get_or_insert_with(|| self.health.register_retrying_write(started_at));
+                let register =
+                    || self.health.register_retrying_write(started_at, !progress.is_data);
+                *retrying_write.get_or_insert_with(register).last_error.lock() = error.to_string();
             }
             if progress.max_offset.load(Relaxed) > max_offset {
                 elapsed = if is_timeout { attempt_timeout } else { Duration::ZERO };
@@ -369,6 +370,24 @@ mod tests {
         let started_at = Instant::now();
         executor.execute(read, stall_first_request).await.unwrap();
         assert!(started_at.elapsed() < Duration::from_secs(1), "{:?}", started_at.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failing_commit_is_an_outage_although_other_writes_succeed() {
+        let executor = Executor::new(Arc::new(SystemPlatform::default()));
+        let (priority, policy) =
+            (Priority::Control.into(), RetryPolicy::persist_for(Duration::MAX));
+        let write = Call { is_write: true, policy, ..describe_read(&priority) };
+        let fail = || ready(Err::<(), _>(StoreError::Unreachable("manifest".into())));
+        let send_heartbeats = async {
+            for second in 0..30 {
+                executor.execute(write, || ready(Ok(()))).await.unwrap();
+                let outage = executor.health.find_outage(Duration::from_secs(15));
+                assert_eq!(outage.is_some_and(|cause| cause.contains("manifest")), second > 15);
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        select(pin!(executor.execute(write, fail)), pin!(send_heartbeats)).await;
     }
 
     /// The timeouts of the write's attempts double, so its failures are minutes apart.

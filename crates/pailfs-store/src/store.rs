@@ -142,6 +142,11 @@ impl Store {
         self.executor.health.find_outage(min_duration)
     }
 
+    /// Returns whether a running control request has received a part of its body within `interval`.
+    pub fn is_receiving_control_reply(&self, interval: Duration) -> bool {
+        self.executor.downloads.has_control_progress(interval)
+    }
+
     /// Returns whether the most recent request was throttled.
     pub fn is_throttling(&self) -> bool {
         self.executor.health.is_throttling()

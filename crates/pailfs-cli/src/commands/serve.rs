@@ -280,16 +280,22 @@ impl Daemon {
         let stop_local_writes = async {
             startup.close_local_files().await;
             tokio::time::sleep(LEASE_RELEASE_WAIT).await;
-            server.release_last_client();
         };
         let mut close_role = std::pin::pin!(async {
             tokio::join!(startup.stop_sharing(), server.close_role());
         });
-        tokio::select! {
-            () = stop_local_writes => close_role.await,
-            () = &mut close_role => startup.close_local_files().await,
-        }
+        let is_role_closed = tokio::select! {
+            () = stop_local_writes => false,
+            () = &mut close_role => {
+                startup.close_local_files().await;
+                true
+            }
+        };
         tracing::info!(%url, "stopped");
+        if !is_role_closed {
+            server.release_last_client();
+            close_role.await;
+        }
     }
 }
 

@@ -33,6 +33,7 @@ pub(super) struct FreshnessLog {
     is_outage: bool,
     lease_ends_at: Duration,
     lease_slack: Duration,
+    lease_duration: Duration,
 }
 
 impl FreshnessLog {
@@ -49,6 +50,7 @@ impl FreshnessLog {
             self.is_outage = !freshness.is_reachable
                 && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
             self.lease_slack = freshness.lease_slack;
+            self.lease_duration = freshness.lease_duration;
             let lease_remaining = freshness.lease_remaining.unwrap_or(Duration::MAX);
             self.lease_ends_at = measured_at.saturating_add(lease_remaining);
         }
@@ -91,7 +93,9 @@ impl FreshnessLog {
         }
         let staleness = self.get_staleness(version, arrived_at);
         if !self.is_outage(arrived_at) {
-            return Ok(staleness <= requirements.max_staleness.min(self.get_staleness_bound()));
+            let has_full_lease = arrived_at + self.lease_duration <= self.lease_ends_at;
+            return Ok(has_full_lease
+                && staleness <= requirements.max_staleness.min(self.get_staleness_bound()));
         }
         if staleness > requirements.max_staleness {
             let message = format!(
@@ -134,6 +138,7 @@ mod tests {
             staleness: vec![(7, Duration::from_secs(staleness))],
             lease_remaining: Some(Duration::from_secs(100)),
             lease_slack: Duration::from_secs(300),
+            lease_duration: Duration::from_secs(60),
             elapsed: Duration::ZERO,
         };
         let mut log = FreshnessLog::default();
@@ -157,6 +162,14 @@ mod tests {
         let log = FreshnessLog { lease_slack: Duration::from_secs(3), ..create_log(1000, 1, true) };
         assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1002)), Ok(true));
         assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1003)), Ok(false));
+    }
+
+    #[test]
+    fn refuses_a_version_whose_lease_lacks_its_whole_duration() {
+        let log =
+            FreshnessLog { lease_duration: Duration::from_secs(95), ..create_log(1000, 1, true) };
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1005)), Ok(true));
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1006)), Ok(false));
     }
 
     #[test]

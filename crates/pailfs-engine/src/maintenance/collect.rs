@@ -13,8 +13,11 @@ use crate::lease_expiry::LeaseExpiry;
 use crate::writer::Edit;
 use crate::{Error, Result};
 
-/// A round lists this many pages without orphans, so its cost does not grow with the volume.
+/// A round that a caller waits for lists this many pages without orphans.
 const MAX_CLEAN_PAGES: usize = 2;
+/// Periodic rounds list the whole volume in this many rounds, which is within the bound on space.
+/// A writer's first one lists all of it, since its predecessor's orphans have the last keys.
+const ROUNDS_PER_PASS: usize = 3;
 
 impl Maintenance {
     /// Deletes retired objects, expired leases, thinned restore points and orphans. `store_time`
@@ -23,12 +26,19 @@ impl Maintenance {
         &self,
         round: &mut RoundState,
         store_time: SystemTime,
+        is_periodic: bool,
     ) -> Result<()> {
+        let pass_share =
+            round.pass_page_count.map_or(usize::MAX, |count| count.div_ceil(ROUNDS_PER_PASS));
+        let max_clean_pages = MAX_CLEAN_PAGES.max(if is_periodic { pass_share } else { 0 });
         // The sweep waits for these reads too, because they show a rollback of the manifest.
         let (retired, protection) = self.find_deletable(store_time).await?;
         let delete_retired = self.delete_retired(retired, &protection);
-        let (collected, swept) =
-            join(delete_retired, self.sweep_orphans(round, store_time, &protection.expiry)).await;
+        let (collected, swept) = join(
+            delete_retired,
+            self.sweep_orphans(round, store_time, &protection.expiry, max_clean_pages),
+        )
+        .await;
         collected.and(swept)
     }
 
@@ -94,10 +104,11 @@ impl Maintenance {
         round: &mut RoundState,
         store_time: SystemTime,
         expiry: &LeaseExpiry,
+        max_clean_pages: usize,
     ) -> Result<()> {
         let (state, volume) = (&self.state, &self.state.volume);
         let mut clean_page_count = 0;
-        while clean_page_count < MAX_CLEAN_PAGES {
+        while clean_page_count < max_clean_pages {
             let mut page = volume.store.list_page("", round.sweep_cursor.take().as_ref()).await?;
             let mut liveness = self.liveness.lock().await;
             let pins = state.allocator.get_pins();
@@ -118,7 +129,9 @@ impl Maintenance {
                 object_count => tracing::info!(object_count, "deleted orphaned objects"),
             }
             round.sweep_cursor = page.next;
+            round.swept_page_count += 1;
             if round.sweep_cursor.is_none() {
+                round.pass_page_count = Some(std::mem::take(&mut round.swept_page_count));
                 break;
             }
         }

@@ -57,6 +57,9 @@ struct LivenessState {
 struct RoundState {
     /// Where the orphan sweep continues.
     sweep_cursor: Option<ListCursor>,
+    /// The pages that the sweep has listed in this pass over the volume, and in the last whole one.
+    swept_page_count: usize,
+    pass_page_count: Option<usize>,
 }
 
 impl Maintenance {
@@ -141,7 +144,8 @@ impl Maintenance {
             Some(store_time) => store_time,
             None => volume.store.read_store_time().await,
         };
-        let collect = async { self.collect_garbage(&mut round, store_time?).await };
+        let collect =
+            async { self.collect_garbage(&mut round, store_time?, !flush_delay.is_zero()).await };
         // The restore point is stored concurrently, so that it does not lengthen a close. It
         // records its own errors.
         let point = OptionFuture::from(flush_delay.is_zero().then(|| self.store_restore_point()));

@@ -36,6 +36,9 @@ use crate::{Error, Result, Snapshot, Volume};
 
 /// One failed poll proves nothing: a single connection or server can fail.
 const FAILED_POLLS_UNTIL_UNREACHABLE: u64 = 2;
+/// In an outage, a poll fails at least once in two intervals. After this many without a failure,
+/// the store can be back, and slow.
+const FAILURE_VALIDITY_INTERVALS: u32 = 3;
 /// A head that is older than this is handed out only after the store has replied to no request for
 /// as long. It is below the freshness bound of 15 s.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(10);
@@ -185,9 +188,14 @@ impl Reader {
     /// exempt requests from the freshness bound while newer versions are known to exist.
     pub fn is_store_reachable(&self) -> bool {
         let Poller { volume, stored_version, state, head, .. } = &*self.0;
+        let are_polls_failing = {
+            let state = state.lock();
+            let validity = volume.options.poll_interval * FAILURE_VALIDITY_INTERVALS;
+            state.failed_count >= FAILED_POLLS_UNTIL_UNREACHABLE
+                && volume.get_time() < state.last_ended_at + validity
+        };
         // The polls of a named snapshot send no request while its lease is renewed.
-        let are_polls_answered =
-            stored_version.is_none() && state.lock().failed_count < FAILED_POLLS_UNTIL_UNREACHABLE;
+        let are_polls_answered = stored_version.is_none() && !are_polls_failing;
         let recent_time = volume.get_time().saturating_sub(MIN_SILENCE_DURATION);
         let is_behind_replying_store = head.borrow().confirmed_at < recent_time
             && volume.store.get_last_reply_time() >= recent_time;

@@ -25,6 +25,8 @@ const INTERVALS_PER_IDLE_POLL: u32 = 10;
 /// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
 /// themselves, so only this many of them run.
 const MAX_THROTTLED_POLLS: usize = 3;
+/// A poll whose manifest has stopped arriving for this long no longer delays the next.
+const STALLED_POLL_DURATION: Duration = Duration::from_secs(4);
 /// A key that no process writes, so that no request can lock it.
 pub(super) const UNWRITTEN_KEY: &str = "probes/reachability";
 /// A poll without a result for this long also reads [`UNWRITTEN_KEY`].
@@ -55,6 +57,8 @@ pub(super) struct PollState {
     pub answered_count: u64,
     /// The number of polls that have failed since the last answered one.
     pub failed_count: u64,
+    /// When the last poll ended.
+    pub last_ended_at: Duration,
     /// The store's error for the last poll, if it failed.
     pub store_error: Option<StoreError>,
     /// When and why a poll last failed to renew the lease.
@@ -94,13 +98,16 @@ impl Poller {
         }
     }
 
-    /// Starts a poll, unless one that is younger than `max_age` is running.
+    /// Starts a poll, unless one that is younger than `max_age` is running, or one is receiving a
+    /// manifest, which another would download again.
     pub fn start_poll(self: &Arc<Self>, max_age: Duration) {
         let mut state = self.state.lock();
         let now = self.volume.get_time();
         let is_saturated =
             state.running_count >= MAX_THROTTLED_POLLS && self.volume.store.is_throttling();
-        let is_running = state.running_count > 0 && now - state.last_started_at <= max_age;
+        let is_running = state.running_count > 0
+            && (now - state.last_started_at <= max_age
+                || self.volume.store.is_receiving_control_reply(STALLED_POLL_DURATION));
         if is_saturated || is_running || state.has_diverged {
             return;
         }
@@ -118,6 +125,7 @@ impl Poller {
         self.volume.record_outcome("poll", &outcome);
         let mut state = self.state.lock();
         state.running_count -= 1;
+        state.last_ended_at = self.volume.get_time();
         state.store_error = match &outcome {
             Err(Error::Store(error)) => Some(error.clone()),
             _ => None,

@@ -97,6 +97,7 @@ impl Daemon {
             staleness: vec![(version, self.now - self.polled_at)],
             lease_remaining: None,
             lease_slack: Duration::from_secs(300),
+            lease_duration: Duration::ZERO,
             elapsed,
         }
     }
