@@ -13,7 +13,9 @@ of an instance share an eighth of `memory_limit`, and at most 1 GiB.
 
 **What remains.** A result is still cancelled, with the documented error, if it exceeds either limit, if `threads` is 1, if the client
 has set `max_streaming_buffer_size`, or on a reader at `max_replicas`. Spilling would only move the limit: an abandoned scan
-of the whole database must not delay a commit until it has been copied.
+of the whole database must not delay a commit until it has been copied. A result with no fetch at all is cancelled too. Its
+client has not yet chosen between streaming and materializing, and DuckDB would dereference a null collection if the extension
+chose the first and the client the second.
 
 **Cost.** That memory, which DuckDB does not count. Beside a larger result, the commit waits 8 s instead of 5 s.
 

@@ -4,6 +4,7 @@
 #include "adapter/query_reads.hpp"
 #include "common/background_references.hpp"
 #include "common/cancellation.hpp"
+#include "common/live_contexts.hpp"
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "workarounds/attach_lock.hpp"
@@ -17,6 +18,7 @@ void RegisterStates(ClientContext &context) {
 	RegisterAttachLock(context);
 	RegisterCancellationState(context);
 	RegisterDefaultDatabase(context);
+	RegisterLiveContext(context);
 	RegisterQueryReads(context);
 	RegisterInvalidationObserver(context);
 }

@@ -1,5 +1,8 @@
 #include "adapter/inherited_instances.hpp"
 
+#include "common/live_contexts.hpp"
+#include "private_members.hpp"
+
 #include <mutex>
 #include <pthread.h>
 
@@ -20,10 +23,30 @@ mutex registrations_lock;
 // Never destroyed. See process_exit.cpp.
 vector<Registration> registrations;
 
+// Also never destroyed.
+vector<pair<shared_ptr<ClientContext>, unique_ptr<ActiveQueryContext>>> inherited_queries;
+
+// The close of a result would wait for its query's tasks. Without that query, the result counts as cancelled.
+void AbandonQueries(DatabaseInstance &instance) {
+	for (auto &context : ListLiveContexts(instance)) {
+		if (auto &query = GetActiveQuery(*context)) {
+			inherited_queries.emplace_back(context, std::move(query));
+			if (context->transaction.HasActiveTransaction()) {
+				// ValidChecker::Invalidate takes a lock, which another thread can have held at the fork.
+				GetInvalidationFlag(ValidChecker::Get(context->ActiveTransaction())) = true;
+			}
+		}
+	}
+}
+
 void RetainInstancesInChild() {
 	for (auto &registration : registrations) {
 		registration.inherited_instance = registration.instance.lock();
-		if (registration.inherited_instance && registration.should_reopen) {
+		if (!registration.inherited_instance) {
+			continue;
+		}
+		AbandonQueries(*registration.inherited_instance);
+		if (registration.should_reopen) {
 			registration.inherited_instance->config.db_cache_entry.reset();
 		}
 	}

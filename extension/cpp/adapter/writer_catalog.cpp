@@ -6,6 +6,7 @@
 #include "duckdb/planner/operator/logical_merge_into.hpp"
 #include "duckdb/planner/operator/logical_update.hpp"
 #include "private_members.hpp"
+#include "workarounds/idle_results.hpp"
 #include "workarounds/outdated_rows.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/row_writes.hpp"
@@ -116,6 +117,10 @@ optional_idx WriterCatalog::GetCatalogVersion(ClientContext &context) {
 void WriterCatalog::ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) {
 	ConfirmEpoch();
 	DuckCatalog::ScanSchemas(context, std::move(callback));
+}
+
+void WriterCatalog::OnDetach(ClientContext &context) {
+	EndResultsOfClosedConnections(GetAttached(), context);
 }
 
 string WriterCatalog::GetDBPath() {

@@ -29,6 +29,7 @@ public:
 	vector<MetadataBlockInfo> GetMetadataInfo(ClientContext &context) override;
 	optional_idx GetCatalogVersion(ClientContext &context) override;
 	void ScanSchemas(ClientContext &context, std::function<void(SchemaCatalogEntry &)> callback) override;
+	void OnDetach(ClientContext &context) override;
 	string GetDBPath() override;
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 	~WriterCatalog() override;

@@ -1,5 +1,6 @@
 #include "workarounds/idle_results.hpp"
 
+#include "common/live_contexts.hpp"
 #include "duckdb/execution/operator/set/physical_recursive_cte_state.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
@@ -10,6 +11,8 @@
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+
+#include <thread>
 
 namespace pailfs {
 namespace {
@@ -170,7 +173,7 @@ void ReplaceTransaction(ClientContext &context) {
 
 IdleResults::IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context, Selector is_selected)
     : instance(instance), is_selected(std::move(is_selected)) {
-	for (auto &context : ConnectionManager::Get(instance).GetConnectionList()) {
+	for (auto &context : ListLiveContexts(instance)) {
 		if (context.get() != own_context.get()) {
 			contexts.push_back(context);
 		}
@@ -229,6 +232,14 @@ void IdleResults::RetainBlockers(const rust::Vec<Blocker> &blockers) {
 	});
 }
 
+bool IdleResults::RetainClosedConnections() {
+	auto open_contexts = ConnectionManager::Get(instance).GetConnectionList();
+	RetainResults([&](ClientContext &context) {
+		return std::count(open_contexts.begin(), open_contexts.end(), context.shared_from_this()) == 0;
+	});
+	return !contexts.empty();
+}
+
 idx_t IdleResults::CountStalledResults(std::chrono::milliseconds timeout) const {
 	idx_t count = 0;
 	VisitResults([&](ClientContext &context) { count += IsStalled(context, timeout); });
@@ -241,7 +252,7 @@ void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout) {
 		return;
 	}
 	auto free_bytes = get_max_result_bytes(instance.GetBufferManager().GetMaxMemory());
-	for (auto &context : ConnectionManager::Get(instance).GetConnectionList()) {
+	for (auto &context : ListLiveContexts(instance)) {
 		free_bytes -= MinValue<idx_t>(free_bytes, BufferEnlargement::Get(*context).reserved_bytes);
 	}
 	auto limit_bytes = free_bytes / contexts.size();
@@ -301,6 +312,20 @@ void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const 
 		results.FailStalledResults(std::chrono::seconds(timeout_seconds),
 		                           StringUtil::Format("it was idle for %d s and prevented a checkpoint of database %s",
 		                                              timeout_seconds, writer.GetName()));
+	}
+}
+
+void EndResultsOfClosedConnections(AttachedDatabase &writer, ClientContext &own_context) {
+	auto deadline = Clock::now() + std::chrono::seconds(get_idle_result_timeout_seconds());
+	while (Clock::now() < deadline) {
+		IdleResults results(writer, own_context);
+		results.ReleaseCompleteResults();
+		if (!results.RetainClosedConnections()) {
+			return;
+		}
+		results.EnlargeStalledBuffers({});
+		results.FailStalledResults({}, "its connection was closed and its database detached");
+		std::this_thread::sleep_for(std::chrono::milliseconds(5));
 	}
 }
 

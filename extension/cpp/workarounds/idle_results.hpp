@@ -33,6 +33,9 @@ public:
 	// Ignores the results of all other connections.
 	void RetainBlockers(const rust::Vec<Blocker> &blockers);
 
+	// Ignores the results whose connections are open, and returns whether any remain.
+	bool RetainClosedConnections();
+
 	// Returns the number of results that wait for a fetch, and have seen none for `timeout`. That time starts when an
 	// IdleResults first selects the result.
 	idx_t CountStalledResults(std::chrono::milliseconds timeout) const;
@@ -60,5 +63,8 @@ private:
 // `checkpoint_threshold`.
 void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const rust::Vec<Blocker> &blockers,
                     bool is_checkpoint_required);
+
+// To be called when `writer` is detached. A result that has outlived its connection would keep it the volume's writer.
+void EndResultsOfClosedConnections(AttachedDatabase &writer, ClientContext &own_context);
 
 } // namespace pailfs
