@@ -8,6 +8,7 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/parser/expression/cast_expression.hpp"
 #include "duckdb/parser/expression/columnref_expression.hpp"
+#include "duckdb/parser/expression/constant_expression.hpp"
 #include "duckdb/parser/expression/function_expression.hpp"
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
 #include "duckdb/parser/parsed_expression_iterator.hpp"
@@ -33,15 +34,54 @@ bool HasTimeZone(const LogicalType &type) {
 
 // A user's type is unbound here, and can be an alias of one with a time zone.
 bool IsPlainType(const TypeExpression &expression) {
+	if (expression.GetTypeName() == "json") {
+		return true;
+	}
 	auto type = UnboundType::TryDefaultBind(expression);
 	return !HasTimeZone(type) && !TypeVisitor::Contains(type, LogicalTypeId::UNBOUND);
 }
 
-// Whether the root of `expression` is in the allowlist. Any function can depend on a setting, as `/` does, or be a
+// Whether the result of `function` depends only on its arguments, none of which has a time zone. A function that
+// compares strings is absent, because it applies the session's collation.
+bool IsPureFunction(const FunctionExpression &function) {
+	static const case_insensitive_set_t NAMES = {
+	    "+",     "-",     "*",   "||",    "abs",   "ceil",        "concat", "floor",     "length", "list_value",
+	    "lower", "ltrim", "md5", "round", "rtrim", "struct_pack", "substr", "substring", "trim",   "upper"};
+	auto &name = function.FunctionName();
+	if (name != "strptime" && name != "try_strptime") {
+		return NAMES.count(name.GetIdentifierName()) != 0;
+	}
+	// The format is the last argument. With %z or %Z, the result has a time zone.
+	bool has_plain_format = false;
+	ParsedExpressionIterator::EnumerateChildren(function, [&](const ParsedExpression &argument) {
+		has_plain_format = argument.GetExpressionClass() == ExpressionClass::CONSTANT &&
+		                   argument.ToString().find_first_of("zZ") == string::npos;
+	});
+	return has_plain_format;
+}
+
+// Whether an operand of `comparison` is a number or a date, so that no collation applies.
+bool HasNonStringOperand(TableCatalogEntry &table, const ParsedExpression &comparison) {
+	bool is_found = false;
+	ParsedExpressionIterator::EnumerateChildren(comparison, [&](const ParsedExpression &operand) {
+		if (operand.GetExpressionClass() == ExpressionClass::CONSTANT) {
+			is_found |= operand.Cast<ConstantExpression>().GetLiteral().IsNumeric();
+		} else if (operand.GetExpressionClass() == ExpressionClass::COLUMN_REF) {
+			auto &name = operand.Cast<ColumnRefExpression>().ColumnNames()[0];
+			is_found |= table.ColumnExists(name) &&
+			            (table.GetColumn(name).Type().IsNumeric() || table.GetColumn(name).Type().IsTemporal());
+		}
+	});
+	return is_found;
+}
+
+// Whether the root of `expression` is in the allowlist. Another function can depend on a setting, as `/` does, or be a
 // macro, and a name that is no column can be a function such as `current_timestamp`.
 bool IsIndependentOfSession(TableCatalogEntry &table, const ParsedExpression &expression) {
 	switch (expression.GetExpressionClass()) {
 	case ExpressionClass::CONSTANT:
+	case ExpressionClass::CASE:
+	case ExpressionClass::CONJUNCTION:
 		return true;
 	case ExpressionClass::CAST:
 		return IsPlainType(expression.Cast<CastExpression>().TargetType());
@@ -49,9 +89,17 @@ bool IsIndependentOfSession(TableCatalogEntry &table, const ParsedExpression &ex
 		auto &name = expression.Cast<ColumnRefExpression>().ColumnNames()[0];
 		return table.ColumnExists(name) && !HasTimeZone(table.GetColumn(name).Type());
 	}
-	case ExpressionClass::FUNCTION: {
-		auto &name = expression.Cast<FunctionExpression>().FunctionName();
-		return name == "+" || name == "-" || name == "*" || name == "||";
+	case ExpressionClass::FUNCTION:
+		return IsPureFunction(expression.Cast<FunctionExpression>());
+	case ExpressionClass::COMPARISON:
+	case ExpressionClass::BETWEEN:
+		return HasNonStringOperand(table, expression);
+	case ExpressionClass::OPERATOR: {
+		auto type = expression.GetExpressionType();
+		auto is_list_comparison = type == ExpressionType::COMPARE_IN || type == ExpressionType::COMPARE_NOT_IN;
+		return type == ExpressionType::OPERATOR_NOT || type == ExpressionType::OPERATOR_IS_NULL ||
+		       type == ExpressionType::OPERATOR_IS_NOT_NULL || type == ExpressionType::OPERATOR_COALESCE ||
+		       (is_list_comparison && HasNonStringOperand(table, expression));
 	}
 	default:
 		return false;
@@ -170,7 +218,8 @@ ErrorData FindValueError(const CatalogChanges &changes, bool is_writer) {
 	                     " in the WAL without its values, and a replay can compute other ones; run CHECKPOINT on "
 	                     "that writer. If it has ended, those values are lost: open a writer with the environment "
 	                     "variable PAILFS_RECOMPUTE_ALTERED_COLUMNS=true, and the same TimeZone and Calendar, to "
-	                     "compute and store them again");
+	                     "compute and store them again. For a named snapshot or a restore point, do that on a volume "
+	                     "that `pailfs copy` has made of it");
 }
 
 } // namespace pailfs
