@@ -1,16 +1,23 @@
 """An export leaves stock DuckDB no WAL to replay."""
 
+import os
+import re
+import signal
 import subprocess
+import time
+from pathlib import Path
 
 import duckdb
 import pytest
 
 from e2e.commands import (
     create_database,
+    get_status,
     list_names,
     read_directory,
     run_expecting_error,
     run_successfully,
+    start_command,
 )
 
 # Stock DuckDB's replay loses this update of a NULL string.
@@ -72,6 +79,28 @@ def test_wal_without_a_whole_commit_is_omitted(url, tmp_path):
     run_successfully("export", url, tmp_path / "out")
     assert list_names(tmp_path / "out") == {"x.duckdb"}
     assert read_label(tmp_path / "out/x.duckdb") == [(None,)]
+
+
+def test_checkpoint_that_doubles_the_database_stays_within_the_bounds(
+    url, writer, cleanup, tmp_path
+):
+    writer.execute("CREATE TABLE t AS SELECT range AS i, hash(range) AS h FROM range(20_000_000)")
+    writer.execute("CHECKPOINT; UPDATE t SET h = 0 WHERE i % 100_000 = 0")
+    (directory := tmp_path / "out").mkdir()
+    process = start_command(cleanup, "export", url, directory / "x.db", "--memory-limit=32MiB")
+    peak_disk_bytes = peak_memory_kib = 0
+    while process.poll() is None:
+        # Otherwise `du` could count the same data in the temporary volume and in the result.
+        os.kill(process.pid, signal.SIGSTOP)
+        usage = subprocess.run(["du", "-sB1", directory], capture_output=True).stdout
+        os.kill(process.pid, signal.SIGCONT)
+        time.sleep(0.01)
+        peak_disk_bytes = max(peak_disk_bytes, int(usage.split()[0]))
+        if match := re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
+            peak_memory_kib = int(match[1])
+    assert process.returncode == 0
+    assert 0 < peak_disk_bytes < 2.5 * sum(get_status(url)["files"].values())
+    assert 0 < peak_memory_kib < (32 + 128) * 1024
 
 
 def test_wal_that_cannot_be_applied_is_exported_only_on_request(url, monkeypatch, tmp_path):

@@ -82,8 +82,10 @@ async fn checkpoint_in_volume(
     let segments = volume_path.iter().skip(1);
     let segments = segments.map(|name| percent_encode(name.as_bytes(), NON_ALPHANUMERIC));
     let url = segments.fold("file://".to_owned(), |url, segment| format!("{url}/{segment}"));
-    let (source, volume) =
-        (ImportSource::open(&[directory.join(database)])?, transfer.connect_volume(&url).await?);
+    let (source, volume) = (
+        ImportSource::open(&[directory.join(database)])?,
+        transfer.connect_temporary_volume(&url).await?,
+    );
     run_with_writer(
         &volume,
         &WriterArguments::default(),

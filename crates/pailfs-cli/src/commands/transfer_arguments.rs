@@ -11,6 +11,9 @@ use pailfs_engine::{Options, Volume};
 use super::daemon_arguments::{check_memory_limit, parse_size};
 use crate::connection::connect_with_options;
 
+/// An object that has been read in part takes its space twice.
+const TEMPORARY_LOG_BYTES: u64 = 2 << 20;
+
 #[derive(Args)]
 pub struct TransferArguments {
     /// The memory for data in flight, which bounds throughput on a fast network
@@ -26,6 +29,12 @@ impl TransferArguments {
 
     pub async fn connect_volume(&self, url: &str) -> Result<Arc<Volume>> {
         connect_with_options(url, None, self.build_options()?).await
+    }
+
+    /// Connects to a local volume whose objects are deleted while it is read.
+    pub async fn connect_temporary_volume(&self, url: &str) -> Result<Arc<Volume>> {
+        let options = Options { log_object_bytes: TEMPORARY_LOG_BYTES, ..self.build_options()? };
+        connect_with_options(url, None, options).await
     }
 }
 
