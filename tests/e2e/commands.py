@@ -110,6 +110,13 @@ def list_log_keys(store):
     return sorted(sizes, key=sizes.get, reverse=True)
 
 
+def backdate_lease_markers(store, url):
+    """Makes it look as if a collector on another machine had stored the markers in 1970."""
+    for key in store.list_objects(url.removeprefix(store.get_url("")) + "/leases/"):
+        for marker_key in store.list_objects(key.replace("leases/", "probes/")):
+            store.put_object(marker_key, store.get_object(marker_key).split()[0] + b" 0 0 other")
+
+
 def flip_bits(content, offsets, mask=0xFF):
     """Returns `content` with the bits of `mask` inverted in the byte at each of `offsets`."""
     damaged = bytearray(content)

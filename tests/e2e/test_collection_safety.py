@@ -17,6 +17,12 @@ from e2e.support import read_bucket, wait_until, write_file
 
 MANIFEST_KEY = "volume/manifest"
 WRITER_OPTIONS = [*METRICS_OPTIONS, "--maintenance-interval=500ms"]
+RECORD_DAMAGES = {
+    "magic": lambda body: flip_bits(body, [0]),
+    "payload": lambda body: flip_bits(body, [40]),
+    "header": lambda body: bytes(16) + body[16:],
+    "empty": lambda body: b"",
+}
 
 
 def write_content(start_mount):
@@ -86,24 +92,24 @@ def test_rollback_is_detected_after_the_versions_have_caught_up(
 
 
 @pytest.mark.parametrize("body", [b"", b"Keep these for a year.\n"], ids=["empty", "text"])
-def test_foreign_object_among_the_snapshots_is_ignored(store, url, start_mount, tmp_path, body):
+def test_foreign_object_below_the_snapshots_is_ignored(store, url, start_mount, tmp_path, body):
     import_generated_file(url, tmp_path, 16)
     log_key = list_log_keys(store)[0]
-    store.put_object("volume/snapshots/README.txt", body)
+    store.put_object("volume/snapshots/notes/README.txt", body)
     write_content(start_mount)
     run_successfully("gc", url)
     assert log_key not in store.list_objects()
     assert run_successfully("snapshot", "list", url) == ""
-    assert store.get_object("volume/snapshots/README.txt") == body
+    assert store.get_object("volume/snapshots/notes/README.txt") == body
 
 
 @pytest.mark.usefixtures("first_manifest")
-@pytest.mark.parametrize("offset", [0, 40], ids=["magic", "payload"])
+@pytest.mark.parametrize("damage", RECORD_DAMAGES)
 def test_damaged_snapshot_stops_collection_and_fails_the_health_check(
-    store, url, start_mount, offset
+    store, url, start_mount, damage
 ):
     key, log_key = "volume/snapshots/first", list_log_keys(store)[0]
-    store.put_object(key, flip_bits(store.get_object(key), [offset]))
+    store.put_object(key, RECORD_DAMAGES[damage](store.get_object(key)))
     writer = start_mount("writer", writer=True, options=WRITER_OPTIONS)
     write_file(writer.latest / "x.duckdb", b"replaced")
     wait_until(lambda: get_health_state(writer) == (503, "degraded"))

@@ -105,8 +105,9 @@ def test_undo_of_a_restore_outlasts_thinning(store, url, start_mount, tmp_path):
 
     def commit_until_thinning():
         write_file(writer.latest / "x.bin", b"later")
-        point_keys.update(store.list_objects("volume/history/"))
-        return len(point_keys) > 2 * UNTHINNED_POINT_COUNT
+        point_keys.update(stored_keys := store.list_objects("volume/history/"))
+        # Any number of restore points can share one second with the 16th newest, and are kept.
+        return len(point_keys) > max(2 * UNTHINNED_POINT_COUNT, len(stored_keys))
 
     store.set_network(latency_ms=(0, 0))
     wait_until(commit_until_thinning)
@@ -173,9 +174,12 @@ def test_retention_refuses_a_unit_that_can_mean_minutes_or_months(url, writer):
 
 
 @pytest.mark.emulator_only
-def test_minimum_age_protects_without_history_even_after_it_is_lowered(store, url, start_mount):
+@pytest.mark.parametrize("age", ["1h", "60s"])
+def test_minimum_age_protects_without_history_even_after_it_is_lowered(
+    store, url, start_mount, age
+):
     write_version(start_mount, url)
-    run_successfully("retention", url, "0s", "--min-age=1h")
+    run_successfully("retention", url, "0s", f"--min-age={age}")
     writer = start_mount("writer", writer=True)
     write_file(writer.latest / "x.bin", os.urandom(FILE_BYTES))
     writer.unmount()

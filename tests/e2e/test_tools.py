@@ -60,6 +60,11 @@ def test_list_names_only_volumes(store, open_writer):
     assert run_successfully("list", urls[2]).splitlines() == urls[2:]
 
 
+def test_endpoint_with_the_bucket_is_named(store, url, writer, monkeypatch):
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"{store.get_endpoint()}/{store.bucket}")
+    assert "endpoint" in run_expecting_error("verify", url)
+
+
 def answer_delete(url, answer):
     command = [get_pailfs_binary(), "delete", url]
     return subprocess.run(command, input=answer, capture_output=True, text=True)

@@ -12,6 +12,7 @@ import duckdb
 import pytest
 
 from e2e.commands import (
+    backdate_lease_markers,
     create_database,
     export_files,
     generate_database_bytes,
@@ -184,6 +185,9 @@ def test_import_accepts_a_lease_that_has_stayed_overdue(store, url, source, star
     store.set_clock_offset(DAY_SECONDS)
     assert "is overdue" in run_expecting_error("import", source, url)
     store.set_clock_offset(2 * DAY_SECONDS)
+    assert "is overdue" in run_expecting_error("import", source, url)
+    backdate_lease_markers(store, url)
+    store.set_clock_offset(3 * DAY_SECONDS)
     run_successfully("import", source, url)
 
 

@@ -67,8 +67,10 @@ def test_upgrade_copies_nothing_and_keeps_snapshots(old_volume, start_mount, sto
     before = read_bucket(store)
     assert "to format 2" in run_successfully("upgrade", url)
     after = read_bucket(store)
+    [settings_key] = store.list_objects("volume/settings/")
     assert {key for key in before | after if before.get(key) != after.get(key)} == {
-        "volume/manifest"
+        settings_key,
+        "volume/manifest",
     }
     assert "already has format 2" in run_successfully("upgrade", url)
 

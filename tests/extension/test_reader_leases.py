@@ -6,7 +6,7 @@ import time
 import duckdb
 import pytest
 
-from e2e.commands import run_successfully
+from e2e.commands import backdate_lease_markers, run_successfully
 from e2e.support import wait_until
 from extension.attachments import (
     create_attach_function,  # noqa: F401
@@ -37,7 +37,7 @@ def list_reader_leases(url):
 
 
 @pytest.mark.parametrize("collector", ["gc", "short_lived_writer"])
-def test_lease_survives_one_step_of_the_clock_and_still_expires(store, url, attach, collector):
+def test_lease_survives_steps_of_the_clock_and_still_expires(store, url, attach, collector):
     def collect_garbage():
         if collector == "gc":
             run_gc(url)
@@ -55,6 +55,7 @@ def test_lease_survives_one_step_of_the_clock_and_still_expires(store, url, atta
         rewrite_table(writer, 2)
     store.set_clock_offset(10 * LIFETIME_SECONDS)
     collect_garbage()
+    store.set_clock_offset(12 * LIFETIME_SECONDS)
     collect_garbage()
     query = "SELECT count_if(payload = hash(rowid, 0)) FROM db.items"
     assert fetch_row(reader, query) == (ROW_COUNT,)
@@ -63,8 +64,9 @@ def test_lease_survives_one_step_of_the_clock_and_still_expires(store, url, atta
     assert report["protected_bytes"] > ROW_COUNT * 8
 
     kill_process(get_status(reader)["daemon"]["pid"])
-    # This second step stands for the time that passes until the next run.
-    store.set_clock_offset(11 * LIFETIME_SECONDS)
+    # These stand for the time that passes on both clocks until the next run.
+    backdate_lease_markers(store, url)
+    store.set_clock_offset(14 * LIFETIME_SECONDS)
     collect_garbage()
     assert list_reader_leases(url) == []
     assert run_gc(url)["protected_bytes"] == 0

@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use futures::future::{join, try_join, try_join3};
-use pailfs_store::{ObjectInfo, PROBE_PREFIX};
+use pailfs_store::{ObjectInfo, PROBE_PREFIX, StoreError};
 use serde::Serialize;
 
 use crate::catalog::Catalog;
@@ -122,12 +122,13 @@ impl Volume {
         let summaries = leases.iter().map(|lease| lease.summarize(store_time, epoch));
         self.known_leases.lock().listed =
             Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
-        let (snapshots, history) =
-            try_join(self.list_named_snapshots(), self.read_history()).await?;
+        let listings = try_join(self.list_named_snapshots(), self.read_history());
+        let ((snapshots, history), ()) = try_join(listings, self.check_record_listings()).await?;
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
         let (manifest, _) = self.read_manifest().await?;
         manifest.check_features(FeatureRole::Collector)?;
+        self.record_rollback(&manifest, basis.origin).await;
         manifest.check_descent(basis.origin)?;
         manifest.check_no_reset_since(basis.origin)?;
         let foreign_leases: Vec<_> =
@@ -212,7 +213,11 @@ impl Volume {
 
     async fn run_standalone_round(&self, dry_run: bool) -> Result<CollectionReport> {
         let read_in_order = async {
-            let store_time = self.store.read_store_time().await?;
+            let store_time = match self.store.read_store_time().await {
+                // A full store accepts no probe. With an early time, nothing expires.
+                Err(StoreError::Unreachable(_)) => SystemTime::UNIX_EPOCH,
+                result => result?,
+            };
             let (catalog, origin) = self.read_catalog().await?;
             let basis = RoundBasis::new(store_time, self.get_time(), origin);
             let (protection, thinned_count) = self.thin_history(&basis, dry_run).await?;

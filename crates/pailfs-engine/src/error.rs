@@ -45,7 +45,9 @@ pub enum Error {
     #[error("the volume has been closed")]
     Closed,
     /// There is no manifest under the URL.
-    #[error("the volume does not exist: there is no manifest under its URL")]
+    #[error(
+        "the volume does not exist: there is no manifest under its URL; check the URL, and that the endpoint does not include the bucket's name"
+    )]
     VolumeNotFound,
     /// The manifest is missing, or is not a successor of the one read before. Permanent.
     #[error(

@@ -8,13 +8,15 @@ pub(crate) const TAKEOVER_KEY: &str = "takeover";
 pub(crate) const SNAPSHOT_SUMMARY_KEY: &str = "snapshot-summary";
 pub(crate) const HEARTBEAT_KEY: &str = "heartbeat";
 pub(crate) const HEARTBEAT_REQUEST_KEY: &str = "standby";
+pub(crate) const OWNER_KEY: &str = "owner";
 /// The record that the file layer keeps in the target of a copy.
 pub const COPY_RECORD_KEY: &str = "copy";
 pub(crate) const LOG_PREFIX: &str = "logs/";
-const TABLE_PREFIX: &str = "tables/";
+pub(crate) const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
 pub(crate) const HISTORY_PREFIX: &str = "history/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
+pub(crate) const SETTINGS_PREFIX: &str = "settings/";
 
 impl ObjectId {
     /// Returns the object's key inside the volume.
@@ -40,11 +42,25 @@ impl ObjectId {
     }
 }
 
+/// Returns the key of the copy of a volume's settings. Such keys sort by `revision`.
+pub(crate) fn format_settings_key(volume_id: VolumeId, revision: u64) -> String {
+    format!("{SETTINGS_PREFIX}{volume_id}-{revision:020}")
+}
+
+/// Returns the arguments for which [`format_settings_key`] returns exactly `key`.
+pub(crate) fn parse_settings_key(key: &str) -> Option<(VolumeId, u64)> {
+    let (id, revision) = key.strip_prefix(SETTINGS_PREFIX)?.split_once('-')?;
+    let (volume_id, revision) =
+        (VolumeId(u64::from_str_radix(id, 16).ok()?), revision.parse().ok()?);
+    (format_settings_key(volume_id, revision) == key).then_some((volume_id, revision))
+}
+
 /// Whether `key` is one of the objects that a volume has at most once.
 pub(crate) fn is_fixed_key(key: &str) -> bool {
     [
         COPY_RECORD_KEY,
         MANIFEST_KEY,
+        OWNER_KEY,
         TAKEOVER_KEY,
         SNAPSHOT_SUMMARY_KEY,
         HEARTBEAT_KEY,

@@ -26,7 +26,7 @@ use crate::format::{Envelope, LeaseRecord};
 use crate::keys::{LEASE_PREFIX, is_random_key};
 pub(crate) use crate::lease_term::LeaseTerm;
 use crate::snapshot::VersionPins;
-use crate::{Epoch, Options, Result, Volume};
+use crate::{Epoch, Options, Result, Version, Volume};
 
 /// Covers the store's timestamps, which are in whole seconds.
 const TIMESTAMP_SLACK: Duration = Duration::from_secs(2);
@@ -215,6 +215,21 @@ impl Volume {
         let mut leases = self.read_leases_except(&BTreeSet::new()).await?;
         leases.retain(|lease| !self.is_foreign_lease(lease));
         Ok(leases)
+    }
+
+    /// Stores a lease that has no holder, and only shows that `version` has existed.
+    pub(crate) async fn put_expired_lease(&self, store: &Store, version: Version) -> Result<()> {
+        let record = LeaseRecord {
+            format: self.get_format(),
+            version,
+            duration: Duration::ZERO,
+            writer_epoch: None,
+            host: self.host.clone(),
+            is_single_version: true,
+            supports_format_2: true,
+            volume_id: self.find_id(),
+        };
+        put_lease(store, self.generate_random(), record.encode(), None).await.map(drop)
     }
 
     /// Whether `lease` belongs to another volume that has had this URL.

@@ -7,14 +7,14 @@
 //!   writer therefore expires a lease at most one round after it is overdue.
 //! - Or the lease's **marker** is older than the lifetime. That is a probe object that a collector
 //!   has stored on finding the lease overdue, for `pailfs gc` and for short-lived writers. The
-//!   intervals before and after the marker both exceed the lifetime, and one step lengthens only one.
+//!   intervals before and after the marker both exceed the lifetime. The second is also measured on
+//!   the collectors' own clocks, which the marker records, so no number of steps is enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::PROBE_PREFIX;
+use pailfs_store::{HostTime, PROBE_PREFIX};
 use tokio::time::sleep;
 
 use crate::collector::RoundBasis;
@@ -37,8 +37,9 @@ pub(crate) struct LeaseExpiry {
     obsolete_marker_keys: Vec<String>,
     /// The markers of the leases that are overdue and still protect, which no sweep may delete.
     pub needed_marker_keys: BTreeSet<String>,
-    /// The keys in `needed_marker_keys` whose marker is absent, or belongs to an earlier renewal.
-    missing_marker_keys: Vec<String>,
+    /// The keys in `needed_marker_keys` whose marker is absent, or belongs to an earlier renewal, with
+    /// the body of the new one.
+    missing_markers: Vec<(String, String)>,
     /// The markers of the expired leases that the round does not delete.
     postponed_marker_keys: BTreeSet<String>,
 }
@@ -66,6 +67,27 @@ impl LeaseExpiry {
 impl LeaseInfo {
     fn format_marker_key(&self) -> String {
         self.key.replacen(LEASE_PREFIX, PROBE_PREFIX, 1)
+    }
+
+    /// Returns the first field of the marker of this renewal.
+    fn format_renewal(&self) -> String {
+        let since_epoch = self.renewed_at.duration_since(SystemTime::UNIX_EPOCH);
+        format!("{} ", since_epoch.unwrap_or_default().as_millis())
+    }
+
+    /// Returns the marker by which a collector records that it had read this renewal at `time`.
+    fn format_marker(&self, time: &HostTime) -> String {
+        let (monotonic, wall) = (time.monotonic.as_millis(), time.wall.as_millis());
+        format!("{}{monotonic} {wall} {}", self.format_renewal(), time.boot_id)
+    }
+
+    /// Returns the time in the marker `body`, if that belongs to this renewal.
+    fn parse_marker(&self, body: &[u8]) -> Option<HostTime> {
+        let mut fields =
+            str::from_utf8(body).ok()?.strip_prefix(&self.format_renewal())?.split(' ');
+        let mut parse_time = || fields.next()?.parse().ok().map(Duration::from_millis);
+        let (monotonic, wall) = (parse_time()?, parse_time()?);
+        Some(HostTime { monotonic, wall, boot_id: fields.next()?.into() })
     }
 }
 
@@ -101,24 +123,36 @@ impl Volume {
                 expiry.expired_keys.insert(lease.key.clone());
             } else if lease.exceeds_lifetime(lease.renewed_at, basis.store_time) {
                 overdue_leases.push(lease);
+            } else if lease.exceeds_lifetime(basis.store_time, lease.renewed_at)
+                && unchanged_keys.contains(&lease.key)
+            {
+                // The store's clock has stepped backward.
+                expiry.expired_keys.insert(lease.key.clone());
             }
         }
         let keys: Vec<String> = overdue_leases.iter().map(|l| l.format_marker_key()).collect();
         let reads = stream::iter(keys).map(|key| async move { self.store.get(&key).await });
         let markers: Vec<_> = reads.buffered(CONCURRENT_MARKER_REQUESTS).try_collect().await?;
+        let now = self.store.get_platform().read_host_time();
+        let round_duration = self.get_time() - basis.started_at;
         for (lease, marker) in overdue_leases.into_iter().zip(markers) {
-            let (marker_key, marked_at) =
-                (lease.format_marker_key(), marker.map(|m| m.modified_at));
-            let overdue_at =
-                marked_at.filter(|&time| lease.exceeds_lifetime(lease.renewed_at, time));
-            if unchanged_keys.contains(&lease.key)
-                || overdue_at.is_some_and(|time| lease.exceeds_lifetime(time, basis.store_time))
-            {
+            let marker_key = lease.format_marker_key();
+            let marked_at = marker.as_ref().and_then(|marker| {
+                let is_overdue = lease.exceeds_lifetime(lease.renewed_at, marker.modified_at);
+                Some((marker.modified_at, lease.parse_marker(&marker.body).filter(|_| is_overdue)?))
+            });
+            let is_marker_old = marked_at.as_ref().is_some_and(|(store_time, host_time)| {
+                lease.exceeds_lifetime(*store_time, basis.store_time)
+                    && now.get_duration_since(host_time) > lease.get_lifetime() + round_duration
+            });
+            if unchanged_keys.contains(&lease.key) || is_marker_old {
                 expiry.expired_keys.insert(lease.key.clone());
-                expiry.obsolete_marker_keys.extend(marked_at.map(|_| marker_key));
+                expiry.obsolete_marker_keys.extend(marker.map(|_| marker_key));
                 continue;
             }
-            expiry.missing_marker_keys.extend(overdue_at.is_none().then(|| marker_key.clone()));
+            if marked_at.is_none() {
+                expiry.missing_markers.push((marker_key.clone(), lease.format_marker(&now)));
+            }
             expiry.needed_marker_keys.insert(marker_key);
         }
         Ok(expiry)
@@ -126,8 +160,8 @@ impl Volume {
 
     /// Stores the markers that `expiry` lacks.
     pub(crate) async fn store_markers(&self, expiry: &LeaseExpiry) -> Result<()> {
-        let writes = stream::iter(expiry.missing_marker_keys.clone())
-            .map(|key| async move { self.store.put(&key, Bytes::from_static(b"overdue")).await });
+        let writes = stream::iter(expiry.missing_markers.clone())
+            .map(|(key, body)| async move { self.store.put(&key, body.into()).await });
         Ok(writes.buffered(CONCURRENT_MARKER_REQUESTS).map_ok(drop).try_collect().await?)
     }
 

@@ -24,6 +24,7 @@ mod lease_expiry;
 mod lease_summary;
 mod lease_term;
 mod leaseless;
+mod listing_checks;
 mod maintenance;
 mod misses;
 mod named_snapshot;

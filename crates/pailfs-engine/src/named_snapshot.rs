@@ -5,8 +5,8 @@
 //! - A snapshot is stored as pending under a lease, and confirmed only if that lease was still
 //!   valid afterwards. A creator that stalls and crashes cannot leave a usable snapshot whose
 //!   objects are deleted.
-//! - It is also confirmed only if its volume still existed afterwards. A record that lands in the next
-//!   volume at the URL counts there as deleted.
+//! - It is also confirmed only if its volume still existed afterwards, and a listing showed it.
+//!   A record that lands in the next volume at the URL counts there as deleted.
 //! - A delete writes a tombstone. A late DELETE could remove a newer snapshot of the same name.
 
 use std::fmt;
@@ -14,7 +14,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, join3};
+use futures::future::{join, join3, try_join};
 use pailfs_store::{Condition, ETag, Object, PutOutcome};
 
 use crate::format::NamedSnapshotState::{self, Confirmed, Deleted, Pending};
@@ -51,6 +51,11 @@ impl fmt::Display for SnapshotName {
 }
 
 impl SnapshotName {
+    /// Does not validate the name: Azure lists a backslash as a slash.
+    pub(crate) fn from_listed_key(key: &str) -> Option<Self> {
+        key.strip_prefix(SNAPSHOT_PREFIX).map(|name| Self(name.to_owned()))
+    }
+
     pub(crate) fn format_key(&self) -> String {
         format!("{SNAPSHOT_PREFIX}{self}")
     }
@@ -77,7 +82,8 @@ impl Volume {
         let lease_check = snapshot.check_lease();
         let confirm = async {
             let condition = Condition::IfMatch(pending_etag?);
-            if let Err(error) = lease_check.and(self.read_manifest().await) {
+            let checks = try_join(self.read_manifest(), self.check_listed(name)).await;
+            if let Err(error) = lease_check.and(checks) {
                 self.replace_record(name, Deleted, condition).await?;
                 return Err(error);
             }
@@ -87,6 +93,19 @@ impl Volume {
         // The pending snapshot protects its objects, so the lease is no longer needed.
         // The next round of collection repeats a failed update of the summary.
         join3(reader.close(), confirm, self.update_snapshot_summary()).await.1
+    }
+
+    /// Fails if a collector would not find the record of `name`.
+    async fn check_listed(&self, name: &SnapshotName) -> Result<()> {
+        let key = name.format_key();
+        if self.store.list(SNAPSHOT_PREFIX).await?.iter().any(|object| object.key == key) {
+            return Ok(());
+        }
+        self.check_directories(&[SNAPSHOT_PREFIX]).await?;
+        Err(Error::InvalidArgument(format!(
+            "the store does not list the key {key:?} as it was written; use a name and a URL \
+             without special characters"
+        )))
     }
 
     /// Returns the condition under which a new snapshot replaces `object`, the record of `name`.

@@ -8,10 +8,12 @@
 //!   *after* them therefore has at least that version.
 //! - A named snapshot and a restore point also record their writer, and a manifest the last version
 //!   of each recent writer. This still shows the rollback after new versions have passed theirs.
+//! - A writer or a collector that sees a rollback stores a reference to the last version that it knew.
 
 use futures::future::try_join3;
+use pailfs_store::Priority;
 
-use crate::format::{Manifest, WriterId};
+use crate::format::{Format, Manifest, WriterId};
 use crate::history::History;
 use crate::keys::is_random_key;
 use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume};
@@ -122,6 +124,20 @@ impl Manifest {
 }
 
 impl Volume {
+    /// Stores a reference to `known` if `manifest`, which was requested later, does not continue from
+    /// it. Nothing else in the bucket may show that version.
+    pub(crate) async fn record_rollback(&self, manifest: &Manifest, known: ManifestOrigin) {
+        if manifest.is_descendant_of(known) {
+            return;
+        }
+        let store = self.get_persistent_store(Priority::Control);
+        let outcome = match self.get_format() {
+            Format::V1 => self.put_expired_lease(&store, known.version).await,
+            Format::V2 => self.put_time_mark(&store, known).await,
+        };
+        self.record_outcome("history", &outcome);
+    }
+
     /// Fails if a stored reference shows a rollback. `manifest` was read before the call.
     pub(crate) async fn check_rollback(&self, manifest: &Manifest) -> Result<()> {
         // A new volume has an empty prefix.

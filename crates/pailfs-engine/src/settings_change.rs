@@ -6,14 +6,16 @@
 //!   one higher. It keeps the version, so a writer can still tell from the version alone whether its
 //!   own write has landed.
 //! - The writer's next conditional PUT fails, and it repeats that with the new settings.
+//! - Each revision is also stored under a key of its own, from which a lost manifest gets it back.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join;
 use pailfs_store::{Condition, ETag, Priority, PutOutcome};
 
 use crate::format::{Envelope, FeatureRole, Manifest, Settings};
-use crate::keys::MANIFEST_KEY;
+use crate::keys::{MANIFEST_KEY, SETTINGS_PREFIX, format_settings_key, parse_settings_key};
 use crate::writer::NoticeSender;
 use crate::{Result, Volume};
 
@@ -42,6 +44,8 @@ impl Volume {
     ) -> Result<Manifest> {
         let (current, etag) = self.read_manifest().await?;
         if apply_change(&current, &change)?.is_none() {
+            // An earlier call may have been interrupted.
+            self.store_settings_copy(&current).await?;
             return Ok(current);
         }
         let probe = async { Ok(self.store.probe_conditional_writes().await?) };
@@ -75,6 +79,40 @@ impl Volume {
             notices.request_pause(current.epoch, sent_at)?;
         }
         notices.delete_notice();
+        self.store_settings_copy(&current).await?;
         Ok(current)
+    }
+
+    async fn store_settings_copy(&self, manifest: &Manifest) -> Result<()> {
+        let (volume_id, settings) = (manifest.volume_id, manifest.settings.clone());
+        // Every stored version has at least the first revision.
+        if settings.revision > 0 {
+            let key = format_settings_key(volume_id, settings.revision);
+            self.store
+                .put(&key, Manifest { volume_id, settings, ..Manifest::default() }.encode())
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the settings of `known`, or the newest copy that has a higher revision.
+    pub(crate) async fn read_newest_settings(&self, known: &Manifest) -> Result<Settings> {
+        let is_newer = |key: &String| {
+            parse_settings_key(key).is_some_and(|(volume_id, revision)| {
+                volume_id == known.volume_id && revision > known.settings.revision
+            })
+        };
+        let objects = self.store.list(SETTINGS_PREFIX).await?;
+        let keys: BTreeSet<_> =
+            objects.into_iter().map(|object| object.key).filter(is_newer).collect();
+        for key in keys.iter().rev() {
+            // A damaged copy must not prevent a restore.
+            if let Some(object) = self.store.get(key).await?
+                && let Ok(copy) = Manifest::decode(key, &object.body)
+            {
+                return Ok(copy.settings);
+            }
+        }
+        Ok(known.settings.clone())
     }
 }

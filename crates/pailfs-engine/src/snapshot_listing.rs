@@ -16,6 +16,7 @@ use crate::format::{
 };
 use crate::keys::{SNAPSHOT_PREFIX, SNAPSHOT_SUMMARY_KEY};
 use crate::rollback::ManifestOrigin;
+use crate::volume_objects::starts_with;
 use crate::{Epoch, Error, Result, SnapshotName, Version, Volume};
 
 /// This many records take one round trip, as the summary does. So the summary is read only for
@@ -49,12 +50,10 @@ pub(crate) struct KnownSnapshots {
 
 type ListedRecord = (SnapshotName, ObjectInfo);
 
-/// Whether `body` is not a snapshot's record, not even one with a damaged magic number. A damaged
-/// record may be repaired, so its objects must not be collected.
-fn is_foreign_object(body: &[u8]) -> bool {
-    let magic = NamedSnapshotRecord::MAGIC;
-    let Some((prefix, rest)) = body.split_first_chunk() else { return true };
-    prefix != magic && NamedSnapshotRecord::decode("", &[magic, rest].concat()).is_err()
+/// Adds the remedy to the error of a record that cannot be decoded.
+fn suggest_deletion(error: Error) -> Error {
+    let Error::Corrupt { key, cause } = error else { return error };
+    Error::corrupt(&key, format!("{cause}; put the snapshot's record back, or delete this object"))
 }
 
 /// Some stores quote an ETag in a header and not in a listing.
@@ -102,7 +101,7 @@ impl Volume {
             NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted }.encode().len() as u64
         });
         let parse_name = |object: ObjectInfo| {
-            let name = object.key.strip_prefix(SNAPSHOT_PREFIX)?.parse().ok()?;
+            let name = SnapshotName::from_listed_key(&object.key)?;
             (!tombstone_sizes.contains(&object.size)).then_some((name, object))
         };
         let objects = self.store.list(SNAPSHOT_PREFIX).await?;
@@ -147,15 +146,20 @@ impl Volume {
         Ok(records.into_iter().filter_map(describe).collect())
     }
 
-    /// Returns `None` for a missing object, a tombstone, a record of another volume, and an object
-    /// that pailfs has not written.
+    /// Returns `None` for a tombstone, a record of another volume, and another program's object under
+    /// a key that no snapshot can have. Any other object may be a damaged record, which can be
+    /// repaired, so its error stops collection.
     async fn download_entry(
         &self,
         key: String,
     ) -> Result<Option<(String, Result<SnapshotSummaryEntry>)>> {
-        let object = self.store.get(&key).await?;
-        let Some(object) = object.filter(|object| !is_foreign_object(&object.body)) else {
+        let is_valid_name = key[SNAPSHOT_PREFIX.len()..].parse::<SnapshotName>().is_ok();
+        if !is_valid_name && !starts_with(&self.store, &key, NamedSnapshotRecord::MAGIC).await? {
             return Ok(None);
+        }
+        let Some(object) = self.store.get(&key).await? else {
+            let error = Error::corrupt(&key, "the store lists it, and has no object with that key");
+            return Ok(Some((key, Err(error))));
         };
         let decode_entry = || {
             let state = NamedSnapshotRecord::decode(&key, &object.body)?.state;
@@ -174,7 +178,7 @@ impl Volume {
                 is_confirmed,
             }))
         };
-        Ok(decode_entry().transpose().map(|entry| (key, entry)))
+        Ok(decode_entry().map_err(suggest_deletion).transpose().map(|entry| (key, entry)))
     }
 
     /// Stores the summary of the last listing, if this process had to download many records.

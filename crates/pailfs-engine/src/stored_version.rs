@@ -121,8 +121,14 @@ impl Volume {
                 (self.read_store_time_as_reader().await? + SAME_TIME_STEP * 999).checked_sub(age)
             }
         };
+        let is_absolute = matches!(selector, TimeSelector::Absolute(_));
         // After a backward step of the store's clock, a newer point can have an earlier time.
         let listed = points.iter().find(|point| Some(point.time) == time);
+        let listed = listed.or_else(|| {
+            points
+                .iter()
+                .rfind(|point| Some(point.get_latest_time()) == time.filter(|_| is_absolute))
+        });
         let point = listed.or_else(|| points.iter().rfind(|point| Some(point.time) <= time));
         point.cloned().ok_or_else(|| {
             Error::InvalidArgument(format!(

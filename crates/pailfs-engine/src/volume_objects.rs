@@ -13,6 +13,7 @@ use crate::history::is_history_object;
 use crate::ids::ObjectId;
 use crate::keys::{
     COPY_RECORD_KEY, LEASE_PREFIX, MANIFEST_KEY, SNAPSHOT_PREFIX, is_fixed_key, is_random_key,
+    parse_settings_key,
 };
 use crate::{Error, Result, Volume};
 
@@ -21,11 +22,18 @@ const MAGIC_PREFIX: &[u8] = b"pailfs";
 const CONCURRENT_READS: usize = 64;
 const FINGERPRINT_DIGITS: usize = 64;
 
-async fn starts_with(store: &Store, key: &str, expected: &[u8]) -> Result<bool> {
+/// Returns whether the object `key` starts with `expected`, or `None` if it does not exist.
+async fn compare_start(store: &Store, key: &str, expected: &[u8]) -> Result<Option<bool>> {
     match store.get_range(key, 0..expected.len() as u64).await {
-        Err(StoreError::NotFound(_) | StoreError::InvalidRange(_)) => Ok(false),
-        result => Ok(result? == expected),
+        Err(StoreError::NotFound(_)) => Ok(None),
+        // Another program's key can be one that no request can name, such as `a//b`.
+        Err(StoreError::InvalidRange(_) | StoreError::InvalidConfiguration(_)) => Ok(Some(false)),
+        result => Ok(Some(result? == expected)),
     }
+}
+
+pub(crate) async fn starts_with(store: &Store, key: &str, expected: &[u8]) -> Result<bool> {
+    Ok(compare_start(store, key, expected).await? == Some(true))
 }
 
 /// Whether `key` holds the manifest of a volume that has not been deleted.
@@ -77,20 +85,19 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
     let key = object.key.as_str();
     if parse_data_key(key).is_some()
         || is_peer_key(key)
+        || parse_settings_key(key).is_some()
         || is_history_object(object)
         || [LEASE_PREFIX, PROBE_PREFIX].iter().any(|prefix| is_random_key(key, prefix))
     {
         return Ok(true);
     }
-    Ok(match key.strip_prefix(SNAPSHOT_PREFIX) {
-        Some(name) => !name.contains('/') && starts_with(store, key, MAGIC_PREFIX).await?,
+    let may_be_own = match key.strip_prefix(SNAPSHOT_PREFIX) {
+        Some(_) => true,
         // Under `URL/snapshots`, the name of a snapshot can equal a fixed key.
-        None => {
-            is_fixed_key(key)
-                && starts_with(store, key, MAGIC_PREFIX).await?
-                && !starts_with(store, key, NamedSnapshotRecord::MAGIC).await?
-        }
-    })
+        None => is_fixed_key(key) && !starts_with(store, key, NamedSnapshotRecord::MAGIC).await?,
+    };
+    // A concurrent deletion can have removed the object.
+    Ok(may_be_own && compare_start(store, key, MAGIC_PREFIX).await? != Some(false))
 }
 
 /// What a deletion finds under a volume's prefix.

@@ -8,16 +8,13 @@ use async_trait::async_trait;
 use object_store::ObjectStore;
 use object_store::azure::{AzureConfigKey, MicrosoftAzure, MicrosoftAzureBuilder};
 use object_store::client::HttpClient;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 
+use crate::azure_listing::BlobLister;
 use crate::remote::{
-    RemoteBackend, RemoteClient, SharedConnector, Transport, classify_error,
-    create_single_attempt_config, describe_route, parse_endpoint,
+    RemoteBackend, RemoteClient, SharedConnector, Transport, create_single_attempt_config,
+    describe_route, parse_endpoint,
 };
-use crate::{
-    AccessIdentity, ETag, ListCursor, ListPage, ObjectInfo, Result, StoreConnection, StoreError,
-    VolumeUrl,
-};
+use crate::{AccessIdentity, ListCursor, ListPage, Result, StoreConnection, StoreError, VolumeUrl};
 
 /// The Azure CLI's variables and the fields of its connection string, which `object_store` knows
 /// under other names.
@@ -32,6 +29,7 @@ const IDENTITY_VARIABLES: [&str; 3] = ["IDENTITY_ENDPOINT", "IDENTITY_HEADER", "
 
 struct Client {
     objects: MicrosoftAzure,
+    lister: BlobLister,
     endpoint: String,
 }
 
@@ -74,15 +72,18 @@ pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
         }
     };
     parse_endpoint("BlobEndpoint, AZURE_STORAGE_SERVICE_ENDPOINT or account name", &endpoint)?;
+    let http = HttpClient::new(Transport::new(&endpoint, None)?);
+    let account = builder.get_config_value(&AzureConfigKey::AccountName).unwrap_or_default();
     let objects = builder
         .with_endpoint(endpoint.clone())
         .with_container_name(&url.bucket)
-        .with_http_connector(SharedConnector(HttpClient::new(Transport::new(&endpoint, None)?)))
+        .with_http_connector(SharedConnector(http.clone()))
         .with_retry(create_single_attempt_config())
         .build()
         .map_err(|error| StoreError::InvalidConfiguration(error.to_string()))?;
+    let lister = BlobLister { http, credentials: objects.credentials().clone(), account };
     let identity = resolve_identity(&endpoint);
-    let backend = Arc::new(RemoteBackend::new(Arc::new(Client { objects, endpoint }), url));
+    let backend = Arc::new(RemoteBackend::new(Arc::new(Client { objects, lister, endpoint }), url));
     Ok(StoreConnection { backend, identity })
 }
 
@@ -109,20 +110,6 @@ impl RemoteClient for Client {
         prefix: &str,
         cursor: Option<&ListCursor>,
     ) -> Result<ListPage> {
-        let page_token = cursor.map(|cursor| cursor.0.clone());
-        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-        let full_prefix = format!("{}{prefix}", url.prefix);
-        let page = self.objects.list_paginated(Some(&full_prefix), options).await;
-        let page = page.map_err(|error| classify_error(&self.endpoint, url, prefix, &error))?;
-        let objects = page.result.objects.into_iter().filter_map(|object| {
-            let key = object.location.as_ref().strip_prefix(&url.prefix)?.to_owned();
-            Some(ObjectInfo {
-                key,
-                size: object.size,
-                etag: object.e_tag.map(ETag),
-                modified_at: object.last_modified.into(),
-            })
-        });
-        Ok(ListPage { objects: objects.collect(), next: page.page_token.map(ListCursor) })
+        self.lister.list_page(&self.endpoint, url, prefix, cursor).await
     }
 }

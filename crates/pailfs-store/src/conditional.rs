@@ -22,6 +22,13 @@ pub enum PutOutcome {
     Superseded(Option<Object>),
 }
 
+impl Condition {
+    /// Returns the condition that a key still holds `object`, where `None` stands for a missing one.
+    pub fn from_object(object: Option<Object>) -> Self {
+        object.map_or(Self::IfAbsent, |object| Self::IfMatch(object.etag))
+    }
+}
+
 impl Store {
     /// Writes `body` if `condition` holds. After an error, the write may still land.
     pub async fn put_if(&self, key: &str, body: Bytes, condition: Condition) -> Result<PutOutcome> {

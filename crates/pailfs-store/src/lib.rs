@@ -5,6 +5,7 @@
 
 mod attempt;
 mod azure;
+mod azure_listing;
 mod backend;
 mod conditional;
 mod connection;
@@ -31,7 +32,7 @@ pub use connection::{AccessIdentity, StoreConnection};
 pub use error::{Result, StoreError};
 pub use health::StoreMetrics;
 pub use histogram::{LATENCY_BOUNDS_SECONDS, LatencyCounts, LatencyHistogram};
-pub use platform::{Platform, SystemPlatform};
+pub use platform::{HostTime, Platform, SystemPlatform};
 pub use priority::{Priority, SharedPriority};
 pub use probe::PROBE_PREFIX;
 pub use remote::contained_panic::is_panic_contained;

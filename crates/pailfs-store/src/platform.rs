@@ -1,15 +1,39 @@
 //! The clock, the randomness and the task spawner, as parameters so that a simulation can
 //! replace them.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
+
+/// A time that another process can compare with its own.
+pub struct HostTime {
+    /// Equal for the processes that share a monotonic clock. Has no whitespace.
+    pub boot_id: String,
+    /// The time on that clock.
+    pub monotonic: Duration,
+    /// The time since 1970 on the machine's wall clock.
+    pub wall: Duration,
+}
+
+impl HostTime {
+    /// Returns the time since `earlier`: on the monotonic clock if they share one.
+    pub fn get_duration_since(&self, earlier: &Self) -> Duration {
+        match !self.boot_id.is_empty() && self.boot_id == earlier.boot_id {
+            true => self.monotonic.saturating_sub(earlier.monotonic),
+            false => self.wall.saturating_sub(earlier.wall),
+        }
+    }
+}
 
 /// Everything nondeterministic that the storage code uses, apart from the store and Tokio timers.
 pub trait Platform: Send + Sync + 'static {
     /// Returns the time on a monotonic clock that keeps counting while the machine is suspended.
     fn get_time(&self) -> Duration;
+    /// Returns the machine's clocks. By default, all processes share [`Platform::get_time`].
+    fn read_host_time(&self) -> HostTime {
+        HostTime { boot_id: String::new(), monotonic: self.get_time(), wall: self.get_time() }
+    }
     /// Returns a uniformly distributed random number.
     fn generate_random(&self) -> u64;
     /// Runs `task` in the background.
@@ -28,6 +52,13 @@ impl Default for SystemPlatform {
 impl Platform for SystemPlatform {
     fn get_time(&self) -> Duration {
         Duration::try_from(clock_gettime(ClockId::Boottime)).expect("boot time is not negative")
+    }
+
+    fn read_host_time(&self) -> HostTime {
+        let boot_id =
+            std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        HostTime { boot_id: boot_id.trim().into(), monotonic: self.get_time(), wall }
     }
 
     fn generate_random(&self) -> u64 {

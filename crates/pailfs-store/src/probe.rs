@@ -35,7 +35,7 @@ impl Store {
     }
 
     /// Deletes `keys` in the background. If that fails, a later orphan sweep deletes them.
-    fn start_probe_delete(&self, keys: Vec<String>) {
+    pub fn start_probe_delete(&self, keys: Vec<String>) {
         let store = self.clone();
         let delete = self.probe_deletes.tasks.track_future(async move {
             if let Err(error) = store.delete(&keys).await {
@@ -55,7 +55,7 @@ impl Store {
     }
 
     /// Returns a handle that waits for a stalled request, once the store has answered any request.
-    fn with_opening_policy(&self) -> Self {
+    pub fn with_opening_policy(&self) -> Self {
         let policy = RetryPolicy::persist_for(OPENING_TIMEOUT);
         self.with_deferred_retry_policy(RetryPolicy { retry_rejections: false, ..policy })
     }
@@ -97,6 +97,24 @@ impl Store {
             drop(self.wait_for_probe_deletes().await);
         }
         result
+    }
+
+    /// Whether the store applies a PUT with `If-Match` to a key that does not exist.
+    pub async fn accepts_match_of_missing_key(&self) -> Result<bool> {
+        let (key, body) = (self.generate_probe_key(), Bytes::from_static(b"missing"));
+        let condition = Condition::IfMatch(ETag(format!("\"{:032x}\"", 0)));
+        let store = self.with_opening_policy();
+        match store.write(&key, &body, &condition).await {
+            Err(StoreError::PreconditionFailed(_) | StoreError::NotFound(_)) => {
+                // The reply to an earlier attempt may have been lost.
+                if store.get(&key).await?.is_none() {
+                    return Ok(false);
+                }
+            }
+            result => drop(result?),
+        }
+        self.start_probe_delete(vec![key]);
+        Ok(true)
     }
 
     async fn probe_key(&self, key: &str) -> Result<()> {

@@ -16,6 +16,8 @@ use crate::{
 };
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
+/// A store sends no byte of its reply before it has deleted every key.
+const DELETE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(50);
 /// The approximate size of a full page of a listing or of a full bulk delete.
 const PAGE_BYTES: u64 = 1 << 20;
 /// [`Store::run_while_uploading`] checks for progress this often during its timeout.
@@ -238,11 +240,20 @@ impl Store {
         Ok(etag)
     }
 
+    /// Creates `key` with 8 random bytes that differ in each attempt, so that a late attempt cannot
+    /// bring back the ETag of another. Fails with `PreconditionFailed` if the key exists.
+    pub async fn create_with_unique_body(&self, key: &str) -> Result<ETag> {
+        let generate_body = || self.get_platform().generate_random().to_le_bytes().to_vec().into();
+        let send = || self.backend.put(key, generate_body(), &Condition::IfAbsent);
+        self.executor.execute(self.describe_call(true, size_of::<u64>() as u64), send).await
+    }
+
     /// Deletes `keys`. A missing key counts as deleted.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for batch in keys.chunks(MAX_KEYS_PER_DELETE) {
             let size = PAGE_BYTES * batch.len() as u64 / MAX_KEYS_PER_DELETE as u64;
-            let call = self.describe_page_call(true, size);
+            let mut call = self.describe_page_call(true, size);
+            call.policy.reply_timeout += DELETE_TIMEOUT_PER_KEY * batch.len() as u32;
             self.executor.execute(call, || self.backend.delete(batch)).await?;
         }
         Ok(())

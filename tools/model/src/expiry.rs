@@ -1,4 +1,4 @@
-//! When a collector may ignore a lease, if the store's clock steps forward once.
+//! When a collector may ignore a lease, if the store's clock steps forward any number of times.
 //!
 //! One lease is renewed at any time or never. A collector may pause between any two steps, and may
 //! be replaced by a process that remembers nothing. A PUT of the marker that was sent may be
@@ -12,7 +12,7 @@ use crate::require;
 pub const EXPIRY_FOLLOWS_THE_LIFETIME: &str = "a lease expires only after its lifetime";
 
 const LIFETIME_TICKS: u8 = 2;
-/// Long enough to cover the intervals before and after a marker.
+/// The sum of all steps. Long enough to cover the intervals before and after a marker.
 const MAX_STEP_TICKS: u8 = 2 * LIFETIME_TICKS + 1;
 
 /// A deliberately broken variant of the protocol.
@@ -22,8 +22,10 @@ pub enum Mutation {
     StoreClockTrusted,
     /// Any marker confirms the expiry, however young it is.
     MarkerAgeIgnored,
-    /// A marker counts although it was stored before the lease became overdue.
+    /// A marker counts although it belongs to an earlier renewal.
     EarlierMarkerAccepted,
+    /// The age of a marker is measured only on the store's clock.
+    MarkerHasNoOwnTime,
     /// The time at which a lease was first seen is kept across its renewals.
     ObservationKeptAfterRenewal,
     /// The collector reads its own clock after the lease.
@@ -46,6 +48,13 @@ struct Time {
     store: u8,
 }
 
+/// The store's time of a renewal, and a real time at which a collector had read it.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Marker {
+    renewed_at: u8,
+    read_at: u8,
+}
+
 /// How the lease has expired.
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 enum Outcome {
@@ -59,8 +68,9 @@ enum Outcome {
 pub struct State {
     now: Time,
     renewed_at: Time,
-    marked_at: Option<u8>,
-    is_marker_sent: bool,
+    /// The marker, and the store's time of its PUT.
+    marker: Option<(Marker, u8)>,
+    sent_marker: Option<Marker>,
     round_started_at: Option<Time>,
     /// The renewal that this round has read.
     read_renewal: Option<Time>,
@@ -107,15 +117,19 @@ impl ExpiryModel {
         let own_time = if is_late { state.now.real } else { started_at.real };
         let is_observed = exceeds_lifetime(state.observation?.1, own_time)
             || self.has_mutation(Mutation::StoreClockTrusted);
-        let overdue_at = state.marked_at.filter(|&time| {
-            exceeds_lifetime(renewal.store, time)
+        let marker = state.marker.filter(|(marker, stored_at)| {
+            marker.renewed_at == renewal.store && exceeds_lifetime(renewal.store, *stored_at)
                 || self.has_mutation(Mutation::EarlierMarkerAccepted)
         });
-        let is_marked = overdue_at.is_some_and(|time| {
-            exceeds_lifetime(time, started_at.store)
+        let is_marked = marker.is_some_and(|(marker, stored_at)| {
+            let is_old = exceeds_lifetime(marker.read_at, own_time)
+                || self.has_mutation(Mutation::MarkerHasNoOwnTime);
+            is_old && exceeds_lifetime(stored_at, started_at.store)
                 || self.has_mutation(Mutation::MarkerAgeIgnored)
         });
-        state.is_marker_sent |= overdue_at.is_none();
+        if marker.is_none() {
+            state.sent_marker = Some(Marker { renewed_at: renewal.store, read_at: state.now.real });
+        }
         state.outcome = match (is_observed, is_marked) {
             (false, false) => None,
             _ if !exceeds_lifetime(renewal.real, started_at.real) => Some(Outcome::Premature),
@@ -134,12 +148,12 @@ impl ExpiryModel {
                 state.now = Time { real: now.real + 1, store: now.store + 1 };
             }
             Action::StepClock(tick_count) => {
-                require(now.store == now.real)?;
+                require(now.store + tick_count <= now.real + MAX_STEP_TICKS)?;
                 state.now.store += tick_count;
             }
             Action::Renew => state.renewed_at = now,
-            Action::ApplyMarkerPut => state.marked_at = state.is_marker_sent.then_some(now.store),
-            Action::SweepMarker => state.marked_at = None,
+            Action::ApplyMarkerPut => state.marker = Some((state.sent_marker?, now.store)),
+            Action::SweepMarker => state.marker = None,
             Action::ReplaceCollector => {
                 (state.round_started_at, state.read_renewal, state.observation) =
                     (None, None, None);

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | [`commit`] | Manifests form one chain; an old writer cannot extend it | Atomic conditional PUT |
 //! | [`flush`] | A liveness record covers every version that references its object | `commit` |
-//! | [`expiry`] | A lease expires only after its lifetime | At most one step of the store's clock |
+//! | [`expiry`] | A lease expires only after its lifetime | No step of a collector's own clock |
 //! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush`, `expiry` |
 //! | [`leaseless`] | The minimum age spares the versions of a reader without a lease | `commit`, `flush`, no step of the store's clock |
 //! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
@@ -13,6 +13,7 @@
 //! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
 //! | [`repair`] | A rebuilt manifest has the last commit | `commit`, a lease that outlasts its writer |
 //! | [`reset`] | A reset commit loses no object to a paused collector | `commit`, `flush`, `lease` |
+//! | [`owner`] | A fenced writer's commit fails even if it recreates the manifest | The owner record is not lost |
 //! | [`deletion`] | A deletion harms neither a new writer nor the next volume | Atomic conditional PUT |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
@@ -26,6 +27,7 @@ pub mod flush;
 pub mod history;
 pub mod lease;
 pub mod leaseless;
+pub mod owner;
 pub mod repair;
 pub mod reset;
 pub mod rollback;

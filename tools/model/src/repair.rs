@@ -24,6 +24,8 @@ pub enum Mutation {
     ExpiredLeaseAlwaysDeleted,
     /// A collector keeps only the lease of the manifest's epoch.
     ReplacedLeaseAlwaysDeleted,
+    /// A commit does not wait for its writer's lease.
+    CommitPrecedesLease,
 }
 
 /// The variant to check.
@@ -54,8 +56,10 @@ pub struct State {
 /// One atomic step, of the writer with the given epoch or concerning its lease.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    /// The writer opens, and stores its lease.
+    /// The writer opens.
     Open,
+    /// The store applies the PUT of the lease.
+    StoreLease,
     /// The writer publishes a commit.
     Commit,
     /// The writer stores a restore point of its last version.
@@ -91,11 +95,17 @@ impl RepairModel {
         match action {
             Action::Open => {
                 require(epoch == state.epoch + 1 && !state.is_manifest_lost)?;
-                (state.epoch, state.leases) = (epoch, state.leases | writer);
+                state.epoch = epoch;
+            }
+            Action::StoreLease => {
+                require(is_running)?;
+                state.leases |= writer;
             }
             Action::Commit => {
                 require(is_current && !state.is_manifest_lost)?;
                 require(state.commit_count < MAX_COMMIT_COUNT)?;
+                let skips_wait = self.mutation == Some(Mutation::CommitPrecedesLease);
+                require(has_index(state.leases, epoch) || skips_wait)?;
                 state.commit_count += 1;
                 state.uncovered_writers |= writer;
             }
@@ -142,7 +152,7 @@ impl Model for RepairModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
         use Action::*;
-        for action in [Open, Commit, StorePoint, Close, Die, Collect, DeleteLease] {
+        for action in [Open, StoreLease, Commit, StorePoint, Close, Die, Collect, DeleteLease] {
             actions.extend((0..WRITER_COUNT).map(|epoch| (epoch, action)));
         }
         actions.extend([(0, LoseManifest), (0, Repair)]);

@@ -11,7 +11,6 @@ use crate::{Mask, collect_mask, has_index, require, to_mask};
 /// No object of a named snapshot is swept.
 pub const NAMED_SNAPSHOT_IS_INTACT: &str = "a named snapshot is intact";
 /// No checking writer opens on a manifest that a lease or a named snapshot shows as rolled back.
-/// A rollback that overlaps the open can be missed, and is left to the check before the sweep.
 pub const ROLLED_BACK_MANIFEST_IS_NOT_EXTENDED: &str = "a rolled-back manifest is not extended";
 /// The check fails only after a rollback.
 pub const REFUSAL_FOLLOWS_A_ROLLBACK: &str = "a refusal follows a rollback";
@@ -29,6 +28,8 @@ pub enum Mutation {
     LeasesIgnored,
     /// The lease and the snapshot are compared with the manifest that was read before them.
     SecondReadSkipped,
+    /// A writer does not repeat the check after its PUT.
+    CheckNotRepeated,
 }
 
 /// The bounds and the variant to check.
@@ -70,7 +71,6 @@ enum Phase {
     },
     Accepted {
         basis: u8,
-        references: References,
     },
     Refused,
 }
@@ -84,8 +84,8 @@ pub struct State {
     references: References,
     deleted_objects: Mask,
     is_rolled_back: bool,
-    /// Whether the rollback preceded the first read of the current check.
-    is_checking_rollback: bool,
+    /// Whether the checking process has published a manifest, and has not opened yet.
+    is_opening: bool,
     has_extended_rollback: bool,
     phase: Phase,
 }
@@ -107,7 +107,7 @@ pub enum Action {
     Read,
     /// The checking process deletes the objects of older epochs that its manifest does not know.
     Sweep,
-    /// The checking process opens as a writer, by a conditional PUT.
+    /// The checking process sends its conditional PUT, or opens after repeating the check.
     Open,
 }
 
@@ -157,8 +157,9 @@ impl RollbackModel {
     }
 
     fn sweep_orphans(&self, state: &mut State) -> Option<()> {
+        require(!state.is_opening)?;
         let basis = match state.phase {
-            Phase::Accepted { basis, .. } => basis,
+            Phase::Accepted { basis } => basis,
             Phase::Started { basis } if self.has_mutation(Mutation::SweepNotChecked) => basis,
             _ => return None,
         };
@@ -170,15 +171,26 @@ impl RollbackModel {
     }
 
     fn open_writer(&self, state: &mut State) -> Option<()> {
-        let Phase::Accepted { basis, references } = state.phase else { return None };
+        let Phase::Accepted { basis } = state.phase else { return None };
         require(basis == state.head)?;
-        let manifest = state.get_manifest(basis);
-        let is_newer = |index| state.get_manifest(index).version > manifest.version;
-        let is_shown = references.lease.is_some_and(is_newer)
-            || references.snapshot.is_some_and(|i| i > 0 && !has_index(manifest.objects, i));
-        state.has_extended_rollback |= is_shown && state.is_checking_rollback;
-        state.phase = Phase::Idle;
-        self.publish_manifest(state, true)
+        if !state.is_opening {
+            self.publish_manifest(state, true)?;
+            (state.is_opening, state.phase) = (true, Phase::Started { basis: state.head });
+            if !self.has_mutation(Mutation::CheckNotRepeated) {
+                return Some(());
+            }
+        }
+        let (Phase::Started { basis: own } | Phase::Accepted { basis: own }) = state.phase else {
+            return None;
+        };
+        let (manifest, References { lease, snapshot }) =
+            (state.get_manifest(own), state.references);
+        let is_newer = |i| i < own && state.get_manifest(i).version > manifest.version;
+        let is_abandoned = |i| (1..own).contains(&i) && !has_index(manifest.objects, i);
+        state.has_extended_rollback |=
+            lease.is_some_and(is_newer) || snapshot.is_some_and(is_abandoned);
+        (state.is_opening, state.phase) = (false, Phase::Idle);
+        Some(())
     }
 
     fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
@@ -203,16 +215,13 @@ impl RollbackModel {
             }
             Action::Read => {
                 state.phase = match state.phase {
-                    Phase::Idle => {
-                        state.is_checking_rollback = state.is_rolled_back;
-                        Phase::Started { basis: state.head }
-                    }
+                    Phase::Idle => Phase::Started { basis: state.head },
                     Phase::Started { basis } => {
                         Phase::Listed { basis, references: state.references }
                     }
                     Phase::Listed { basis, references } => {
                         match self.accepts_references(state, basis, references) {
-                            true => Phase::Accepted { basis, references },
+                            true => Phase::Accepted { basis },
                             false => Phase::Refused,
                         }
                     }

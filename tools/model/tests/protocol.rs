@@ -134,6 +134,7 @@ mod rollback {
         detects_unchecked_sweep: MODEL, SweepNotChecked => NAMED_SNAPSHOT_IS_INTACT;
         detects_versions_that_caught_up: MODEL, OnlyVersionsCompared => NAMED_SNAPSHOT_IS_INTACT;
         detects_ignored_leases: MODEL, LeasesIgnored => ROLLED_BACK_MANIFEST_IS_NOT_EXTENDED;
+        detects_single_check: MODEL, CheckNotRepeated => ROLLED_BACK_MANIFEST_IS_NOT_EXTENDED;
         detects_skipped_second_read: MODEL, SecondReadSkipped => REFUSAL_FOLLOWS_A_ROLLBACK;
     }
 }
@@ -143,13 +144,14 @@ mod expiry {
 
     use super::*;
 
-    const MODEL: ExpiryModel = ExpiryModel { max_time: 7, mutation: None };
+    const MODEL: ExpiryModel = ExpiryModel { max_time: 4, mutation: None };
 
     define_correctness_tests! { satisfies_properties: MODEL; }
 
     define_mutation_tests! { ExpiryModel;
         detects_trusted_store_clock: MODEL, StoreClockTrusted => EXPIRY_FOLLOWS_THE_LIFETIME;
         detects_young_marker: MODEL, MarkerAgeIgnored => EXPIRY_FOLLOWS_THE_LIFETIME;
+        detects_marker_on_one_clock: MODEL, MarkerHasNoOwnTime => EXPIRY_FOLLOWS_THE_LIFETIME;
         detects_earlier_marker: MODEL, EarlierMarkerAccepted => EXPIRY_FOLLOWS_THE_LIFETIME;
         detects_kept_observation: MODEL, ObservationKeptAfterRenewal => EXPIRY_FOLLOWS_THE_LIFETIME;
         detects_late_own_clock: MODEL, OwnClockReadLate => EXPIRY_FOLLOWS_THE_LIFETIME;

@@ -11,6 +11,7 @@ fn repair_is_correct() {
 #[test]
 fn each_mutation_is_caught() {
     for mutation in [
+        Mutation::CommitPrecedesLease,
         Mutation::LeaseAlwaysReleased,
         Mutation::ExpiredLeaseAlwaysDeleted,
         Mutation::ReplacedLeaseAlwaysDeleted,

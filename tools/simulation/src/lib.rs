@@ -7,6 +7,7 @@ mod actors;
 mod bucket;
 mod checker;
 mod damage;
+mod deletion;
 mod failover;
 mod model;
 mod network;
@@ -20,6 +21,7 @@ mod session;
 mod world;
 
 pub use damage::{DamageKind, RecoveryMethod, run_damage_case};
+pub use deletion::run_deletions;
 pub use scenario::run_simulation;
 pub use script::{Step, run_script};
 pub use seeds::{Summary, run_seeds};

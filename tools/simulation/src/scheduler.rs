@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
-use pailfs_store::Platform;
+use pailfs_store::{HostTime, Platform};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -194,6 +194,14 @@ impl Process {
 impl Platform for Process {
     fn get_time(&self) -> Duration {
         self.scheduler.get_time() + self.clock_offset
+    }
+
+    fn read_host_time(&self) -> HostTime {
+        HostTime {
+            boot_id: String::new(),
+            monotonic: self.get_time(),
+            wall: self.scheduler.get_time(),
+        }
     }
 
     fn generate_random(&self) -> u64 {

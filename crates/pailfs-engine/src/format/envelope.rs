@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Error, Result};
 
+/// No release will write a higher format version, so a higher one is damage.
+const MAX_FUTURE_FORMAT: u32 = 255;
+
 /// The format of a volume, and the encoding of a frame's payload.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
@@ -105,7 +108,12 @@ fn report_unknown_format(
             key,
             format!("it has format version {found}, and the checksum of version {format}"),
         ),
-        None => Error::UnsupportedFormat { key: key.to_owned(), found },
+        None if (1..=MAX_FUTURE_FORMAT).contains(&found) => {
+            Error::UnsupportedFormat { key: key.to_owned(), found }
+        }
+        None => {
+            Error::corrupt(key, format!("it has format version {found}, which no release writes"))
+        }
     }
 }
 

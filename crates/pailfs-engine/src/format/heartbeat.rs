@@ -1,4 +1,4 @@
-//! The objects by which a standby learns whether the writer is alive. They have tagged fields in
+//! The objects that show who the writer is, and whether it is alive. They have tagged fields in
 //! volumes of every format, since a release without heartbeats never reads them.
 
 use super::{TaggedRecord, WriterId};
@@ -33,6 +33,21 @@ pub struct HeartbeatRequest {
 
 impl TaggedRecord for HeartbeatRequest {
     const RECORD_MAGIC: &[u8; 8] = b"pailfsSB";
+}
+
+/// Names the newest writer, on a store that accepts `If-Match` for a missing key.
+#[derive(Clone, prost::Message)]
+pub struct OwnerRecord {
+    /// The writer.
+    #[prost(fixed64, tag = "1")]
+    pub writer_id: u64,
+    /// Its epoch.
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
+}
+
+impl TaggedRecord for OwnerRecord {
+    const RECORD_MAGIC: &[u8; 8] = b"pailfsOW";
 }
 
 /// Shows that a writer is alive, or that it has closed.

@@ -18,7 +18,7 @@ mod table;
 
 pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk, decode_chunk};
 pub use envelope::{Envelope, Format, TaggedRecord, decode_fields, decode_value, encode_value};
-pub use heartbeat::{Heartbeat, HeartbeatRequest};
+pub use heartbeat::{Heartbeat, HeartbeatRequest, OwnerRecord};
 pub use layer::{Entry, Index, Key, Layer, TableRef, Value};
 pub use lease::LeaseRecord;
 pub use log::{LogBuilder, LogIndex};

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, SystemTime};
 
-/// An age limit up to this is compared with the plain age, so that one `pailfs gc` applies it.
+/// A retention up to this is compared with the plain age, so that one `pailfs gc` applies it.
 const MAX_UNCONFIRMED_LIMIT: Duration = Duration::from_secs(60);
 
 pub(super) struct HistoryClock {
@@ -44,7 +44,7 @@ impl HistoryClock {
         self.get_plain_age(time).saturating_sub(intervals.max().unwrap_or_default())
     }
 
-    /// Whether the entry that was stored at `time` has reached the age `limit`.
+    /// Whether the entry that was stored at `time` has reached the retention `limit`.
     pub fn has_reached_age(&self, time: SystemTime, limit: Duration) -> bool {
         match limit <= MAX_UNCONFIRMED_LIMIT {
             true => self.get_plain_age(time) >= limit,

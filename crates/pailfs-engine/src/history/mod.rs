@@ -6,6 +6,8 @@
 //! - A restore point is stored as pending first, which already protects its objects. It is
 //!   completed only if none of them had been retired by then, so a late writer stores no restore
 //!   point that lacks objects.
+//! - Each attempt to store it as pending has another body. So late attempts cannot store it again
+//!   after its delete: the ETag that its completion requires does not come back.
 //! - The time of an entry is the store's, and is not earlier than the commit of its version.
 //! - A round that deletes a restore point still protects it. A reader stores its lease before it
 //!   checks that the restore point exists, so a round that misses the point finds the lease.
@@ -21,7 +23,7 @@ mod thinning;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use pailfs_store::ObjectInfo;
+use pailfs_store::{ObjectInfo, Store};
 pub(crate) use plan::HistoryPlan;
 
 use crate::format::{Envelope, Manifest};
@@ -30,8 +32,8 @@ use crate::rollback::ManifestOrigin;
 use crate::stored_version::StoredManifest;
 use crate::{Epoch, Result, Version, Volume};
 
-/// The body of a restore point that is being stored.
-pub(crate) const PENDING_BODY: Bytes = Bytes::from_static(b"pending\n");
+/// The size of a restore point that is being stored.
+pub(crate) const PENDING_BYTES: usize = 8;
 /// Separates restore points that the store lists with one time, so that each can be selected.
 pub(crate) const SAME_TIME_STEP: Duration = Duration::from_micros(1);
 const MARK_BODY: Bytes = Bytes::from_static(b"mark\n");
@@ -50,6 +52,15 @@ pub struct RestorePoint {
     pub epoch: Epoch,
     /// When it was stored, on the store's clock. It has no later commit.
     pub time: SystemTime,
+}
+
+impl RestorePoint {
+    /// Returns the time that selects the newest of the restore points that the store lists with this
+    /// one's time. Unlike `time`, it does not depend on how many older ones there are.
+    pub fn get_latest_time(&self) -> SystemTime {
+        let since_epoch = self.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        self.time + SAME_TIME_STEP * (999 - since_epoch.subsec_micros() % 1000)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -87,7 +98,7 @@ impl Entry {
             (origin, EntryKind::TimeMark)
         } else if let Some(point_name) = name.strip_prefix(PIN_NAME_PREFIX) {
             (ManifestOrigin::parse_name(point_name)?, EntryKind::Pin)
-        } else if object.size == PENDING_BODY.len() as u64 {
+        } else if object.size == PENDING_BYTES as u64 {
             (ManifestOrigin::parse_name(name)?, EntryKind::PendingRestorePoint)
         } else {
             (ManifestOrigin::parse_name(name)?, EntryKind::RestorePoint)
@@ -159,7 +170,7 @@ impl Volume {
         point: &RestorePoint,
     ) -> Result<Option<StoredManifest>> {
         let object = self.store.get(&point.key).await?;
-        let Some(object) = object.filter(|object| object.body != PENDING_BODY) else {
+        let Some(object) = object.filter(|object| object.body.len() != PENDING_BYTES) else {
             return Ok(None);
         };
         let manifest = Manifest::decode(&point.key, &object.body)?;
@@ -176,10 +187,13 @@ impl Volume {
 
     /// Stores the time mark of `plan`, if it needs one.
     pub(crate) async fn store_time_mark(&self, plan: &HistoryPlan) -> Result<()> {
-        if let Some(origin) = plan.time_mark {
-            let name = origin.format_unique_name(self.generate_random());
-            self.store.put(&format!("{HISTORY_PREFIX}{name}"), MARK_BODY).await?;
-        }
+        let Some(origin) = plan.time_mark else { return Ok(()) };
+        self.put_time_mark(&self.store, origin).await
+    }
+
+    pub(crate) async fn put_time_mark(&self, store: &Store, origin: ManifestOrigin) -> Result<()> {
+        let name = origin.format_unique_name(self.generate_random());
+        store.put(&format!("{HISTORY_PREFIX}{name}"), MARK_BODY).await?;
         Ok(())
     }
 }

@@ -119,7 +119,7 @@ impl<'a> Planner<'a> {
     /// Returns the newest version that is known to have been published `age` ago. Every older one
     /// has been superseded for that long.
     fn find_aged_version(&self, age: Duration) -> Version {
-        let is_aged = |entry: &&Entry| self.clock.has_reached_age(entry.time, age);
+        let is_aged = |entry: &&Entry| self.clock.get_confirmed_age(entry.time) >= age;
         self.history.0.iter().rfind(is_aged).map_or(Version(0), |entry| entry.origin.version)
     }
 
@@ -136,7 +136,8 @@ impl<'a> Planner<'a> {
     /// Keeps the newest time mark that has reached `min_age`, and the later ones.
     fn keep_min_age_marks(&mut self, min_age: Duration) {
         let marks = self.list_spaced_marks(min_age);
-        let start = marks.iter().rposition(|mark| self.clock.has_reached_age(mark.time, min_age));
+        let start =
+            marks.iter().rposition(|mark| self.clock.get_confirmed_age(mark.time) >= min_age);
         self.needed_mark_keys.extend(marks[start.unwrap_or(0)..].iter().map(|mark| &mark.key));
     }
 

@@ -7,12 +7,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pailfs_store::{Condition, Priority, PutOutcome};
+use pailfs_store::{Condition, Priority, PutOutcome, StoreError};
 use tokio::time::sleep;
 
 use super::Maintenance;
 use crate::format::{Envelope, Manifest};
-use crate::history::PENDING_BODY;
+use crate::history::PENDING_BYTES;
 use crate::{Result, Version};
 
 /// The writer checks this often in each maintenance interval whether a restore point is due.
@@ -58,6 +58,11 @@ impl Maintenance {
         self.state.volume.run_recorded("history", self.store_head(&mut newest)).await
     }
 
+    /// Makes the next restore point due, unless one has at least `version`.
+    pub fn require_point_since(&self, version: Version) {
+        self.min_point_version.fetch_max(version.0, Relaxed);
+    }
+
     /// Whether history is on, and no restore point is known to have the last sync.
     pub async fn is_restore_point_outdated(&self) -> bool {
         let newest_version = self.newest_point.lock().await.as_ref().map(|newest| newest.version);
@@ -93,7 +98,17 @@ impl Maintenance {
             return Ok(());
         }
         let key = manifest.get_origin().format_restore_point_key();
-        let stored = match volume.store.put_if(&key, PENDING_BODY, Condition::IfAbsent).await? {
+        let pending = match volume.store.create_with_unique_body(&key).await {
+            // Only this writer uses `key`.
+            Err(StoreError::PreconditionFailed(_)) => match volume.store.get(&key).await? {
+                Some(object) if object.body.len() == PENDING_BYTES => {
+                    PutOutcome::Applied(object.etag)
+                }
+                object => PutOutcome::Superseded(object),
+            },
+            result => PutOutcome::Applied(result?),
+        };
+        let stored = match pending {
             PutOutcome::Applied(etag) => {
                 state.check_ownership().await?;
                 drop(flush_guard);

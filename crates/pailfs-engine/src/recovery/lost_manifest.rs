@@ -5,7 +5,8 @@ use pailfs_store::Condition;
 
 use super::StoredVersion;
 use crate::format::{FeatureRole, Format, Manifest, ObjectId, ObjectKind, WriterId};
-use crate::keys::MANIFEST_KEY;
+use crate::keys::{LOG_PREFIX, MANIFEST_KEY, TABLE_PREFIX};
+use crate::listing_checks::RECORD_DIRECTORIES;
 use crate::rollback::ManifestOrigin;
 use crate::{Epoch, Error, LeaseInfo, Result, Snapshot, Version, Volume};
 
@@ -68,9 +69,15 @@ impl Volume {
 
     /// Returns the id and the size of each log object and table in the bucket.
     pub(crate) async fn list_stored_objects(&self) -> Result<Vec<(ObjectId, u32)>> {
-        let objects = self.store.list("").await?.into_iter();
+        let directories = [&RECORD_DIRECTORIES[..], &[LOG_PREFIX, TABLE_PREFIX]].concat();
+        let list_objects = async { Ok(self.store.list("").await?) };
+        let (objects, ()) = try_join(list_objects, self.check_directories(&directories)).await?;
+        if objects.is_empty() {
+            self.probe_listing("").await?;
+        }
         let parse_key = |key: &str| ObjectId::parse_key(key, self.get_id());
         Ok(objects
+            .into_iter()
             .filter_map(|object| Some((parse_key(&object.key)?, object.size as u32)))
             .collect())
     }
@@ -150,7 +157,7 @@ impl LostManifest {
         let newest = manifests.iter().max_by_key(|m| (m.get_format(), m.get_sequence_key()));
         let newest = newest.expect("`manifests` has the manifest of `source`");
         newest.check_features(FeatureRole::Writer)?;
-        let mut settings = newest.settings.clone();
+        let mut settings = volume.read_newest_settings(newest).await?;
         if stored.versions.iter().any(|stored| matches!(stored, StoredVersion::Point(_))) {
             settings.format = settings.format.max(Format::V2);
         }

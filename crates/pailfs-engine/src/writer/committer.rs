@@ -173,13 +173,17 @@ async fn replace_manifest(
     let (store, sent_at) = (state.get_store(Priority::Control), state.volume.get_time());
     let current = loop {
         let outcome = store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await;
+        let outcome = match outcome {
+            Ok(PutOutcome::Applied(etag)) => state.check_owner_record(&store, etag).await,
+            outcome => outcome.map_err(Error::from),
+        };
         let current = match outcome {
             Ok(PutOutcome::Applied(etag)) => {
                 state.record_publication(manifest, etag, sent_at);
                 return (Ok(true), None);
             }
             Ok(PutOutcome::Superseded(current)) => state.volume.decode_manifest(current),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(error),
         };
         let (current, current_etag) = match current {
             Ok(current) => current,
@@ -199,6 +203,8 @@ async fn replace_manifest(
         }
         (manifest.settings, etag) = (current.settings, current_etag);
     };
+    let published = state.get_snapshot().get_manifest().get_origin();
+    state.volume.record_rollback(&current, published).await;
     let create_replaced_error = || {
         Error::VolumeReplaced(format!(
             "its manifest was overwritten with version {}, while this writer was publishing version {}",

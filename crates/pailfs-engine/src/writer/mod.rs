@@ -17,6 +17,7 @@ mod idle_check;
 mod log_object;
 mod monitor;
 mod notice;
+mod owner_record;
 mod ownership;
 mod reset;
 mod sorted_batch;
@@ -49,7 +50,7 @@ use crate::format::{MAX_CHUNK_BYTES, Manifest};
 use crate::lease::{Lease, LeaseHolder};
 use crate::maintenance::Maintenance;
 use crate::snapshot::VersionPins;
-use crate::{ChunkKey, Epoch, Error, Result, Snapshot, Version, Volume};
+use crate::{ChunkKey, Error, Result, Snapshot, Version, Volume};
 
 /// How long closing may spend on its last round of maintenance, and on its last restore point.
 const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,6 +79,8 @@ pub(crate) struct WriterState {
     /// Cancelled after `failure` is set.
     pub shutdown: CancellationToken,
     failure: OnceLock<Error>,
+    /// Whether each commit must read the [owner record](owner_record).
+    has_owner_record: bool,
     /// The last manifest that this writer has published.
     head: Mutex<(Snapshot, ETag)>,
     /// No newer writer had opened at this [`Volume::get_time`].
@@ -94,6 +97,7 @@ impl WriterState {
         volume: &Arc<Volume>,
         manifest: Manifest,
         etag: ETag,
+        has_owner_record: bool,
     ) -> (Arc<Self>, committer::Requests) {
         let (version_pins, (edits, requests)) = (Arc::default(), mpsc::unbounded_channel());
         let state = Arc::new(Self {
@@ -105,6 +109,7 @@ impl WriterState {
             flush_needed: Notify::new(),
             shutdown: CancellationToken::new(),
             failure: OnceLock::new(),
+            has_owner_record,
             confirmed_at: Mutex::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             edits,
@@ -197,8 +202,9 @@ impl Writer {
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
         let started_at = volume.get_time();
-        let (manifest, etag) = takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
-        let (state, requests) = WriterState::new(volume, manifest, etag);
+        let (manifest, etag, has_owner_record) =
+            takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
+        let (state, requests) = WriterState::new(volume, manifest, etag, has_owner_record);
         state.record_confirmation(started_at);
         Ok(Self::start(state, requests))
     }
@@ -288,7 +294,13 @@ impl Writer {
         if self.is_flush_overdue() {
             state.run_until_failure(Box::pin(self.maintenance.run_flush())).await?;
         }
-        state.publish(state.run_until_failure(prepare).await?).await
+        let edit = state.run_until_failure(prepare).await?;
+        // The lease can be the only evidence of the commit; see `crate::recovery`.
+        while state.lease.get_valid_key().is_none() {
+            let store = state.get_store(Priority::Control);
+            state.run_until_failure(Box::pin(state.lease.acquire(&store))).await?;
+        }
+        state.publish(edit).await
     }
 
     /// Returns false for a writer's first commit, which may be the restore that repairs the volume.
@@ -325,12 +337,20 @@ impl Writer {
         self.state.run_until_failure(self.maintenance.store_restore_point()).await
     }
 
+    /// Like [`Writer::store_restore_point`], but does not rely on an earlier writer's restore point,
+    /// which may be damaged.
+    pub async fn store_new_restore_point(&self) -> Result<()> {
+        self.maintenance.require_point_since(self.opened_version);
+        self.store_restore_point().await
+    }
+
     /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
-        // The first writer inherits no garbage, and its one bulk commit is published as flushed.
-        let is_first_load =
-            self.state.volume.options.is_bulk_transfer && self.state.allocator.epoch == Epoch(1);
+        // The first writer inherits no garbage, and its one bulk commit is published as flushed. One
+        // that replaces a lost manifest must not collect before its settings have been checked.
+        let is_first_load = self.state.volume.options.is_bulk_transfer
+            && self.get_snapshot().get_manifest().previous_writers.is_empty();
         if !is_first_load && self.check_failure().is_ok() {
             // The maintenance records its own errors, and the next writer repeats what is left.
             drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);

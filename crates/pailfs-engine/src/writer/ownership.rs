@@ -32,12 +32,15 @@ impl WriterState {
         (*self.confirmed_at.lock() + CONFIRMATION_VALIDITY).saturating_sub(time)
     }
 
-    /// Fails if the store's manifest belongs to another writer.
+    /// Fails if the store's manifest belongs to another writer, or has been rolled back.
     pub(crate) async fn check_ownership(&self) -> Result<()> {
+        let published = self.get_snapshot().get_manifest().get_origin();
         let (poll_sent_at, etag) = (self.volume.get_time(), self.head.lock().1.clone());
         let reply = self.volume.poll_manifest(&self.get_store(Priority::Control), &etag).await?;
         if let Some((manifest, etag)) = reply {
+            self.volume.record_rollback(&manifest, published).await;
             self.check_owner(&manifest)?;
+            manifest.check_descent(published)?;
             self.adopt_settings(manifest, etag);
         }
         self.record_confirmation(poll_sent_at);

@@ -6,9 +6,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::{TryStreamExt, stream};
 use pailfs_store::{ETag, Priority, PutOutcome};
 
+use super::owner_record::{prepare_owner_record, store_owner_record};
 use super::{Edit, LogObject, ObjectPin, Uploader, Writer, WriterState};
 use crate::bulk::{ChunkEntry, stream_live_entries};
 use crate::format::{ChunkRef, Envelope, Format, Index, Manifest, ObjectId};
@@ -173,6 +175,7 @@ impl Writer {
             builder.prepare_reset().await?;
         let mut edit = Edit::new(apply);
         (edit.log_objects, edit.table_pins, edit.guard) = (log_objects, table_pins, Some(guard));
+        self.wait_for_lease().await?;
         state.run_with_timeout(state.publish(edit)).await?;
         Ok(copied_bytes)
     }
@@ -186,10 +189,16 @@ impl Writer {
     ) -> Result<(Self, u64)> {
         let volume = snapshot.get_volume();
         volume.store.probe_conditional_writes().await?;
-        let objects = volume.list_stored_objects().await?;
+        let (objects, owner_condition) =
+            try_join(volume.list_stored_objects(), prepare_owner_record(&volume.store)).await?;
         let mut manifest =
             volume.accept_manifest(lost.create_replacement(snapshot, &objects).await?)?;
-        let (state, requests) = WriterState::new(volume, manifest.clone(), ETag(String::new()));
+        let (state, requests) = WriterState::new(
+            volume,
+            manifest.clone(),
+            ETag(String::new()),
+            owner_condition.is_some(),
+        );
         let cancel_uploads = state.shutdown.clone().drop_guard();
         let (format, buffer_bytes) =
             (manifest.get_format(), volume.options.get_upload_buffer_bytes());
@@ -217,6 +226,7 @@ impl Writer {
                     )));
                 }
             };
+        store_owner_record(volume, &manifest, owner_condition).await?;
         *state.head.lock() = (Snapshot::new(volume, manifest, &state.version_pins), etag);
         state.record_confirmation(sent_at);
         cancel_uploads.disarm();

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, try_join};
+use futures::future::{join3, try_join};
 use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome};
 
 use super::NoticeSender;
+use super::owner_record::{prepare_owner_record, store_owner_record};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, MANIFEST_KEY, is_random_key};
@@ -20,27 +21,37 @@ pub(super) struct Predecessor {
     tombstone: Option<Manifest>,
 }
 
-/// Publishes a manifest that has a new epoch and a new writer id, and returns it. The first
-/// attempt replaces a result of [`read_predecessor`].
+/// Publishes a manifest that has a new epoch and a new writer id, and returns it, with whether the
+/// writer has an [owner record](super::owner_record). The first attempt replaces
+/// a result of [`read_predecessor`].
 pub(super) async fn acquire_epoch(
     volume: &Arc<Volume>,
     Predecessor { manifest: mut current, mut condition, mut tombstone }: Predecessor,
     check_manifest: impl Fn(&Manifest) -> Result<()>,
-) -> Result<(Manifest, ETag)> {
+) -> Result<(Manifest, ETag, bool)> {
     let check_manifest = |manifest: &Manifest| {
         manifest.check_features(FeatureRole::Writer)?;
         check_manifest(manifest)
     };
     check_manifest(&current)?;
-    let (probed, checked) =
-        join(volume.store.probe_conditional_writes(), volume.check_rollback(&current)).await;
+    let check_prefix = async {
+        match condition {
+            // An incomplete listing could have hidden a volume that has lost its manifest.
+            Condition::IfAbsent => volume.probe_listing("").await,
+            _ => volume.check_rollback(&current).await,
+        }
+    };
+    let probe = volume.store.probe_conditional_writes();
+    let (probed, checked, owner_condition) =
+        join3(probe, check_prefix, prepare_owner_record(&volume.store)).await;
     probed?;
     checked?;
+    let owner_condition = owner_condition?;
 
     let store = volume.get_persistent_store(Priority::Control);
     let writer_id = WriterId::with_heartbeats(volume.generate_random());
     let mut notices = NoticeSender::new(volume);
-    loop {
+    let (manifest, etag) = loop {
         let sent_at = volume.get_time();
         let mut manifest = current.create_takeover(writer_id, &volume.host);
         if let Some(tombstone) = tombstone.take() {
@@ -52,7 +63,7 @@ pub(super) async fn acquire_epoch(
                 PutOutcome::Superseded(competing) => competing,
                 PutOutcome::Applied(etag) => {
                     notices.delete_notice();
-                    return Ok((volume.accept_manifest(manifest)?, etag));
+                    break (volume.accept_manifest(manifest)?, etag);
                 }
             };
         let (competing, etag) = volume.decode_manifest(competing)?;
@@ -60,7 +71,7 @@ pub(super) async fn acquire_epoch(
             // The write landed, its reply was lost, and the settings have been changed since.
             competing.check_features(FeatureRole::Writer)?;
             notices.delete_notice();
-            return Ok((competing, etag));
+            break (competing, etag);
         }
         if competing.find_last_version(writer_id).is_some() {
             // The write landed, its reply was lost, and a newer writer has opened since.
@@ -72,7 +83,24 @@ pub(super) async fn acquire_epoch(
         check_manifest(&competing)?;
         notices.request_pause(competing.epoch, sent_at)?;
         (current, condition) = (competing, Condition::IfMatch(etag));
+    };
+    let has_owner_record = owner_condition.is_some();
+    let store_record = store_owner_record(volume, &manifest, owner_condition);
+    try_join(store_record, repeat_rollback_check(volume, &manifest)).await?;
+    Ok((manifest, etag, has_owner_record))
+}
+
+/// A manifest that is put back has its old ETag, so the PUT of `manifest` can have replaced one that
+/// was rolled back after the first check. This waits through an outage, since the PUT has fenced.
+async fn repeat_rollback_check(volume: &Volume, manifest: &Manifest) -> Result<()> {
+    let deadline = volume.get_time() + volume.options.sync_timeout;
+    while !manifest.previous_writers.is_empty() {
+        match volume.check_rollback(manifest).await {
+            Err(error) if error.is_outage() && volume.get_time() < deadline => {}
+            result => return result,
+        }
     }
+    Ok(())
 }
 
 /// Returns the manifest to replace. For a new volume, it checks the prefix, and completes the

@@ -36,7 +36,7 @@ impl Platform for TokioPlatform {
     }
 }
 
-/// Stores whole objects, lists only logs, and deletes only leases.
+/// Stores whole objects, lists only logs and the whole volume, and deletes only leases.
 #[derive(Default)]
 pub struct MemoryBackend {
     pub objects: Arc<Mutex<HashMap<String, Object>>>,
@@ -110,7 +110,9 @@ impl Backend for MemoryBackend {
 
     async fn list(&self, prefix: &str, _: Option<&ListCursor>) -> Result<ListPage> {
         let objects = self.objects.lock();
-        let logs = objects.iter().filter(|(key, _)| prefix == "logs/" && key.starts_with(prefix));
+        let logs = objects
+            .iter()
+            .filter(|(key, _)| ["", "logs/"].contains(&prefix) && key.starts_with(prefix));
         let describe_object = |(key, object): (&String, &Object)| ObjectInfo {
             key: key.clone(),
             size: object.body.len() as u64,

@@ -50,17 +50,18 @@ pub struct CopySource {
     may_replace: bool,
 }
 
-fn build_condition(object: Option<Object>) -> Condition {
-    object.map_or(Condition::IfAbsent, |object| Condition::IfMatch(object.etag))
-}
-
 impl CopySource {
     /// Reads the record of the last copy into `target`. Fences no one.
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let object = target.get_store().get(COPY_RECORD_KEY).await?;
         let decode_record = |object: &Object| Envelope::decode(COPY_RECORD_KEY, &object.body).ok();
         let last_copy = object.as_ref().and_then(decode_record).unwrap_or_default();
-        Ok(Self { snapshot, last_copy, record_condition: build_condition(object), may_replace })
+        Ok(Self {
+            snapshot,
+            last_copy,
+            record_condition: Condition::from_object(object),
+            may_replace,
+        })
     }
 
     fn get_source_id(&self) -> u64 {
@@ -124,7 +125,7 @@ impl CopySource {
         {
             // Unless this writer is fenced, `other` is the record of an earlier one.
             writer.confirm_ownership().await?;
-            condition = build_condition(other);
+            condition = Condition::from_object(other);
         }
         Ok(())
     }

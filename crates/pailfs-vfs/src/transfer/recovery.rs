@@ -129,14 +129,16 @@ impl Recovery {
         if writer.get_snapshot().get_manifest().settings.retention.is_zero() {
             return Ok(None);
         }
-        writer.store_restore_point().await?;
-        let Some(point) = volume.list_restore_points().await?.pop() else { return Ok(None) };
+        writer.store_new_restore_point().await?;
+        let epoch = writer.get_snapshot().get_manifest().epoch;
+        let point = volume.list_restore_points().await?.pop();
+        let Some(point) = point.filter(|point| point.epoch == epoch) else { return Ok(None) };
         let (pinned, store_time) =
             join(volume.pin_restore_point(&point), volume.get_store().read_store_time()).await;
         pinned?;
         let delay = point.time.duration_since(store_time?);
         tokio::time::sleep(delay.unwrap_or_default().min(TIMESTAMP_RESOLUTION)).await;
-        Ok(Some(point))
+        Ok(Some(RestorePoint { time: point.get_latest_time(), ..point }))
     }
 
     /// Commits the differences, or makes a reset commit if an index of the writer's version is

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pailfs_engine::Error::{Corrupt, InvalidArgument, ProtectionEnded};
+use pailfs_engine::Error::{InvalidArgument, ProtectionEnded};
 use pailfs_engine::format::{Format, Manifest};
 use pailfs_engine::{Options, Volume};
 use pailfs_vfs::{Error, SnapshotDirectory, SnapshotSet};
@@ -81,7 +81,6 @@ async fn hold_snapshot(node: &Node, snapshots: &SnapshotSet, directory: Arc<Snap
     sleep(world.get_random().generate_duration(LONG_MIN_AGE)).await;
     let outcome = check_snapshot(world, &directory, list_written_ranges).await;
     let is_superseded = snapshots.get_freshness().version > directory.version;
-    let has_clock_stepped = world.checker.lock().restore_points.has_clock_stepped;
     match outcome {
         Ok(()) if is_superseded => world.count_event("superseded snapshot read without a lease"),
         Ok(()) => {}
@@ -90,8 +89,6 @@ async fn hold_snapshot(node: &Node, snapshots: &SnapshotSet, directory: Arc<Snap
             assert!(age >= SHORT_MIN_AGE * 3 / 4, "early expiry: the snapshot has the age {age:?}");
             world.count_event("failed read beyond the minimum age");
         }
-        // A minimum age of less than a minute relies on the store's clock.
-        Err(Error::Engine(Corrupt { .. })) if has_clock_stepped => {}
         Err(error) => check_transient_error(node, "reading without a lease", &error),
     }
 }

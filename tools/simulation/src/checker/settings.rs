@@ -59,7 +59,6 @@ impl Checker {
             let version = snapshot.get_manifest().version;
             assert!(
                 snapshot.check_lease().is_err()
-                    || self.restore_points.has_clock_stepped
                     || !self.required_objects[&version].contains(&object_id),
                 "early delete: a reader without a lease uses version {version}, which needs {key}"
             );

@@ -1,0 +1,21 @@
+# Commits vanished after a lost or rolled-back manifest
+
+**Found by** an independent tester (a model), on recovery.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `repair` dropped an acknowledged commit | The writer had committed before its lease, the only evidence, was stored | A commit waits for a valid lease |
+| The next writer continued from a manifest that was put back under a live one | The failed writer stored nothing. An idle one did not notice | A writer or a collector that sees a rollback stores a time mark, or in format 1 a lease, with its last version |
+| A new writer committed on a rolled-back manifest | The manifest was put back, with its old ETag, between the check and the PUT | The check is repeated after the PUT |
+| On MinIO, a fenced writer's commit succeeded | MinIO accepts `If-Match` for a missing key | `writer/owner_record.rs` |
+
+**Rejected.** Reading the owner record concurrently with the PUT, or only after a slow one: the takeover and the loss can precede a
+fast PUT, and a delayed PUT can follow the read.
+
+**Limits.** On MinIO, readers can see the recreated manifest until its writer has made it unreadable, and a writer that dies first
+leaves it; later restore points then show a rollback. A successor of an earlier release stores no owner record.
+
+**Cost.** On MinIO, each commit takes two round trips instead of one. On every store, an open repeats the reads of the rollback check,
+and the first commit waits for the lease's PUT. Unmeasured.
+
+**Test.** `tests/e2e/test_lost_commits.py`, and the models `owner`, `repair` and `rollback`.
