@@ -9,7 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::getppid;
+use rustix::process::{Signal, getppid, set_parent_process_death_signal};
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 use crate::writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
@@ -20,6 +20,15 @@ const READY_MESSAGE: &str = "ready\n";
 /// Whether this process was started by [`start_daemon`] or [`spawn_socket_daemon`].
 pub fn is_daemon() -> bool {
     std::env::var_os(DAEMON_VARIABLE).is_some()
+}
+
+/// Sets whether a background mount gets SIGTERM when the command that waits for it is killed, after
+/// which it must not take over. A foreground mount keeps the signal that its supervisor has set.
+pub fn set_exit_with_command(is_enabled: bool) -> Result<()> {
+    if is_daemon() {
+        set_parent_process_death_signal(is_enabled.then_some(Signal::TERM))?;
+    }
+    Ok(())
 }
 
 /// Returns the command that runs this command again, as the daemon.

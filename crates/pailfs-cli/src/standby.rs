@@ -8,9 +8,9 @@ use pailfs_client::{ErrorKind, IfActive};
 use pailfs_engine::{Error, Volume};
 use pailfs_fuse::PendingMount;
 use pailfs_vfs::{Role, SnapshotSet, wait_as_standby};
-use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::commands::daemon_arguments::DaemonArguments;
+use crate::daemon;
 use crate::start_mode::StartMode;
 use crate::startup::open_writer;
 
@@ -38,8 +38,7 @@ pub async fn open_as_standby(
     let mut may_repeat = true;
     let mut should_repeat =
         |kind| may_wait || kind == ErrorKind::WriterActive && take(&mut may_repeat);
-    // A background process must not take over after the command that waits for it was killed.
-    set_parent_process_death_signal((!arguments.foreground).then_some(Signal::TERM))?;
+    daemon::set_exit_with_command(true)?;
     loop {
         if may_wait && snapshots.is_none() {
             let open = || async { Ok(SnapshotSet::open_if_present(volume).await?) };
@@ -54,7 +53,7 @@ pub async fn open_as_standby(
         match mode.retry_open(volume, open).await {
             Err(error) if classify_failed_takeover(&error).is_some_and(&mut should_repeat) => {}
             directory => {
-                set_parent_process_death_signal(None)?;
+                daemon::set_exit_with_command(false)?;
                 return Ok((pending_mount, Role::Writer(directory?)));
             }
         }

@@ -11,7 +11,6 @@ use pailfs_engine::format::Manifest;
 use pailfs_engine::{Options, Version, Volume, check_inactive_version, retry_open};
 use pailfs_store::{StoreConnection, VolumeUrl};
 use pailfs_vfs::{Role, SharedCache, SnapshotSet, WritableDirectory};
-use rustix::process::{Signal, set_parent_process_death_signal};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -183,10 +182,9 @@ pub async fn open_role(volume: &Arc<Volume>, arguments: &DaemonArguments) -> Res
             ),
         })
     };
-    // A background process must not take over after the command that waits for it was killed.
-    set_parent_process_death_signal(daemon::is_daemon().then_some(Signal::TERM))?;
+    daemon::set_exit_with_command(true)?;
     let role = StartMode::First.retry_open(volume, open).await?;
-    set_parent_process_death_signal(None)?;
+    daemon::set_exit_with_command(false)?;
     Ok(role)
 }
 
