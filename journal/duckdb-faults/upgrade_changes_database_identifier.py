@@ -6,6 +6,7 @@
 # Actual:   IO Error: Failure while replaying WAL file '...': WAL does not match database file.
 #
 # Workaround: extension/cpp/workarounds/storage_upgrade.hpp
+# Workaround: crates/pailfs-duckdb/src/wal/main_header.rs
 
 import shutil
 import tempfile

@@ -13,6 +13,7 @@ mod logging;
 mod metrics;
 mod mount_table;
 mod output;
+mod overlay_recovery;
 mod peers;
 mod recovery;
 mod session;

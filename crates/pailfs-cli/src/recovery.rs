@@ -13,14 +13,14 @@ use pailfs_client::protocol::TOKEN_VARIABLE;
 use pailfs_engine::Volume;
 use pailfs_fuse::{RecoverDatabase, RecoveryRequest};
 use pailfs_socket::{Server, ServerConfig, bind_socket};
-use pailfs_vfs::{Role, SnapshotSet};
+use pailfs_vfs::{Role, SnapshotSet, restore_private_directory};
 use tokio::process::Command;
 
 use crate::commands::extension_path::find_extension;
 
-const SCRIPT: &str = include_str!("recovery.py");
+pub const SCRIPT: &str = include_str!("recovery.py");
 const PYTHON_VARIABLE: &str = "PAILFS_PYTHON";
-const KEY_VARIABLE: &str = "PAILFS_ENCRYPTION_KEY";
+pub const KEY_VARIABLE: &str = "PAILFS_ENCRYPTION_KEY";
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What every recovery of one mount uses.
@@ -33,7 +33,7 @@ pub struct Recovery {
 
 /// Returns `$PAILFS_PYTHON`, or the interpreter of the environment that has this program, or
 /// the one on `PATH`.
-fn find_python() -> PathBuf {
+pub fn find_python() -> PathBuf {
     let is_path = |path: &PathBuf| path.components().count() > 1;
     let find_sibling = || {
         let programs = [env::args_os().next().map(PathBuf::from), env::current_exe().ok()];
@@ -74,10 +74,10 @@ impl Recovery {
         );
         let address = DaemonAddress::generate()?;
         let listener = bind_socket(&address.name).context("cannot listen on a socket")?;
-        let spill_directory = tempfile::tempdir_in(&self.cache_directory)?;
+        let spill_directory = create_work_directory(&self.cache_directory)?;
         let mut command =
             build_command(&self.python, &self.url, &request.database, spill_directory.path())?;
-        command.arg(&address.name).env(TOKEN_VARIABLE, &address.token);
+        command.args([&address.name, &request.writer_alias]).env(TOKEN_VARIABLE, &address.token);
         if !request.is_encrypted {
             command.env_remove(KEY_VARIABLE);
         }
@@ -106,6 +106,11 @@ impl Recovery {
     }
 }
 
+/// Returns a temporary directory in `cache_directory`, which a user may have deleted.
+pub fn create_work_directory(cache_directory: &Path) -> io::Result<tempfile::TempDir> {
+    tempfile::tempdir_in(restore_private_directory(cache_directory)?)
+}
+
 /// Opens the volume at `url` as its writer, and checkpoints `database`.
 pub async fn checkpoint_database(url: &str, database: &str, work_directory: &Path) -> Result<()> {
     let python = find_python();
@@ -120,7 +125,7 @@ fn build_command(python: &Path, url: &str, database: &str, directory: &Path) -> 
     Ok(command)
 }
 
-fn check_output(python: &Path, output: io::Result<Output>) -> Result<()> {
+pub fn check_output(python: &Path, output: io::Result<Output>) -> Result<()> {
     let description = format!(
         "{python:?}, which must have pailfs's release of the duckdb package ({PYTHON_VARIABLE} \
          selects another interpreter)"

@@ -40,6 +40,8 @@ struct HeaderState {
     prefetched_headers: HashMap<u32, PrefetchedHeader>,
     /// The handles that have read or written the header, or whose prefetched one was current.
     validated_handles: HashSet<FileHandle>,
+    /// The handles that have relied on a prefetched header.
+    prefetching_handles: HashSet<FileHandle>,
 }
 
 #[derive(Default)]
@@ -51,6 +53,11 @@ impl HeaderGuard {
         let state = self.0.lock();
         let header = state.prefetched_headers.get(&thread_id);
         header.is_some_and(|own| own.name == name && own.handle.is_none() && own.read_at > time)
+    }
+
+    /// Whether `number` has relied on a prefetched header, as only DuckDB 2.0 and later do.
+    pub fn is_prefetching(&self, number: FileHandle) -> bool {
+        self.0.lock().prefetching_handles.contains(&number)
     }
 
     pub fn record_open(&self, number: FileHandle, name: &str, thread_id: u32) {
@@ -66,6 +73,7 @@ impl HeaderGuard {
     pub fn record_release(&self, number: FileHandle) {
         let mut state = self.0.lock();
         state.validated_handles.remove(&number);
+        state.prefetching_handles.remove(&number);
         state.prefetched_headers.retain(|_, header| header.handle != Some(number));
     }
 
@@ -121,6 +129,7 @@ impl Mount {
             return refuse_outdated_header();
         }
         self.header_guard.mark_validated(number);
+        self.header_guard.0.lock().prefetching_handles.insert(number);
         Ok(())
     }
 

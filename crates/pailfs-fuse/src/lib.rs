@@ -24,6 +24,7 @@ mod open_databases;
 mod replay_guard;
 mod session;
 mod spill;
+mod verification;
 mod wal_recovery;
 mod write_guard;
 
@@ -34,4 +35,5 @@ pub use mountpoint::{MountpointState, detach_mount, inspect_mountpoint};
 use pailfs_vfs::Role;
 pub use replay_guard::REFUSAL_TASK_NAME;
 pub use session::{Attachment, MountConfig, PendingMount};
+pub use verification::{OpenOverlay, OverlayAction, OverlayOutcome, OverlayRequest};
 pub use wal_recovery::{RECOVERY_TASK_NAME, RecoverDatabase, RecoveryRequest};

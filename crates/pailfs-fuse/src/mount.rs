@@ -18,6 +18,7 @@ use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
 use crate::replay_guard::ReadHandles;
 use crate::spill::SpillTree;
+use crate::verification::Verifications;
 use crate::wal_recovery::RecoveryLocks;
 use crate::write_guard::GuardedHandles;
 
@@ -35,6 +36,7 @@ pub struct Mount {
     pub(crate) read_handles: ReadHandles,
     pub(crate) guarded_handles: GuardedHandles,
     pub(crate) header_guard: HeaderGuard,
+    pub(crate) verifications: Verifications,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -55,6 +57,7 @@ impl Mount {
             read_handles: ReadHandles::default(),
             guarded_handles: GuardedHandles::default(),
             header_guard: HeaderGuard::default(),
+            verifications: Verifications::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

@@ -16,7 +16,8 @@ use tokio::sync::oneshot;
 use crate::adapter::Adapter;
 use crate::mountpoint::find_mounted_device;
 use crate::{
-    Mount, MountError, MountpointState, RecoverDatabase, Role, detach_mount, inspect_mountpoint,
+    Mount, MountError, MountpointState, OpenOverlay, RecoverDatabase, Role, detach_mount,
+    inspect_mountpoint,
 };
 
 /// These threads copy cached data to the kernel. Requests that wait do not occupy them.
@@ -34,6 +35,8 @@ pub struct MountConfig {
     pub spill_directory: PathBuf,
     /// Runs before a client opens a database that has a WAL.
     pub recover_database: RecoverDatabase,
+    /// Runs the recovery on files that are not published.
+    pub open_overlay: OpenOverlay,
     /// Whether stock DuckDB runs without the guards against its faults.
     pub accepts_duckdb_faults: bool,
     /// Returns the content of `status.json`.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use pailfs_duckdb::file_names::SPILL_SUFFIX;
+use pailfs_vfs::restore_private_directory;
 
 use crate::client_process::find_process_id;
 use crate::error::FuseResult;
@@ -122,8 +123,7 @@ impl SpillTree {
         local_directory: &Path,
     ) -> FuseResult<Node> {
         self.remove_orphaned_files();
-        std::fs::create_dir_all(local_directory)?;
-        let file = Arc::new(tempfile::tempfile_in(local_directory)?);
+        let file = Arc::new(tempfile::tempfile_in(restore_private_directory(local_directory)?)?);
         let owner_id = name.starts_with(DUCKDB_FILE_PREFIX).then(|| identify_process(thread_id));
         let node = self.insert_child(parent, name, owner_id, Node::SpillFile)?;
         self.directory_users.extend(owner_id.map(|id| (parent, id)));

@@ -18,6 +18,7 @@ use fuser::{Errno, INodeNo, OpenAccMode};
 use futures::future::BoxFuture;
 use pailfs_duckdb::database_file::{is_database_header, is_encrypted};
 use pailfs_duckdb::file_names::{WAL_SUFFIX, is_wal_of, strip_wal_suffix};
+use pailfs_duckdb::wal::{Replayer, WalInspector};
 use pailfs_vfs::WritableDirectory;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
@@ -43,6 +44,8 @@ pub struct RecoveryRequest {
     pub database: String,
     /// Whether DuckDB needs a key to open it.
     pub is_encrypted: bool,
+    /// The name under which its writer had attached it, or empty if that is unknown.
+    pub writer_alias: String,
 }
 
 /// Replays a WAL safely, and checkpoints it. The error is a message for the user.
@@ -171,6 +174,7 @@ impl Mount {
         if !is_database_header(&header) || directory.get_writer().check_failure().is_err() {
             return Ok(());
         }
+        let writer_alias = self.find_writer_alias(directory, file_name).await;
         // An unmount must not publish the middle of a checkpoint.
         let handle = self.insert_handle(Handle::Writable(directory.open_file(file_id)?))?;
         let started_at = self.get_volume().get_time();
@@ -178,11 +182,21 @@ impl Mount {
             directory: Arc::clone(directory),
             database: file_name.clone(),
             is_encrypted: is_encrypted(&header),
+            writer_alias,
         };
         let mut result = (self.config.recover_database)(request).await;
         self.release_handle(handle);
         if !read_header(directory, file_id).await.is_ok_and(|new_header| new_header == header) {
             state.0.values_mut().for_each(|read| read.is_outdated = true);
+        }
+        // DuckDB neither checkpoints nor removes a WAL whose first commit is incomplete.
+        if result.is_ok()
+            && self
+                .inspect_main_wal(directory, file_name)
+                .await
+                .is_some_and(|wal| wal.is_uncommitted)
+        {
+            directory.unlink_file(&format!("{file_name}{WAL_SUFFIX}"))?;
         }
         if result.is_ok() && has_wal(directory, file_name) {
             result =
@@ -197,6 +211,27 @@ impl Mount {
         self.record_recovery(file_name, result);
         // The kernel has cached the size. A negative offset invalidates only the attributes.
         Ok(self.notifier.inval_inode(*inode, -1, 0)?)
+    }
+
+    /// Inspects the main WAL of `database`, unless it is absent or cannot be read.
+    async fn inspect_main_wal(
+        &self,
+        directory: &Arc<WritableDirectory>,
+        database: &str,
+    ) -> Option<WalInspector> {
+        let record = directory.find_file(&format!("{database}{WAL_SUFFIX}")).ok()?;
+        let file = Handle::Writable(directory.open_file(record.id).ok()?);
+        Some(self.inspect_wal(&file, record.size, Replayer::Extension).await.ok()?.0)
+    }
+
+    /// Returns the alias in the WAL of `database`, or an empty one.
+    pub(crate) async fn find_writer_alias(
+        &self,
+        directory: &Arc<WritableDirectory>,
+        database: &str,
+    ) -> String {
+        let inspector = self.inspect_main_wal(directory, database).await;
+        inspector.map(|inspector| inspector.writer_alias).unwrap_or_default()
     }
 
     fn record_recovery(&self, database: &str, result: Result<(), String>) {

@@ -18,15 +18,18 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle, OpenAccMode};
 use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, is_encrypted};
 use pailfs_duckdb::file_names::strip_wal_suffix;
-use pailfs_duckdb::wal::{Findings, Replayer, WalInspector};
+use pailfs_duckdb::wal::{
+    Findings, Replayer, WalInspector, is_writable_by_duckdb_1_4, keep_database_identifier,
+};
 use pailfs_engine::FileId;
-use pailfs_vfs::{WritableDirectory, WritableFile};
+use pailfs_vfs::{FileRecord, WritableDirectory, WritableFile};
 use parking_lot::Mutex;
 
 use crate::client_process::{ClientProcess, find_process_id};
 use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::open_databases::read_header;
+use crate::verification::{CompletedChange, PendingWrite};
 use crate::wal_recovery::OpenRequest;
 use crate::{Mount, Role};
 
@@ -68,11 +71,12 @@ impl GuardedHandles {
         access(&mut self.0.lock().get_mut(&number)?.content)
     }
 
-    fn has_database(&self, file_id: FileId) -> bool {
+    fn list_database_handles(&self, file_id: FileId) -> Vec<FileHandle> {
         let handles = self.0.lock();
-        handles
-            .values()
-            .any(|handle| matches!(handle.content, Content::Database(id, _) if id == file_id))
+        let own_handles = handles
+            .iter()
+            .filter(|(_, own)| matches!(own.content, Content::Database(id, _) if id == file_id));
+        own_handles.map(|(&number, _)| number).collect()
     }
 
     /// Whether a write at `offset` of `number` must go through [`Mount::write_file`].
@@ -143,7 +147,7 @@ impl Mount {
         let handles = &self.guarded_handles;
         if let Some(Ok(database)) =
             strip_wal_suffix(file_name).map(|name| directory.find_file(name))
-            && handles.has_database(database.id)
+            && !handles.list_database_handles(database.id).is_empty()
         {
             handles.add_handle(number, Content::Wal(database.id, None));
         } else {
@@ -201,21 +205,19 @@ impl Mount {
         result
     }
 
-    /// Writes `data` at `offset` of the handle `number`.
-    pub(crate) async fn write_file(
+    /// Refuses a write that would replace a database, and admits the client that creates one.
+    fn admit_write(
         &self,
+        directory: &WritableDirectory,
         number: FileHandle,
+        file: &WritableFile,
         offset: u64,
-        data: Bytes,
+        data: &[u8],
         thread_id: u32,
     ) -> FuseResult<()> {
-        let handle = self.get_handle(number)?;
-        let (Handle::Writable(file), Role::Writer(directory)) = (&handle, self.get_role()) else {
-            return handle.write_at(offset, data).await;
-        };
         let handles = &self.guarded_handles;
         let is_empty = |content: &mut Content| Some(matches!(content, Content::Empty));
-        let is_header = offset < HEADER_BYTES.into() && data.len() == HEADER_WRITE_BYTES;
+        let is_header = offset == 0 && data.len() == HEADER_WRITE_BYTES;
         let is_overwrite = |content: &mut Content| match content {
             Content::Overwrite(size) => Some(offset < file.get_record().size.min(*size)),
             Content::Database(..) => Some(offset == 0 && data.len() > HEADER_WRITE_BYTES),
@@ -229,27 +231,70 @@ impl Mount {
             )));
         }
         let is_guarded = handles.with_content(number, is_empty).is_some();
-        if is_header && is_guarded && is_database_header(&data) {
+        if is_header && is_guarded && is_database_header(data) {
             self.check_header_write(number, file)?;
         }
         if is_header
-            && is_database_header(&data)
+            && is_database_header(data)
             && handles.with_content(number, is_empty) == Some(true)
         {
             let file_id = file.get_record().id;
-            self.admit_client(directory, number, file_id, &data, thread_id).inspect_err(|_| {
+            self.admit_client(directory, number, file_id, data, thread_id).inspect_err(|_| {
                 // DuckDB cannot open the empty file that it would leave.
                 directory.find_name(file_id).map(|name| directory.unlink_file(&name));
             })?;
         }
-        let has_commit = self.inspect_wal_write(directory, number, file, offset, &data).await?;
-        file.write_at(offset, data).await?;
+        Ok(())
+    }
+
+    /// Writes `data` at `offset` of the handle `number`.
+    pub(crate) async fn write_file(
+        &self,
+        number: FileHandle,
+        offset: u64,
+        mut data: Bytes,
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let handle = self.get_handle(number)?;
+        let (Handle::Writable(file), Role::Writer(directory)) = (&handle, self.get_role()) else {
+            return handle.write_at(offset, data).await;
+        };
+        let handles = &self.guarded_handles;
+        self.admit_write(directory, number, file, offset, &data, thread_id)?;
+        let is_header = offset < HEADER_BYTES.into() && data.len() == HEADER_WRITE_BYTES;
+        let mut change = self.inspect_wal_write(directory, number, file, offset, &data).await?;
         let is_database = |content: &mut Content| Some(matches!(content, Content::Database(..)));
+        let is_header = is_header && handles.with_content(number, is_database) == Some(true);
+        let FileRecord { id: file_id, size, .. } = file.get_record();
+        // The first headers of a new database extend the file, and describe no checkpoint.
+        if is_header && offset < size {
+            if offset > 0 {
+                change = Some((file_id, CompletedChange::Checkpoint));
+            } else {
+                let header = read_header(directory, file_id).await?;
+                data = keep_database_identifier(&header, &data).map_or(data, Bytes::from);
+            }
+        }
+        let (has_change, mut guard) = (change.is_some(), None);
+        if let Some((database_id, change)) = change {
+            let write =
+                PendingWrite { directory, database_id, file_id, offset, data: &data, change };
+            let result = self.verify_write(&write).await;
+            match (&result, &write.change) {
+                (Err(_), CompletedChange::Checkpoint) => {
+                    handles.kill_clients(Some(number), "its checkpoint was refused");
+                }
+                (Err(_), CompletedChange::CatalogCommit(_)) => {
+                    self.kill_old_clients(directory, database_id).await;
+                }
+                _ => {}
+            }
+            guard = result?;
+        }
+        file.write_at(offset, data).await?;
+        drop(guard);
         let record = file.get_record();
-        let has_checkpoint = is_header
-            && record.size >= HEADER_BYTES.into()
-            && handles.with_content(number, is_database) == Some(true);
-        if has_commit || has_checkpoint {
+        if has_change || is_header && record.size >= HEADER_BYTES.into() {
             file.sync().await?;
             let mut handles = handles.0.lock();
             handles.entry(number).and_modify(|own| own.published_revision = Some(record.revision));
@@ -258,7 +303,8 @@ impl Mount {
         Ok(())
     }
 
-    /// Returns whether `data` completes a commit in a guarded WAL. Fails if it has a hazard.
+    /// Returns the commit that `data` completes in a guarded WAL, with the id of its database. Fails
+    /// if `data` has a hazard.
     async fn inspect_wal_write(
         &self,
         directory: &Arc<WritableDirectory>,
@@ -266,14 +312,14 @@ impl Mount {
         file: &WritableFile,
         offset: u64,
         data: &[u8],
-    ) -> FuseResult<bool> {
+    ) -> FuseResult<Option<(FileId, CompletedChange)>> {
         let take_state = |content: &mut Content| match content {
             Content::Wal(database_id, state) => Some((*database_id, state.take())),
             _ => None,
         };
         let Some((database_id, state)) = self.guarded_handles.with_content(number, take_state)
         else {
-            return Ok(false);
+            return Ok(None);
         };
         let mut inspector = match state {
             Some((inspected_offset, inspector)) if inspected_offset == offset => inspector,
@@ -283,11 +329,18 @@ impl Mount {
                 self.inspect_wal(&handle, offset, Replayer::Extension).await?.0
             }
         };
-        let Findings { hazard, has_commit, has_blocks } = inspector.inspect_bytes(data);
+        let Findings { hazard, has_commit, has_blocks, has_catalog_change, used_names } =
+            inspector.inspect_bytes(data);
         if let Some(hazard) = hazard {
             let name = directory.find_name(database_id).unwrap_or_default();
-            return Err(self.refuse_use(&format!("a commit to {name:?}, because it has {hazard}")));
+            let error = self.refuse_use(&format!("a commit to {name:?}, because it has {hazard}"));
+            self.kill_old_clients(directory, database_id).await;
+            return Err(error);
         }
+        let change = match has_catalog_change {
+            true => CompletedChange::CatalogCommit(inspector.writer_alias.clone()),
+            false => CompletedChange::RowCommit(used_names),
+        };
         if has_blocks {
             // The next sync of any file then publishes the blocks.
             directory.open_file(database_id)?.flush().await?;
@@ -296,7 +349,20 @@ impl Mount {
             *content = Content::Wal(database_id, Some((offset + data.len() as u64, inspector)));
             Some(())
         });
-        Ok(has_commit)
+        Ok(has_commit.then_some((database_id, change)))
+    }
+
+    /// Kills each client of `database_id` that may be DuckDB 1.4 or older. After a refused `ALTER` or
+    /// `DROP`, those releases reuse the blocks that it would have freed.
+    async fn kill_old_clients(&self, directory: &Arc<WritableDirectory>, database_id: FileId) {
+        let header = read_header(directory, database_id).await.unwrap_or_default();
+        for number in self.guarded_handles.list_database_handles(database_id) {
+            if is_writable_by_duckdb_1_4(&header) && !self.header_guard.is_prefetching(number) {
+                let cause =
+                    "its schema change was refused, and its STORAGE_VERSION is below v1.5.0";
+                self.guarded_handles.kill_clients(Some(number), cause);
+            }
+        }
     }
 
     /// Publishes the writes of the handle `number`, unless its last write has done that.

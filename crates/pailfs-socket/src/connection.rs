@@ -1,5 +1,7 @@
 //! One connection: its frames, and the dispatch of its requests.
 
+pub mod overlay;
+
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;

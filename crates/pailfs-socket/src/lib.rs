@@ -11,6 +11,7 @@ mod session;
 mod standby;
 mod writer;
 
+pub use connection::overlay::OverlayServer;
 pub use connection::{defer_clients, receive_stored_source};
 pub use reader::convert_source;
 pub use server::{CheckManifest, OpenWriter, Server, ServerConfig, bind_socket};

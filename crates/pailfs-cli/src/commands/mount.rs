@@ -16,6 +16,7 @@ use super::daemon_arguments::DaemonArguments;
 use crate::connection::parse_url;
 use crate::local_path::create_path_parser;
 use crate::output::format_json;
+use crate::overlay_recovery::start_overlay_recovery;
 use crate::recovery::Recovery;
 use crate::standby::open_as_standby;
 use crate::startup::{Startup, open_role};
@@ -137,6 +138,7 @@ impl ActiveMount {
             role,
             spill_directory: startup.cache_directory.clone(),
             recover_database: recovery.into_callback(),
+            open_overlay: start_overlay_recovery(url.to_string(), startup.cache_directory.clone())?,
             accepts_duckdb_faults: accept_duckdb_faults,
             render_status: Box::new(move |mount| format_json(&collect_status(mount)).into()),
             started_at: SystemTime::now(),

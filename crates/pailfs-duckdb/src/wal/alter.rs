@@ -2,7 +2,7 @@
 //! that it has computed, so a statement is listed only if no session can compute other ones.
 
 use super::fields::{
-    TypeClass, parse_field, parse_type, skip_end_marker, skip_field_id, skip_string,
+    TypeClass, parse_field, parse_string, parse_type, skip_end_marker, skip_field_id, skip_string,
     skip_string_field,
 };
 
@@ -30,8 +30,9 @@ pub(super) enum Alter {
     Other,
 }
 
-/// Parses the `AlterInfo` in `bytes`. Returns `None` unless it is in the allowlist.
-pub(super) fn parse_alter(bytes: &mut &[u8]) -> Option<Alter> {
+/// Parses the `AlterInfo` in `bytes`. Returns `None` unless it is in the allowlist. Sets `alias` to
+/// the name under which the writer had attached the database of an altered table.
+pub(super) fn parse_alter(bytes: &mut &[u8], alias: &mut String) -> Option<Alter> {
     parse_field(bytes, 101)?; // The pointer.
     parse_field(bytes, 100)?;
     let alter_type = parse_field(bytes, 200)?;
@@ -39,11 +40,16 @@ pub(super) fn parse_alter(bytes: &mut &[u8]) -> Option<Alter> {
         return OTHER_ALTERS.contains(&alter_type).then_some(Alter::Other);
     }
     // These fields are the table's name in three parts, two flags, and the name as a path.
-    (201..=203).try_for_each(|field_id| skip_string_field(bytes, field_id))?;
+    if skip_field_id(bytes, 201).is_some() {
+        *alias = parse_string(bytes)?;
+    }
+    (202..=203).try_for_each(|field_id| skip_string_field(bytes, field_id))?;
     parse_field(bytes, 204)?;
     parse_field(bytes, 205);
     if skip_field_id(bytes, 206).is_some() {
-        (0..parse_field(bytes, 100)?).try_for_each(|_| skip_string(bytes))?;
+        let part_count = parse_field(bytes, 100)?;
+        *alias = parse_string(bytes)?;
+        (1..part_count).try_for_each(|_| skip_string(bytes))?;
         skip_end_marker(bytes)?;
     }
     let is_listed = match parse_field(bytes, 300)? {

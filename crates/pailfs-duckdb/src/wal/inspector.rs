@@ -2,11 +2,13 @@
 //! listed here is a hazard, including entry types that a later DuckDB adds.
 //! See journal/mount-safety.md.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use bytes::Buf;
 
 use super::alter::{Alter, parse_alter};
+use super::entry_names::{EntryName, EntryType, parse_entry_name};
 use super::fields::{TypeClass, parse_field, parse_integer, parse_type, skip_field_id};
 use super::scan::{
     CHECKPOINT, COMMIT, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, MAX_HEADER_BYTES, OTHER_DROPS,
@@ -16,16 +18,17 @@ use super::scan::{
 /// The statement or the column types of an entry must end within this prefix of it.
 const INSPECTED_ENTRY_BYTES: u64 = 16_384;
 
+const DROP_SCHEMA: u64 = 4;
+const SEQUENCE_VALUE: u64 = 10;
 const ALTER: u64 = 20;
 const CREATE_INDEX: u64 = 23;
+const USE_TABLE: u64 = 25;
 const INSERT: u64 = 26;
 const DELETE: u64 = 27;
 const UPDATE: u64 = 28;
 const ROW_GROUP_DATA: u64 = 29;
 /// The creation of tables, schemas, views, sequences, macros, types, table macros and triggers.
 const CREATES: [u64; 8] = [1, 3, 5, 8, 11, 13, 21, 30];
-/// The drop of a schema, a sequence's value, the choice of a table, and a checkpoint's marker.
-const OTHER_ENTRIES: [u64; 5] = [4, 10, 25, DROP_SEQUENCE, CHECKPOINT];
 
 /// Why the replay of a WAL can give other values than its writer has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,6 +74,10 @@ pub enum Replayer {
 
 /// Inspects one WAL file, in consecutive pieces of any size.
 pub struct WalInspector {
+    /// The database's name in the session of the last `ALTER TABLE`, or empty.
+    pub writer_alias: String,
+    /// Whether the bytes so far end no commit, so that a replay ignores them.
+    pub is_uncommitted: bool,
     replayer: Replayer,
     has_header: bool,
     /// The start of an entry that has not been inspected yet.
@@ -88,6 +95,8 @@ struct Commit {
     has_index: bool,
     has_delete: bool,
     has_blocks: bool,
+    has_catalog_change: bool,
+    used_names: HashSet<EntryName>,
 }
 
 /// What one piece of a WAL contains.
@@ -99,12 +108,18 @@ pub struct Findings {
     pub has_commit: bool,
     /// Whether such a commit refers to blocks of the database file.
     pub has_blocks: bool,
+    /// Whether such a commit creates, alters or drops a catalog entry.
+    pub has_catalog_change: bool,
+    /// The tables and sequences that such a commit gives rows or values.
+    pub used_names: HashSet<EntryName>,
 }
 
 impl WalInspector {
     /// Starts at the beginning of a file.
     pub fn new(replayer: Replayer) -> Self {
         Self {
+            writer_alias: String::new(),
+            is_uncommitted: true,
             replayer,
             has_header: false,
             buffer: Vec::new(),
@@ -126,6 +141,7 @@ impl WalInspector {
             match parse_header(rest) {
                 Some(header) => (rest, self.has_header) = (&rest[header.bytes.len()..], true),
                 None if rest.len() as u64 >= MAX_HEADER_BYTES => {
+                    self.is_uncommitted = false;
                     return Findings { hazard: Some(Hazard::UnknownFormat), ..Findings::default() };
                 }
                 None => {}
@@ -147,9 +163,21 @@ impl WalInspector {
 
     fn inspect_entry(&mut self, entry: &mut &[u8]) -> Result<(), Hazard> {
         let is_stock = self.replayer != Replayer::Extension;
-        match parse_field(entry, 100).ok_or(Hazard::UnknownFormat)? {
+        let entry_type = parse_field(entry, 100).ok_or(Hazard::UnknownFormat)?;
+        let is_catalog_change =
+            matches!(entry_type, ALTER | CREATE_INDEX | DROP_SCHEMA | DROP_SEQUENCE)
+                || CREATES.contains(&entry_type)
+                || OTHER_DROPS.contains(&entry_type);
+        self.commit.has_catalog_change |= is_catalog_change;
+        match entry_type {
+            USE_TABLE | SEQUENCE_VALUE => {
+                let used_type =
+                    if entry_type == USE_TABLE { EntryType::Table } else { EntryType::Sequence };
+                let name = parse_entry_name(entry, used_type).ok_or(Hazard::UnknownFormat)?;
+                self.commit.used_names.insert(name);
+            }
             ALTER => {
-                let alter = parse_alter(entry).ok_or(Hazard::Alter)?;
+                let alter = parse_alter(entry, &mut self.writer_alias).ok_or(Hazard::Alter)?;
                 self.commit.has_index |= alter == Alter::Constraint;
             }
             CREATE_INDEX => self.commit.has_index = true,
@@ -167,14 +195,17 @@ impl WalInspector {
             }
             UPDATE => {}
             COMMIT => {
+                self.is_uncommitted = false;
                 let commit = std::mem::take(&mut self.commit);
                 if commit.has_index && commit.has_delete {
                     return Err(Hazard::IndexWithDelete);
                 }
                 self.findings.has_commit = true;
                 self.findings.has_blocks |= commit.has_blocks;
+                self.findings.has_catalog_change |= commit.has_catalog_change;
+                self.findings.used_names.extend(commit.used_names);
             }
-            other if [&CREATES[..], &OTHER_DROPS, &OTHER_ENTRIES].concat().contains(&other) => {}
+            _ if is_catalog_change || entry_type == CHECKPOINT => {}
             _ => return Err(Hazard::UnknownFormat),
         }
         Ok(())

@@ -11,8 +11,10 @@
 //! only if the digests of its bytes are unchanged, and only under the same [`CheckpointId`].
 
 mod alter;
+mod entry_names;
 mod fields;
 mod inspector;
+mod main_header;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -20,7 +22,9 @@ mod tests;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use entry_names::{EntryName, EntryType};
 pub use inspector::{Findings, Hazard, Replayer, WalInspector};
+pub use main_header::{is_writable_by_duckdb_1_4, keep_database_identifier};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 use scan::{WalHeader, read_wal_header, scan_commits};

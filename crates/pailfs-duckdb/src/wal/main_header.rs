@@ -1,0 +1,36 @@
+//! A database's main header, whose identifier each of its WALs repeats.
+//!
+//! After a storage upgrade from v0.10.2, DuckDB rewrites that header at each checkpoint with an
+//! uninitialized identifier, and keeps writing the old one into its WALs.
+//!
+//! Reproduction: journal/duckdb-faults/upgrade_changes_database_identifier.py
+
+use std::ops::Range;
+
+use crate::database_file::read_field;
+
+const VERSION_OFFSET: usize = 12;
+const VERSION_1_5: u64 = 68;
+const IDENTIFIER_RANGE: Range<usize> = 124..140;
+const CHECKSUM_BYTES: usize = 8;
+const CHECKSUM_SEED: u64 = 5381;
+const CHECKSUM_FACTOR: u64 = 0xbf58_476d_1ce4_e5b9;
+
+fn compute_checksum(header: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let words = header[CHECKSUM_BYTES..].as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    words.fold(CHECKSUM_SEED, |sum, word| sum ^ word.wrapping_mul(CHECKSUM_FACTOR)).to_le_bytes()
+}
+
+/// Whether the format of the database with `header` may admit DuckDB 1.4 or an earlier release.
+pub fn is_writable_by_duckdb_1_4(header: &[u8]) -> bool {
+    read_field(header, VERSION_OFFSET) < Some(VERSION_1_5)
+}
+
+/// Returns the main header `new_header` with the identifier of `old_header`, if it is intact.
+pub fn keep_database_identifier(old_header: &[u8], new_header: &[u8]) -> Option<Vec<u8>> {
+    let mut header = new_header.to_vec();
+    header.get_mut(IDENTIFIER_RANGE)?.copy_from_slice(old_header.get(IDENTIFIER_RANGE)?);
+    let checksum = compute_checksum(&header);
+    header[..CHECKSUM_BYTES].copy_from_slice(&checksum);
+    new_header.starts_with(&compute_checksum(new_header)).then_some(header)
+}
