@@ -1,7 +1,5 @@
 """Stock DuckDB under load on mounts without `--accept-duckdb-faults`."""
 
-import errno
-import os
 import signal
 
 WITHOUT_WAL = ("--set=checkpoint_threshold=0B", "--set=auto_checkpoint_skip_wal_threshold=0")
@@ -26,22 +24,21 @@ def test_takeover_and_killed_mount_lose_no_commit(cluster):
     stock_reader = cluster.start_reader("sql", "--rate=1", mount=mount)
     api_reader = cluster.start_reader("api")
 
-    # The workload updates a string after an insert, so the reader's mount refuses its WALs.
-    with cluster.record_fault("refused_wal", "sql"):
-        fenced = cluster.start_writer("fenced", mount=first.mount)
-        cluster.wait_for_progress(fenced, [api_reader])
-        killed = start_writer("killed")
-        expect_sigkill(fenced)
-        assert fenced.mount.get_status()["state"] == "fenced"
-        cluster.wait_for_progress(killed)
+    # The workload updates a string after an insert, so the reader's mount applies its WALs.
+    fenced = cluster.start_writer("fenced", mount=first.mount)
+    cluster.wait_for_progress(fenced, [stock_reader, api_reader])
+    killed = start_writer("killed")
+    expect_sigkill(fenced)
+    assert fenced.mount.get_status()["state"] == "fenced"
+    cluster.wait_for_progress(killed)
 
-        with cluster.store.add_rule("pause", client="killed", method="PUT") as rule:
-            rule.wait_until_triggered()
-            killed.mount.kill()
-            expect_sigkill(killed)
-            successor = start_writer("successor", *WITHOUT_WAL)
-        cluster.wait_for_progress(successor, [stock_reader, api_reader])
+    with cluster.store.add_rule("pause", client="killed", method="PUT") as rule:
+        rule.wait_until_triggered()
+        killed.mount.kill()
+        expect_sigkill(killed)
+        successor = start_writer("successor", *WITHOUT_WAL)
+    cluster.wait_for_progress(successor, [stock_reader, api_reader])
 
     cluster.wait_for_progress(successor, [stock_reader, api_reader])
-    assert all(os.strerror(errno.EPERM) in error for error in list_errors(stock_reader))
+    assert list_errors(stock_reader) == []
     cluster.check_promises()

@@ -235,8 +235,10 @@ def test_unsafe_changes_fail_and_leave_the_writer_usable(start_safe_writer):
     ids=["string", "empty_string", "struct", "alter"],
 )
 def test_reader_refuses_a_wal_that_it_could_replay_wrongly(
-    start_writer, start_safe_mount, start_client, tmp_path, changes, cause
+    start_writer, start_safe_mount, start_client, tmp_path, monkeypatch, changes, cause
 ):
+    if cause != "an ALTER":
+        monkeypatch.setenv("PAILFS_PYTHON", "false")  # With DuckDB, the mount applies this WAL.
     writer_mount, writer = start_writer()
     writer.run_query(f"{ITEMS}; {changes}")
     mount, reader = start_safe_mount("reader"), start_client()

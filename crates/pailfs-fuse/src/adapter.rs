@@ -137,9 +137,10 @@ impl Filesystem for Adapter {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (entry, thread_id) = (self.decode_entry(parent, name), request.pid());
-        self.run_request(|mount| async move {
+        let task = self.run_request(|mount| async move {
             let result = async {
                 let (parent, name) = entry?;
+                mount.prepare_snapshot(parent, Some(&name)).await;
                 if let Node::Directory(directory) = parent {
                     mount.read_handles.check_lookup(directory, &name, thread_id)?;
                     mount.check_header_at_lookup(&name, thread_id).await?;
@@ -148,6 +149,7 @@ impl Filesystem for Adapter {
             };
             send_entry(reply, parent, result.await);
         });
+        self.waiting_reads.insert(request, task);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, count: u64) {
@@ -404,13 +406,18 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let open = || {
-            let (mount, node) = (self.get_mount(), self.get_node(number)?);
-            let mut entries = vec![(".".to_owned(), node), ("..".to_owned(), Node::Root)];
-            entries.extend(mount.list_children(node, request.pid())?);
-            mount.insert_handle(Handle::Directory(entries.into()))
-        };
-        send_reply!(reply, open(), handle => reply.opened(handle, FopenFlags::empty()));
+        let (node, thread_id) = (self.get_node(number), request.pid());
+        let task = self.run_request(|mount| async move {
+            let result = async {
+                let node = node?;
+                mount.prepare_snapshot(node, None).await;
+                let mut entries = vec![(".".to_owned(), node), ("..".to_owned(), Node::Root)];
+                entries.extend(mount.list_children(node, thread_id)?);
+                mount.insert_handle(Handle::Directory(entries.into()))
+            };
+            send_reply!(reply, result.await, handle => reply.opened(handle, FopenFlags::empty()));
+        });
+        self.waiting_reads.insert(request, task);
     }
 
     fn readdir(

@@ -168,6 +168,15 @@ impl Mount {
         length: usize,
         client: Client,
     ) -> FuseResult<Vec<Bytes>> {
+        if let Handle::Snapshot(record, directory) = &handle
+            && let Some(file) = self.recovered_snapshots.find_file(directory.version, record.id)
+        {
+            let result = file.read_at(offset, length, client).await;
+            if result.is_err() {
+                self.get_volume().record_outcome("read", &result);
+            }
+            return result.map_err(|_| Errno::EIO.into());
+        }
         match handle {
             Handle::Snapshot(file, directory) => Ok(self.record_read_error(
                 directory.read_for_client(&file, offset, length, client).await,

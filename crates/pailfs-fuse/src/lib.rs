@@ -21,6 +21,7 @@ mod mount;
 mod mountpoint;
 mod names;
 mod open_databases;
+mod recovered_snapshots;
 mod replay_guard;
 mod session;
 mod spill;

@@ -16,6 +16,7 @@ use crate::header_guard::HeaderGuard;
 use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
+use crate::recovered_snapshots::RecoveredSnapshots;
 use crate::replay_guard::ReadHandles;
 use crate::spill::SpillTree;
 use crate::verification::Verifications;
@@ -37,6 +38,7 @@ pub struct Mount {
     pub(crate) guarded_handles: GuardedHandles,
     pub(crate) header_guard: HeaderGuard,
     pub(crate) verifications: Verifications,
+    pub(crate) recovered_snapshots: RecoveredSnapshots,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -58,6 +60,7 @@ impl Mount {
             guarded_handles: GuardedHandles::default(),
             header_guard: HeaderGuard::default(),
             verifications: Verifications::default(),
+            recovered_snapshots: RecoveredSnapshots::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

@@ -78,12 +78,8 @@ impl Mount {
                 .collect(),
             (Node::Directory(DataDirectory::Snapshot(version)), Role::Reader(snapshots)) => {
                 let snapshot = self.record_read_error(snapshots.get_snapshot(version))?;
-                snapshot
-                    .namespace
-                    .files
-                    .iter()
-                    .map(|(name, file)| (name.clone(), Node::SnapshotFile(version, *file)))
-                    .collect()
+                let files = self.recovered_snapshots.list_files(&snapshot).into_iter();
+                files.map(|(name, file)| (name, Node::SnapshotFile(version, file))).collect()
             }
             (Node::SpillDirectory(_), _) => Vec::new(),
             (Node::Unavailable, _) => return Err(Errno::EIO.into()),

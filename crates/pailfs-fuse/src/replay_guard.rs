@@ -123,6 +123,10 @@ impl Mount {
         let replayer = Replayer::Stock { is_checkpoint_wal: name.ends_with(CHECKPOINT_WAL_SUFFIX) };
         match self.inspect_wal(handle, record.size, replayer).await?.1 {
             Some(hazard) if !self.wait_for_release(|_| !is_replay()).await => {
+                // This one is why the mount has not applied the WAL itself.
+                let own_hazard =
+                    self.inspect_wal(handle, record.size, Replayer::Extension).await?.1;
+                let hazard = own_hazard.unwrap_or(hazard);
                 Err(self.refuse_use(&format!(
                     "to replay {name:?} until the writer's next checkpoint, because it has {hazard}"
                 )))
@@ -150,6 +154,11 @@ impl Mount {
                 .await?
             {
                 hazard = hazard.or(inspector.inspect_bytes(&segment).hazard);
+            }
+            // Another program's log can have any size.
+            if hazard == Some(Hazard::UnknownFormat) {
+                inspector.is_uncommitted = false;
+                break;
             }
         }
         Ok((inspector, hazard))

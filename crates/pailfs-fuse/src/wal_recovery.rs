@@ -30,6 +30,8 @@ use crate::open_databases::read_header;
 
 /// The key of a recovery's error among the task errors of the status.
 pub const RECOVERY_TASK_NAME: &str = "recovery";
+pub(crate) const SKIPPED_CHECKPOINT_MESSAGE: &str = "DuckDB skipped the checkpoint, as it does if an \
+    index needs an extension that is not loaded; mount again with a LOAD in PAILFS_RECOVERY_SQL";
 /// A thread's read-only open is taken to reuse the header of its previous one for this long. Later
 /// it starts a new attempt, which may recover the WAL. An open for writing never starts one.
 const HEADER_REUSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -199,10 +201,7 @@ impl Mount {
             directory.unlink_file(&format!("{file_name}{WAL_SUFFIX}"))?;
         }
         if result.is_ok() && has_wal(directory, file_name) {
-            result =
-                Err("DuckDB skipped the checkpoint, as it does if an index needs an extension \
-                          that is not loaded; mount again with a LOAD in PAILFS_RECOVERY_SQL"
-                    .to_owned());
+            result = Err(SKIPPED_CHECKPOINT_MESSAGE.to_owned());
         }
         if result.is_ok() {
             let duration = self.get_volume().get_time() - started_at;

@@ -16,6 +16,9 @@ const ADD_CONSTRAINT: u64 = 11;
 /// The renames, `DROP COLUMN`, `SET DEFAULT`, a foreign key's target, and `SET` or `DROP NOT NULL`.
 const VALUELESS_ALTERS: [u64; 7] = [1, 2, 4, 6, 7, 8, 9];
 
+/// `DECIMAL`, `FLOAT` and `DOUBLE`. DuckDB 1.x rounds some casts to them differently than 2.0.
+const FRACTIONAL_TYPES: [u64; 3] = [21, 22, 23];
+
 /// The classes of `ParsedExpression`.
 const CAST: u64 = 3;
 const COLUMN_REFERENCE: u64 = 4;
@@ -46,7 +49,8 @@ pub(super) fn parse_alter(bytes: &mut &[u8], alias: &mut String) -> Option<Alter
     (202..=203).try_for_each(|field_id| skip_string_field(bytes, field_id))?;
     parse_field(bytes, 204)?;
     parse_field(bytes, 205);
-    if skip_field_id(bytes, 206).is_some() {
+    let is_format_2 = skip_field_id(bytes, 206).is_some();
+    if is_format_2 {
         let part_count = parse_field(bytes, 100)?;
         *alias = parse_string(bytes)?;
         (1..part_count).try_for_each(|_| skip_string(bytes))?;
@@ -55,7 +59,7 @@ pub(super) fn parse_alter(bytes: &mut &[u8], alias: &mut String) -> Option<Alter
     let is_listed = match parse_field(bytes, 300)? {
         ADD_CONSTRAINT => return Some(Alter::Constraint),
         ADD_COLUMN => has_constant_default(bytes)?,
-        CHANGE_TYPE => is_cast_to_number(bytes)?,
+        CHANGE_TYPE => is_cast_to_number(bytes, is_format_2)?,
         other => VALUELESS_ALTERS.contains(&other),
     };
     is_listed.then_some(Alter::Other)
@@ -99,9 +103,12 @@ fn has_constant_default(bytes: &mut &[u8]) -> Option<bool> {
 }
 
 /// The entry lacks the column's old type, which can have a time zone. No such type casts to a number.
-fn is_cast_to_number(bytes: &mut &[u8]) -> Option<bool> {
+fn is_cast_to_number(bytes: &mut &[u8], is_format_2: bool) -> Option<bool> {
     skip_string_field(bytes, 400)?;
     skip_field_id(bytes, 401)?;
+    if !is_format_2 && FRACTIONAL_TYPES.contains(&parse_field(&mut { *bytes }, 100)?) {
+        return Some(false);
+    }
     let class = parse_type(bytes)?;
     parse_field(bytes, 402)?;
     if class != TypeClass::Number || parse_expression_class(bytes)? != CAST {

@@ -61,13 +61,17 @@ pub(super) fn parse_field(bytes: &mut &[u8], field_id: u16) -> Option<u64> {
     parse_integer(bytes)
 }
 
-pub(super) fn parse_string(bytes: &mut &[u8]) -> Option<String> {
+fn parse_blob<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = parse_integer(bytes)?;
-    bytes.split_off(..length as usize).map(|text| String::from_utf8_lossy(text).into_owned())
+    bytes.split_off(..length as usize)
+}
+
+pub(super) fn parse_string(bytes: &mut &[u8]) -> Option<String> {
+    parse_blob(bytes).map(|text| String::from_utf8_lossy(text).into_owned())
 }
 
 pub(super) fn skip_string(bytes: &mut &[u8]) -> Option<()> {
-    parse_string(bytes).map(drop)
+    parse_blob(bytes).map(drop)
 }
 
 /// Consumes the string `field_id`, which is omitted if it is empty.

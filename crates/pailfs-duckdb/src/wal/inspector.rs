@@ -10,8 +10,9 @@ use bytes::Buf;
 use super::alter::{Alter, parse_alter};
 use super::entry_names::{EntryName, EntryType, parse_entry_name};
 use super::fields::{TypeClass, parse_field, parse_integer, parse_type, skip_field_id};
+use super::placeholders::parse_ambiguous_value_size;
 use super::scan::{
-    CHECKPOINT, COMMIT, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, MAX_HEADER_BYTES, OTHER_DROPS,
+    CHECKPOINT, COMMIT, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, MAX_HEADER_BYTES, OTHER_DROPS, UPDATE,
     parse_header,
 };
 
@@ -25,7 +26,6 @@ const CREATE_INDEX: u64 = 23;
 const USE_TABLE: u64 = 25;
 const INSERT: u64 = 26;
 const DELETE: u64 = 27;
-const UPDATE: u64 = 28;
 const ROW_GROUP_DATA: u64 = 29;
 /// The creation of tables, schemas, views, sequences, macros, types, table macros and triggers.
 const CREATES: [u64; 8] = [1, 3, 5, 8, 11, 13, 21, 30];
@@ -45,6 +45,10 @@ pub enum Hazard {
     NestedInsert,
     /// The replay fails with an internal error if the table has an index.
     DeleteDuringCheckpoint,
+    /// The replay can omit a value that is equal to the old one, but has other bits.
+    AmbiguousUpdate,
+    /// The replay can fail, and an earlier release can take the entry for the end of the WAL.
+    CatalogChange,
 }
 
 impl fmt::Display for Hazard {
@@ -56,6 +60,8 @@ impl fmt::Display for Hazard {
             Self::UpdateAfterInsert => "an INSERT, and then an UPDATE of a string or of a NULL",
             Self::NestedInsert => "an INSERT of a STRUCT, MAP, UNION or a similar type",
             Self::DeleteDuringCheckpoint => "a DELETE that overlaps a checkpoint",
+            Self::AmbiguousUpdate => "an UPDATE of a FLOAT, a DOUBLE or an INTERVAL",
+            Self::CatalogChange => "an ALTER, a new index or a dropped sequence",
         })
     }
 }
@@ -169,6 +175,8 @@ impl WalInspector {
                 || CREATES.contains(&entry_type)
                 || OTHER_DROPS.contains(&entry_type);
         self.commit.has_catalog_change |= is_catalog_change;
+        let is_ambiguous_update =
+            entry_type == UPDATE && parse_ambiguous_value_size(&mut { *entry }).is_some();
         match entry_type {
             USE_TABLE | SEQUENCE_VALUE => {
                 let used_type =
@@ -193,6 +201,7 @@ impl WalInspector {
             UPDATE if is_stock && self.has_appended && is_fixed_width(entry) != Some(true) => {
                 return Err(Hazard::UpdateAfterInsert);
             }
+            UPDATE if is_stock && is_ambiguous_update => return Err(Hazard::AmbiguousUpdate),
             UPDATE => {}
             COMMIT => {
                 self.is_uncommitted = false;
@@ -207,6 +216,9 @@ impl WalInspector {
             }
             _ if is_catalog_change || entry_type == CHECKPOINT => {}
             _ => return Err(Hazard::UnknownFormat),
+        }
+        if is_stock && matches!(entry_type, ALTER | CREATE_INDEX | DROP_SEQUENCE) {
+            return Err(Hazard::CatalogChange);
         }
         Ok(())
     }

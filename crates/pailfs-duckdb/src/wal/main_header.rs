@@ -16,9 +16,14 @@ const CHECKSUM_BYTES: usize = 8;
 const CHECKSUM_SEED: u64 = 5381;
 const CHECKSUM_FACTOR: u64 = 0xbf58_476d_1ce4_e5b9;
 
+/// Returns the term that the whole 8-byte words of `bytes` add to DuckDB's checksum, by XOR.
+pub(super) fn hash_words(bytes: &[u8]) -> u64 {
+    let words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    words.fold(0, |sum, word| sum ^ word.wrapping_mul(CHECKSUM_FACTOR))
+}
+
 fn compute_checksum(header: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let words = header[CHECKSUM_BYTES..].as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
-    words.fold(CHECKSUM_SEED, |sum, word| sum ^ word.wrapping_mul(CHECKSUM_FACTOR)).to_le_bytes()
+    (CHECKSUM_SEED ^ hash_words(&header[CHECKSUM_BYTES..])).to_le_bytes()
 }
 
 /// Whether the format of the database with `header` may admit DuckDB 1.4 or an earlier release.

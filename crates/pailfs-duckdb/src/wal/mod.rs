@@ -15,11 +15,11 @@ mod entry_names;
 mod fields;
 mod inspector;
 mod main_header;
+mod placeholders;
 mod scan;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 pub use entry_names::{EntryName, EntryType};
@@ -27,7 +27,7 @@ pub use inspector::{Findings, Hazard, Replayer, WalInspector};
 pub use main_header::{is_writable_by_duckdb_1_4, keep_database_identifier};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
-use scan::{WalHeader, read_wal_header, scan_commits};
+use scan::{Entries, WalHeader, read_wal_header, scan_commits};
 
 use crate::database_file::{HEADER_BYTES, has_one_new_header, read_last_checkpoint};
 use crate::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX};
@@ -136,8 +136,8 @@ impl From<CheckpointId> for Position {
 pub struct Tail {
     files: Arc<dyn FileSource>,
     header: Vec<u8>,
-    ranges: Vec<(FileInfo, Range<u64>)>,
-    /// Whether entries have been moved, because DuckDB cannot replay them in the stored order.
+    ranges: Vec<(FileInfo, Entries)>,
+    /// Whether entries have been moved or added, because DuckDB cannot replay the stored ones exactly.
     pub is_reordered: bool,
     /// The position after a replay.
     pub end: Position,
@@ -237,23 +237,23 @@ impl Tail {
             return Ok(None);
         }
         let (mut ranges, mut end) = (Vec::new(), start.clone());
-        for (tail, prefix) in tails.iter().zip(&mut end.prefixes) {
-            if let Some(length) = tail.commits.ranges.iter().map(|range| range.end).max() {
-                *prefix = Some(Prefix { length, digest: files.digest_prefix(&tail.file, length)? });
-            }
-            ranges
-                .extend(tail.commits.ranges.iter().map(|range| (tail.file.clone(), range.clone())));
-        }
         // The first file's header has the iteration of the database's header.
-        let first = tails.first().filter(|_| !ranges.is_empty());
+        let has_commits = tails.iter().any(|tail| tail.commits.end_offset.is_some());
+        let first = tails.first().filter(|_| has_commits);
         let header = first.map(|tail| tail.header.bytes.clone()).unwrap_or_default();
-        let is_reordered = tails.iter().any(|tail| tail.commits.is_reordered);
+        let is_reordered = has_commits && tails.iter().any(|tail| tail.commits.is_reordered);
+        for (FileTail { file, commits, .. }, prefix) in tails.into_iter().zip(&mut end.prefixes) {
+            if let Some(length) = commits.end_offset {
+                *prefix = Some(Prefix { length, digest: files.digest_prefix(&file, length)? });
+            }
+            ranges.extend(commits.ranges.into_iter().map(|entries| (file.clone(), entries)));
+        }
         Ok(Some(Self { files, header, ranges, is_reordered, end }))
     }
 
     /// Returns the size in bytes, which is 0 if there is no commit.
     pub fn count_bytes(&self) -> u64 {
-        let commit_bytes: u64 = self.ranges.iter().map(|(_, range)| range.end - range.start).sum();
+        let commit_bytes: u64 = self.ranges.iter().map(|(_, range)| range.count_bytes()).sum();
         self.header.len() as u64 + commit_bytes
     }
 }
@@ -269,12 +269,16 @@ impl File for Arc<Tail> {
         output.copy_from_slice(&header[..output.len()]);
         (offset, buffer) = (offset.saturating_sub(self.header.len() as u64), rest);
         for (file, range) in &self.ranges {
-            let available_length = (range.end - range.start).saturating_sub(offset);
+            let available_length = range.count_bytes().saturating_sub(offset);
             let (output, rest) = buffer.split_at_mut(buffer.len().min(available_length as usize));
-            if !output.is_empty() {
-                self.files.read_at(file, range.start + offset, output)?;
+            match range {
+                _ if output.is_empty() => {}
+                Entries::Stored(range) => self.files.read_at(file, range.start + offset, output)?,
+                Entries::Placeholder(entry) => {
+                    output.copy_from_slice(&entry[offset as usize..][..output.len()]);
+                }
             }
-            (offset, buffer) = (offset.saturating_sub(range.end - range.start), rest);
+            (offset, buffer) = (offset.saturating_sub(range.count_bytes()), rest);
         }
         if !buffer.is_empty() {
             let message = format!("a read ends {} bytes after the end of the WAL", buffer.len());

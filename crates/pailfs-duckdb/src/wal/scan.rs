@@ -11,17 +11,19 @@ use pailfs_client::protocol::FileInfo;
 
 use super::FileSource;
 use super::fields::{parse_field, parse_integer, skip_end_marker, skip_field_id};
+use super::placeholders::{create_placeholder, parse_ambiguous_value_size};
 use crate::files::FileCursor;
 
 const PLAIN_WAL_VERSION: u64 = 2;
 pub(super) const MAX_HEADER_BYTES: u64 = 128;
 pub(super) const ENTRY_PREFIX_BYTES: u64 = 16;
-/// Covers an entry's type, and a checkpoint marker's root block.
-const PARSED_ENTRY_BYTES: usize = 40;
+/// Covers an entry's type, a checkpoint marker's root block, and an update's column path and type.
+const PARSED_ENTRY_BYTES: usize = 128;
 
 pub(super) const DROP_SEQUENCE: u64 = 9;
 /// Drops of tables, views, macros, types, table macros, indexes and triggers.
 pub(super) const OTHER_DROPS: [u64; 7] = [2, 6, 12, 14, 22, 24, 31];
+pub(super) const UPDATE: u64 = 28;
 const WAL_VERSION: u64 = 98;
 pub(super) const CHECKPOINT: u64 = 99;
 pub(super) const COMMIT: u64 = 100;
@@ -32,10 +34,29 @@ pub(super) struct WalHeader {
     pub iteration: Option<u64>,
 }
 
+/// Consecutive entries of a replay.
+pub(super) enum Entries {
+    /// A range of the file.
+    Stored(Range<u64>),
+    /// See [`create_placeholder`].
+    Placeholder(Vec<u8>),
+}
+
+impl Entries {
+    pub fn count_bytes(&self) -> u64 {
+        match self {
+            Self::Stored(range) => range.end - range.start,
+            Self::Placeholder(entry) => entry.len() as u64,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Commits {
     /// The entries of whole commits, in the order in which to replay them.
-    pub ranges: Vec<Range<u64>>,
+    pub ranges: Vec<Entries>,
+    /// The offset at which the last of those commits ends.
+    pub end_offset: Option<u64>,
     pub is_reordered: bool,
     /// The root block of the checkpoint whose marker ends the file.
     pub marker_root_block: Option<u64>,
@@ -64,10 +85,12 @@ pub(super) fn read_wal_header(
     Ok(parse_header(&content))
 }
 
-fn append_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>) {
-    match ranges.last_mut() {
-        Some(last) if last.end == range.start => last.end = range.end,
-        _ => ranges.push(range),
+fn append_range(ranges: &mut Vec<Entries>, entries: Entries) {
+    match (ranges.last_mut(), entries) {
+        (Some(Entries::Stored(last)), Entries::Stored(range)) if last.end == range.start => {
+            last.end = range.end;
+        }
+        (_, entries) => ranges.push(entries),
     }
 }
 
@@ -99,16 +122,25 @@ pub(super) fn scan_commits(
                 skip_field_id(rest, 101).map(|()| parse_field(rest, 100).unwrap_or(0));
             break;
         } else if entry_type == DROP_SEQUENCE {
-            sequence_drops.push(offset..end);
+            sequence_drops.push(Entries::Stored(offset..end));
         } else {
             if OTHER_DROPS.contains(&entry_type) {
                 commits.is_reordered |= !sequence_drops.is_empty();
             } else {
                 sequence_drops.drain(..).for_each(|range| append_range(&mut pending_ranges, range));
             }
-            append_range(&mut pending_ranges, offset..end);
+            if entry_type == UPDATE && parse_ambiguous_value_size(rest).is_some() {
+                let mut entry = vec![0; (end - offset) as usize];
+                cursor.offset = offset;
+                cursor.read_bytes(file.size, read_at, &mut entry)?;
+                let placeholder = create_placeholder(&entry);
+                commits.is_reordered |= placeholder.is_some();
+                pending_ranges.extend(placeholder.map(Entries::Placeholder));
+            }
+            append_range(&mut pending_ranges, Entries::Stored(offset..end));
         }
         if entry_type == COMMIT {
+            commits.end_offset = Some(end);
             pending_ranges.drain(..).for_each(|range| append_range(&mut commits.ranges, range));
         }
         offset = end;

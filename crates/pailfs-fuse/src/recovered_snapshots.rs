@@ -1,0 +1,151 @@
+//! Shows a reader's database with its WAL applied, if stock DuckDB could replay that WAL wrongly.
+//! See journal/bugs/reader-mount-refuses-most-versions.md.
+//!
+//! Invariants:
+//!
+//! - The first lookup of a database or of its WALs in a snapshot decides how they are shown, so a
+//!   snapshot's files never change.
+//! - If the recovery fails, they are shown as they are stored, and `replay_guard` refuses the replay.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX, is_wal_of, strip_wal_suffix};
+use pailfs_duckdb::wal::Replayer;
+use pailfs_engine::{FileId, Version};
+use pailfs_vfs::{BaseFile, FileRecord, Overlay, OverlayFile, SnapshotDirectory};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::handles::Handle;
+use crate::inodes::{DataDirectory, Node};
+use crate::wal_recovery::SKIPPED_CHECKPOINT_MESSAGE;
+use crate::{Mount, OverlayAction, OverlayRequest, Role};
+
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Holds the checkpointed database, or `None` if the stored files are shown.
+type Decision = Arc<OnceCell<Option<Arc<OverlayFile>>>>;
+
+#[derive(Default)]
+pub(crate) struct RecoveredSnapshots(Arc<Mutex<HashMap<(Version, FileId), Decision>>>);
+
+impl RecoveredSnapshots {
+    /// Returns the content that is shown instead of that of `file_id` in `version`.
+    pub fn find_file(&self, version: Version, file_id: FileId) -> Option<Arc<OverlayFile>> {
+        self.0.lock().get(&(version, file_id))?.get()?.clone()
+    }
+
+    /// Returns the files of `snapshot`, as they are shown.
+    pub fn list_files(&self, snapshot: &SnapshotDirectory) -> Vec<(String, FileRecord)> {
+        let files = &snapshot.namespace.files;
+        let find_recovered = |name: &str| self.find_file(snapshot.version, files.get(name)?.id);
+        let show_file = |(name, record): (&String, &FileRecord)| {
+            let mut record = *record;
+            if let Some(file) = find_recovered(name) {
+                let wals = files.iter().filter(|(other, _)| is_wal_of(other, name));
+                let times = wals.map(|(_, wal)| wal.modified_at);
+                (record.size, record.modified_at) =
+                    (file.get_size(), times.fold(record.modified_at, u64::max));
+            }
+            let is_applied_wal = strip_wal_suffix(name).and_then(find_recovered).is_some();
+            (!is_applied_wal).then(|| (name.clone(), record))
+        };
+        files.iter().filter_map(show_file).collect()
+    }
+
+    /// A decision, with its disk space, is freed after its snapshot.
+    fn get_decision(&self, snapshot: &Arc<SnapshotDirectory>, file_id: FileId) -> Decision {
+        let (key, decisions) = ((snapshot.version, file_id), self.0.clone());
+        let snapshot = Arc::downgrade(snapshot);
+        let create_decision = || {
+            tokio::spawn(async move {
+                while snapshot.strong_count() > 0 {
+                    tokio::time::sleep(RELEASE_CHECK_INTERVAL).await;
+                }
+                decisions.lock().remove(&key);
+            });
+            Decision::default()
+        };
+        self.0.lock().entry(key).or_insert_with(create_decision).clone()
+    }
+}
+
+impl Mount {
+    /// Decides how `parent` shows the file `name`, or with `None` all files, if it is a snapshot.
+    pub(crate) async fn prepare_snapshot(&self, parent: Node, name: Option<&str>) {
+        let (Node::Directory(DataDirectory::Snapshot(version)), Role::Reader(snapshots), false) =
+            (parent, self.get_role(), self.config.accepts_duckdb_faults)
+        else {
+            return;
+        };
+        let Ok(snapshot) = snapshots.get_snapshot(version) else { return };
+        let files = &snapshot.namespace.files;
+        for (database, record) in files {
+            if name.is_none_or(|name| name == database || is_wal_of(name, database))
+                && files.contains_key(&format!("{database}{WAL_SUFFIX}"))
+            {
+                let decision = self.recovered_snapshots.get_decision(&snapshot, record.id);
+                decision.get_or_init(|| self.recover_if_needed(&snapshot, database)).await;
+            }
+        }
+    }
+
+    async fn recover_if_needed(
+        &self,
+        snapshot: &Arc<SnapshotDirectory>,
+        database: &str,
+    ) -> Option<Arc<OverlayFile>> {
+        let (mut is_needed, mut writer_alias) = (false, String::new());
+        for suffix in [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX] {
+            let Some(record) = snapshot.namespace.files.get(&format!("{database}{suffix}")) else {
+                continue;
+            };
+            let file = Handle::Snapshot(*record, snapshot.clone());
+            let stock = Replayer::Stock { is_checkpoint_wal: suffix == CHECKPOINT_WAL_SUFFIX };
+            if self.inspect_wal(&file, record.size, stock).await.ok()?.1.is_some() {
+                let (inspector, None) =
+                    self.inspect_wal(&file, record.size, Replayer::Extension).await.ok()?
+                else {
+                    return None;
+                };
+                is_needed = true;
+                if writer_alias.is_empty() {
+                    writer_alias = inspector.writer_alias;
+                }
+            }
+        }
+        if !is_needed {
+            return None;
+        }
+        let result = self.recover_snapshot(snapshot, database, writer_alias).await;
+        result.inspect_err(|cause| tracing::warn!(database, cause, "cannot apply a WAL")).ok()
+    }
+
+    async fn recover_snapshot(
+        &self,
+        snapshot: &Arc<SnapshotDirectory>,
+        database: &str,
+        writer_alias: String,
+    ) -> Result<Arc<OverlayFile>, String> {
+        let overlay = Arc::new(Overlay::new(self.config.spill_directory.clone()));
+        for (name, record) in &snapshot.namespace.files {
+            if name == database || is_wal_of(name, database) {
+                let base = BaseFile::Snapshot(*record, Arc::downgrade(snapshot));
+                overlay.insert_file(name, Some(base)).map_err(|error| error.to_string())?;
+            }
+        }
+        let request = OverlayRequest {
+            overlay: overlay.clone(),
+            database: database.to_owned(),
+            writer_alias,
+            action: OverlayAction::Recover,
+        };
+        (self.config.open_overlay)(request).await??;
+        let wal = overlay.find_file(&format!("{database}{WAL_SUFFIX}"));
+        let file =
+            overlay.find_file(database).filter(|_| wal.is_none_or(|wal| wal.get_size() == 0));
+        file.ok_or_else(|| SKIPPED_CHECKPOINT_MESSAGE.to_owned())
+    }
+}
