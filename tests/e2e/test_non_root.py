@@ -49,6 +49,7 @@ ENVIRONMENT = {
     "TMPDIR": "/mnt/tmp",
     "PATH": "/mnt/bin:/mnt/python/bin:/usr/bin:/bin",
     "PAILFS_BINARY": "/mnt/bin/pailfs",
+    "PAILFS_PYTHON": "/mnt/python/bin/python3",
     "PYTHONHOME": "/mnt/python",
     "PYTHONPATH": "/mnt/source:/mnt/site-packages",
     "LD_LIBRARY_PATH": "/mnt/python/lib",

@@ -262,7 +262,10 @@ impl Server {
     /// A reader's daemon that still has a client leaves its leases to expire, as if it was killed.
     /// They protect the client's snapshots until the next daemon has reopened them.
     pub async fn close_role(&self) {
-        self.role_closing.cancel();
+        // The recovery of a mount can attach a second time.
+        if !self.config.is_writer_borrowed {
+            self.role_closing.cancel();
+        }
         let _guard = self.role_change.lock().await;
         if let (Ok(snapshots), None) = (self.get_snapshots(), &self.config.open_writer)
             && !self.stop_if_unused()
