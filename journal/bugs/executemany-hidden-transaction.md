@@ -15,6 +15,10 @@ restored the result, and received the deferred SIGINT.
 and the batch commits row by row if they cannot be made equal, or if it names a temporary table or type. The user's result is
 set before the commit. A failed commit is repeated row by row only if its error is a conflict.
 
+**A regression of the first fix,** found by another tester (a model): the checks before the batch use relations, which DuckDB
+refuses after `execute(...).fetchone()`. They now replace that result first. See
+`test_unfinished_result_has_the_effect_that_it_has_locally`.
+
 **Rejected.** One native call cannot hold the transaction: DuckDB accepts parameters only in the last statement of a text.
 
 **Cost.** Each batch opens a connection and reads the settings twice. The median of a batch of two rows on a `file://` volume rose

@@ -58,6 +58,8 @@ def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) 
     match = _STATEMENT_PATTERN.fullmatch(query) if isinstance(query, str) else None
     if match is None or _has_expression(match["rest"]):
         return False
+    # Replaces an unfinished result, beside which DuckDB refuses a relation, with a complete one.
+    connection.executemany("SELECT ?", [[0]])
     transaction_ids = [connection.sql("SELECT txid_current()").fetchall() for _ in range(2)]
     if transaction_ids[0] == transaction_ids[1]:
         return False

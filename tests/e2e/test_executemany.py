@@ -237,3 +237,26 @@ def test_interrupt_rolls_back_a_batch(open_writer):
         assert isinstance(batch.exception(), duckdb.InterruptException)
     writer.execute("INSERT INTO t VALUES (3)")
     assert open_writer().execute("FROM t").fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize(
+    "start_result",
+    [
+        lambda connection: connection.execute("SELECT 1").fetchone(),
+        lambda connection: connection.execute("FROM range(10_000_000)").fetchmany(10),
+        lambda connection: connection.execute("BEGIN; SELECT 1"),
+        lambda connection: connection.execute(f"{INSERT} RETURNING id", (-1, "unfetched")),
+        lambda connection: connection.execute("FROM range(10_000_000)").to_arrow_reader(),
+        lambda connection: connection.sql("FROM range(10_000_000)").to_arrow_reader(),
+    ],
+    ids=["fetchone", "fetchmany", "transaction", "returning", "stream", "relation stream"],
+)
+def test_unfinished_result_has_the_effect_that_it_has_locally(open_writer, start_result):
+    def run_batch(connection):
+        _result = start_result(connection.execute(TABLE))
+        try:
+            return connection.executemany(INSERT, ROWS).execute('FROM "my table"').fetchall()
+        except duckdb.Error as error:
+            return type(error)
+
+    assert run_batch(open_writer()) == run_batch(duckdb.connect())
