@@ -16,8 +16,8 @@ with an unlisted code, a 403, or two errors among throttled replies. `blocked-ma
 
 A longer list of codes was not built: a rate-limiting proxy sends a 503 without any.
 
-**Cost.** Requests wait during MinIO's lock, for up to 16 of its 30 s. They also wait, up to `--sync-timeout`, behind a load balancer that answers
-503 for a store that is down, and a command reports that after 60 s instead of 4. A silent store is recognized 2 s later. A failed poll costs
+**Cost.** Requests wait during MinIO's lock, for up to 16 of its 30 s. A 503 without a code can also be a load balancer whose store is down, so a
+request then fails after 15 s, where it got the old snapshot. The first fix made it wait for 5 minutes. A silent store is recognized 2 s later. A failed poll costs
 one more GET. These follow from the constants, and are not measured.
 
 **Tests.** `tests/stores/test_blocked_manifest.py`, on MinIO without a proxy, and `tests/e2e/test_reachability.py`. The control of

@@ -16,3 +16,6 @@ whole freshness bound.
 
 **Test.** `test_transactions_on_many_versions_all_finish` and `test_lack_of_memory_fails_the_oldest_transaction` in
 `tests/extension/test_long_queries.py`.
+
+**What failed.** The first fix remembered a lack of memory until a replica was closed, and so revoked a transaction 10 s after a
+shortage had ended. Only the last attempt counts now, and only if a request waits: `test_past_lack_of_memory_fails_no_transaction`.

@@ -74,6 +74,18 @@ def test_credential_process_in_another_directory_has_its_own_daemon(writer, aws,
     assert get_daemon_pid(attach_reader()) != first_pid
 
 
+def test_equal_permanent_keys_of_a_process_share_a_daemon(
+    writer, attach_reader, monkeypatch, tmp_path
+):
+    keys = json.dumps({"Version": 1, "AccessKeyId": ACCESS_KEY, "SecretAccessKey": SECRET_KEY})
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = echo '{keys}'\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    first_pid = get_daemon_pid(attach_reader())
+    monkeypatch.setenv("WORKER_INDEX", "2")
+    assert get_daemon_pid(attach_reader()) == first_pid
+
+
 def test_principals_of_one_credential_process_use_their_own_keys(
     store, url, attach_reader, cleanup, monkeypatch, tmp_path
 ):

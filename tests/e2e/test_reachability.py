@@ -52,6 +52,10 @@ def test_request_waits_or_fails_while_the_store_replies(
             with pytest.raises(pailfs.StaleSnapshotError, match="access denied"):
                 row_counts.pop("revoked-keys").result(timeout=60)
             assert targets.pop("revoked-keys").result(timeout=60).name == "unavailable"
+            # This reply can also mean that the store is down, so the wait is short.
+            with pytest.raises(pailfs.StaleSnapshotError, match="behind a proxy"):
+                row_counts.pop("rate-limiting-proxy").result(timeout=60)
+            assert targets.pop("rate-limiting-proxy").result(timeout=60).name == "unavailable"
             assert not wait([*row_counts.values(), *targets.values()], timeout=0).done
             assert "HTTP 500" in mounts["manifest"].get_status()["error"]
         finally:

@@ -5,6 +5,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import duckdb
 import pytest
 
 from e2e.commands import run_successfully
@@ -63,13 +64,23 @@ def wait_for_renewals(store, client):
     wait_until(lambda: store.count_requests(**filters) >= expected_count)
 
 
-@pytest.mark.parametrize("fault", [{"action": "reset"}, {"action": "error", "status": 403}])
-def test_restart_waits_for_the_store(store, attach, sql_writer, fault):
+def test_restart_waits_for_the_store(store, attach, sql_writer):
     reader = attach("reader")
     transaction, pid = begin_transaction(reader), get_daemon_pid(reader)
-    rule = store.add_rule(**fault, client="reader")
+    rule = store.add_rule("error", status=403, client="reader")
     kill_process(pid)
-    check_rows_through_fault(rule, [transaction], seconds=2 * FAULT_SECONDS)
+    check_rows_through_fault(rule, [transaction])
+
+
+def test_new_request_fails_while_a_transaction_waits_for_the_restart(store, attach, sql_writer):
+    reader = attach("reader", max_staleness=0)
+    transaction, pid = begin_transaction(reader), get_daemon_pid(reader)
+    with ThreadPoolExecutor() as pool, store.add_rule("reset", client="reader"):
+        kill_process(pid)
+        future = pool.submit(fetch_row, transaction, CHECK_ROWS)
+        with pytest.raises(duckdb.Error, match="stale snapshot: the daemon has exited"):
+            count_rows(reader)
+    assert (future.result(), count_rows(reader)) == ((ROW_COUNT,), 1)
 
 
 def test_reopen_waits_for_the_store_and_ignores_a_step_of_its_clock(store, attach, sql_writer):

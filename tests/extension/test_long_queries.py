@@ -91,6 +91,20 @@ def test_lack_of_memory_fails_the_oldest_transaction(attach, sql_writer):
     assert (count_rows(transactions[-1]), count_rows(reader)) == (24, 25)
 
 
+def test_past_lack_of_memory_fails_no_transaction(attach, sql_writer):
+    sql_writer.execute("CREATE TABLE texts (text TEXT)")
+    reader, transactions = attach("reader", idle_timeout=600), []
+    for _ in range(5):
+        commit_item(reader, sql_writer)
+        transactions.append(reader.cursor().execute("USE db; BEGIN; FROM items"))
+    reader.execute("SET memory_limit = '6MB'")
+    sql_writer.execute("INSERT INTO texts SELECT repeat('y', 8_000_000)")
+    wait_until(lambda: get_status(transactions[0])["reader"]["failure_count"] > 0)
+    transactions[-1].execute("SET memory_limit = '1GB'")
+    commit_item(reader, sql_writer)
+    assert [count_rows(transaction) for transaction in transactions] == [2, 3, 4, 5, 6]
+
+
 def test_replica_limit_fails_the_oldest_running_query(attach, sql_writer):
     reader = attach("reader", max_replicas=3, config={"threads": 1})
     cursor = reader.cursor().execute("BEGIN; FROM db.items")

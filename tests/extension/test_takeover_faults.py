@@ -68,6 +68,12 @@ def test_open_waits_through_a_fault(
     future.result()
 
 
+def test_standby_that_cannot_write_fails(store, attach, sql_writer):
+    store.add_rule("error", status=403, client="next", method="PUT", key_contains="standby")
+    with pytest.raises(duckdb.Error, match="access denied"):
+        attach("next", writer=True, if_active="wait")
+
+
 def test_standby_has_the_usual_timeout_for_the_second_writer(store, attach, sql_writer):
     def count_polls():
         return store.count_requests(client="standby", key_contains="heartbeat")

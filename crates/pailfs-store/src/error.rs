@@ -35,7 +35,16 @@ pub enum StoreError {
     Unsupported(String),
 }
 
+/// Ends the message of a reply that a proxy sends both to limit the rate and for a store that is down.
+pub(crate) const AMBIGUOUS_REPLY_SUFFIX: &str = ", or is down behind a proxy";
+
 impl StoreError {
+    /// Whether the error counts as throttling, but can also mean an outage, and so is not waited for
+    /// as long.
+    pub fn is_ambiguous_throttling(&self) -> bool {
+        matches!(self, Self::Throttled(cause) if cause.ends_with(AMBIGUOUS_REPLY_SUFFIX))
+    }
+
     /// Whether the store processed the request, so that a repeat would get the same answer.
     pub(crate) fn is_definite(&self) -> bool {
         !matches!(self, Self::Throttled(_) | Self::Unreachable(_) | Self::Rejected(_))

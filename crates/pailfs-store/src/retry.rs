@@ -143,7 +143,9 @@ impl Executor {
             let policy = self.get_policy(call);
             let call_timeout = match error {
                 StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
-                StoreError::Throttled(_) => policy.timeout.max(MIN_THROTTLING_TIMEOUT),
+                StoreError::Throttled(_) if !error.is_ambiguous_throttling() => {
+                    policy.timeout.max(MIN_THROTTLING_TIMEOUT)
+                }
                 _ => policy.timeout,
             };
             if elapsed >= call_timeout {

@@ -29,7 +29,7 @@ pub(super) struct ReplicaLimit<'a> {
     host: &'a dyn ReplicaHost,
     max_replicas: usize,
     replica_bytes: u64,
-    /// Whether an advance has exceeded `memory_limit`, and no replica has been closed since.
+    /// Whether the last advance exceeded `memory_limit`, and no replica has been closed since.
     is_out_of_memory: &'a Cell<bool>,
 }
 

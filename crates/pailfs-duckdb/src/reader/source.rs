@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use pailfs_client::protocol::Request;
 use pailfs_client::{
@@ -15,6 +16,8 @@ use super::follower::CHECK_INTERVAL;
 
 /// For a call whose daemon exits before it answers.
 const MAX_ATTEMPT_COUNT: usize = 3;
+/// How long a new request waits for the next daemon. A transaction's reads wait as for the store.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Source {
     command: DaemonCommand,
@@ -53,34 +56,59 @@ impl Source {
 
     /// Runs `call`, and repeats it on a new daemon if necessary.
     pub fn call_daemon<T>(&self, call: impl Fn(&Session) -> Result<T>) -> Result<T> {
+        self.call_with_timeout(RESTART_TIMEOUT, call)
+    }
+
+    fn call_with_timeout<T>(
+        &self,
+        restart_timeout: Duration,
+        call: impl Fn(&Session) -> Result<T>,
+    ) -> Result<T> {
         let mut result = call(&self.get_session());
         for _ in 1..MAX_ATTEMPT_COUNT {
             if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Disconnected) {
                 break;
             }
-            result = self.reconnect().and_then(|session| call(&session));
+            result = self.reconnect(restart_timeout).and_then(|session| call(&session));
         }
         result
     }
 
     /// Sends [`Request::Poll`] or [`Request::WaitForChange`], to a new daemon if necessary.
     pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
-        let report =
-            self.call_daemon(|session| session.request_freshness(request, read_clock()))?;
+        // The background thread's request lets a slow start complete.
+        let is_background = matches!(request, Request::WaitForChange { .. });
+        let timeout = if is_background { Duration::MAX } else { RESTART_TIMEOUT };
+        let report = self.call_with_timeout(timeout, |session| {
+            session.request_freshness(request, read_clock())
+        })?;
         self.check_identity(report.freshness.volume_id, report.freshness.version)?;
         Ok(report)
     }
 
-    fn reconnect(&self) -> Result<Arc<Session>> {
+    fn reconnect(&self, timeout: Duration) -> Result<Arc<Session>> {
         let started_at = read_clock();
+        let check_wait = |_| {
+            let waited = read_clock() - started_at;
+            if self.is_closed.load(SeqCst) {
+                return Err(Error::create_detach_error());
+            }
+            if waited > timeout {
+                let message = format!(
+                    "the daemon has exited, and the next one has not opened the volume within {timeout:?}"
+                );
+                return Err(Error::new(ErrorKind::StaleSnapshot, message));
+            }
+            (self.check_interrupt)(waited)
+        };
         let _guard = loop {
             match self.reconnection.try_lock_for(CHECK_INTERVAL) {
                 Some(guard) => break guard,
-                None => (self.check_interrupt)(read_clock() - started_at)?,
+                None => check_wait(CHECK_INTERVAL)?,
             }
         };
         if self.get_session().check_failure().is_err() && !self.is_closed.load(SeqCst) {
-            let session = self.open_next_session()?;
+            let session = self.open_next_session(&check_wait)?;
             *self.session.lock() = session;
             if self.is_closed.load(SeqCst) {
                 self.close();
@@ -89,11 +117,10 @@ impl Source {
         Ok(self.get_session())
     }
 
-    fn open_next_session(&self) -> Result<Arc<Session>> {
-        let check_wait = |blocked_for| match self.is_closed.load(SeqCst) {
-            true => Err(Error::create_detach_error()),
-            false => (self.check_interrupt)(blocked_for),
-        };
+    fn open_next_session(
+        &self,
+        check_wait: &dyn Fn(Duration) -> Result<()>,
+    ) -> Result<Arc<Session>> {
         match self.is_named_snapshot().then(|| self.list_snapshots().pop()) {
             // The attach has not chosen its version yet.
             Some(None) => self.command.open_session(self.check_interrupt),
@@ -118,7 +145,7 @@ impl Source {
             .ok_or_else(|| Error::new(ErrorKind::DaemonFailed, "the daemon is not a reader's"))?;
         self.check_identity(snapshot.get_info().volume_id, snapshot.get_info().version)?;
         let source = self.clone();
-        snapshot.enable_reopening(Box::new(move || source.reconnect()));
+        snapshot.enable_reopening(Box::new(move || source.reconnect(Duration::MAX)));
         self.snapshots.lock().push(Arc::downgrade(&snapshot));
         Ok(snapshot)
     }

@@ -253,11 +253,10 @@ impl Worker {
     ) -> Result<Option<Replica>> {
         let was_out_of_memory = self.is_out_of_memory.get();
         let result = self.replay_or_open(standby, snapshot);
-        if !matches!(result, Ok(None)) {
-            // DuckDB passes on nothing but text.
-            let is_out_of_memory = |error: &Error| error.message.contains("Out of Memory");
-            self.is_out_of_memory.set(result.as_ref().is_err_and(is_out_of_memory));
-        }
+        // DuckDB passes on nothing but text. Only a shortage that blocks a request now counts.
+        let is_out_of_memory = |error: &Error| error.message.contains("Out of Memory");
+        let has_waiter = self.follower.state.lock().waiter_count > 0;
+        self.is_out_of_memory.set(has_waiter && result.as_ref().is_err_and(is_out_of_memory));
         let limit = ReplicaLimit::compute(&self.follower, &*self.host, &self.is_out_of_memory);
         // The next round frees a replica. If that does not help, requests must fail: one that kept
         // waiting would end every transaction.

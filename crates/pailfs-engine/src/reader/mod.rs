@@ -44,6 +44,8 @@ const FAILURE_VALIDITY_INTERVALS: u32 = 3;
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(10);
 /// How long a caller waits for reloaded credentials, if the store refuses the polls.
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a caller waits behind a proxy that is throttling, or whose store is down.
+const PROXY_TIMEOUT: Duration = Duration::from_secs(15);
 /// While the store is unreachable, waiting callers start a new poll this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a caller waits for such a poll, at least, before it accepts the old head.
@@ -262,6 +264,9 @@ impl Reader {
             match self.0.state.lock().store_error.clone() {
                 Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {
                     return head.snapshot.check_lease().and(Err(error.into()));
+                }
+                Some(error) if error.is_ambiguous_throttling() && waited > PROXY_TIMEOUT => {
+                    return Err(error.into());
                 }
                 error if waited > volume.options.sync_timeout => {
                     let cause = volume.store.get_last_error().unwrap_or_default();

@@ -8,6 +8,7 @@ use std::error::Error;
 
 use object_store::RetryError;
 
+use crate::error::AMBIGUOUS_REPLY_SUFFIX;
 use crate::{StoreError, VolumeUrl};
 
 const THROTTLING_CODE_PARTS: [&str; 5] =
@@ -79,6 +80,7 @@ pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &st
         (_, "NoSuchKey" | "BlobNotFound") => StoreError::NotFound(key.into()),
         (412, _) | (409, "BlobAlreadyExists") => StoreError::PreconditionFailed(key.into()),
         (416, _) => StoreError::InvalidRange(key.into()),
+        (503, "") => StoreError::Throttled(reply + AMBIGUOUS_REPLY_SUFFIX),
         // 409 means that a concurrent request on the key interfered, not that a race was lost.
         _ if status == 409 || is_throttling(status, code) => StoreError::Throttled(reply),
         (501, _) => StoreError::Unsupported(format!("it does not implement a request ({reply})")),

@@ -36,7 +36,7 @@ pub(super) async fn resolve_identity(
     let (files, inputs) =
         load_variable_keys(settings).await.is_none().then(describe_source).unzip();
     if credentials.expiry().is_none() {
-        let secret = (inputs, credentials.secret_access_key(), credentials.session_token());
+        let secret = (credentials.secret_access_key(), credentials.session_token());
         let public = (store, files, credentials.access_key_id());
         return AccessIdentity { public: format!("{public:?}"), secret: format!("{secret:?}") };
     }
