@@ -83,6 +83,19 @@ PAILFS_EXPOSE_METHOD(DependencyCheck, DependencyManager::VerifyCommitDrop,
 PAILFS_EXPOSE_METHOD(SubjectCheck, DependencyManager::VerifyExistence,
                      void (DependencyManager::*)(CatalogTransaction, DependencyEntry &))
 
+// workarounds/stored_dependencies.cpp
+PAILFS_EXPOSE_METHOD(SubjectScan, DependencyManager::ScanSubjects,
+                     void (DependencyManager::*)(CatalogTransaction, const CatalogEntryInfo &,
+                                                 const std::function<void(DependencyEntry &)> &))
+PAILFS_EXPOSE_METHOD(SubjectLookup, DependencyManager::LookupEntry,
+                     optional_ptr<CatalogEntry> (DependencyManager::*)(CatalogTransaction, const CatalogEntryInfo &))
+PAILFS_EXPOSE_METHOD(DependencyAddition, DependencyManager::AddObject,
+                     void (DependencyManager::*)(CatalogTransaction, CatalogEntry &, const LogicalDependencyList &))
+
+// workarounds/failed_deletes.cpp
+PAILFS_EXPOSE_MEMBER(LoadedVersions, RowGroup, version_info, atomic<optional_ptr<RowVersionManager>>)
+PAILFS_EXPOSE_METHOD(VersionOwner, RowGroup::GetOrCreateVersionInfoPtr, shared_ptr<RowVersionManager> (RowGroup::*)())
+
 // workarounds/index_builds.cpp, which also uses TransactionLock, FinishedTransactions, EntryLock and Deltas, and writes
 // ScannedDelta
 PAILFS_EXPOSE_METHOD(QueuedCleanup, DuckTransactionManager::CleanupTransactions, void (DuckTransactionManager::*)())

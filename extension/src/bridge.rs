@@ -433,10 +433,11 @@ pub(crate) mod ffi {
         fn get_max_result_bytes(memory_limit: u64) -> u64;
 
         type Permit;
-        fn enter_transaction(self: &Writer) -> Result<Box<Permit>>;
+        fn enter_transaction(self: &Writer, is_write: bool) -> Result<Box<Permit>>;
         fn block_starts(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits_for_rollback(self: &Writer) -> Box<Permit>;
+        fn begin_sync(self: &Writer) -> Box<Permit>;
         fn record_transaction_end(self: &Writer);
 
         type CheckpointWait;
@@ -448,6 +449,7 @@ pub(crate) mod ffi {
         fn should_attempt(self: &CheckpointWait) -> bool;
         fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
         fn start_pause(self: &mut CheckpointWait);
+        fn pause_writes(self: &mut CheckpointWait);
         fn end_pause(self: &mut CheckpointWait);
     }
 }

@@ -52,8 +52,8 @@ fn convert_blocker(blocker: ffi::Blocker) -> Blocker {
 }
 
 impl Writer {
-    pub fn enter_transaction(&self) -> Result<Box<Permit>> {
-        run_with_timeout(|| self.acquire_permit(|| self.gate.enter_transaction()))
+    pub fn enter_transaction(&self, is_write: bool) -> Result<Box<Permit>> {
+        run_with_timeout(|| self.acquire_permit(|| self.gate.enter_transaction(is_write)))
     }
 
     pub fn block_starts(&self) -> Result<Box<Permit>> {
@@ -75,6 +75,10 @@ impl Writer {
         let is_inherited = self.writer.get_session().is_inherited();
         let permit = (!is_inherited).then(|| self.gate.lock_commits_for_rollback());
         Box::new(Permit { _permit: permit.and_then(Result::ok) })
+    }
+
+    pub fn begin_sync(&self) -> Box<Permit> {
+        Box::new(Permit { _permit: Some(self.gate.begin_sync()) })
     }
 
     pub fn record_transaction_end(&self) {
@@ -112,6 +116,10 @@ impl CheckpointWait {
 
     pub fn start_pause(&mut self) {
         self.0.start_pause();
+    }
+
+    pub fn pause_writes(&mut self) {
+        self.0.pause_writes();
     }
 
     pub fn end_pause(&mut self) {

@@ -7,6 +7,7 @@
 # Actual:   INTERNAL Error: Couldn't locate entry: 'staging.is_valid(Macro Function)'
 #
 # Workaround: extension/cpp/workarounds/checkpoint_verifier.hpp
+# Workaround: extension/cpp/workarounds/stored_dependencies.hpp
 
 import tempfile
 from typing import Any

@@ -7,6 +7,7 @@
 # Actual:   [(1,)]
 #
 # Workaround: extension/cpp/workarounds/table_renames.hpp
+# Workaround: extension/cpp/workarounds/foreign_key_ends.hpp
 
 import contextlib
 

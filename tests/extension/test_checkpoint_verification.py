@@ -34,14 +34,21 @@ def has_wal(url):
     return any(size > 0 for name, size in get_status(url)["files"].items() if ".wal" in name)
 
 
-def test_commit_fails_and_the_volume_keeps_its_version(attach):
-    writer = attach("writer", writer=True).execute(f"{SCHEMA}; INSERT INTO events VALUES (2)")
-    with pytest.raises(duckdb.Error, match=FAILURE):
-        writer.execute(f"BEGIN; {COMMENT}; INSERT INTO events VALUES (3); COMMIT").fetchall()
+def test_comment_of_the_extension_is_loadable(attach):
+    attach("writer", writer=True).execute(f"{SCHEMA}; {COMMENT}; INSERT INTO events VALUES (2)")
+    assert fetch_row(attach("reader"), COUNT_EVENTS) == (2,)
+
+
+def test_commit_fails_and_the_volume_keeps_its_version(attach, import_wal):
+    import_wal(COMMENT)
+    writer = attach("writer", writer=True)
+    with pytest.raises(duckdb.Error, match=f"{FAILURE}.*was not saved"):
+        writer.execute("BEGIN; CREATE SEQUENCE ids; INSERT INTO events VALUES (3); COMMIT")
     with pytest.raises(duckdb.Error, match=FAILURE):
         fetch_row(writer, COUNT_EVENTS)
     assert fetch_row(attach("reader"), COUNT_EVENTS) == (2,)
-    successor = attach("next", writer=True).execute("INSERT INTO events VALUES (3); CHECKPOINT")
+    successor = attach("next", writer=True)
+    successor.execute("DROP TABLE items; INSERT INTO events VALUES (3); CHECKPOINT")
     assert fetch_row(successor, COUNT_EVENTS) == (3,)
 
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::connection::Connection;
+use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
@@ -35,6 +35,8 @@ pub struct Session {
     control: Connection,
     failure_reception: Mutex<()>,
     pool: ConnectionPool,
+    /// The connections of interrupted writes, whose replies have not been received.
+    pending_writes: Mutex<Vec<Connection>>,
     /// Once set, every call fails with it.
     failure: OnceLock<Error>,
     check_interrupt: InterruptCheck,
@@ -69,6 +71,7 @@ impl Session {
             control,
             failure_reception: Mutex::default(),
             pool: ConnectionPool::new(),
+            pending_writes: Mutex::default(),
             failure: OnceLock::new(),
             check_interrupt,
         }))
@@ -183,6 +186,12 @@ impl Session {
             };
             connection.send_request(request, payload, &check_wait)?;
             let check_reply_wait = |blocked_for| self.check_reply_wait(&connection, blocked_for);
+            if let Request::Write { .. } = request
+                && let Err(error) = connection.wait_for_reply(&check_reply_wait)
+            {
+                self.pending_writes.lock().push(connection);
+                return Err(error);
+            }
             let reply = connection.receive_reply(output, &check_reply_wait)?;
             call.connection = Some(connection);
             reply
@@ -195,6 +204,26 @@ impl Session {
             }
             _ => error,
         })
+    }
+
+    /// Waits until the daemon has applied each interrupted write, which could otherwise overwrite
+    /// a later change.
+    pub(crate) fn finish_pending_writes(&self) -> Result<()> {
+        self.check_failure()?;
+        let started_at = Instant::now();
+        loop {
+            let mut connections = self.pending_writes.lock();
+            for connection in connections.extract_if(.., |connection| connection.is_readable()) {
+                connection.receive_reply::<()>(&mut [], &|_| Ok(()))??;
+            }
+            if connections.is_empty() {
+                return Ok(());
+            }
+            drop(connections);
+            std::thread::sleep(CHECK_INTERVAL);
+            self.check_failure()?;
+            (self.check_interrupt)(started_at.elapsed())?;
+        }
     }
 
     /// Returns an error if the wait for a reply on `connection` should end. Only the reply tells

@@ -1,7 +1,8 @@
 //! A writer's open file.
 //!
 //! Any failed change ends the session, because its outcome is unknown: no later sync may publish
-//! a part of it, or a commit that builds on it.
+//! a part of it, or a commit that builds on it. The exception is an interrupted write at an offset.
+//! It fails only its statement, whose rollback frees the block, and later changes wait for it.
 
 use std::sync::Arc;
 
@@ -60,10 +61,15 @@ impl WritableFile {
     /// Writes `data` at `offset`. Calls on several threads run concurrently.
     pub fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
         self.send_appends(&mut self.end.lock())?;
-        self.send_write(offset, data)?;
+        let result = self.send_write(offset, data);
+        if let Err(error) = &result
+            && error.kind != ErrorKind::Interrupted
+        {
+            return Err(self.session.record_failure(error.clone()));
+        }
         let mut end = self.end.lock();
         end.sent_size = end.sent_size.max(offset + data.len() as u64);
-        Ok(())
+        result
     }
 
     /// Writes `data` at the end of the file.
@@ -80,7 +86,7 @@ impl WritableFile {
     pub fn set_size(&self, size: u64) -> Result<()> {
         let mut end = self.end.lock();
         self.send_appends(&mut end)?;
-        self.send_change(&Request::SetSize { handle: self.handle, size }, &[])?;
+        self.send_change(&Request::SetSize { handle: self.handle, size })?;
         end.sent_size = size;
         Ok(())
     }
@@ -88,12 +94,13 @@ impl WritableFile {
     /// Returns once the writes so far are durable in the bucket.
     pub fn sync(&self) -> Result<()> {
         self.send_appends(&mut self.end.lock())?;
-        self.send_change(&Request::Sync { handle: self.handle }, &[])
+        self.send_change(&Request::Sync { handle: self.handle })
     }
 
     fn send_appends(&self, end: &mut FileEnd) -> Result<()> {
         let unsent_bytes = std::mem::take(&mut end.unsent_bytes);
-        self.send_write(end.sent_size, &unsent_bytes)?;
+        self.send_write(end.sent_size, &unsent_bytes)
+            .map_err(|error| self.session.record_failure(convert_interrupt(error)))?;
         end.sent_size += unsent_bytes.len() as u64;
         Ok(())
     }
@@ -101,18 +108,28 @@ impl WritableFile {
     fn send_write(&self, offset: u64, data: &[u8]) -> Result<()> {
         let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
         offsets.zip(data.chunks(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, payload)| {
-            self.send_change(&Request::Write { handle: self.handle, offset }, payload)
+            self.send_request(&Request::Write { handle: self.handle, offset }, payload)
         })
     }
 
-    fn send_change(&self, request: &Request, payload: &[u8]) -> Result<()> {
-        self.session.exchange_payloads(request, payload, &mut []).map_err(|error| {
-            let message = "a write was interrupted, so the writer must be opened again";
-            let is_interrupted = error.kind == ErrorKind::Interrupted;
-            let error =
-                if is_interrupted { Error::new(ErrorKind::Storage, message) } else { error };
+    fn send_request(&self, request: &Request, payload: &[u8]) -> Result<()> {
+        self.session.finish_pending_writes()?;
+        self.session.exchange_payloads(request, payload, &mut [])
+    }
+
+    fn send_change(&self, request: &Request) -> Result<()> {
+        self.send_request(request, &[]).map_err(convert_interrupt).map_err(|error| {
             select_error(request, error.clone(), self.session.record_failure(error))
         })
+    }
+}
+
+fn convert_interrupt(error: Error) -> Error {
+    let message = "a write was interrupted, so the writer must be opened again";
+    if error.kind == ErrorKind::Interrupted {
+        Error::new(ErrorKind::Storage, message)
+    } else {
+        error
     }
 }
 
@@ -120,7 +137,7 @@ impl Drop for WritableFile {
     fn drop(&mut self) {
         // Only a sync promises anything, and after an error no further sync succeeds.
         if !self.session.is_inherited() && self.send_appends(&mut self.end.lock()).is_ok() {
-            self.send_change(&Request::Close { handle: self.handle }, &[]).unwrap_or(());
+            self.send_change(&Request::Close { handle: self.handle }).unwrap_or(());
         }
     }
 }

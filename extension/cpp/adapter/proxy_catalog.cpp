@@ -194,6 +194,7 @@ CatalogEntryLookup ProxyCatalog::TryLookupEntryInternal(CatalogTransaction trans
 	}
 	auto replica_transaction = schema->ParentCatalog().GetCatalogTransaction(transaction.GetContext());
 	auto entry = schema->LookupEntry(replica_transaction, lookup);
+	ReplayCatalog::RecordCatalogUse(entry);
 	return {schema, CopyViewOutsideQuery(transaction.context, entry), ErrorData()};
 }
 

@@ -85,7 +85,7 @@ void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
 void InspectPlan(PlannerExtensionInput &input, BoundStatement &statement) {
 	// Earlier, the lookup of a Python variable would consume the signal, and report a missing table.
 	deliver_deferred_sigint();
-	WriterCatalog::RequireRebindIfUnregistered(input.binder.GetStatementProperties());
+	ReplayCatalog::RequireRebindIfUnregistered(input.binder.GetStatementProperties());
 	if (statement.plan && statement.plan->type == LogicalOperatorType::LOGICAL_ATTACH) {
 		PrepareAttach(input, *statement.plan->Cast<LogicalAttach>().info);
 	}

@@ -7,18 +7,13 @@
 #include "duckdb/planner/operator/logical_update.hpp"
 #include "private_members.hpp"
 #include "workarounds/idle_results.hpp"
+#include "workarounds/index_listing.hpp"
 #include "workarounds/outdated_rows.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/row_writes.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
-namespace {
-
-// The writers in whose catalogs this thread has found an entry since it last bound a statement.
-thread_local identifier_set_t used_catalogs;
-
-} // namespace
 
 WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p,
                              const AttachOptions &options)
@@ -76,22 +71,16 @@ void WriterCatalog::ConfirmEpoch() {
 	CallRust([&] { writer->confirm_epoch(); });
 }
 
-void WriterCatalog::RequireRebindIfUnregistered(StatementProperties &properties) {
-	for (auto &name : std::exchange(used_catalogs, {})) {
-		if (properties.read_databases.count(name) + properties.modified_databases.count(name) == 0) {
-			properties.always_require_rebind = true;
-		}
-	}
-}
-
 // A lookup that finds nothing does not wait for the epoch, because DuckDB searches the default database for every
 // built-in function, such as `pailfs_status`.
 CatalogEntryLookup WriterCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
                                                          const EntryLookupInfo &lookup) {
 	auto result = ReplayCatalog::TryLookupEntryInternal(transaction, lookup);
+	if (result.schema) {
+		result.entry = FindListedTable(transaction, *result.schema, lookup.GetEntryIdentifier(), result.entry);
+	}
 	if (result.entry && !result.entry->internal && !ReplayManager::GetReplayedDatabase()) {
 		ConfirmEpoch();
-		used_catalogs.insert(GetName());
 		if (result.entry->type == CatalogType::TABLE_ENTRY && transaction.context) {
 			RecordTableLookup(*transaction.context, result.entry->Cast<TableCatalogEntry>());
 		}

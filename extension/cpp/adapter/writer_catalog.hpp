@@ -34,10 +34,6 @@ public:
 	bool HasConflictingAttachOptions(const string &new_path, const AttachOptions &options) override;
 	~WriterCatalog() override;
 
-	// To be called when this thread has bound a statement. If that has reached a writer's catalog without registering
-	// it, as `pragma_table_info` does, each execution binds it again.
-	static void RequireRebindIfUnregistered(StatementProperties &properties);
-
 	rust::Box<Writer> writer;
 	DirectoryRegistration registration;
 

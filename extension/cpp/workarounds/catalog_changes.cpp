@@ -1,5 +1,6 @@
 #include "workarounds/catalog_changes.hpp"
 
+#include "common/tables.hpp"
 #include "common/undo_entries.hpp"
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/dependency/dependency_entry.hpp"
@@ -96,21 +97,47 @@ void CheckAlteredTable(DuckTransaction &transaction, CatalogEntry &table) {
 	}
 }
 
+// Returns the position of the column of `update` in `table`, a later version of its table, if an index uses it.
+optional_idx FindUpdatedColumn(UpdateInfo &update, DuckTableEntry &table) {
+	const ColumnData *column = &update.segment->column_data;
+	while (column->HasParent()) {
+		column = &column->Parent();
+	}
+	auto &storage = table.GetStorage();
+	auto node = FindRowGroup(*storage.GetRowGroupCollection(), update.row_group_start);
+	for (auto index : storage.GetDataTableInfo()->GetIndexes().GetIndexedColumns()) {
+		if (node && index < storage.ColumnCount() && &node->GetNode().GetRawColumnData(index) == column) {
+			return index;
+		}
+	}
+	return {};
+}
+
 // DuckDB updates an indexed column by a delete and an insert, but decides that when it binds the UPDATE.
 void CheckUpdatedColumns(DuckTransaction &transaction) {
+	std::map<DataTableInfo *, DuckTableEntry *> altered_tables;
+	for (DuckTableEntry &table : ListChangedTables(transaction)) {
+		altered_tables[table.GetStorage().GetDataTableInfo().get()] = &table;
+	}
 	std::set<std::pair<DuckTableEntry *, idx_t>> columns;
 	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
 		if (type == UndoFlags::UPDATE_TUPLE) {
 			auto &update = *reinterpret_cast<UpdateInfo *>(payload);
-			columns.emplace(update.table, update.column_index);
+			auto altered = altered_tables.find(update.table->GetStorage().GetDataTableInfo().get());
+			if (altered == altered_tables.end()) {
+				columns.emplace(update.table, update.column_index);
+			} else if (auto index = FindUpdatedColumn(update, *altered->second); index.IsValid()) {
+				columns.emplace(altered->second, index.GetIndex());
+			}
 		}
 	});
 	for (auto [table, column_index] : columns) {
-		// An ALTER can have moved the columns. DuckDB fails the commit if it is another transaction's.
+		// Another transaction's ALTER can have moved the columns, and is a conflict of its own.
 		if (table->GetStorage().IsMainTable() &&
 		    table->GetStorage().GetDataTableInfo()->GetIndexes().GetIndexedColumns().count(column_index) > 0) {
 			throw TransactionException("pailfs: this transaction has updated a column of table \"%s\" while another "
-			                           "transaction created an index on it; repeat it",
+			                           "transaction created an index on it, or before its own did; repeat it, and "
+			                           "commit the UPDATE first",
 			                           table->name.GetIdentifierName());
 		}
 	}

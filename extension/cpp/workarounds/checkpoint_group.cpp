@@ -141,7 +141,8 @@ ErrorData CheckpointGroup::CommitMembers(ClientContext &context, bool may_vacuum
 	if (unsaved_members.empty()) {
 		return {};
 	}
-	auto error = SaveCommit(CommitPoint::HEADER_WRITE, [&] { return RunCheckpoint(context, true, may_vacuum); });
+	auto error =
+	    SaveCommit(writer, CommitPoint::HEADER_WRITE, [&] { return RunCheckpoint(context, true, may_vacuum); });
 	for (auto member : unsaved_members) {
 		member->result = error;
 	}

@@ -50,7 +50,7 @@ public:
 	void RecordCommit(DuckTransaction &transaction);
 
 	// Whether a takeover has failed to checkpoint a schema change that a writer on a mount left in the WAL. Another
-	// replay might give it other values, so no commit may follow it there.
+	// replay might give it other values, so no commit may follow it there. The same holds after RepairForeignKeys.
 	atomic<bool> has_unreliable_wal {false};
 	// The last commit that has updated rows, dropped a table, or dropped or converted a column. A checkpoint destroys
 	// their old values and blocks.

@@ -9,8 +9,10 @@
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "workarounds/alter_preparation.hpp"
+#include "workarounds/foreign_key_ends.hpp"
 #include "workarounds/index_build_scan.hpp"
 #include "workarounds/outdated_rows.hpp"
+#include "workarounds/stored_dependencies.hpp"
 #include "workarounds/table_definitions.hpp"
 #include "workarounds/table_renames.hpp"
 #include "workarounds/writer_manager.hpp"
@@ -134,14 +136,15 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 	PhysicalOperator &CreatePlan(ClientContext &, PhysicalPlanGenerator &planner) override {
 		auto &change = *children[0];
 		if (CanReplaceTable(change)) {
-			return planner.Make<PhysicalCommitExclusion>(planner.CreatePlan(change), nullptr);
+			return planner.Make<PhysicalCommitExclusion>(ReplaceDrop(planner, planner.CreatePlan(change)), nullptr);
 		}
 		const AlterInfo *alter = change.type == LogicalOperatorType::LOGICAL_ALTER
 		                             ? change.Cast<LogicalAlter>().info.get()
 		                             : change.Cast<LogicalCreateIndex>().alter_table_info.get();
 		// The child's plan takes the original.
 		auto alter_copy = alter ? alter->Copy() : nullptr;
-		auto &physical_change = ReplaceTableRename(planner, planner.CreatePlan(change));
+		auto &physical_change =
+		    ReplaceOwnershipChange(planner, ReplaceTableRename(planner, planner.CreatePlan(change)));
 		if (auto build = FindIndexBuild(physical_change)) {
 			GuardIndexColumns(*build);
 		}

@@ -13,14 +13,15 @@ struct PendingCommit;
 thread_local PendingCommit *pending_commit = nullptr;
 
 struct PendingCommit {
-	explicit PendingCommit(CommitPoint commit_point)
-	    : commit_point(commit_point), outer(std::exchange(pending_commit, this)) {
+	PendingCommit(const Writer &writer, CommitPoint commit_point)
+	    : writer(writer), commit_point(commit_point), outer(std::exchange(pending_commit, this)) {
 	}
 	PendingCommit(const PendingCommit &) = delete;
 	~PendingCommit() {
 		pending_commit = outer;
 	}
 
+	const Writer &writer;
 	CommitPoint commit_point;
 	PendingCommit *outer;
 	Progress progress = Progress::NOT_WRITTEN;
@@ -58,8 +59,8 @@ void ApplyRollback(ReplayManager &manager, const Writer &writer, DuckTransaction
 	}
 }
 
-ErrorData SaveCommit(CommitPoint commit_point, const std::function<ErrorData()> &operation) {
-	PendingCommit commit(commit_point);
+ErrorData SaveCommit(const Writer &writer, CommitPoint commit_point, const std::function<ErrorData()> &operation) {
+	PendingCommit commit(writer, commit_point);
 	auto error = operation();
 	if (commit.progress == Progress::SYNC_UNCONFIRMED) {
 		return ErrorData(Exception({{UNKNOWN_OUTCOME_KEY, "true"}}, ExceptionType::IO, error.RawMessage()));
@@ -82,6 +83,7 @@ void ObserveSync(const std::function<void()> &sync) {
 		sync();
 		return;
 	}
+	auto permit = pending_commit->writer.begin_sync();
 	pending_commit->progress = Progress::SYNC_UNCONFIRMED;
 	try {
 		sync();

@@ -27,7 +27,7 @@ void ApplyRollback(ReplayManager &manager, const Writer &writer, DuckTransaction
 enum class CommitPoint : uint8_t { WAL_APPEND, HEADER_WRITE };
 
 // Runs `operation`, and returns its error unless the sync at `commit_point` has succeeded.
-ErrorData SaveCommit(CommitPoint commit_point, const std::function<ErrorData()> &operation);
+ErrorData SaveCommit(const Writer &writer, CommitPoint commit_point, const std::function<ErrorData()> &operation);
 
 // Whether the commit for which SaveCommit has returned `error` may have been saved.
 bool HasUnknownOutcome(const ErrorData &error);

@@ -13,6 +13,8 @@
 #include "workarounds/appended_keys.hpp"
 #include "workarounds/catalog_changes.hpp"
 #include "workarounds/foreign_key_checks.hpp"
+#include "workarounds/stored_definitions.hpp"
+#include "workarounds/stored_dependencies.hpp"
 
 namespace pailfs {
 namespace {
@@ -53,12 +55,27 @@ public:
 	}
 
 	void CheckRowChange(DuckTableEntry &table) {
+		CheckTableVersion(table);
+		if (std::exchange(last_table, &table) == &table) {
+			return;
+		}
+		// DuckDB omits this check, since a trigger creates no version of its table.
+		table.ScanTriggers(CreateView(MAX_TRANSACTION_ID), [&](CatalogEntry &trigger) {
+			if (!transaction.view.Sees(trigger.timestamp)) {
+				throw TransactionException("pailfs: conflict: another transaction has created trigger %s on table %s, "
+				                           "which has not run for this one's changes; repeat this transaction",
+				                           trigger.name, table.name);
+			}
+		});
+	}
+
+private:
+	void CheckTableVersion(DuckTableEntry &table) {
 		if (table.HasParent() && table.Parent().timestamp != transaction.GetTransactionId()) {
 			ThrowTableConflict(table.GetStorage());
 		}
 	}
 
-private:
 	CatalogTransaction CreateView(transaction_t id, VisibilityBound bound = VisibilityBound::AllCommitted()) {
 		return {catalog.GetDatabase(), id, bound};
 	}
@@ -87,12 +104,13 @@ private:
 		auto table = trigger.schema.GetEntry(CreateView(DRY_RUN_ID, transaction.view.visibility_bound),
 		                                     CatalogType::TABLE_ENTRY, trigger.base_table->Table());
 		if (!trigger.columns.empty() && table && table->type == CatalogType::TABLE_ENTRY) {
-			CheckRowChange(table->Cast<DuckTableEntry>());
+			CheckTableVersion(table->Cast<DuckTableEntry>());
 		}
 	}
 
 	DuckTransaction &transaction;
 	Catalog &catalog;
+	DuckTableEntry *last_table = nullptr;
 	vector<reference<CatalogEntry>> visited_entries;
 };
 
@@ -112,6 +130,8 @@ void CheckVersions(DuckTransaction &transaction) {
 void ValidateCommit(DuckTransaction &transaction) {
 	CheckCatalogConflicts(transaction, transaction.catalog_version >= TRANSACTION_ID_START);
 	CheckVersions(transaction);
+	CheckDependencyCycles(transaction);
+	CheckStoredDefinitions(transaction);
 	CheckForeignKeys(transaction);
 	for (auto &rows : ListAppends(transaction)) {
 		CheckAppendedKeys(transaction, *rows);

@@ -5,7 +5,9 @@
 #include "workarounds/replay_isolation.hpp"
 #include "workarounds/sequence_values.hpp"
 
+#include <cstdio>
 #include <optional>
+#include <unistd.h>
 
 namespace pailfs {
 namespace {
@@ -112,6 +114,10 @@ ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transactio
 		return error;
 	}
 	auto outcome = is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved";
+	// DuckDB's CLI prints no error of a statement that Ctrl-C has interrupted.
+	if (context.IsInterrupted() && isatty(STDERR_FILENO)) {
+		std::ignore = fprintf(stderr, "pailfs: %s, and the writer has ended\n", outcome);
+	}
 	return ErrorData(ExceptionType::TRANSACTION,
 	                 StringUtil::Format("%s; %s, and the writer has ended", error.RawMessage(), outcome));
 }

@@ -32,19 +32,36 @@ void CheckColumns(DataChunk &, ExpressionState &state, Vector &result) {
 	*ConstantVector::GetData<bool>(result) = true;
 }
 
-unique_ptr<BoundIndex> FinalizeGuardedIndex(IndexBuildFinalizeInput &input) {
-	auto index = ART::GetARTIndexType().build_finalize(input);
-	ScalarFunction function("pailfs_check_columns", vector<LogicalType>(), LogicalType::BOOLEAN, CheckColumns);
-	auto check =
-	    make_uniq<BoundFunctionExpression>(BoundScalarFunction(function), vector<unique_ptr<Expression>>(), nullptr);
-	auto &keys = GetBoundKeys(*index);
-	auto null_key = make_uniq<BoundConstantExpression>(Value(keys[0]->GetReturnType()));
-	keys[0] = make_uniq<BoundCaseExpression>(std::move(check), std::move(keys[0]), std::move(null_key));
-	auto &executor = GetKeyExecutor(*index);
-	executor.ClearExpressions();
-	for (auto &key : keys) {
-		executor.AddExpression(*key);
+// Each transaction that changes the table gets empty copies of a unique index, and keeps them after its rollback.
+class GuardedIndex : public ART {
+public:
+	GuardedIndex(const BoundIndex &source, IndexConstraintType constraint_type)
+	    : ART(source.name, constraint_type, source.GetColumnIds(), source.table_io_manager, source.unbound_expressions,
+		      source.db) {
+		ScalarFunction function("pailfs_check_columns", vector<LogicalType>(), LogicalType::BOOLEAN, CheckColumns);
+		auto check = make_uniq<BoundFunctionExpression>(BoundScalarFunction(function), vector<unique_ptr<Expression>>(),
+		                                                nullptr);
+		auto &keys = GetBoundKeys(*this);
+		auto null_key = make_uniq<BoundConstantExpression>(Value(keys[0]->GetReturnType()));
+		keys[0] = make_uniq<BoundCaseExpression>(std::move(check), std::move(keys[0]), std::move(null_key));
+		auto &key_executor = GetKeyExecutor(*this);
+		key_executor.ClearExpressions();
+		for (auto &key : keys) {
+			key_executor.AddExpression(*key);
+		}
 	}
+
+protected:
+	unique_ptr<BoundIndex> CreateEmptyCopy(IndexConstraintType constraint_type) const override {
+		return make_uniq<GuardedIndex>(*this, constraint_type);
+	}
+};
+
+unique_ptr<BoundIndex> FinalizeGuardedIndex(IndexBuildFinalizeInput &input) {
+	auto built = ART::GetARTIndexType().build_finalize(input);
+	unique_ptr<BoundIndex> index = make_uniq<GuardedIndex>(*built, built->GetConstraintType());
+	// An empty index takes the other's buffers, without a comparison of keys.
+	index->MergeIndexes(*built);
 	return index;
 }
 

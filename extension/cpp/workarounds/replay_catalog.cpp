@@ -13,6 +13,9 @@
 namespace pailfs {
 namespace {
 
+// The volumes in whose catalogs this thread has found an entry since it last bound a statement.
+thread_local identifier_set_t used_catalogs;
+
 SchemaCatalogEntry &GetSystemSchema(DatabaseInstance &instance) {
 	return Catalog::GetSystemCatalog(instance).GetSchema(CatalogTransaction::GetSystemTransaction(instance),
 	                                                     Identifier(DEFAULT_SCHEMA));
@@ -27,6 +30,20 @@ bool HasUnboundIndex(AttachedDatabase &database) {
 
 } // namespace
 
+void ReplayCatalog::RecordCatalogUse(optional_ptr<CatalogEntry> entry) {
+	if (entry && !entry->internal && !ReplayManager::GetReplayedDatabase()) {
+		used_catalogs.insert(entry->ParentCatalog().GetName());
+	}
+}
+
+void ReplayCatalog::RequireRebindIfUnregistered(StatementProperties &properties) {
+	for (auto &name : std::exchange(used_catalogs, {})) {
+		if (properties.read_databases.count(name) + properties.modified_databases.count(name) == 0) {
+			properties.always_require_rebind = true;
+		}
+	}
+}
+
 // DuckDB's implementation, which this one extends by the placeholder, is private.
 CatalogEntryLookup ReplayCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
                                                          const EntryLookupInfo &lookup) {
@@ -37,6 +54,7 @@ CatalogEntryLookup ReplayCatalog::TryLookupEntryInternal(CatalogTransaction tran
 	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(path.begin(), path.end() - 1));
 	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
 	auto entry = schema ? schema->LookupEntry(transaction, lookup) : nullptr;
+	RecordCatalogUse(entry);
 	if (schema && !entry && NeedsPlaceholder(transaction, lookup)) {
 		entry = GetPlaceholder(lookup.GetEntryIdentifier());
 	}

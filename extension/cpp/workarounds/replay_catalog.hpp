@@ -21,6 +21,12 @@ public:
 
 	CatalogEntryLookup TryLookupEntryInternal(CatalogTransaction transaction, const EntryLookupInfo &lookup) override;
 
+	// To be called when this thread has bound a statement. If that has reached a volume's catalog without registering
+	// it, as a cast or `pragma_table_info` does, each execution binds it again.
+	static void RequireRebindIfUnregistered(StatementProperties &properties);
+	// Records that this thread's statement has found `entry`, if any, in a volume's catalog.
+	static void RecordCatalogUse(optional_ptr<CatalogEntry> entry);
+
 private:
 	bool NeedsPlaceholder(CatalogTransaction transaction, const EntryLookupInfo &lookup);
 	CatalogEntry &GetPlaceholder(const Identifier &name);

@@ -15,6 +15,7 @@ public:
 		active_at = Clock::now();
 	}
 	atomic<Clock::time_point> active_at {Clock::now()};
+	atomic<RunningTransactions *> awaited_transactions {nullptr};
 };
 
 namespace {
@@ -32,10 +33,23 @@ VALUE LoadRelaxed(const VALUE &field) {
 	return value;
 }
 
+shared_ptr<ActivityState> GetActivity(ClientContext &context) {
+	return context.registered_state->GetOrCreate<ActivityState>("pailfs_activity");
+}
+
 } // namespace
 
+RunningTransactions::Waiting::Waiting(RunningTransactions &transactions, ClientContext &context)
+    : activity(GetActivity(context)) {
+	activity->awaited_transactions = &transactions;
+}
+
+RunningTransactions::Waiting::~Waiting() {
+	activity->awaited_transactions = nullptr;
+}
+
 void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction &transaction) {
-	auto activity = context.registered_state->GetOrCreate<ActivityState>("pailfs_activity");
+	auto activity = GetActivity(context);
 	auto now = Clock::now();
 	activity->active_at = now;
 	lock_guard<mutex> guard(lock);
@@ -101,7 +115,7 @@ std::set<transaction_t> RunningTransactions::RecordAlterWait(DuckTransaction &tr
 	return ids;
 }
 
-Blocker RunningTransactions::DescribeBlocker(const Record &record) {
+Blocker RunningTransactions::DescribeBlocker(const Record &record) const {
 	Blocker blocker {};
 	blocker.is_read_only = record.is_read_only;
 	blocker.is_ending = !record.transaction;
@@ -109,7 +123,8 @@ Blocker RunningTransactions::DescribeBlocker(const Record &record) {
 		return blocker;
 	}
 	// A thread holds this lock while it executes a statement, or fetches a result.
-	if (!unique_lock<mutex>(GetContextLock(record.context), std::try_to_lock)) {
+	auto awaited = record.activity->awaited_transactions.load();
+	if ((!awaited || awaited == this) && !unique_lock<mutex>(GetContextLock(record.context), std::try_to_lock)) {
 		record.activity->active_at = Clock::now();
 	}
 	blocker.connection_id = record.context.GetConnectionId();

@@ -33,6 +33,18 @@ public:
 		std::optional<transaction_t> id;
 	};
 
+	// Marks a connection as waiting for this writer's blockers. For the instance's other writers it is then idle, so
+	// that two connections cannot wait for each other without a timeout.
+	class Waiting {
+	public:
+		Waiting(RunningTransactions &transactions, ClientContext &context);
+		Waiting(const Waiting &) = delete;
+		~Waiting();
+
+	private:
+		shared_ptr<ActivityState> activity;
+	};
+
 	explicit RunningTransactions(const Writer &writer) : writer(writer) {
 	}
 
@@ -64,7 +76,7 @@ private:
 		bool has_alter_wait = false;
 	};
 
-	static Blocker DescribeBlocker(const Record &record);
+	Blocker DescribeBlocker(const Record &record) const;
 
 	const Writer &writer;
 	mutex lock;

@@ -67,13 +67,14 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 
 rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
 	auto wait = writer.start_wait(CheckpointReason::Alter, 0);
+	RunningTransactions::Waiting waiting(running_transactions, *transaction.context.lock());
 	for (bool should_retry = true; should_retry;) {
 		auto blockers =
 		    running_transactions.FindBlockers(running_transactions.RecordAlterWait(transaction),
 			                                  is_destructive ? MAX_COMMIT_ID : group.last_destructive_commit.load());
 		should_retry = CallRust([&] { return wait->wait_for_retry(std::move(blockers)); });
 	}
-	wait->start_pause();
+	wait->pause_writes();
 	return wait;
 }
 
@@ -104,6 +105,7 @@ void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_qu
 
 std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &context, CheckpointWait &wait,
                                                               optional_ptr<Member> member) {
+	RunningTransactions::Waiting waiting(running_transactions, context);
 	while (true) {
 		Attempt attempt;
 		// GCC 12's ThreadSanitizer misses a lock with the steady clock. A clock step delays only the interrupt check.

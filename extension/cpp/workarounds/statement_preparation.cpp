@@ -4,9 +4,12 @@
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "workarounds/alter_preparation.hpp"
 #include "workarounds/commit_exclusion.hpp"
 #include "workarounds/commit_statement.hpp"
 #include "workarounds/early_commit.hpp"
+#include "workarounds/failed_deletes.hpp"
+#include "workarounds/index_listing.hpp"
 #include "workarounds/sequence_values.hpp"
 
 namespace pailfs {
@@ -14,12 +17,16 @@ namespace {
 
 void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 	DeferCommitStatement(statement.plan);
+	if (statement.plan) {
+		MarkIndexListings(*statement.plan);
+	}
 	auto &properties = input.binder.GetStatementProperties();
 	for (auto &[name, change] : properties.modified_databases) {
 		auto database = DatabaseManager::Get(input.context).GetDatabase(input.context, name);
 		if (!database || database->IsReadOnly() || !HasPailfsStorage(*database)) {
 			continue;
 		}
+		RegisterDeleteCleanup(input.context);
 		ExcludeCommits(input.context, statement.plan);
 		if (properties.return_type == StatementReturnType::QUERY_RESULT) {
 			CommitBeforeFirstRow(statement.plan);
@@ -37,6 +44,9 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 
 void RegisterStatementPreparation(DatabaseInstance &instance) {
 	PlannerExtension extension;
+	extension.pre_bind_function = [](PlannerExtensionInput &input, SQLStatement &statement) {
+		RecordStatementType(input.context, statement);
+	};
 	extension.post_bind_function = PrepareStatement;
 	PlannerExtension::Register(instance.config, std::move(extension));
 }

@@ -7,9 +7,7 @@
 #include "duckdb/parser/constraints/foreign_key_constraint.hpp"
 
 namespace pailfs {
-namespace {
 
-// Adds `key` to the constraints of its parent, or deletes from them all keys of the child `child_name`.
 void AlterParent(CatalogTransaction transaction, SchemaCatalogEntry &schema, const ForeignKeyConstraint &key,
                  const Identifier &child_name, AlterForeignKeyType type) {
 	AlterEntryData parent(schema.GetQualifiedName(key.info.table), OnEntryNotFound::THROW_EXCEPTION);
@@ -17,6 +15,13 @@ void AlterParent(CatalogTransaction transaction, SchemaCatalogEntry &schema, con
 	                         type);
 	schema.Alter(transaction, info);
 }
+
+void RenameSelfReference(TableCatalogEntry &table, ForeignKeyConstraint &key) {
+	key.info.table = table.name;
+	key.referenced_table = QualifiedName(table.schema.GetSchemaPath(), table.name);
+}
+
+namespace {
 
 // `table` is the version that `transaction` has just created, so no other transaction reads its constraints.
 void RenameInForeignKeys(CatalogTransaction transaction, TableCatalogEntry &table, const Identifier &old_name) {
@@ -27,8 +32,7 @@ void RenameInForeignKeys(CatalogTransaction transaction, TableCatalogEntry &tabl
 		}
 		auto &key = constraint->Cast<ForeignKeyConstraint>();
 		if (key.info.type == ForeignKeyType::FK_TYPE_SELF_REFERENCE_TABLE) {
-			key.info.table = table.name;
-			key.referenced_table = QualifiedName(table.schema.GetSchemaPath(), table.name);
+			RenameSelfReference(table, key);
 		} else if (key.info.type == ForeignKeyType::FK_TYPE_FOREIGN_KEY_TABLE) {
 			parent_keys.push_back(&key);
 		}

@@ -4,9 +4,12 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
+#include "workarounds/alter_preparation.hpp"
 #include "workarounds/commit_outcome.hpp"
 #include "workarounds/commit_validation.hpp"
+#include "workarounds/foreign_key_ends.hpp"
 #include "workarounds/storage_upgrade.hpp"
+#include "workarounds/stored_dependencies.hpp"
 
 namespace pailfs {
 
@@ -30,7 +33,8 @@ void WriterManager::FinishRecovery() {
 	FinishReplay();
 	checkpoints.AddReplayedIndexBytes(MaxValue(EstimateIndexBytes(db), checkpointed_index_bytes) -
 	                                  checkpointed_index_bytes);
-	checkpoints.group.has_unreliable_wal = replayed_changes.risk != ReplayRisk::NONE;
+	RestoreOwnerships(db);
+	checkpoints.group.has_unreliable_wal = RepairForeignKeys(db) || replayed_changes.risk != ReplayRisk::NONE;
 	// Until a checkpoint, a replay would read new entries in the old storage format.
 	if (PrepareStorageUpgrade(db)) {
 		auto connection = Connection::CreateInternal(db.GetDatabase());
@@ -46,7 +50,7 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	if (IsInternal()) {
 		return ReplayManager::StartTransaction(context);
 	}
-	auto permit = CallRust([&] { return writer.enter_transaction(); });
+	auto permit = CallRust([&] { return writer.enter_transaction(IsRunningWrite(context)); });
 	auto &transaction = ReplayManager::StartTransaction(context).Cast<DuckTransaction>();
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
 	transaction.SetIsCheckpointTransaction();
@@ -93,6 +97,9 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		CallRust([&] { writer.check_failure(); });
 		row_conflicts.BeginCommit(transaction);
 		auto properties = transaction.GetUndoProperties();
+		if (properties.has_catalog_changes) {
+			MergeDependencies(transaction);
+		}
 		if (auto result = TryCommitByCheckpoint(context, transaction, properties)) {
 			return *result;
 		}
@@ -105,7 +112,8 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	auto error = SaveCommit(CommitPoint::WAL_APPEND, [&] { return ApplyCommit(*this, writer, context, transaction); });
+	auto error =
+	    SaveCommit(writer, CommitPoint::WAL_APPEND, [&] { return ApplyCommit(*this, writer, context, transaction); });
 	if (!error.HasError()) {
 		saved_sequences.RecordCommit();
 	}

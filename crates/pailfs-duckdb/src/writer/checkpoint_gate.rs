@@ -16,6 +16,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 /// An interrupt does not notify the condition variable, so each wait looks for one this often.
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// An `ALTER` delays queries only this long, since it can itself be waiting for one.
+const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
+
 /// The locks of one writer.
 pub struct CheckpointGate {
     state: Mutex<State>,
@@ -27,6 +30,11 @@ pub struct CheckpointGate {
 struct State {
     start_count: u64,
     pause_count: u64,
+    write_pause_count: u64,
+    /// The time until which the pauses of writes also delay queries.
+    query_deadline: Option<Instant>,
+    /// Counts the starts and the ends of the WAL's syncs, so it is odd during one.
+    sync_event_count: u64,
     /// The lowest ticket has the commit permit, and the others wait for it.
     commit_tickets: BTreeSet<u64>,
     ended_transaction_count: u64,
@@ -36,6 +44,8 @@ struct State {
 enum Role {
     Start,
     Pause,
+    WritePause,
+    Sync,
     Commit { ticket: u64 },
 }
 
@@ -51,9 +61,17 @@ impl CheckpointGate {
         Arc::new(Self { state: Mutex::default(), state_changed: Condvar::new(), check_interrupt })
     }
 
-    /// Waits for the end of every pause. The permit must last until the transaction has its snapshot.
-    pub fn enter_transaction(self: &Arc<Self>) -> Result<Permit> {
-        self.wait_until(|state| state.pause_count == 0, self.check_interrupt)?.start_count += 1;
+    /// Waits for the end of every pause that applies to a transaction whose first statement
+    /// `is_write`. The permit must last until the transaction has its snapshot.
+    pub fn enter_transaction(self: &Arc<Self>, is_write: bool) -> Result<Permit> {
+        let sync_end_count = self.state.lock().sync_event_count.next_multiple_of(2);
+        let may_start = |state: &State| {
+            let is_exempt = || !is_write && state.query_deadline < Some(Instant::now());
+            state.pause_count == 0
+                && state.sync_event_count >= sync_end_count
+                && (state.write_pause_count == 0 || is_exempt())
+        };
+        self.wait_until(may_start, self.check_interrupt)?.start_count += 1;
         Ok(Permit { gate: self.clone(), role: Role::Start })
     }
 
@@ -61,6 +79,21 @@ impl CheckpointGate {
     pub fn pause_starts(self: &Arc<Self>) -> Permit {
         self.state.lock().pause_count += 1;
         Permit { gate: self.clone(), role: Role::Pause }
+    }
+
+    /// Delays new writes, and new queries for at most [`MAX_QUERY_DELAY`].
+    pub(super) fn pause_writes(self: &Arc<Self>) -> Permit {
+        let mut state = self.state.lock();
+        state.write_pause_count += 1;
+        state.query_deadline = Some(Instant::now() + MAX_QUERY_DELAY);
+        Permit { gate: self.clone(), role: Role::WritePause }
+    }
+
+    /// Makes new transactions wait here for the caller's sync, instead of at DuckDB's transaction
+    /// lock, where no interrupt reaches them. Requires the commit permit.
+    pub fn begin_sync(self: &Arc<Self>) -> Permit {
+        self.state.lock().sync_event_count += 1;
+        Permit { gate: self.clone(), role: Role::Sync }
     }
 
     /// Delays new transactions, and waits until those that have entered have their snapshots.
@@ -128,6 +161,8 @@ impl Drop for Permit {
         match self.role {
             Role::Start => state.start_count -= 1,
             Role::Pause => state.pause_count -= 1,
+            Role::WritePause => state.write_pause_count -= 1,
+            Role::Sync => state.sync_event_count += 1,
             Role::Commit { ticket } => drop(state.commit_tickets.remove(&ticket)),
         }
         drop(state);
@@ -152,18 +187,28 @@ mod tests {
     fn delays_a_transaction_until_every_pause_has_ended() {
         let gate = create_interrupted_gate();
         for pause in [gate.pause_starts(), gate.block_starts().unwrap()] {
-            assert!(gate.enter_transaction().is_err());
+            assert!(gate.enter_transaction(false).is_err());
             drop(pause);
         }
-        assert!(gate.enter_transaction().is_ok());
+        assert!(gate.enter_transaction(false).is_ok());
+    }
+
+    #[test]
+    fn ends_the_delay_of_queries_before_that_of_writes() {
+        let gate = create_interrupted_gate();
+        let pause = gate.pause_writes();
+        thread::sleep(MAX_QUERY_DELAY);
+        assert!(gate.enter_transaction(false).is_ok() && gate.enter_transaction(true).is_err());
+        drop(pause);
+        assert!(gate.enter_transaction(true).is_ok());
     }
 
     #[test]
     fn blocks_starts_only_once_each_entered_transaction_has_its_snapshot() {
         let gate = create_interrupted_gate();
-        let start = gate.enter_transaction().unwrap();
+        let start = gate.enter_transaction(false).unwrap();
         assert!(gate.block_starts().is_err());
-        drop((start, gate.enter_transaction().unwrap()));
+        drop((start, gate.enter_transaction(false).unwrap()));
         assert!(gate.block_starts().is_ok());
     }
 

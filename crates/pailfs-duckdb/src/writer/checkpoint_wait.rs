@@ -121,6 +121,11 @@ impl CheckpointWait {
         self.pause = Some(self.gate.pause_starts());
     }
 
+    /// Replaces the pause by one for an executing `ALTER`, which queries soon pass.
+    pub fn pause_writes(&mut self) {
+        self.pause = Some(self.gate.pause_writes());
+    }
+
     /// Lets new transactions start, as they can during a checkpoint that contains no unsaved commit.
     pub fn end_pause(&mut self) {
         self.pause = None;

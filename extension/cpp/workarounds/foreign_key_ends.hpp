@@ -1,0 +1,21 @@
+// Keeps a parent's list of foreign keys equal to those of its children.
+//
+// DuckDB stores each foreign key in both tables, and finds the child by its name. A cascading DROP of the child leaves
+// the parent's end, and so does a RENAME on stock DuckDB. A DELETE from the parent then fails, or checks another table.
+//
+// Reproduction: journal/duckdb-faults/rename_detaches_foreign_key.py
+#pragma once
+
+#include "common.hpp"
+#include "duckdb/execution/physical_plan_generator.hpp"
+
+namespace pailfs {
+
+// Returns an operator that replaces `change` if that is a DROP with CASCADE, and otherwise `change`.
+PhysicalOperator &ReplaceDrop(PhysicalPlanGenerator &planner, PhysicalOperator &change);
+
+// Derives the parents' ends from the children in `database`, which has been loaded and is not in use yet. Returns
+// whether that has changed a parent, which no replay would repeat.
+bool RepairForeignKeys(AttachedDatabase &database);
+
+} // namespace pailfs

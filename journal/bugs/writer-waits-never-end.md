@@ -1,0 +1,17 @@
+# Waits on the writer never ended
+
+Found by an independent tester (a model), on the extension's writer. An `ALTER` deadlocked with a function that ran a
+query, or with `SET threads`. Commits on two volumes waited for each other. A query behind a blocked commit ignored
+interrupts and `max_execution_time`.
+
+**Cause.** An `ALTER` paused every new transaction, also on DuckDB's pool. A connection that waited on one volume
+counted as active on the other. DuckDB syncs its WAL under the lock that a new transaction needs.
+
+**Fix.** An `ALTER` delays queries for at most 1 s, and writes until it ends. Without any delay, a long query could
+start between a short `ALTER` and its commit, and keep the table unwritable. A connection that waits on another volume
+is idle, so the timeout of 10 s applies. A new transaction waits for a running sync in the extension's gate.
+
+**Cost.** A query that starts during a long `ALTER` can delay its commit. A transaction that ends during a blocked sync
+still waits for DuckDB's lock, without an interrupt.
+
+**Test.** `tests/extension/test_writer_waits.py`.
