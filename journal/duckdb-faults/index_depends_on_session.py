@@ -6,6 +6,7 @@
 # Actual:   2 rows
 #
 # Workaround: extension/cpp/workarounds/index_session.hpp
+# Workaround: extension/cpp/workarounds/stored_keys.hpp
 
 import contextlib
 import tempfile

@@ -83,3 +83,13 @@ def test_delete_succeeds_after_it_has_run_out_of_memory(attach):
         with pytest.raises(duckdb.OutOfMemoryException):
             writer.execute(f"SET memory_limit = '{kilobytes}KB'; {statement}")
     assert fetch_row(writer, f"SET memory_limit = '1GB'; {statement}") == (2_970_000,)
+
+
+def test_rows_commit_after_a_failed_rename_of_their_table(start_oracle):
+    oracle = start_oracle(SCHEMA)
+    policy = "default_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE'"
+    oracle.run_steps([f"SET GLOBAL {policy}; BEGIN; INSERT INTO events VALUES (1)"])
+    with pytest.raises(Exception, match="already exists"):
+        oracle.run_steps(["ALTER TABLE events RENAME TO items"])
+    oracle.run_steps(["COMMIT"])
+    assert oracle.expected['FROM "events"'] == [["1"]]

@@ -138,3 +138,26 @@ def test_prepared_statement_of_a_reader_follows_a_type_and_a_macro(attach):
     assert [fetch_row(reader, f"EXECUTE get_{name}") for name in ("status", "name")] == [
         ("new",)
     ] * 2
+
+
+@pytest.mark.parametrize(
+    ("setting", "key"),
+    [
+        ("default_collation = 'nocase'", "(name || (name < 'B'))"),
+        ("default_order = 'DESC'", "(list_sort([name, name || '-'])[1])"),
+    ],
+    ids=["collation", "order"],
+)
+def test_table_refuses_changes_while_its_index_has_other_keys(
+    attach, import_database, setting, key
+):
+    create_index = f"CREATE UNIQUE INDEX by_key ON users ({key})"
+    import_database(f"""
+        CREATE TABLE users AS SELECT repeat('a', 20) || range AS name FROM range(100);
+        CREATE INDEX by_upper_name ON users (upper(name)); SET {setting}; {create_index}
+    """)
+    writer = attach("writer", writer=True)
+    for statement in ("INSERT INTO users FROM users LIMIT 1", "DELETE FROM users"):
+        with pytest.raises(duckdb.TransactionException, match=r"by_key.*create it again"):
+            writer.execute(statement)
+    assert fetch_row(writer, f"DROP INDEX by_key; {create_index}; DELETE FROM users") == (100,)

@@ -15,6 +15,7 @@
 #include "workarounds/foreign_key_checks.hpp"
 #include "workarounds/stored_definitions.hpp"
 #include "workarounds/stored_dependencies.hpp"
+#include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
 namespace {
@@ -59,6 +60,7 @@ public:
 		if (std::exchange(last_table, &table) == &table) {
 			return;
 		}
+		static_cast<WriterManager &>(transaction.manager).stored_keys.CheckTable(table);
 		// DuckDB omits this check, since a trigger creates no version of its table.
 		table.ScanTriggers(CreateView(MAX_TRANSACTION_ID), [&](CatalogEntry &trigger) {
 			if (!transaction.view.Sees(trigger.timestamp)) {

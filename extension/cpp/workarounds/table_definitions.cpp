@@ -3,7 +3,10 @@
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
 #include "duckdb/catalog/catalog_entry/duck_schema_entry.hpp"
+#include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/data_table.hpp"
+#include "duckdb/transaction/duck_transaction.hpp"
+#include "duckdb/transaction/local_storage.hpp"
 
 namespace pailfs {
 namespace {
@@ -47,6 +50,12 @@ optional_ptr<TableCatalogEntry> CheckDefinitionIsNewest(ClientContext &context, 
 }
 
 void RestoreStorage(ClientContext &context, TableCatalogEntry &table) {
+	// DuckDB points the transaction's rows at the new version before it can still fail, and destroy that.
+	auto &transaction = Transaction::TryGet(context, table.GetStorage().db)->Cast<DuckTransaction>();
+	auto rows = transaction.GetLocalStorage().GetStorage(table.GetStorage());
+	if (rows && !table.HasParent()) {
+		rows->table_entry = &table.Cast<DuckTableEntry>();
+	}
 	// The rollback of the caller's own version restores the storage.
 	if (table.HasParent() &&
 	    !table.ParentCatalog().GetCatalogTransaction(context).view.Sees(table.Parent().timestamp)) {

@@ -33,6 +33,7 @@ void WriterManager::FinishRecovery() {
 	FinishReplay();
 	checkpoints.AddReplayedIndexBytes(MaxValue(EstimateIndexBytes(db), checkpointed_index_bytes) -
 	                                  checkpointed_index_bytes);
+	stored_keys.ListIndexes(db);
 	RestoreOwnerships(db);
 	checkpoints.group.has_unreliable_wal = RepairForeignKeys(db) || replayed_changes.risk != ReplayRisk::NONE;
 	// Until a checkpoint, a replay would read new entries in the old storage format.

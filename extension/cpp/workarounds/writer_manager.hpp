@@ -16,6 +16,7 @@
 #include "workarounds/row_conflicts.hpp"
 #include "workarounds/sequence_values.hpp"
 #include "workarounds/shared_checkpoints.hpp"
+#include "workarounds/stored_keys.hpp"
 
 namespace pailfs {
 
@@ -37,6 +38,7 @@ public:
 
 	const Writer &writer;
 	IndexBuilds index_builds;
+	StoredKeys stored_keys;
 
 protected:
 	void OnCheckpointLoaded() override;
