@@ -37,6 +37,25 @@ def test_statement_is_saved_once_its_first_row_is_fetched(attach):
     assert fetch_row(attach("successor", writer=True), STATE) == fetch_row(local, STATE)
 
 
+def test_concurrent_actions_of_a_merge_return_all_their_rows(attach):
+    writer = attach("writer", writer=True)
+    writer.execute("CREATE TABLE items AS SELECT range AS id, 0 AS weight FROM range(50_000)")
+    for _ in range(30):
+        rows = writer.execute("""
+            BEGIN; MERGE INTO items USING (SELECT range AS id, 1 FROM range(100_000)) USING (id)
+            WHEN MATCHED AND items.id % 100 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET weight = 1
+            WHEN NOT MATCHED THEN INSERT RETURNING id
+        """).fetchall()
+        assert (len(rows), len(set(rows)), max(rows)) == (100_000, 100_000, (99_999,))
+        writer.execute("ROLLBACK")
+
+
+def test_argument_of_a_prepared_query_advances_a_sequence(attach):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; PREPARE echo AS SELECT $1::INT")
+    assert fetch_row(writer, "EXECUTE echo(nextval('ids'))") == (1,)
+    assert fetch_row(attach("successor", writer=True), "SELECT nextval('ids')") == (2,)
+
+
 def test_unfetched_rows_outlive_their_table_and_database(attach):
     writer = attach("writer", writer=True).execute(SCHEMA)
     cursor = writer.cursor().execute("USE db; PRAGMA enable_profiling = 'no_output'")

@@ -39,6 +39,7 @@ def test_old_format_refuses_only_what_it_would_change(attach, import_database, s
     writer = attach("writer", writer=True)
     refused = [definition.format(SWAPPED) for definition in DEFINITIONS]
     refused.append(f"MACRO get_depot() AS 'POINT(4 52)'::{GEOMETRY}")
+    refused.append(f"VIEW depot AS SELECT 'POINT(4 52)'::{GEOMETRY}")
     if storage_version == "v1.0.0":
         refused += [f"TABLE depots (locations {GEOMETRY}[])", f"TYPE location AS {GEOMETRY}"]
     for definition in refused:

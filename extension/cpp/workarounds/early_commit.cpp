@@ -14,6 +14,8 @@ namespace {
 struct BufferedRows : GlobalSinkState {
 	BufferedRows(ClientContext &context, const vector<LogicalType> &types) : rows(context, types) {
 	}
+	// Each action of a MERGE has its own pipeline into the sink, and they run concurrently.
+	mutex append_lock;
 	ColumnDataCollection rows;
 };
 
@@ -39,7 +41,9 @@ struct PhysicalRowBuffer : PhysicalOperator {
 		return make_uniq<BufferedRows>(context, types);
 	}
 	SinkResultType Sink(ExecutionContext &, DataChunk &chunk, OperatorSinkInput &input) const override {
-		input.global_state.Cast<BufferedRows>().rows.Append(chunk);
+		auto &buffer = input.global_state.Cast<BufferedRows>();
+		lock_guard<mutex> guard(buffer.append_lock);
+		buffer.rows.Append(chunk);
 		return SinkResultType::NEED_MORE_INPUT;
 	}
 };

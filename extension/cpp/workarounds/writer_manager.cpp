@@ -96,6 +96,8 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 	std::optional<rust::Box<Permit>> permit;
 	try {
 		CallRust([&] { writer.check_failure(); });
+		// DuckDB does not count a `nextval` among the arguments of an EXECUTE as a write.
+		transaction.SetReadWrite();
 		row_conflicts.BeginCommit(transaction);
 		auto properties = transaction.GetUndoProperties();
 		if (properties.has_catalog_changes) {
