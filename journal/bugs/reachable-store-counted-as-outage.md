@@ -22,3 +22,6 @@ one more GET. These follow from the constants, and are not measured.
 
 **Tests.** `tests/stores/test_blocked_manifest.py`, on MinIO without a proxy, and `tests/e2e/test_reachability.py`. The control of
 `test_latest_link.py` had cut off only the manifest, and so relied on the bug. It now cuts off every key.
+
+**What failed.** The first fix tested only the age of the daemon's head. A replica that trailed it gave an answer of 20 s during a refusal
+of 9 s. The extension now requires those 10 s too. A refused Python reader had also lost its warning, which came only with an answer.

@@ -12,6 +12,9 @@ const OUTAGE_REPORT_VALIDITY: Duration = Duration::from_secs(1);
 /// The daemon reports the bucket as unreachable after two failed requests. That counts as an
 /// outage only once no poll has succeeded for this long, so sporadic errors fail no request.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+/// Once no poll has succeeded for this long, the daemon's report also means that the store has
+/// neither throttled nor refused a request. Only such an outage suspends the bound.
+const MIN_CONFIRMED_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 
 /// What one request demands of its snapshot, besides the promised bound.
 #[derive(Debug, Clone, Copy)]
@@ -106,7 +109,9 @@ impl FreshnessLog {
             );
             return Err(Error::new(ErrorKind::StaleSnapshot, message));
         }
-        Ok(true)
+        // A replica that trails the daemon reaches the bound earlier than the latest version.
+        let outage_duration = self.get_staleness(self.latest_version, self.last_report_at);
+        Ok(staleness <= FRESHNESS_BOUND || outage_duration > MIN_CONFIRMED_OUTAGE_DURATION)
     }
 
     /// Fails if a poll that was sent after `arrived_at` has shown that `min_version` is unavailable.
@@ -170,6 +175,16 @@ mod tests {
             FreshnessLog { lease_duration: Duration::from_secs(95), ..create_log(1000, 1, true) };
         assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1005)), Ok(true));
         assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1006)), Ok(false));
+    }
+
+    #[test]
+    fn a_short_outage_does_not_exempt_a_replica_that_trails_the_daemon() {
+        for (outage_seconds, expected) in [(9, false), (11, true)] {
+            let mut log = create_log(1000, outage_seconds, false);
+            log.confirmations.insert(6, Duration::from_secs(980));
+            assert_eq!(log.accepts_version(6, ANY, Duration::from_secs(1000)), Ok(expected));
+            assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1000)), Ok(true));
+        }
     }
 
     #[test]
