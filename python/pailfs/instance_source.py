@@ -12,7 +12,7 @@ import duckdb
 
 from .attachment import PrepareInstance
 from .cursor import Cursor, open_newest, read_clock
-from .errors import MountError
+from .errors import MountError, StaleSnapshotError
 from .forking import register_for_fork
 from .instance import Instance, logger
 from .options import Options
@@ -55,6 +55,10 @@ class InstanceSource:
             except (duckdb.ConnectionException, duckdb.FatalException):
                 # Another thread has closed the instance, or this request found it invalidated.
                 instance = self._replace_instance(instance)
+            except StaleSnapshotError as error:
+                if (min_version, max_staleness) == (0, math.inf):
+                    self._log_warning(f"the reader of {self._options.url} is behind: {error}")
+                raise
         if warning:
             self._log_warning(warning)
         self._highest_version = max(self._highest_version, cursor.version)

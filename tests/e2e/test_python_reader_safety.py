@@ -2,14 +2,17 @@
 
 import logging
 
+import pytest
+
 import pailfs
 from e2e.commands import run_successfully
 from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
 from e2e.support import count_rows, wait_until
 
 
-def test_reader_in_an_outage_warns_and_raises_after_its_lease(
-    store, url, writer, open_reader, caplog
+@pytest.mark.parametrize("status", [403, 500], ids=["denied", "outage"])
+def test_reader_without_the_store_warns_and_raises_after_its_lease(
+    store, url, writer, open_reader, caplog, status
 ):
     reader = open_reader(mount_options=["--lease-duration=20s"])
 
@@ -25,12 +28,14 @@ def test_reader_in_an_outage_warns_and_raises_after_its_lease(
             for name, level, message in caplog.record_tuples
         )
 
-    with store.add_rule("error", client="reader", status=500) as rule:
+    with store.add_rule("error", client="reader", status=status) as rule:
         rule.wait_until_triggered(3)
         writer.execute("INSERT INTO items VALUES (1)")
         assert find_error() is None
-        assert "lease" in str(wait_until(find_error))
+        first_error = str(wait_until(find_error))
+        assert "lease" in first_error or (status == 403 and "access denied" in first_error)
         assert has_warning()
+        wait_until(lambda: "lease" in str(find_error()))
     assert count_rows(reader, min_version=writer.version) == 2
 
 
