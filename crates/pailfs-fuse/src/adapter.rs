@@ -17,6 +17,7 @@ use fuser::{
     RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use futures::FutureExt;
+use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_vfs::{Client, MAX_FILE_COUNT, MAX_NAME_BYTES};
 use rustix::fs::OFlags;
 use tokio::task::AbortHandle;
@@ -144,6 +145,9 @@ impl Filesystem for Adapter {
                 if let Node::Directory(directory) = parent {
                     mount.read_handles.check_lookup(directory, &name, thread_id)?;
                     mount.check_header_at_lookup(&name, thread_id).await?;
+                    if is_wal_name(&name) {
+                        mount.admit_forked_client(thread_id)?;
+                    }
                 }
                 mount.register_node(mount.find_child(parent, &name, thread_id)?)
             };
@@ -318,6 +322,7 @@ impl Filesystem for Adapter {
             let (length, client) = (size as usize, Client::MountHandle(handle.0));
             let result = async { mount.read_file(mount.get_handle(handle)?, offset, length, client).await };
             let result = result.await.inspect_err(|_| {
+                mount.admit_forked_client(thread_id).unwrap_or(());
                 mount.guarded_handles.kill_clients(Some(handle), "a read of the database failed");
             });
             send_reply!(reply, result, segments => {

@@ -5,10 +5,13 @@
 use std::fs;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 use std::sync::LazyLock;
 
 use rustix::fs::{OFlags, fcntl_setfl};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal, test_kill_process};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, geteuid, pidfd_open, pidfd_send_signal, test_kill_process,
+};
 
 /// Chooses the signal of `O_ASYNC`. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
@@ -19,21 +22,42 @@ static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
         .is_ok_and(|link| link.as_os_str() == &*std::process::id().to_string())
 });
 
-/// Returns the last number in the line `field` of the status of `thread_id`.
-fn read_status_field(thread_id: u32, field: &str) -> Option<u32> {
+/// Returns the numbers in the line `field` of the status of `thread_id`.
+fn read_status_field(thread_id: u32, field: &str) -> Vec<u32> {
     let status = fs::read_to_string(format!("/proc/{thread_id}/status")).ok();
-    let status = status.filter(|_| *IS_PROC_USABLE)?;
-    let values = status.lines().find_map(|line| line.strip_prefix(field))?;
-    values.split_whitespace().next_back()?.parse().ok()
+    let status = status.filter(|_| *IS_PROC_USABLE).unwrap_or_default();
+    let values = status.lines().find_map(|line| line.strip_prefix(field)).unwrap_or_default();
+    values.split_whitespace().filter_map(|value| value.parse().ok()).collect()
+}
+
+/// Whether the process of `thread_id` has a file open for writing whose path ends with `suffix`.
+pub(crate) fn has_writable_descriptor(thread_id: u32, suffix: &Path) -> bool {
+    let links = fs::read_dir(format!("/proc/{thread_id}/fd")).into_iter().flatten().flatten();
+    let mut links =
+        links.filter(|link| link.path().read_link().is_ok_and(|own| own.ends_with(suffix)));
+    // The mode of such a link is the access mode of its descriptor.
+    *IS_PROC_USABLE
+        && links.any(|link| link.metadata().is_ok_and(|own| !own.permissions().readonly()))
+}
+
+/// Whether the kernel would deliver the signal of a pipe to `thread_id`. It ignores capabilities for
+/// that, and exempts only the root of the initial user namespace.
+fn accepts_pipe_signal(thread_id: u32) -> bool {
+    let is_unmapped = |map: String| map.split_whitespace().take(2).eq(["0", "0"]);
+    read_status_field(thread_id, "Uid:").first() == Some(&geteuid().as_raw())
+        || geteuid().is_root() && fs::read_to_string("/proc/self/uid_map").map_or(true, is_unmapped)
 }
 
 /// Returns the process of `thread_id`. All threads outside the PID namespace have the id 0.
 pub(crate) fn find_process_id(thread_id: u32) -> Option<u32> {
-    if thread_id == 0 { Some(0) } else { read_status_field(thread_id, "Tgid:") }
+    if thread_id == 0 { Some(0) } else { read_status_field(thread_id, "Tgid:").pop() }
 }
 
 pub(crate) struct ClientProcess {
     pub id: u32,
+    /// Whether it has inherited its descriptor, whose handle is then unknown.
+    pub is_forked: bool,
+    is_stopped: bool,
     pidfd: OwnedFd,
     /// Both ends of a pipe. When the mount dies, the kernel closes one, which signals the owner of
     /// the other.
@@ -46,13 +70,17 @@ impl ClientProcess {
         let pid = find_process_id(thread_id).and_then(|id| Pid::from_raw(id as i32));
         let pid = pid.ok_or_else(|| io::Error::other("it is not in the mount's /proc"))?;
         // The signal of a pipe does not reach such a process.
-        if read_status_field(thread_id, "NStgid:") == Some(1) {
+        if read_status_field(thread_id, "NStgid:").pop() == Some(1) {
             return Err(io::Error::other("it is process 1 of its PID namespace"));
         }
-        test_kill_process(pid).map_err(|_| io::Error::other("it belongs to another user"))?;
+        if test_kill_process(pid).is_err() || !accepts_pipe_signal(thread_id) {
+            return Err(io::Error::other("it belongs to another user"));
+        }
         let (read_end, write_end) = io::pipe()?;
         let process = Self {
             id: pid.as_raw_pid() as u32,
+            is_forked: false,
+            is_stopped: false,
             pidfd: pidfd_open(pid, PidfdFlags::empty())?,
             pipe: [read_end.into(), write_end.into()],
         };
@@ -64,6 +92,23 @@ impl ClientProcess {
         Ok(process)
     }
 
+    /// Sends SIGSTOP, also again, or the SIGCONT that ends it.
+    pub fn set_stopped(&mut self, is_stopped: bool) {
+        let was_stopped = std::mem::replace(&mut self.is_stopped, is_stopped);
+        if is_stopped && !was_stopped {
+            tracing::warn!(
+                process_id = self.id,
+                "stopped a process that has a database open for writing, until the store confirms \
+                 that no other writer has opened"
+            );
+        }
+        if is_stopped || was_stopped {
+            // This fails only if the process has exited.
+            let signal = if is_stopped { Signal::STOP } else { Signal::CONT };
+            pidfd_send_signal(&self.pidfd, signal).unwrap_or(());
+        }
+    }
+
     pub fn kill_process(&self) -> io::Result<()> {
         Ok(pidfd_send_signal(&self.pidfd, Signal::KILL)?)
     }
@@ -71,6 +116,7 @@ impl ClientProcess {
 
 impl Drop for ClientProcess {
     fn drop(&mut self) {
+        self.set_stopped(false);
         for end in &self.pipe {
             fcntl_setfl(end, OFlags::empty()).expect("the descriptor is an open pipe");
         }

@@ -68,7 +68,7 @@ impl Mount {
         if let (Role::Writer(directory), Node::WriterFile(file_id)) = (self.get_role(), node)
             && let Some(file_name) = directory.find_name(file_id)
         {
-            let request = OpenRequest { directory, inode, file_name, access_mode, thread_id };
+            let request = OpenRequest { directory, file_name, access_mode, thread_id };
             let (guard, has_wal) = self.prepare_open(&request).await?;
             (_guard, is_unrecovered) = (Some(guard), has_wal);
             // A read-only client replays a WAL that could not be recovered.

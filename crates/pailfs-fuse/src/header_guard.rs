@@ -9,19 +9,25 @@
 //! - A thread that reuses a header can neither read a block nor look up the WAL, unless that header
 //!   is the current one.
 //! - A handle that knows no header cannot replace one.
+//! - A thread creates a database only after it has looked up that database's WAL. Before 2.0, DuckDB
+//!   keeps the WAL beside a symbolic link through which it creates one.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header};
 use pailfs_duckdb::file_names::strip_wal_suffix;
-use pailfs_vfs::WritableFile;
+use pailfs_duckdb::wal::has_checkpoint;
+use pailfs_engine::FileId;
+use pailfs_vfs::{WritableDirectory, WritableFile};
 use parking_lot::Mutex;
 
 use crate::error::FuseResult;
 use crate::handles::Handle;
+use crate::open_databases::read_header;
 use crate::wal_recovery::HEADER_READ_RETENTION;
 use crate::{Mount, Role};
 
@@ -38,6 +44,8 @@ struct PrefetchedHeader {
 struct HeaderState {
     /// By thread id.
     prefetched_headers: HashMap<u32, PrefetchedHeader>,
+    /// The absent database whose WAL each thread has last looked up, and when.
+    wal_lookups: HashMap<u32, (String, Duration)>,
     /// The handles that have read or written the header, or whose prefetched one was current.
     validated_handles: HashSet<FileHandle>,
     /// The handles that have relied on a prefetched header.
@@ -140,6 +148,14 @@ impl Mount {
         name: &str,
         thread_id: u32,
     ) -> FuseResult<()> {
+        if let (Some(database), Role::Writer(directory)) = (strip_wal_suffix(name), self.get_role())
+            && directory.find_file(database).ok().is_none_or(|file| file.size == 0)
+        {
+            let now = self.get_volume().get_time();
+            let lookups = &mut self.header_guard.0.lock().wal_lookups;
+            lookups.retain(|_, (_, time)| now < *time + HEADER_READ_RETENTION);
+            lookups.insert(thread_id, (database.to_owned(), now));
+        }
         let number = {
             let state = self.header_guard.0.lock();
             let header = state.prefetched_headers.get(&thread_id);
@@ -151,6 +167,28 @@ impl Mount {
             Some(number) => self.check_prefetched_header(number).await,
             None => Ok(()),
         }
+    }
+
+    /// Fails if `last_header` completes a new database whose WAL is not in this directory.
+    pub(crate) async fn check_new_database(
+        &self,
+        directory: &Arc<WritableDirectory>,
+        file_id: FileId,
+        last_header: &[u8],
+        thread_id: u32,
+    ) -> FuseResult<()> {
+        let Some(name) = directory.find_name(file_id) else { return Ok(()) };
+        let lookup = self.header_guard.0.lock().wal_lookups.remove(&thread_id);
+        // A file that has a checkpoint already is a copy.
+        if lookup.is_some_and(|(database, _)| database == name)
+            || has_checkpoint(&[&read_header(directory, file_id).await?, last_header].concat())
+        {
+            return Ok(());
+        }
+        directory.unlink_file(&name)?;
+        Err(self.refuse_use(&format!(
+            "to create {name:?} through a symbolic link, because its WAL would not be in the mount"
+        )))
     }
 
     /// Fails if the write of a header through `number` would create a database over another.

@@ -10,6 +10,7 @@
 
 mod adapter;
 mod client_process;
+mod client_supervision;
 mod database_replacement;
 mod error;
 mod handles;

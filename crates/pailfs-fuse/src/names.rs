@@ -23,7 +23,7 @@ const UNAVAILABLE_NAME: &str = "unavailable";
 
 /// The writer's files are under a path that no other mount ever has. DuckDB recreates its WAL by
 /// path, so a process that outlives its mount would otherwise commit into the next one.
-fn format_writer_name(directory: &WritableDirectory) -> String {
+pub(crate) fn format_writer_name(directory: &WritableDirectory) -> String {
     directory.get_writer().get_snapshot().get_manifest().writer_id.to_string()
 }
 

@@ -142,7 +142,10 @@ impl PendingMount {
         if let Role::Writer(directory) = mount.get_role().clone() {
             let mount = mount.clone();
             tokio::spawn(async move {
-                let failure = directory.get_writer().wait_for_failure().await;
+                let failure = tokio::select! {
+                    failure = directory.get_writer().wait_for_failure() => failure,
+                    never = mount.hold_unconfirmed_clients(directory.get_writer()) => never,
+                };
                 mount.guarded_handles.kill_clients(None, &failure.to_string());
             });
         }

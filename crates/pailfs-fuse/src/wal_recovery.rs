@@ -14,7 +14,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, INodeNo, OpenAccMode};
+use fuser::{Errno, OpenAccMode};
 use futures::future::BoxFuture;
 use pailfs_duckdb::database_file::{is_database_header, is_encrypted};
 use pailfs_duckdb::file_names::{WAL_SUFFIX, is_wal_of, strip_wal_suffix};
@@ -26,6 +26,7 @@ use tokio::sync::OwnedMutexGuard;
 use crate::Mount;
 use crate::error::FuseResult;
 use crate::handles::Handle;
+use crate::inodes::Node;
 use crate::open_databases::read_header;
 
 /// The key of a recovery's error among the task errors of the status.
@@ -94,7 +95,6 @@ fn has_wal(directory: &WritableDirectory, database: &str) -> bool {
 /// Who opens which file, and how.
 pub(crate) struct OpenRequest<'a> {
     pub directory: &'a Arc<WritableDirectory>,
-    pub inode: INodeNo,
     pub file_name: String,
     pub access_mode: OpenAccMode,
     pub thread_id: u32,
@@ -112,6 +112,15 @@ impl Mount {
         let mut state = self.recovery_locks.lock_database(file_name).await;
         if let Some(database) = strip_wal_suffix(file_name) {
             self.check_wal_open(request, database)?;
+            // A copy that starts with the WAL must not pair it with the recovered database.
+            let request = OpenRequest { file_name: database.to_owned(), ..*request };
+            if *access_mode == OpenAccMode::O_RDONLY
+                && directory.find_file(database).is_ok()
+                && has_wal(directory, database)
+                && !self.is_database_open(&request)
+            {
+                self.recover_database(&request, &mut state).await?;
+            }
             return Ok((state, false));
         }
         if *access_mode == OpenAccMode::O_WRONLY {
@@ -168,7 +177,7 @@ impl Mount {
     /// A failed recovery does not fail the open, so that the files can still be read and copied.
     async fn recover_database(
         &self,
-        OpenRequest { directory, inode, file_name, .. }: &OpenRequest<'_>,
+        OpenRequest { directory, file_name, access_mode, .. }: &OpenRequest<'_>,
         state: &mut DatabaseState,
     ) -> FuseResult<()> {
         let file_id = directory.find_file(file_name)?.id;
@@ -176,6 +185,8 @@ impl Mount {
         if !is_database_header(&header) || directory.get_writer().check_failure().is_err() {
             return Ok(());
         }
+        let mut old_files = directory.list_files();
+        old_files.retain(|(name, _)| name == file_name || is_wal_of(name, file_name));
         let writer_alias = self.find_writer_alias(directory, file_name).await;
         // An unmount must not publish the middle of a checkpoint.
         let handle = self.insert_handle(Handle::Writable(directory.open_file(file_id)?))?;
@@ -208,8 +219,22 @@ impl Mount {
             tracing::info!(file_name, ?duration, "recovered a WAL");
         }
         self.record_recovery(file_name, result);
-        // The kernel has cached the size. A negative offset invalidates only the attributes.
-        Ok(self.notifier.inval_inode(*inode, -1, 0)?)
+        for (name, old_file) in old_files {
+            let mut inodes = self.inodes.lock();
+            let inode = inodes.find_number(&Node::WriterFile(old_file.id));
+            // `cp` has listed the WAL already. DuckDB ignores an empty one, and its writer removes it.
+            if *access_mode == OpenAccMode::O_RDONLY
+                && let Ok(file) = directory.create_file(&name)
+            {
+                let new_node = Node::WriterFile(file.get_record().id);
+                inodes.replace_node(Node::WriterFile(old_file.id), new_node);
+            }
+            drop(inodes);
+            // The kernel has cached the size, unless it has forgotten the inode meanwhile. A
+            // negative offset invalidates only the attributes.
+            inode.map(|inode| self.notifier.inval_inode(inode, -1, 0));
+        }
+        Ok(())
     }
 
     /// Inspects the main WAL of `database`, unless it is absent or cannot be read.

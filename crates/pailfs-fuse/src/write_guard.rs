@@ -11,6 +11,7 @@
 //!
 //! Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -51,8 +52,8 @@ enum Content {
     Empty,
     /// A write-only handle of an existing database, which had this size at the open.
     Overwrite(u64),
-    /// The process is `None` once it has closed the handle, or has been killed.
-    Database(FileId, Option<ClientProcess>),
+    /// A process is removed once it has closed the handle, or has been killed.
+    Database(FileId, Vec<ClientProcess>),
     /// A WAL's handle, with the id of its database, and its inspector with the offset that it has
     /// reached.
     Wal(FileId, Option<(u64, WalInspector)>),
@@ -99,12 +100,51 @@ impl GuardedHandles {
     /// The kernel reports a `close` at once, and the release later, or never if a child has
     /// inherited the descriptor.
     pub fn record_close(&self, number: FileHandle, thread_id: u32) {
-        self.with_content(number, |content| match content {
-            Content::Database(_, process) => {
-                process.take_if(|process| find_process_id(thread_id) == Some(process.id))
+        let is_wal = |content: &mut Content| Some(matches!(content, Content::Wal(..)));
+        if self.with_content(number, is_wal) != Some(false) {
+            return;
+        }
+        let process_id = find_process_id(thread_id);
+        for (&own_number, handle) in self.0.lock().iter_mut() {
+            if let Content::Database(_, processes) = &mut handle.content {
+                processes.retain(|own| {
+                    Some(own.id) != process_id || own_number != number && !own.is_forked
+                });
             }
-            _ => None,
-        });
+        }
+    }
+
+    /// Returns the oldest handle of each database for which the process of `thread_id` is not admitted.
+    pub fn list_databases_of_others(&self, thread_id: u32) -> HashMap<FileId, FileHandle> {
+        let process_id = LazyCell::new(|| find_process_id(thread_id));
+        let (mut databases, mut own_ids) = (HashMap::<FileId, FileHandle>::new(), Vec::new());
+        for (&number, handle) in self.0.lock().iter() {
+            if let Content::Database(file_id, processes) = &handle.content {
+                let oldest = databases.entry(*file_id).or_insert(number);
+                oldest.0 = oldest.0.min(number.0);
+                own_ids.extend(
+                    processes.iter().any(|own| Some(own.id) == *process_id).then_some(*file_id),
+                );
+            }
+        }
+        databases.retain(|file_id, _| !own_ids.contains(file_id));
+        databases
+    }
+
+    pub fn add_client(&self, number: FileHandle, process: ClientProcess) {
+        if let Some(GuardedHandle { content: Content::Database(_, processes), .. }) =
+            self.0.lock().get_mut(&number)
+        {
+            processes.push(process);
+        }
+    }
+
+    pub fn visit_clients(&self, mut visit: impl FnMut(&mut ClientProcess)) {
+        for handle in self.0.lock().values_mut() {
+            if let Content::Database(_, processes) = &mut handle.content {
+                processes.iter_mut().for_each(&mut visit);
+            }
+        }
     }
 
     pub fn record_release(&self, number: FileHandle) {
@@ -116,9 +156,8 @@ impl GuardedHandles {
         for (_, handle) in
             self.0.lock().iter_mut().filter(|(id, _)| number.is_none_or(|n| n == **id))
         {
-            if let Content::Database(_, process) = &mut handle.content
-                && let Some(process) = process.take()
-            {
+            let Content::Database(_, processes) = &mut handle.content else { continue };
+            for process in processes.drain(..) {
                 let result = process.kill_process();
                 tracing::error!(
                     process_id = process.id,
@@ -180,18 +219,32 @@ impl Mount {
         if is_encrypted(header) {
             return Err(refuse("the mount cannot check the WAL of an encrypted database"));
         }
-        let process = ClientProcess::open(thread_id).map_err(|cause| {
-            refuse(&format!(
-                "the mount must be able to kill the client after a failed sync, and {cause}"
-            ))
-        })?;
-        self.guarded_handles.add_handle(number, Content::Database(file_id, Some(process)));
+        if name.contains('?') {
+            return Err(refuse(
+                "DuckDB would give its WAL a name that no reader finds; omit the '?'",
+            ));
+        }
+        let process = self.open_client_process(&name, thread_id)?;
+        self.guarded_handles.add_handle(number, Content::Database(file_id, vec![process]));
         self.record_accepted_use();
         // This check follows the insert, so that either it or `kill_clients` sees a concurrent
         // failure.
         directory.get_writer().check_failure().map_err(|_| {
             self.guarded_handles.record_release(number);
             Errno::EIO.into()
+        })
+    }
+
+    pub(crate) fn open_client_process(
+        &self,
+        name: &str,
+        thread_id: u32,
+    ) -> FuseResult<ClientProcess> {
+        ClientProcess::open(thread_id).map_err(|cause| {
+            self.refuse_use(&format!(
+                "to open {name:?} for writing, because the mount must be able to kill the client \
+                 after a failed sync, and {cause}"
+            ))
         })
     }
 
@@ -231,6 +284,9 @@ impl Mount {
             )));
         }
         let is_guarded = handles.with_content(number, is_empty).is_some();
+        if is_guarded {
+            self.admit_forked_client(thread_id)?;
+        }
         if is_header && is_guarded && is_database_header(data) {
             self.check_header_write(number, file)?;
         }
@@ -274,6 +330,9 @@ impl Mount {
                 let header = read_header(directory, file_id).await?;
                 data = keep_database_identifier(&header, &data).map_or(data, Bytes::from);
             }
+        }
+        if is_header && offset == size && offset as usize == 2 * HEADER_WRITE_BYTES {
+            self.check_new_database(directory, file_id, &data, thread_id).await?;
         }
         let (has_change, mut guard) = (change.is_some(), None);
         if let Some((database_id, change)) = change {
@@ -370,7 +429,8 @@ impl Mount {
         let Handle::Writable(file) = self.get_handle(number)? else { return Ok(()) };
         let take_revision = |own: &mut GuardedHandle| own.published_revision.take();
         let revision = self.guarded_handles.0.lock().get_mut(&number).and_then(take_revision);
-        if revision != Some(file.get_record().revision) {
+        let Role::Writer(directory) = self.get_role() else { return Ok(()) };
+        if revision != Some(file.get_record().revision) || directory.has_closed_changes().await {
             file.sync().await?;
         }
         Ok(())

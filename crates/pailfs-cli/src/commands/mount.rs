@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use pailfs_client::IfActive;
@@ -98,6 +98,11 @@ impl ActiveMount {
     pub async fn start(url: &str, mountpoint: &Path, options: MountOptions) -> Result<Self> {
         let notice = options.get_notice();
         let MountOptions { accept_duckdb_faults, if_active, daemon: arguments } = options;
+        let resolved_path = mountpoint.canonicalize().or_else(|_| absolute(mountpoint))?;
+        ensure!(
+            accept_duckdb_faults || !resolved_path.to_string_lossy().contains('?'),
+            "mountpoint {resolved_path:?} contains a '?', so DuckDB would not find a database's WAL"
+        );
         let if_active = if_active.unwrap_or_default();
         let (url, options) = (parse_url(url)?, arguments.build_options()?);
         let mut startup = Startup::prepare(&url, options, &arguments, "pailfs.log").await?;

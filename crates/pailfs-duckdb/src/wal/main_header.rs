@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use crate::database_file::read_field;
+use crate::database_file::{read_field, read_last_checkpoint};
 
 const VERSION_OFFSET: usize = 12;
 const VERSION_1_5: u64 = 68;
@@ -24,6 +24,11 @@ pub(super) fn hash_words(bytes: &[u8]) -> u64 {
 
 fn compute_checksum(header: &[u8]) -> [u8; CHECKSUM_BYTES] {
     (CHECKSUM_SEED ^ hash_words(&header[CHECKSUM_BYTES..])).to_le_bytes()
+}
+
+/// Whether the database with the three headers `header` has been checkpointed.
+pub fn has_checkpoint(header: &[u8]) -> bool {
+    read_last_checkpoint(header).is_some_and(|(iteration, _)| iteration > 0)
 }
 
 /// Whether the format of the database with `header` may admit DuckDB 1.4 or an earlier release.

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 pub use entry_names::{EntryName, EntryType};
 pub use inspector::{Findings, Hazard, Replayer, WalInspector};
-pub use main_header::{is_writable_by_duckdb_1_4, keep_database_identifier};
+pub use main_header::{has_checkpoint, is_writable_by_duckdb_1_4, keep_database_identifier};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 use scan::{Entries, WalHeader, read_wal_header, scan_commits};

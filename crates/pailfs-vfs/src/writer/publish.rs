@@ -130,6 +130,13 @@ impl WritableDirectory {
         self.complete_sync(request).await
     }
 
+    /// Whether [`Self::sync_directory`] would change a name or a file. Waits for a running publish.
+    pub async fn has_closed_changes(&self) -> bool {
+        let published = self.writer.run_with_timeout(self.published.lock().map(Ok)).await;
+        let Ok(Published { namespace, .. }) = published.as_deref() else { return true };
+        self.state.lock().select_files(namespace, Trigger::Sync) != namespace.files
+    }
+
     /// Publishes all writes to all files as one version.
     pub async fn sync_all_files(self: &Arc<Self>) -> Result<()> {
         // In the order of their ids, so that concurrent calls take the write locks in one order.
