@@ -7,7 +7,7 @@ rename. After the client's crash, no reader, recovery or extension writer opened
 **Cause.** The mount judged each WAL entry alone, and no checkpoint at all. Whether an entry replays depends on the catalog.
 
 **Fix.** `verification.rs` runs the real recovery before it applies the write that completes a checkpoint or a catalog change. The
-recovery gets an overlay: the writer's files with that write, whose changes go to unnamed local files. It replays the WAL, checkpoints,
+recovery gets an overlay: the writer's files with that write, whose changes stay local. It replays the WAL, checkpoints,
 and binds every index. It also deletes the first and last 2,048 rows under a new index, which fails if the index has another table's
 keys. It returns the names of the tables and sequences, and a commit of rows is verified only if it uses another name.
 

@@ -5,14 +5,15 @@ import shutil
 import pytest
 
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, QueryError
-from reports.test_mount_recovery import attach_database
+from reports.test_mount_recovery import attach_database, python_wrapper  # noqa: F401
 from reports.test_mount_verification import start_safe_writer  # noqa: F401
-from reports.test_safe_mounts import INSERT, ITEMS, REFUSED
+from reports.test_safe_mounts import INSERT, ITEMS, REFUSED, check_refusal
 
 FORMAT_1_5 = "STORAGE_VERSION 'v1.5.0'"
 QUERY = "SELECT items::TEXT FROM items ORDER BY id"
 CHANGES = {
     "updated_null": f"{INSERT}; UPDATE items SET label = 'updated' WHERE id = 7",
+    "empty_string": f"{INSERT}; UPDATE items SET label = '' WHERE id = 7",
     "struct": """ALTER TABLE items ADD COLUMN nested STRUCT(a INTEGER); CHECKPOINT;
         INSERT INTO items (id, nested) VALUES (1000, {'a': 1})""",
     "unique_constraint": f"DROP INDEX items_id; ALTER TABLE items ADD UNIQUE (id); {INSERT}",
@@ -60,6 +61,32 @@ def test_reader_mount_applies_a_wal_that_stock_duckdb_cannot_replay(
     assert readers[1].run_query(QUERY) == later
     assert readers[1].run_query("SELECT id FROM items WHERE id IN (3, 1000)") == [(1000,)]
     assert mount.get_status()["state"] == "ok"
+
+
+def test_reader_is_refused_only_until_the_mount_can_apply_the_wal(
+    start_writer, start_reader_mount, start_client, request
+):
+    _, writer = start_writer("writer")
+    expected = writer.run_query(f"{ITEMS}; {CHANGES['updated_null']}; {QUERY}")
+    install_python = request.getfixturevalue("python_wrapper")
+    mount, reader = start_reader_mount(), start_client()
+    with pytest.raises(QueryError, match=REFUSED):
+        reader.open_database(mount.latest, read_only=True)
+    check_refusal(mount, "PAILFS_PYTHON")
+    install_python()
+    assert reader.open_database(mount.latest, read_only=True).run_query(QUERY) == expected
+    assert mount.get_status()["state"] == "ok"
+
+
+def test_mounts_need_no_cache_directory(start_writer, start_reader_mount, start_client):
+    writer_mount, writer = start_writer("writer")
+    mount = start_reader_mount()
+    for directory in (writer_mount.cache_directory, mount.cache_directory):
+        directory.rename(f"{directory}.old")
+        directory.touch()
+    expected = writer.run_query(f"{ITEMS}; {CHANGES['updated_null']}; {QUERY}")
+    reader = start_client().open_database(mount.mountpoint / "refresh", read_only=True)
+    assert reader.run_query(QUERY) == expected
 
 
 @pytest.mark.parametrize("packages", [None, DUCKDB_1_5])

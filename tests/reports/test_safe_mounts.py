@@ -224,27 +224,15 @@ def test_unsafe_changes_fail_and_leave_the_writer_usable(start_safe_writer):
     assert dump_tables(start_safe_writer("last")[1]) == expected
 
 
-@pytest.mark.parametrize(
-    ("changes", "cause"),
-    [
-        (f"{INSERT}; UPDATE items SET label = 'updated' WHERE id = 7", "then an UPDATE"),
-        (f"{INSERT}; UPDATE items SET label = '' WHERE id = 7", "then an UPDATE"),
-        ("CREATE TABLE nested AS SELECT [{'a': 1}] AS value", "an INSERT of a STRUCT"),
-        (UNSAFE_CHANGES[0], "an ALTER"),
-    ],
-    ids=["string", "empty_string", "struct", "alter"],
-)
 def test_reader_refuses_a_wal_that_it_could_replay_wrongly(
-    start_writer, start_safe_mount, start_client, tmp_path, monkeypatch, changes, cause
+    start_writer, start_safe_mount, start_client, tmp_path
 ):
-    if cause != "an ALTER":
-        monkeypatch.setenv("PAILFS_PYTHON", "false")  # With DuckDB, the mount applies this WAL.
     writer_mount, writer = start_writer()
-    writer.run_query(f"{ITEMS}; {changes}")
+    writer.run_query(f"{ITEMS}; {UNSAFE_CHANGES[0]}")
     mount, reader = start_safe_mount("reader"), start_client()
     with pytest.raises(QueryError, match=REFUSED):
         reader.open_database(mount.latest, read_only=True)
-    check_refusal(mount, cause)
+    check_refusal(mount, "an ALTER")
 
     subprocess.run(["cp", "--recursive", f"{mount.latest}/", tmp_path / "copy"], check=True)
     wal_name = f"{DATABASE_NAME}.wal"

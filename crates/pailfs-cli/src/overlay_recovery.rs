@@ -11,6 +11,7 @@ use pailfs_client::DaemonAddress;
 use pailfs_client::protocol::TOKEN_VARIABLE;
 use pailfs_fuse::{OpenOverlay, OverlayOutcome, OverlayRequest};
 use pailfs_socket::{OverlayServer, bind_socket};
+use pailfs_vfs::create_memory_file;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
@@ -18,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::commands::extension_path::find_extension;
-use crate::recovery::{KEY_VARIABLE, SCRIPT, check_output, create_work_directory, find_python};
+use crate::recovery::{KEY_VARIABLE, SCRIPT, check_output, find_python};
 
 /// The child exits after this time without a request, which frees its memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -76,7 +77,7 @@ impl OverlayRecovery {
     }
 
     fn start_worker(&self) -> Result<Worker> {
-        let stderr = tempfile::tempfile_in(&self.cache_directory)?;
+        let stderr = create_memory_file()?;
         let mut command = Command::new(&self.python);
         command.args(["-c", SCRIPT]).arg(find_extension()?);
         command.env(TOKEN_VARIABLE, &self.token).env_remove(KEY_VARIABLE);
@@ -89,12 +90,14 @@ impl OverlayRecovery {
     }
 
     async fn run_request(&mut self, request: OverlayRequest) -> Result<OverlayOutcome> {
-        let spill_directory = create_work_directory(&self.cache_directory)?;
         let is_running = |worker: &mut Worker| matches!(worker.process.try_wait(), Ok(None));
         let idle_worker = self.idle_worker.take_if(is_running);
         let mut worker = idle_worker.map_or_else(|| self.start_worker(), Ok)?;
         let socket = DaemonAddress::generate()?.name;
         let listener = bind_socket(&socket).context("cannot listen on a socket")?;
+        // DuckDB creates and removes this only if it spills, so a small request needs no disk.
+        let spill_directory =
+            self.cache_directory.join(format!(".tmp-{}", socket.replace('/', "-")));
         self.request_count += 1;
         let server = OverlayServer::new(request.overlay, self.token.clone(), self.request_count);
         let message = json!({
@@ -102,7 +105,7 @@ impl OverlayRecovery {
             "target": {
                 "url": self.url,
                 "database": request.database,
-                "temporary": spill_directory.path().to_string_lossy(),
+                "temporary": spill_directory.to_string_lossy(),
                 "socket": socket,
                 "writer_alias": request.writer_alias,
             },

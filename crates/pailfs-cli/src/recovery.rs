@@ -74,7 +74,8 @@ impl Recovery {
         );
         let address = DaemonAddress::generate()?;
         let listener = bind_socket(&address.name).context("cannot listen on a socket")?;
-        let spill_directory = create_work_directory(&self.cache_directory)?;
+        let spill_directory =
+            tempfile::tempdir_in(restore_private_directory(&self.cache_directory)?)?;
         let mut command =
             build_command(&self.python, &self.url, &request.database, spill_directory.path())?;
         command.args([&address.name, &request.writer_alias]).env(TOKEN_VARIABLE, &address.token);
@@ -104,11 +105,6 @@ impl Recovery {
         server.close_role().await;
         check_output(&self.python, output)
     }
-}
-
-/// Returns a temporary directory in `cache_directory`, which a user may have deleted.
-pub fn create_work_directory(cache_directory: &Path) -> io::Result<tempfile::TempDir> {
-    tempfile::tempdir_in(restore_private_directory(cache_directory)?)
 }
 
 /// Opens the volume at `url` as its writer, and checkpoints `database`.

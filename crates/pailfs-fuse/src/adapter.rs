@@ -141,7 +141,7 @@ impl Filesystem for Adapter {
         let task = self.run_request(|mount| async move {
             let result = async {
                 let (parent, name) = entry?;
-                mount.prepare_snapshot(parent, Some(&name)).await;
+                mount.prepare_snapshot(parent, Some(&name)).await?;
                 if let Node::Directory(directory) = parent {
                     mount.read_handles.check_lookup(directory, &name, thread_id)?;
                     mount.check_header_at_lookup(&name, thread_id).await?;
@@ -415,7 +415,7 @@ impl Filesystem for Adapter {
         let task = self.run_request(|mount| async move {
             let result = async {
                 let node = node?;
-                mount.prepare_snapshot(node, None).await;
+                mount.prepare_snapshot(node, None).await?;
                 let mut entries = vec![(".".to_owned(), node), ("..".to_owned(), Node::Root)];
                 entries.extend(mount.list_children(node, thread_id)?);
                 mount.insert_handle(Handle::Directory(entries.into()))

@@ -5,7 +5,8 @@
 //!
 //! - The first lookup of a database or of its WALs in a snapshot decides how they are shown, so a
 //!   snapshot's files never change.
-//! - If the recovery fails, they are shown as they are stored, and `replay_guard` refuses the replay.
+//! - If DuckDB rejects them, they are shown as they are stored, and `replay_guard` refuses the replay.
+//!   Any other error decides nothing, and fails the lookup.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use pailfs_vfs::{BaseFile, FileRecord, Overlay, OverlayFile, SnapshotDirectory};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use crate::error::FuseResult;
 use crate::handles::Handle;
 use crate::inodes::{DataDirectory, Node};
 use crate::wal_recovery::SKIPPED_CHECKPOINT_MESSAGE;
@@ -74,29 +76,34 @@ impl RecoveredSnapshots {
 
 impl Mount {
     /// Decides how `parent` shows the file `name`, or with `None` all files, if it is a snapshot.
-    pub(crate) async fn prepare_snapshot(&self, parent: Node, name: Option<&str>) {
+    pub(crate) async fn prepare_snapshot(
+        &self,
+        parent: Node,
+        name: Option<&str>,
+    ) -> FuseResult<()> {
         let (Node::Directory(DataDirectory::Snapshot(version)), Role::Reader(snapshots), false) =
             (parent, self.get_role(), self.config.accepts_duckdb_faults)
         else {
-            return;
+            return Ok(());
         };
-        let Ok(snapshot) = snapshots.get_snapshot(version) else { return };
+        let Ok(snapshot) = snapshots.get_snapshot(version) else { return Ok(()) };
         let files = &snapshot.namespace.files;
         for (database, record) in files {
             if name.is_none_or(|name| name == database || is_wal_of(name, database))
                 && files.contains_key(&format!("{database}{WAL_SUFFIX}"))
             {
                 let decision = self.recovered_snapshots.get_decision(&snapshot, record.id);
-                decision.get_or_init(|| self.recover_if_needed(&snapshot, database)).await;
+                decision.get_or_try_init(|| self.recover_if_needed(&snapshot, database)).await?;
             }
         }
+        Ok(())
     }
 
     async fn recover_if_needed(
         &self,
         snapshot: &Arc<SnapshotDirectory>,
         database: &str,
-    ) -> Option<Arc<OverlayFile>> {
+    ) -> FuseResult<Option<Arc<OverlayFile>>> {
         let (mut is_needed, mut writer_alias) = (false, String::new());
         for suffix in [WAL_SUFFIX, CHECKPOINT_WAL_SUFFIX] {
             let Some(record) = snapshot.namespace.files.get(&format!("{database}{suffix}")) else {
@@ -104,11 +111,11 @@ impl Mount {
             };
             let file = Handle::Snapshot(*record, snapshot.clone());
             let stock = Replayer::Stock { is_checkpoint_wal: suffix == CHECKPOINT_WAL_SUFFIX };
-            if self.inspect_wal(&file, record.size, stock).await.ok()?.1.is_some() {
+            if self.inspect_wal(&file, record.size, stock).await?.1.is_some() {
                 let (inspector, None) =
-                    self.inspect_wal(&file, record.size, Replayer::Extension).await.ok()?
+                    self.inspect_wal(&file, record.size, Replayer::Extension).await?
                 else {
-                    return None;
+                    return Ok(None);
                 };
                 is_needed = true;
                 if writer_alias.is_empty() {
@@ -117,10 +124,14 @@ impl Mount {
             }
         }
         if !is_needed {
-            return None;
+            return Ok(None);
         }
         let result = self.recover_snapshot(snapshot, database, writer_alias).await;
-        result.inspect_err(|cause| tracing::warn!(database, cause, "cannot apply a WAL")).ok()
+        result.map_err(|cause| {
+            self.refuse_use(&format!(
+                "to open {database:?}, because the mount cannot apply its WAL: {cause}"
+            ))
+        })
     }
 
     async fn recover_snapshot(
@@ -128,7 +139,7 @@ impl Mount {
         snapshot: &Arc<SnapshotDirectory>,
         database: &str,
         writer_alias: String,
-    ) -> Result<Arc<OverlayFile>, String> {
+    ) -> Result<Option<Arc<OverlayFile>>, String> {
         let overlay = Arc::new(Overlay::new(self.config.spill_directory.clone()));
         for (name, record) in &snapshot.namespace.files {
             if name == database || is_wal_of(name, database) {
@@ -142,10 +153,14 @@ impl Mount {
             writer_alias,
             action: OverlayAction::Recover,
         };
-        (self.config.open_overlay)(request).await??;
+        let outcome = (self.config.open_overlay)(request).await?;
         let wal = overlay.find_file(&format!("{database}{WAL_SUFFIX}"));
-        let file =
-            overlay.find_file(database).filter(|_| wal.is_none_or(|wal| wal.get_size() == 0));
-        file.ok_or_else(|| SKIPPED_CHECKPOINT_MESSAGE.to_owned())
+        if outcome.is_err() || wal.is_some_and(|wal| wal.get_size() > 0) {
+            let cause = outcome.as_ref().err().map_or(SKIPPED_CHECKPOINT_MESSAGE, String::as_str);
+            tracing::warn!(database, cause, "cannot apply a WAL");
+            return Ok(None);
+        }
+        self.record_accepted_use();
+        Ok(overlay.find_file(database))
     }
 }

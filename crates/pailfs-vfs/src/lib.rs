@@ -19,7 +19,7 @@ mod writer;
 pub use error::{Error, Result};
 pub use grid::Grid;
 pub use namespace::{FileRecord, MAX_FILE_COUNT, MAX_NAME_BYTES, Namespace};
-pub use overlay::{BaseFile, Overlay, OverlayFile, restore_private_directory};
+pub use overlay::{BaseFile, Overlay, OverlayFile, create_memory_file, restore_private_directory};
 pub use prefetch::{ChunkList, Client, GroupKind, GroupPart, PrefetchHints, ScanId};
 pub use reader::{Freshness, OpenSnapshot, SnapshotDirectory, SnapshotSet};
 pub use role::Role;

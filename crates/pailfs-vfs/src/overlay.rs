@@ -1,9 +1,9 @@
-//! Private, writable views of a volume's files. Changes go to unnamed local files, and are never
-//! published.
+//! Private, writable views of a volume's files. Changes go to memory or to unnamed local files, and
+//! are never published.
 
 use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
@@ -11,8 +11,17 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::{Client, FileRecord, ScanId, SnapshotDirectory, WritableFile};
+
+/// A file's changes move to the local disk after this many bytes, and back if that fails.
+const MAX_MEMORY_BYTES: usize = 64 << 20;
+
+/// Returns an unnamed file that needs no disk.
+pub fn create_memory_file() -> io::Result<File> {
+    Ok(memfd_create("pailfs", MemfdFlags::CLOEXEC)?.into())
+}
 
 /// Creates the directory `path` again if a user has deleted it, and returns it.
 pub fn restore_private_directory(path: &Path) -> io::Result<&Path> {
@@ -40,8 +49,10 @@ impl BaseFile {
     }
 }
 
-#[derive(Default)]
 struct Extents {
+    /// A sparse file that has each written range at its own offset.
+    local_file: File,
+    written_bytes: usize,
     size: u64,
     /// The bytes of the base from this offset on have been truncated.
     base_size: u64,
@@ -59,6 +70,19 @@ impl Extents {
             .collect()
     }
 
+    /// Copies the written ranges to `target`, which then replaces the local file.
+    fn move_ranges(&mut self, target: File) -> io::Result<()> {
+        for (&start, &end) in &self.written_ranges {
+            [&self.local_file, &target]
+                .into_iter()
+                .try_for_each(|mut file| file.seek(SeekFrom::Start(start)).map(drop))?;
+            io::copy(&mut (&self.local_file).take(end - start), &mut &target)?;
+        }
+        target.set_len(self.local_file.metadata()?.len())?;
+        self.local_file = target;
+        Ok(())
+    }
+
     fn insert_range(&mut self, mut range: Range<u64>) {
         self.size = self.size.max(range.end);
         for other in self.find_written_ranges(&range) {
@@ -72,8 +96,7 @@ impl Extents {
 /// A file of an [`Overlay`].
 pub struct OverlayFile {
     base: Option<BaseFile>,
-    /// A sparse file that has each written range at its own offset.
-    local_file: File,
+    local_directory: PathBuf,
     extents: Mutex<Extents>,
 }
 
@@ -114,23 +137,36 @@ impl OverlayFile {
         buffer.resize(length, 0);
         for Range { start, end } in written_ranges {
             let output = &mut buffer[(start - offset) as usize..(end - offset) as usize];
-            self.local_file.read_exact_at(output, start)?;
+            self.extents.lock().local_file.read_exact_at(output, start)?;
         }
         Ok(vec![buffer.into()])
     }
 
     /// Writes `data` at `offset`.
     pub fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.local_file.write_all_at(data, offset)?;
-        self.extents.lock().insert_range(offset..offset + data.len() as u64);
+        let mut extents = self.extents.lock();
+        if extents.local_file.write_all_at(data, offset).is_err() {
+            extents.move_ranges(create_memory_file()?)?;
+            extents.local_file.write_all_at(data, offset)?;
+        }
+        extents.insert_range(offset..offset + data.len() as u64);
+        let was_small = extents.written_bytes <= MAX_MEMORY_BYTES;
+        extents.written_bytes += data.len();
+        if was_small && extents.written_bytes > MAX_MEMORY_BYTES {
+            let target =
+                restore_private_directory(&self.local_directory).and_then(tempfile::tempfile_in);
+            if let Err(error) = target.and_then(|target| extents.move_ranges(target)) {
+                tracing::warn!(%error, "the blocks of a local checkpoint stay in memory");
+            }
+        }
         Ok(())
     }
 
     /// Truncates the file, or extends it with zeros.
     pub fn set_size(&self, size: u64) -> io::Result<()> {
         // A written range past the new end stays listed, and has zeros if the file grows again.
-        self.local_file.set_len(size)?;
         let mut extents = self.extents.lock();
+        extents.local_file.set_len(size)?;
         (extents.size, extents.base_size) = (size, extents.base_size.min(size));
         Ok(())
     }
@@ -173,8 +209,14 @@ impl Overlay {
         };
         let file = Arc::new(OverlayFile {
             base,
-            local_file: tempfile::tempfile_in(restore_private_directory(&self.local_directory)?)?,
-            extents: Mutex::new(Extents { size, base_size: size, ..Extents::default() }),
+            local_directory: self.local_directory.clone(),
+            extents: Mutex::new(Extents {
+                local_file: create_memory_file()?,
+                written_bytes: 0,
+                size,
+                base_size: size,
+                written_ranges: BTreeMap::new(),
+            }),
         });
         self.files.lock().insert(name.to_owned(), file.clone());
         Ok(file)
@@ -201,5 +243,24 @@ impl Overlay {
         let file = files.remove(name).ok_or(io::ErrorKind::NotFound)?;
         files.insert(new_name.to_owned(), file);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn keeps_its_content_when_it_outgrows_memory() {
+        let usable_directory = tempfile::tempdir().unwrap();
+        for directory in [usable_directory.path(), Path::new("/dev/null/unusable")] {
+            let file = Overlay::new(directory.into()).insert_file("file", None).unwrap();
+            file.write_at(1, b"abcd").unwrap();
+            file.set_size(3).unwrap();
+            file.write_at(6, &vec![b'x'; MAX_MEMORY_BYTES]).unwrap();
+            file.write_at(7, b"y").unwrap();
+            let content = file.read_at(0, 9, Client::Internal).await.unwrap().concat();
+            assert_eq!(content, b"\0ab\0\0\0xyx");
+        }
     }
 }

@@ -10,14 +10,14 @@ use bytes::Buf;
 use super::alter::{Alter, parse_alter};
 use super::entry_names::{EntryName, EntryType, parse_entry_name};
 use super::fields::{TypeClass, parse_field, parse_integer, parse_type, skip_field_id};
-use super::placeholders::parse_ambiguous_value_size;
+use super::placeholders::replace_ambiguous_values;
 use super::scan::{
     CHECKPOINT, COMMIT, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, MAX_HEADER_BYTES, OTHER_DROPS, UPDATE,
     parse_header,
 };
 
-/// The statement or the column types of an entry must end within this prefix of it.
-const INSPECTED_ENTRY_BYTES: u64 = 16_384;
+/// The statement, the column types or the updated intervals of an entry must end within this prefix.
+const INSPECTED_ENTRY_BYTES: u64 = 49_152;
 
 const DROP_SCHEMA: u64 = 4;
 const SEQUENCE_VALUE: u64 = 10;
@@ -60,7 +60,7 @@ impl fmt::Display for Hazard {
             Self::UpdateAfterInsert => "an INSERT, and then an UPDATE of a string or of a NULL",
             Self::NestedInsert => "an INSERT of a STRUCT, MAP, UNION or a similar type",
             Self::DeleteDuringCheckpoint => "a DELETE that overlaps a checkpoint",
-            Self::AmbiguousUpdate => "an UPDATE of a FLOAT, a DOUBLE or an INTERVAL",
+            Self::AmbiguousUpdate => "an UPDATE to an INTERVAL or a floating-point zero",
             Self::CatalogChange => "an ALTER, a new index or a dropped sequence",
         })
     }
@@ -169,6 +169,7 @@ impl WalInspector {
 
     fn inspect_entry(&mut self, entry: &mut &[u8]) -> Result<(), Hazard> {
         let is_stock = self.replayer != Replayer::Extension;
+        let content = *entry;
         let entry_type = parse_field(entry, 100).ok_or(Hazard::UnknownFormat)?;
         let is_catalog_change =
             matches!(entry_type, ALTER | CREATE_INDEX | DROP_SCHEMA | DROP_SEQUENCE)
@@ -176,7 +177,7 @@ impl WalInspector {
                 || OTHER_DROPS.contains(&entry_type);
         self.commit.has_catalog_change |= is_catalog_change;
         let is_ambiguous_update =
-            entry_type == UPDATE && parse_ambiguous_value_size(&mut { *entry }).is_some();
+            entry_type == UPDATE && is_stock && replace_ambiguous_values(content).is_some();
         match entry_type {
             USE_TABLE | SEQUENCE_VALUE => {
                 let used_type =
@@ -201,7 +202,7 @@ impl WalInspector {
             UPDATE if is_stock && self.has_appended && is_fixed_width(entry) != Some(true) => {
                 return Err(Hazard::UpdateAfterInsert);
             }
-            UPDATE if is_stock && is_ambiguous_update => return Err(Hazard::AmbiguousUpdate),
+            UPDATE if is_ambiguous_update => return Err(Hazard::AmbiguousUpdate),
             UPDATE => {}
             COMMIT => {
                 self.is_uncommitted = false;

@@ -34,6 +34,16 @@ pub(super) fn parse_ambiguous_value_size(bytes: &mut &[u8]) -> Option<usize> {
 /// values. Both include their size and checksum.
 pub(super) fn create_placeholder(entry: &[u8]) -> Option<Vec<u8>> {
     let (prefix, content) = entry.split_at_checked(ENTRY_PREFIX_BYTES as usize)?;
+    let placeholder = replace_ambiguous_values(content)?;
+    // The stored checksum is only adjusted, so that DuckDB still detects a damaged entry.
+    let (size, checksum) = prefix.split_last_chunk()?;
+    let checksum = u64::from_le_bytes(*checksum) ^ hash_words(content) ^ hash_words(&placeholder);
+    Some([size, &checksum.to_le_bytes(), &placeholder].concat())
+}
+
+/// Returns the `content` of an `UPDATE` entry with each value changed that a replay could omit, if
+/// it has any.
+pub(super) fn replace_ambiguous_values(content: &[u8]) -> Option<Vec<u8>> {
     let rest = &mut { content };
     parse_field(rest, 100)?;
     let value_size = parse_ambiguous_value_size(rest)?;
@@ -58,8 +68,5 @@ pub(super) fn create_placeholder(entry: &[u8]) -> Option<Vec<u8>> {
             low_bytes[0] = 1;
         }
     }
-    // The stored checksum is only adjusted, so that DuckDB still detects a damaged entry.
-    let (size, checksum) = prefix.split_last_chunk()?;
-    let checksum = u64::from_le_bytes(*checksum) ^ hash_words(content) ^ hash_words(&placeholder);
-    (placeholder != content).then(|| [size, &checksum.to_le_bytes(), &placeholder].concat())
+    (placeholder != content).then_some(placeholder)
 }
