@@ -7,10 +7,13 @@ A row that another connection had committed after its snapshot was gone, and bot
 
 **Cause:** DuckDB fails a row change that follows the drop, but never compares a drop with earlier commits.
 
-**Fix:** `RowConflicts` fails a transaction that drops a table or a column, if a commit that it cannot see has changed that
-table's rows. A transaction that writes no row and creates no table has copied nothing, and is exempt.
+**Fix:** `RowConflicts` fails a transaction that has scanned a table, and drops or renames it, or drops or converts a column, if
+a commit that it cannot see has changed that table's rows.
 
-**Cost:** such a transaction must be repeated, even if it has not read the dropped table. The writer keeps a few bytes for each
-commit until all older transactions have ended.
+**Failed attempt:** the first rule covered only drops, in a transaction that writes rows. A second tester lost the commit through
+a swap of names, the drop of a struct's field, and `COPY TO` before the drop.
+
+**Cost:** such a transaction must be repeated. The writer keeps a few bytes for each commit until all older transactions have
+ended.
 
 **Test:** `test_migration_conflicts_with_a_commit_that_its_copy_lacks` in `tests/extension/test_transaction_conflicts.py`.

@@ -4,6 +4,7 @@
 # Actual:   [(1,)]
 #
 # Workaround: extension/cpp/workarounds/row_conflicts.hpp
+# Workaround: extension/cpp/workarounds/scanned_tables.hpp
 
 import duckdb
 

@@ -91,8 +91,12 @@ def test_changes_of_other_rows_do_not_conflict(writer):
         "CREATE TABLE copy AS FROM items; DROP TABLE items; ALTER TABLE copy RENAME TO items",
         """ALTER TABLE items ADD COLUMN copy BIGINT; UPDATE items SET copy = amount WHERE id > 1;
         ALTER TABLE items DROP COLUMN amount""",
+        """CREATE TABLE copy AS FROM items; ALTER TABLE items RENAME TO backup;
+        ALTER TABLE copy RENAME TO items""",
+        "CREATE TABLE copy AS FROM items; ALTER TABLE items ALTER amount TYPE DATE USING NULL",
+        "COPY items TO '/dev/null' (USE_TMP_FILE false); DROP TABLE items",
     ],
-    ids=["replace", "rename", "column"],
+    ids=["replace", "rename", "column", "swap", "conversion", "export"],
 )
 def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, migration, change):
     cursor = begin_transaction(writer)
@@ -103,8 +107,9 @@ def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, m
     assert run_statement(attach("reader"), "FROM items") == expected_rows
 
 
-def test_plain_drop_does_not_conflict_with_an_earlier_commit(writer):
-    cursor = begin_transaction(writer)
+def test_drop_of_an_unread_table_does_not_conflict_with_an_earlier_commit(writer):
+    cursor = writer.cursor()
+    run_statement(cursor, "USE db; SELECT sum(id) FROM items; BEGIN; FROM duckdb_tables()")
     run_statement(writer, "INSERT INTO items VALUES (-1, 1, [])")
     run_statement(cursor, "DROP TABLE items; COMMIT")
     assert run_statement(writer, "SHOW TABLES") == []

@@ -56,6 +56,25 @@ def test_extremes_of_infinite_values_are_infinite(attach):
     check_all_clients(attach, writer, answers)
 
 
+@pytest.mark.parametrize("shape", ["MULTIPOINT (1 2, 3 4)", "POLYGON ((0 0, 0 1, 1 1, 0 0))"])
+def test_filter_finds_shredded_geometries(attach, shape):
+    writer = attach("writer", writer=True)
+    writer.execute(f"""
+        CREATE TABLE places AS
+        SELECT range AS id, if(id % 4 > 0, '{shape}'::GEOMETRY, NULL) AS shape,
+            {{'outline': shape}} AS nested
+        FROM range(100000); CHECKPOINT
+    """)
+    conditions = [
+        f"shape = '{shape}'::GEOMETRY",
+        f"nested.outline = '{shape}'::GEOMETRY AND id >= 1",
+        "shape::VARCHAR LIKE '%PO%(%' AND rowid >= 1",
+        "shape IN (SELECT shape FROM places WHERE id = 1)",
+    ]
+    answers = {f"SELECT count(*) FROM places WHERE {text}": [(75_000,)] for text in conditions}
+    check_all_clients(attach, writer, answers)
+
+
 def test_statement_prepared_inside_explain_sees_later_rows(attach):
     writer = attach("writer", writer=True)
     writer.execute("CREATE TABLE items AS SELECT range AS id FROM range(10)")

@@ -43,6 +43,7 @@ void CheckOptimizerExtensions(PlannerExtensionInput &input, BoundStatement &stat
 template <class FUNCTION>
 void ReplaceStatistics(FUNCTION &table_scan) {
 	table_scan.statistics_extended = GetReliableStatistics;
+	table_scan.supports_pushdown_type = HasReliableSegmentStatistics;
 	table_scan.get_partition_stats = [](ClientContext &context, GetPartitionStatsInput &input) {
 		auto partitions = ListPartitions(context, input);
 		MarkInfiniteBoundsInexact(partitions);

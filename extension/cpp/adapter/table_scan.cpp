@@ -9,6 +9,7 @@
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/scan_prefetch.hpp"
 #include "workarounds/index_builds.hpp"
+#include "workarounds/scanned_tables.hpp"
 
 namespace pailfs {
 namespace {
@@ -37,6 +38,7 @@ GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
 
 template <bool IS_DRAINED>
 unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, TableFunctionInitInput &input) {
+	RecordTableScan(context, input.bind_data->Cast<TableScanBindData>().table.GetStorage());
 	ExtensionState::Get(*context.db).stored_indexes.PrepareScan(context, input);
 	return make_uniq<WrappedScan>(context, input, IS_DRAINED);
 }

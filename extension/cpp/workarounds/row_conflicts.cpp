@@ -7,14 +7,19 @@
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "duckdb/transaction/update_info.hpp"
 #include "private_members.hpp"
+#include "workarounds/scanned_tables.hpp"
 
 namespace pailfs {
 namespace {
 
-bool HasCreatedTable(DuckTransaction &transaction) {
-	auto tables = ListChangedTables(transaction);
-	return std::any_of(tables.begin(), tables.end(),
-	                   [](DuckTableEntry &table) { return table.Child().type != CatalogType::TABLE_ENTRY; });
+// Returns whether the change of `table` drops or renames it, or drops or converts a column.
+bool IsReplaced(DuckTableEntry &table) {
+	if (table.Parent().type != CatalogType::TABLE_ENTRY) {
+		return true;
+	}
+	auto old_types = table.GetStorage().GetTypes();
+	auto new_types = table.Parent().Cast<DuckTableEntry>().GetStorage().GetTypes();
+	return new_types.size() < old_types.size() || !std::equal(old_types.begin(), old_types.end(), new_types.begin());
 }
 
 } // namespace
@@ -62,13 +67,10 @@ void RowConflicts::CheckDroppedData(DuckTransaction &transaction, const std::set
 			return;
 		}
 		auto &table = old_entry.Cast<DuckTableEntry>().GetStorage();
-		auto &entry = old_entry.Parent();
-		auto has_dropped_data = entry.type == CatalogType::DELETED_ENTRY ||
-		                        (entry.type == CatalogType::TABLE_ENTRY &&
-		                         entry.Cast<DuckTableEntry>().GetStorage().ColumnCount() < table.ColumnCount());
-		if (has_dropped_data && changed_tables.count(table.GetDataTableInfo().get())) {
+		if (changed_tables.count(table.GetDataTableInfo().get()) && IsReplaced(old_entry.Cast<DuckTableEntry>()) &&
+		    HasScannedTable(*transaction.context.lock(), table)) {
 			throw TransactionException(
-			    "pailfs: conflict on drop: another transaction has changed rows of table %s since "
+			    "pailfs: conflict on migration: another transaction has changed rows of table %s since "
 			    "this one began, and one of the changes would be lost; repeat this transaction",
 			    old_entry.name);
 		}
@@ -77,10 +79,6 @@ void RowConflicts::CheckDroppedData(DuckTransaction &transaction, const std::set
 
 void RowConflicts::BeginCommit(DuckTransaction &transaction) {
 	auto rows = ListChangedRows(transaction);
-	// A transaction that writes no row and creates no table has copied nothing.
-	if (rows.tables.empty() && !HasCreatedTable(transaction)) {
-		return;
-	}
 	auto lowest_bound = transaction.GetTransactionManager().LowestVisibilityBound();
 	lock_guard<mutex> guard(lock);
 	while (!commits.empty() && commits.begin()->first < lowest_bound) {

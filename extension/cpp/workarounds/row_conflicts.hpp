@@ -3,7 +3,8 @@
 // DuckDB compares deletes only with deletes, and an update only with those of the same column's values, or of its
 // validity. An update would be lost beside an update to NULL, or beside a delete that moves or replaces its row.
 //
-// A transaction that copies a table or a column and then drops it would likewise lose the commits that it cannot see.
+// A transaction that reads a table, and drops or replaces it or a column, would likewise lose the commits that it
+// cannot see.
 //
 // Reproduction: journal/duckdb-faults/table_rebuild_loses_concurrent_row.py
 // Reproduction: journal/duckdb-faults/overlapping_updates_lose_one.py

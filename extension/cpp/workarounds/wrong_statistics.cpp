@@ -9,6 +9,12 @@
 namespace pailfs {
 namespace {
 
+bool ContainsType(const FunctionData &bind_data, idx_t column_index, LogicalTypeId type) {
+	auto &table = bind_data.Cast<TableScanBindData>().table;
+	return !IsVirtualColumn(column_index) &&
+	       TypeVisitor::Contains(table.GetColumn(LogicalIndex(column_index)).Type(), type);
+}
+
 bool IsInfinite(const Value &bound) {
 	return bound.type().id() == LogicalTypeId::DATE ? !Value::IsFinite(date_t(bound.GetValueUnsafe<int32_t>()))
 	                                                : !Value::IsFinite(timestamp_t(bound.GetValueUnsafe<int64_t>()));
@@ -48,14 +54,13 @@ BoundCastInfo BindVariantCast(BindCastInput &input, const LogicalType &source, c
 } // namespace
 
 unique_ptr<BaseStatistics> GetReliableStatistics(ClientContext &context, TableFunctionGetStatisticsInput &input) {
-	if (!input.column_index.IsVirtualColumn()) {
-		// The column's type, since `input` can select a field of it, with a cast.
-		auto &table = input.bind_data->Cast<TableScanBindData>().table;
-		if (TypeVisitor::Contains(table.GetColumn(input.column_index.ToLogical()).Type(), LogicalTypeId::VARIANT)) {
-			return nullptr;
-		}
-	}
-	return GetStockScan().statistics_extended(context, input);
+	// The column's type, since `input` can select a field of it, with a cast.
+	auto has_variant = ContainsType(*input.bind_data, input.column_index.GetPrimaryIndex(), LogicalTypeId::VARIANT);
+	return has_variant ? nullptr : GetStockScan().statistics_extended(context, input);
+}
+
+bool HasReliableSegmentStatistics(const FunctionData &bind_data, idx_t column_index) {
+	return !ContainsType(bind_data, column_index, LogicalTypeId::GEOMETRY);
 }
 
 void DisableVariantCastStatistics(DatabaseInstance &instance) {

@@ -4,7 +4,9 @@
 // values.
 //   No table and no cast therefore reports a shredded VARIANT. A scan still uses the statistics of each row group.
 // - The bounds of a date or a timestamp start at the finite extremes, which the column need not contain.
+// - A scan checks a filter on a shredded GEOMETRY against the statistics of its list offsets.
 //
+// Reproduction: journal/duckdb-faults/filter_skips_shredded_geometries.py
 // Reproduction: journal/duckdb-faults/variant_statistics_omit_values.py
 // Reproduction: journal/duckdb-faults/minimum_of_infinity_is_finite.py
 #pragma once
@@ -17,6 +19,9 @@ namespace pailfs {
 
 // Replaces `statistics_extended` of the table scan.
 unique_ptr<BaseStatistics> GetReliableStatistics(ClientContext &context, TableFunctionGetStatisticsInput &input);
+
+// Replaces `supports_pushdown_type` of the table scan. DuckDB evaluates the other filters above the scan.
+bool HasReliableSegmentStatistics(const FunctionData &bind_data, idx_t column_index);
 
 // Makes the casts to VARIANT that `instance` binds from now on propagate no statistics.
 void DisableVariantCastStatistics(DatabaseInstance &instance);
