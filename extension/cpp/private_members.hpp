@@ -13,6 +13,7 @@
 #include "duckdb/main/active_query_context.hpp"
 #include "duckdb/main/buffered_data/simple_buffered_data.hpp"
 #include "duckdb/main/valid_checker.hpp"
+#include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
@@ -141,6 +142,9 @@ PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, 
 PAILFS_EXPOSE_MEMBER(UpdateLock, ColumnData, update_lock, mutex)
 PAILFS_EXPOSE_MEMBER(Updates, ColumnData, updates, unique_ptr<UpdateSegment>)
 PAILFS_EXPOSE_MEMBER(UpdateSelector, UpdateSegment, get_effective_updates, UpdateSegment::get_effective_updates_t)
+
+// workarounds/updates_beside_appends.cpp and omitted_updates.cpp
+PAILFS_EXPOSE_MEMBER(AppendLock, DataTable, append_lock, mutex)
 
 // workarounds/wrong_statistics.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(CastBinders, CastFunctionSet, registered_bind_functions, vector<BindCastFunction>)

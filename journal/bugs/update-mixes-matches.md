@@ -8,7 +8,8 @@ from different matches.
 **Cause:** DuckDB removes duplicate row ids for each column separately, after it has dropped that column's NULLs, and with an
 unstable sort. Threads also interleave their columns.
 
-**Fix:** the operator of `row_writes.cpp` passes only the first match of each row.
+**Fix:** the operator of `row_writes.cpp` passes only the first match of each row. The actions of a `MERGE` share that
+record: with one for each, a second tester got a row duplicated by two `UPDATE` actions.
 
 **Cost:** 256 bytes for each 2,048 row ids that a statement updates. `UPDATE` counts and returns each row once, where DuckDB
 does so for each match. `MERGE` still counts matches.

@@ -96,3 +96,29 @@ def test_update_of_a_list_returns_every_row(attach, statement):
     writer.execute("CREATE TABLE items AS SELECT range AS id, [-1] AS tags FROM range(300000)")
     rows = writer.execute(f"{statement} RETURNING tags[1]").fetchall()
     assert sorted(rows) == [(key,) for key in range(300_000) if key % 17 > 0]
+
+
+@pytest.mark.parametrize("copy", ["{}", "[{}]"], ids=["in_place", "replaced"])
+def test_row_with_matches_for_two_actions_is_updated_once(attach, copy):
+    writer = attach("writer", writer=True)
+    update = f"THEN UPDATE SET amount = amount + change, copy = {copy.format('amount + change')}"
+    writer.execute(f"""
+        CREATE TABLE items AS
+        SELECT range AS id, 0 AS amount, {copy.format(0)} AS copy FROM range(50000);
+        PREPARE merge_changes AS MERGE INTO items
+        USING (SELECT range // 2 AS id, range % 2 + 2 AS change FROM range(100000)) USING (id)
+        WHEN MATCHED AND change = 2 {update} WHEN MATCHED {update};
+        EXECUTE merge_changes; EXECUTE merge_changes
+    """)
+    query = f"SELECT count(*), count_if(copy = {copy.format('amount')} AND amount >= 4) FROM items"
+    check_all_clients(attach, writer, {query: [(50_000, 50_000)]})
+
+
+def test_update_beside_an_append_reads_only_its_segment(attach):
+    writer = attach("writer", writer=True)
+    writer.execute("CREATE TABLE items (id INTEGER PRIMARY KEY, label VARCHAR)")
+    for _ in range(600):
+        writer.execute("BEGIN; INSERT INTO items SELECT range, 'a' FROM range(20000)")
+        upsert = "INSERT OR REPLACE INTO items SELECT range, range FROM range(40000)"
+        assert fetch_row(writer, upsert) == (40_000,)
+        writer.execute("ROLLBACK")

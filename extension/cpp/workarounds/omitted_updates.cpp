@@ -35,8 +35,11 @@ void AddAmbiguousRows(UpdateInfo &update, vector<AmbiguousUpdate> &updates) {
 	auto vector_offset = update.vector_index * STANDARD_VECTOR_SIZE;
 	Vector stored_vector(column.type);
 	ColumnScanState state(nullptr);
-	// The base class reads neither the validity nor the updates, like the comparison of a replay.
-	column.ColumnData::Fetch(state, NumericCast<row_t>(vector_offset), stored_vector);
+	{
+		// See updates_beside_appends.hpp. Like a replay, the base class reads neither the validity nor the updates.
+		lock_guard<mutex> guard(GetAppendLock(update.table->GetStorage()));
+		column.ColumnData::Fetch(state, NumericCast<row_t>(vector_offset), stored_vector);
+	}
 	stored_vector.Flatten();
 	Vector new_vector(column.type);
 	update.segment->FetchCommitted(update.vector_index, new_vector);

@@ -6,17 +6,40 @@
 #include "private_members.hpp"
 #include "workarounds/append_mode.hpp"
 #include "workarounds/omitted_updates.hpp"
+#include "workarounds/updates_beside_appends.hpp"
 
 #include <bitset>
 
 namespace pailfs {
 namespace {
 
+struct MatchedRows {
+	mutex lock;
+	// The key is the row id divided by STANDARD_VECTOR_SIZE.
+	unordered_map<idx_t, std::bitset<STANDARD_VECTOR_SIZE>> flags;
+};
+
+// The actions of a MERGE share their matches. DuckDB drops all of their states before it executes the plan again.
+class SharedMatches {
+public:
+	shared_ptr<MatchedRows> GetMatchedRows() {
+		lock_guard<mutex> guard(lock);
+		auto rows = current.lock();
+		if (!rows) {
+			current = rows = make_shared_ptr<MatchedRows>();
+		}
+		return rows;
+	}
+
+private:
+	mutex lock;
+	weak_ptr<MatchedRows> current;
+};
+
 struct StatementState : GlobalOperatorState {
 	mutex lock;
 	bool has_prepared_appends = false;
-	// The key is the row id divided by STANDARD_VECTOR_SIZE.
-	unordered_map<idx_t, std::bitset<STANDARD_VECTOR_SIZE>> matched_rows;
+	shared_ptr<MatchedRows> matched_rows;
 };
 
 // The rows of the current input chunk that reach the sink.
@@ -29,9 +52,9 @@ struct ChunkState : OperatorState {
 class PhysicalWritePreparation : public PhysicalOperator {
 public:
 	PhysicalWritePreparation(PhysicalPlan &plan, PhysicalOperator &input, DataTable &table,
-	                         optional_ptr<PhysicalUpdate> update)
+	                         optional_ptr<PhysicalUpdate> update, shared_ptr<SharedMatches> matches)
 	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, input.types, input.estimated_cardinality),
-	      table(table), update(update) {
+	      table(table), update(update), matches(std::move(matches)) {
 		children.push_back(input);
 	}
 
@@ -46,7 +69,9 @@ public:
 		                          : PhysicalOperator::GetExternalInputSupport();
 	}
 	unique_ptr<GlobalOperatorState> GetGlobalOperatorState(ClientContext &) const override {
-		return make_uniq<StatementState>();
+		auto state = make_uniq<StatementState>();
+		state->matched_rows = matches->GetMatchedRows();
+		return std::move(state);
 	}
 	unique_ptr<OperatorState> GetOperatorState(ExecutionContext &) const override {
 		return make_uniq<ChunkState>();
@@ -104,10 +129,11 @@ private:
 	static void SelectFirstMatches(Vector &row_ids, StatementState &statement, ChunkState &chunk) {
 		chunk.selection.Initialize(row_ids.size());
 		chunk.selected_count = chunk.emitted_count = 0;
-		lock_guard<mutex> guard(statement.lock);
+		lock_guard<mutex> guard(statement.matched_rows->lock);
 		for (auto entry : row_ids.Values<row_t>()) {
 			auto row_id = NumericCast<idx_t>(entry.GetValue());
-			auto is_matched = statement.matched_rows[row_id / STANDARD_VECTOR_SIZE][row_id % STANDARD_VECTOR_SIZE];
+			auto is_matched =
+			    statement.matched_rows->flags[row_id / STANDARD_VECTOR_SIZE][row_id % STANDARD_VECTOR_SIZE];
 			if (!is_matched) {
 				is_matched = true;
 				chunk.selection.set_index(chunk.selected_count++, entry.GetIndex());
@@ -147,22 +173,33 @@ private:
 	DataTable &table;
 	// The sink, unless that is an INSERT.
 	optional_ptr<PhysicalUpdate> update;
+	const shared_ptr<SharedMatches> matches;
 };
+
+PhysicalOperator &PrepareSink(PhysicalPlanGenerator &planner, PhysicalOperator &stock_sink, DataTable &table,
+                              const shared_ptr<SharedMatches> &matches) {
+	auto is_update = stock_sink.type == PhysicalOperatorType::UPDATE;
+	auto update = is_update ? &ExcludeCommitAppends(planner, stock_sink.Cast<PhysicalUpdate>()) : nullptr;
+	auto &sink = update ? *update : stock_sink;
+	sink.children[0] = planner.Make<PhysicalWritePreparation>(sink.children[0], table, update, matches);
+	return sink;
+}
 
 } // namespace
 
 PhysicalOperator &AddWritePreparation(PhysicalPlanGenerator &planner, PhysicalOperator &sink, DataTable &table) {
+	auto matches = make_shared_ptr<SharedMatches>();
 	if (sink.type != PhysicalOperatorType::MERGE_INTO) {
-		auto update = sink.type == PhysicalOperatorType::UPDATE ? &sink.Cast<PhysicalUpdate>() : nullptr;
-		sink.children[0] = planner.Make<PhysicalWritePreparation>(sink.children[0], table, update);
-		return sink;
+		return PrepareSink(planner, sink, table, matches);
 	}
-	for (auto &action : sink.Cast<PhysicalMergeInto>().actions) {
+	auto &merge = sink.Cast<PhysicalMergeInto>();
+	ExcludeLocalAppends(merge);
+	for (auto &action : merge.actions) {
 		if (action->op && action->action_type != MergeActionType::MERGE_DELETE) {
-			AddWritePreparation(planner, *action->op, table);
+			action->op = PrepareSink(planner, *action->op, table, matches);
 		}
 	}
-	return sink;
+	return merge;
 }
 
 } // namespace pailfs

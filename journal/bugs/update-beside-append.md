@@ -1,0 +1,16 @@
+# An update beside an append read outside its segment
+
+**Finder:** an independent tester (a model), on the extension and on a local file.
+
+**Symptom:** About one in 200 upserts of a transaction's own rows failed with "Corrupted ... segment". So did an update of the
+newest row beside ingest. A local file also crashed.
+
+**Cause:** An update reads a whole vector of old values without a lock. If an append fills the last segment and adds another
+meanwhile, it continues in that one at a wrong offset.
+
+**Fix:** An update of a table's last vector holds its append lock. The actions of a `MERGE` that updates run one after another.
+
+**Cost:** An upsert buffers the rows of its later actions, which can spill; not measured.
+
+**Test:** `test_update_beside_an_append_reads_only_its_segment` in `tests/extension/test_updated_values.py`. It repeats a race,
+so it does not fail every time without the fix.
