@@ -104,12 +104,12 @@ def test_row_with_matches_for_two_actions_is_updated_once(attach, copy):
     update = f"THEN UPDATE SET amount = amount + change, copy = {copy.format('amount + change')}"
     writer.execute(f"""
         CREATE TABLE items AS
-        SELECT range AS id, 0 AS amount, {copy.format(0)} AS copy FROM range(50000);
-        PREPARE merge_changes AS MERGE INTO items
-        USING (SELECT range // 2 AS id, range % 2 + 2 AS change FROM range(100000)) USING (id)
-        WHEN MATCHED AND change = 2 {update} WHEN MATCHED {update};
-        EXECUTE merge_changes; EXECUTE merge_changes
+        SELECT range AS id, 0 AS amount, {copy.format(0)} AS copy FROM range(50000)
     """)
+    merge = f"""MERGE INTO items
+        USING (SELECT range // 2 AS id, range % 2 + 2 AS change FROM range(100000)) USING (id)
+        WHEN MATCHED AND change = ? {update} WHEN MATCHED {update}"""
+    writer.executemany(merge, [[2], [2]])
     query = f"SELECT count(*), count_if(copy = {copy.format('amount')} AND amount >= 4) FROM items"
     check_all_clients(attach, writer, {query: [(50_000, 50_000)]})
 
