@@ -259,9 +259,10 @@ def test_reader_of_a_missing_manifest_names_the_remedy(store, url, writer, open_
         except duckdb.Error as error:
             return str(error)
 
-    wait_until(find_error)
+    assert "open it again, after `pailfs repair URL`" in wait_until(find_error)
     run_successfully("repair", url)
-    assert "open it again, after `pailfs repair URL`" in find_error()
+    wait_until(lambda: find_error() is None)
+    assert count_rows(reader) == 1
     assert count_rows(open_reader()) == 1
 
 
