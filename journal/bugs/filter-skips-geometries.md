@@ -9,6 +9,9 @@ removed 98,304 that it should have kept.
 
 **Fix:** The scan accepts no filter on a column that contains a `GEOMETRY`, so DuckDB evaluates it above the scan.
 
+**Failed attempt:** that alone swapped the scan's columns if only the filter read the geometry, since the scan ignores a
+projection of all its columns. `PreserveProjection` adds one.
+
 **Cost:** Such a filter skips no row group, and uses no index; not measured.
 
 **Test:** `test_filter_finds_shredded_geometries` in `tests/extension/test_wrong_statistics.py`.

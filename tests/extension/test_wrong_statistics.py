@@ -71,7 +71,11 @@ def test_filter_finds_shredded_geometries(attach, shape):
         "shape::VARCHAR LIKE '%PO%(%' AND rowid >= 1",
         "shape IN (SELECT shape FROM places WHERE id = 1)",
     ]
-    answers = {f"SELECT count(*) FROM places WHERE {text}": [(75_000,)] for text in conditions}
+    answers = {
+        f"SELECT count({argument}) FROM places WHERE {condition}": [(75_000,)]
+        for condition in conditions
+        for argument in ["*", "DISTINCT id", "DISTINCT rowid", "DISTINCT (id, shape)"]
+    }
     check_all_clients(attach, writer, answers)
 
 

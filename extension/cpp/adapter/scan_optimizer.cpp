@@ -88,6 +88,11 @@ bool VisitScans(LogicalOperator &plan) {
 	if (has_scan) {
 		RestoreOffset(plan);
 	}
+	// A copied scan of any database has this callback.
+	if (plan.type == LogicalOperatorType::LOGICAL_GET &&
+	    plan.Cast<LogicalGet>().function.supports_pushdown_type == HasReliableSegmentStatistics) {
+		PreserveProjection(plan.Cast<LogicalGet>());
+	}
 	if (!IsVolumeScan(plan)) {
 		return has_scan;
 	}

@@ -63,6 +63,16 @@ bool HasReliableSegmentStatistics(const FunctionData &bind_data, idx_t column_in
 	return !ContainsType(bind_data, column_index, LogicalTypeId::GEOMETRY);
 }
 
+void PreserveProjection(LogicalGet &scan) {
+	for (auto &filter : scan.table_filters) {
+		auto column_index = scan.GetColumnIndex(filter.GetIndex()).GetPrimaryIndex();
+		if (!scan.projection_ids.empty() && !HasReliableSegmentStatistics(*scan.bind_data, column_index)) {
+			scan.AddColumnId(COLUMN_IDENTIFIER_ROW_ID);
+			return;
+		}
+	}
+}
+
 void DisableVariantCastStatistics(DatabaseInstance &instance) {
 	// DuckDB tries the first function last, so the casts of other extensions keep their precedence.
 	auto &functions = GetCastBinders(CastFunctionSet::Get(instance));

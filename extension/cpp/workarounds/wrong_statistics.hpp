@@ -14,6 +14,7 @@
 #include "common.hpp"
 #include "duckdb/function/partition_stats.hpp"
 #include "duckdb/function/table_function.hpp"
+#include "duckdb/planner/operator/logical_get.hpp"
 
 namespace pailfs {
 
@@ -22,6 +23,10 @@ unique_ptr<BaseStatistics> GetReliableStatistics(ClientContext &context, TableFu
 
 // Replaces `supports_pushdown_type` of the table scan. DuckDB evaluates the other filters above the scan.
 bool HasReliableSegmentStatistics(const FunctionData &bind_data, idx_t column_index);
+
+// To be called after the optimizers. DuckDB appends the column of such a filter to the scan's projection, which the
+// scan ignores once it is as long as the list of columns. This adds a column that is never projected.
+void PreserveProjection(LogicalGet &scan);
 
 // Makes the casts to VARIANT that `instance` binds from now on propagate no statistics.
 void DisableVariantCastStatistics(DatabaseInstance &instance);
