@@ -437,6 +437,8 @@ pub(crate) mod ffi {
         fn block_starts(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits_for_rollback(self: &Writer) -> Box<Permit>;
+        fn request_commit_permit(self: &Writer) -> Result<Box<Permit>>;
+        fn poll_grant(self: &Writer, permit: &Permit) -> Result<bool>;
         fn begin_sync(self: &Writer) -> Box<Permit>;
         fn record_transaction_end(self: &Writer);
 

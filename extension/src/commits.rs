@@ -7,12 +7,12 @@ use pailfs_duckdb::writer::{self, Blocker, CheckpointReason, EntryDescription, E
 
 use crate::bridge::ffi;
 use crate::contain_panic;
-use crate::timeouts::run_with_timeout;
+use crate::timeouts::{check_writer_wait, run_with_timeout};
 use crate::writer::Writer;
 
 pub(crate) struct Permit {
     /// `None` in a forked child, where a thread that does not exist there can hold the gate.
-    _permit: Option<writer::Permit>,
+    permit: Option<writer::Permit>,
 }
 
 pub(crate) struct CheckpointWait(writer::CheckpointWait);
@@ -64,21 +64,31 @@ impl Writer {
         self.acquire_permit(|| self.gate.lock_commits())
     }
 
+    pub fn request_commit_permit(&self) -> Result<Box<Permit>> {
+        self.acquire_permit(|| Ok(self.gate.request_commit_permit()))
+    }
+
+    pub fn poll_grant(&self, permit: &Permit) -> Result<bool> {
+        let poll = |permit: &writer::Permit| permit.poll_grant(check_writer_wait);
+        let is_granted = contain_panic(|| permit.permit.as_ref().map_or(Ok(true), poll))?;
+        self.check_failure().map(|()| is_granted)
+    }
+
     /// The second check covers a commit that failed during the wait, and is still in memory.
     fn acquire_permit(&self, wait: impl FnOnce() -> Result<writer::Permit>) -> Result<Box<Permit>> {
         self.check_failure()?;
         let permit = contain_panic(wait)?;
-        self.check_failure().map(|()| Box::new(Permit { _permit: Some(permit) }))
+        self.check_failure().map(|()| Box::new(Permit { permit: Some(permit) }))
     }
 
     pub fn lock_commits_for_rollback(&self) -> Box<Permit> {
         let is_inherited = self.writer.get_session().is_inherited();
         let permit = (!is_inherited).then(|| self.gate.lock_commits_for_rollback());
-        Box::new(Permit { _permit: permit.and_then(Result::ok) })
+        Box::new(Permit { permit: permit.and_then(Result::ok) })
     }
 
     pub fn begin_sync(&self) -> Box<Permit> {
-        Box::new(Permit { _permit: Some(self.gate.begin_sync()) })
+        Box::new(Permit { permit: Some(self.gate.begin_sync()) })
     }
 
     pub fn record_transaction_end(&self) {

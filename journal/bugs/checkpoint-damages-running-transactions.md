@@ -18,7 +18,10 @@ the writer would make a cold `UPDATE` read its blocks one at a time.
 
 **Cost.** Commits wait for a running checkpoint, and new transactions on the writer wait for one that vacuums. A writer
 on which some transaction is always open never vacuums. `DROP COLUMN` and `ALTER TYPE` wait for older transactions, as
-`DROP TABLE` does. The durations are those of the checkpoint, and were not measured separately.
+`DROP TABLE` does. Commits of 5,000 keys beside a query loop
+ran for 15 s, with 50 to 150 ms of latency and a threshold of 2 MB, three times alternately on a loaded machine. The
+median commit took 121 to 126 ms before, and 119 to 122 ms after. The slowest query took 0.47 to 0.50 s, and 0.50 to
+0.53 s. Large checkpoints were not measured.
 
 **Test.** `tests/extension/test_transactions_beside_checkpoints.py`. The freed tree is a race that its last test
 exercises; it passed once without the fix, so it does not prove that part. The replay of `.wal.checkpoint` is now

@@ -11,6 +11,10 @@ counted as active on the other. DuckDB syncs its WAL under the lock that a new t
 start between a short `ALTER` and its commit, and keep the table unwritable. A connection that waits on another volume
 is idle, so the timeout of 10 s applies. A new transaction waits for a running sync in the extension's gate.
 
+A stress test then found one more cycle, which the commit permit of checkpoints had added: a `CHECKPOINT` on a thread of
+the pool waited for a schema change, whose end waited for `SET threads`. A checkpoint now leaves the permit's queue once
+it has a blocker.
+
 **Cost.** A query that starts during a long `ALTER` can delay its commit. A transaction that ends during a blocked sync
 still waits for DuckDB's lock, without an interrupt.
 

@@ -45,6 +45,24 @@ def test_queries_run_and_writes_wait_during_an_alter(attach):
     assert run_statement(writer, "FROM items") == [(1,), (2,)]
 
 
+def test_checkpoint_in_a_transaction_does_not_wait_for_an_alter(attach):
+    """On a thread of the pool, it would deadlock with the ALTER's end after a `SET threads`."""
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    cursor, errors = writer.cursor(), []
+    run_statement(cursor, "BEGIN; FROM db.offsets")
+    with ThreadPoolExecutor() as pool:
+
+        def convert_id(value):
+            checkpoint = pool.submit(run_statement, cursor, "CHECKPOINT db")
+            errors.append(checkpoint.exception(TIMEOUT_SECONDS))
+            cursor.close()
+            return value
+
+        writer.create_function("convert_id", convert_id, ["INTEGER"], "BIGINT")
+        writer.execute("ALTER TABLE items ALTER id TYPE BIGINT USING convert_id(id)")
+    assert "Cannot CHECKPOINT" in str(errors)
+
+
 def test_commits_on_two_volumes_do_not_wait_for_each_other_forever(store, attach, tmp_path):
     writer = attach("writer", writer=True)
     path = f"pailfs:{store.get_url('other')}?writer=true&cache_directory={tmp_path / 'other'}"

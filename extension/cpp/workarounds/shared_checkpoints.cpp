@@ -78,6 +78,16 @@ rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &tr
 	return wait;
 }
 
+std::optional<rust::Box<Permit>> SharedCheckpoints::LockCommitsUnlessBlocked(const std::function<bool()> &is_blocked) {
+	auto permit = CallRust([&] { return writer.request_commit_permit(); });
+	while (!CallRust([&] { return writer.poll_grant(*permit); })) {
+		if (is_blocked()) {
+			return std::nullopt;
+		}
+	}
+	return permit;
+}
+
 bool SharedCheckpoints::RunStatement(ClientContext &context, bool is_forced) {
 	auto wait = writer.start_wait(is_forced ? CheckpointReason::ForcedStatement : CheckpointReason::Statement, 0);
 	auto result = WaitForCheckpoint(context, *wait, nullptr);
@@ -135,7 +145,10 @@ SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &conte
 	if (!attempt.blockers.empty()) {
 		return attempt;
 	}
-	auto commit_permit = CallRust([&] { return writer.lock_commits(); });
+	auto commit_permit = LockCommitsUnlessBlocked([&] { return !(attempt.blockers = group.FindBlockers()).empty(); });
+	if (!commit_permit) {
+		return attempt;
+	}
 	std::optional start_permit = CallRust([&] { return writer.block_starts(); });
 	// Only now can no transaction start or commit.
 	attempt.blockers = group.FindBlockers();

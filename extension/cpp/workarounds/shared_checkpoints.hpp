@@ -28,6 +28,9 @@ public:
 	// Waits until no running statement would block the checkpoint of an ALTER of `transaction`. New transactions then
 	// pause until the result is dropped or the connection commits.
 	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive);
+	// Returns the commit permit for a checkpoint, or nothing once that `is_blocked`. The permit's holder can be a
+	// statement that waits for the calling thread, if that belongs to DuckDB's pool.
+	std::optional<rust::Box<Permit>> LockCommitsUnlessBlocked(const std::function<bool()> &is_blocked);
 	// Runs CHECKPOINT or FORCE CHECKPOINT. Returns false if other transactions have prevented it.
 	bool RunStatement(ClientContext &context, bool is_forced);
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.

@@ -151,15 +151,20 @@ void WriterManager::OnCommitCheckpointDecision(const CheckpointDecision &, DuckT
 
 void WriterManager::Checkpoint(ClientContext &context, bool force) {
 	CallRust([&] { writer.check_failure(); });
-	if (!Transaction::TryGet(context, db)) {
-		if (!checkpoints.RunStatement(context, force)) {
-			throw TransactionException("Cannot CHECKPOINT: there are other write transactions active, or older "
-			                           "snapshots. Try using FORCE CHECKPOINT to wait until they are finished");
-		}
+	auto own_transaction = Transaction::TryGet(context, db);
+	if (!own_transaction && checkpoints.RunStatement(context, force)) {
 		return;
 	}
+	auto is_blocked = [&] {
+		auto own_id = own_transaction->Cast<DuckTransaction>().GetTransactionId();
+		return !running_transactions.FindBlockers({own_id}, 0).empty();
+	};
+	auto permit = own_transaction ? checkpoints.LockCommitsUnlessBlocked(is_blocked) : std::nullopt;
+	if (!permit) {
+		throw TransactionException("Cannot CHECKPOINT: there are other write transactions active, or older snapshots. "
+		                           "Try using FORCE CHECKPOINT to wait until they are finished");
+	}
 	// DuckDB checks the connection's own transaction, and refuses if another has the lock.
-	auto permit = CallRust([&] { return writer.lock_commits(); });
 	auto vacuum_key = SharedVacuumLock();
 	CheckpointScope scope;
 	ReplayManager::Checkpoint(context, force);

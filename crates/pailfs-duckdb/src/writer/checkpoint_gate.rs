@@ -46,7 +46,7 @@ enum Role {
     Pause,
     WritePause,
     Sync,
-    Commit { ticket: u64 },
+    Commit { ticket: u64, requested_at: Instant },
 }
 
 /// Holds its part of the gate until it is dropped.
@@ -131,13 +131,17 @@ impl CheckpointGate {
         (self.check_interrupt)(waited)
     }
 
-    fn lock_commits_exclusively(self: &Arc<Self>, check: InterruptCheck) -> Result<Permit> {
+    /// Joins the queue for the commit permit. [`Permit::poll_grant`] tells when it is granted.
+    pub fn request_commit_permit(self: &Arc<Self>) -> Permit {
         let mut state = self.state.lock();
         let ticket = state.commit_tickets.last().map_or(0, |last| last + 1);
         state.commit_tickets.insert(ticket);
-        drop(state);
-        let permit = Permit { gate: self.clone(), role: Role::Commit { ticket } };
-        drop(self.wait_until(|state| state.commit_tickets.first() == Some(&ticket), check)?);
+        Permit { gate: self.clone(), role: Role::Commit { ticket, requested_at: Instant::now() } }
+    }
+
+    fn lock_commits_exclusively(self: &Arc<Self>, check: InterruptCheck) -> Result<Permit> {
+        let permit = self.request_commit_permit();
+        while !permit.poll_grant(check)? {}
         Ok(permit)
     }
 
@@ -155,6 +159,20 @@ impl CheckpointGate {
     }
 }
 
+impl Permit {
+    /// Waits briefly unless this permit is granted, and returns whether it was.
+    pub fn poll_grant(&self, check_interrupt: InterruptCheck) -> Result<bool> {
+        let Role::Commit { ticket, requested_at } = self.role else { return Ok(true) };
+        let mut state = self.gate.state.lock();
+        if state.commit_tickets.first() == Some(&ticket) {
+            return Ok(true);
+        }
+        self.gate.state_changed.wait_for(&mut state, INTERRUPT_CHECK_INTERVAL);
+        drop(state);
+        check_interrupt(requested_at.elapsed()).map(|()| false)
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.gate.state.lock();
@@ -163,7 +181,7 @@ impl Drop for Permit {
             Role::Pause => state.pause_count -= 1,
             Role::WritePause => state.write_pause_count -= 1,
             Role::Sync => state.sync_event_count += 1,
-            Role::Commit { ticket } => drop(state.commit_tickets.remove(&ticket)),
+            Role::Commit { ticket, .. } => drop(state.commit_tickets.remove(&ticket)),
         }
         drop(state);
         self.gate.state_changed.notify_all();
