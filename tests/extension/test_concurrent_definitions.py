@@ -122,9 +122,13 @@ def test_index_follows_deletes_that_are_not_cleaned_up(writer, attach, change):
         commit = executor.submit(run_statement, migration, "COMMIT")
         # The commit of a conversion waits for `report`.
         wait([commit], timeout=0.5 if "TYPE" in change else None)
+        assert commit.done() != ("TYPE" in change)
         assert [sorted(run_statement(report, query)) for query in lookups] == [[(0,), (1,)]] * 2
         run_statement(report, "COMMIT")
     commit.result()
+    for column in ("id", "value"):
+        query = f"SELECT id FROM items WHERE {column} IN ('0', '1', '2')"
+        assert run_statement(writer, query) == [(2,)]
     run_statement(writer, "INSERT INTO items (id) VALUES (0)")
     check_next_writer(attach, [0, 2], ["by_value"])
 

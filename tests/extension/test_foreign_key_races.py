@@ -244,11 +244,13 @@ def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
     parent = begin_transaction(writer, "INSERT INTO parents VALUES (1, repeat('a', 4_000_000))")
     writer.execute(f"SET debug_force_commit_failure = {not is_parent_saved}")
     child = begin_transaction(writer, "FROM children")
+    unrelated = begin_transaction(writer, "FROM children")
     parent_count = "SELECT estimated_size FROM duckdb_tables() WHERE table_name = 'parents'"
     with ThreadPoolExecutor(1) as executor, pause_daemon(writer):
         commit = executor.submit(parent.execute, "COMMIT")
         wait_until(lambda: fetch_row(child, parent_count) == (1,))
         child.execute("INSERT INTO children VALUES (1)").fetchall()
+        unrelated.execute("INSERT INTO children VALUES (NULL)").fetchall()
     assert (commit.exception() is None) == is_parent_saved
     if is_parent_saved:
         child.execute("COMMIT")
@@ -256,3 +258,25 @@ def test_child_commits_only_if_its_parent_is_saved(attach, is_parent_saved):
         with pytest.raises(duckdb.Error, match="a commit has failed half-way"):
             child.execute("COMMIT")
     assert fetch_row(attach("reader"), COUNT_ROWS) == (int(is_parent_saved),) * 2
+    if is_parent_saved:
+        unrelated.execute("COMMIT")
+        assert fetch_row(writer, "SELECT count(*) FROM children WHERE id IS NULL") == (1,)
+
+
+def test_child_never_finds_a_parent_whose_commit_has_a_conflict(attach):
+    """A commit that had appended the parent would block in its write of the WAL."""
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    parent = begin_transaction(
+        writer, "DELETE FROM events; INSERT INTO parents VALUES (1, repeat('a', 4_000_000))"
+    )
+    other = begin_transaction(writer, "COMMENT ON TABLE events IS 'text'")
+    child, unrelated = (begin_transaction(writer, "FROM children") for _ in range(2))
+    with ThreadPoolExecutor(1) as executor, pause_daemon(writer):
+        assert "conflict" in str(executor.submit(parent.execute, "COMMIT").exception(timeout=10))
+        with pytest.raises(duckdb.ConstraintException):
+            child.execute("INSERT INTO children VALUES (1)").fetchall()
+        unrelated.execute("INSERT INTO children VALUES (NULL)").fetchall()
+    other.execute("ROLLBACK")
+    assert fetch_row(attach("reader"), COUNT_ROWS) == (0, 0)
+    unrelated.execute("COMMIT")
+    assert fetch_row(writer, "SELECT count(*) FROM children WHERE id IS NULL") == (1,)

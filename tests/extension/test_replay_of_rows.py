@@ -3,6 +3,7 @@
 import pytest
 
 from e2e.commands import get_status
+from e2e.daemons import kill_daemons
 from e2e.support import wait_until
 from extension.oracle import Oracle
 from extension.writer_process import WriterProcess
@@ -83,6 +84,29 @@ def test_delete_that_overlaps_a_checkpoint(
         writer.kill()
         writer.wait()
     assert oracle.expected["FROM items WHERE id = 7"] == []
+    oracle.check_takeover()
+
+
+@pytest.mark.parametrize("completed_sync_count", [1, 2])
+def test_delete_that_waits_for_a_killed_checkpoint(store, url, start_oracle, completed_sync_count):
+    """The extension's writer is killed after `completed_sync_count` syncs of its checkpoint."""
+    oracle = start_oracle(INDEXED_TABLE, ["FROM items WHERE id = 7", "FROM items WHERE id = 8"])
+    oracle.run_steps(
+        [
+            ("other", "BEGIN; DELETE FROM items WHERE id = 8"),
+            INSERT,
+            "DELETE FROM items WHERE id = 7",
+        ]
+    )
+    filters = {"method": "PUT", "key_contains": "manifest", "skip": completed_sync_count}
+    with store.add_rule("black_hole", **filters) as rule:
+        oracle.writer.call_method("start_checkpoint")
+        rule.wait_until_triggered()
+        oracle.writer.start_blocked_statement("COMMIT", "other")
+        kill_daemons(url, "writer")
+        oracle.writer.kill()
+        oracle.writer.wait()
+    assert [len(oracle.expected[f"FROM items WHERE id = {key}"]) for key in (7, 8)] == [0, 1]
     oracle.check_takeover()
 
 

@@ -56,11 +56,6 @@ void RestoreStorage(ClientContext &context, TableCatalogEntry &table) {
 	if (rows && !table.HasParent()) {
 		rows->table_entry = &table.Cast<DuckTableEntry>();
 	}
-	// The rollback of the caller's own version restores the storage.
-	if (table.HasParent() &&
-	    !table.ParentCatalog().GetCatalogTransaction(context).view.Sees(table.Parent().timestamp)) {
-		table.GetStorage().SetAsMainTable();
-	}
 }
 
 } // namespace pailfs

@@ -25,7 +25,7 @@ void CheckTableIsNewest(TableCatalogEntry &table);
 // index that `context` cannot see.
 optional_ptr<TableCatalogEntry> CheckDefinitionIsNewest(ClientContext &context, const AlterInfo &alter);
 
-// Makes the storage of `table` writable again after a failed ALTER.
+// Gives the transaction's new rows back to `table` after a failed ALTER.
 void RestoreStorage(ClientContext &context, TableCatalogEntry &table);
 
 } // namespace pailfs
