@@ -1,4 +1,6 @@
-"""The fixtures of the end-to-end and extension tests."""
+"""The fixtures of the other suites, and stock DuckDB on a mount with default options."""
+
+import pytest
 
 from e2e.conftest import (  # noqa: F401
     cleanup,
@@ -11,3 +13,23 @@ from e2e.conftest import (  # noqa: F401
 )
 from e2e.daemons import create_unique_url  # noqa: F401
 from extension.attachments import create_attach_function  # noqa: F401
+from reports.conftest import start_client  # noqa: F401
+
+
+@pytest.fixture
+def mount(start_client, start_mount):  # noqa: F811
+    """A default writer mount. It ends before the clients, which it could block."""
+    return start_mount("writer", writer=True, accepts_duckdb_faults=False)
+
+
+@pytest.fixture
+def start_stock_writer(mount, start_client):  # noqa: F811
+    """Starts a client that has attached the database of `mount` as `x`, with `options`."""
+
+    def start(packages=None, options="READ_WRITE"):
+        client = start_client(packages)
+        client.run_query(f"ATTACH '{mount.latest}/x.duckdb' ({options}); USE x")
+        client.call_method("run_query", "USE x", 1)
+        return client
+
+    return start

@@ -12,6 +12,8 @@ from contextlib import contextmanager
 import duckdb
 import pytest
 
+from testkit.child_process import ChildError
+
 
 class KnownIssueError(Exception):
     """A test has observed the symptom of its bug."""
@@ -38,9 +40,9 @@ def check_completion(future, timeout):
 
 @contextmanager
 def report_matching_error(pattern):
-    """Reports a DuckDB error whose message matches the regular expression `pattern`."""
+    """Reports an error of DuckDB or of a client process whose message matches `pattern`."""
     try:
         yield
-    except duckdb.Error as error:
+    except (duckdb.Error, ChildError) as error:
         report_symptom_if(re.search(pattern, str(error)), str(error))
         raise

@@ -1,41 +1,17 @@
 """Faults that the extension prevents still occur in stock DuckDB, on a mount or on an export."""
 
-import json
-from typing import NamedTuple
-
 import duckdb
 import pytest
 
 from e2e.commands import run_successfully
+from e2e.support import count_rows
 from extension.attachments import fetch_row
 from extension.clients import BASE_CONFIG
-from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
+from known_issues.cases import Case, check_case, run_steps
+from known_issues.symptoms import KNOWN_ISSUE, check_result, report_matching_error
+from reports.sql_client import QueryError
 
 pytestmark = KNOWN_ISSUE
-
-CLIENT = """
-    import duckdb, json
-    root = duckdb.connect(config={config!r}).execute("ATTACH '{path}' AS db")
-    cursors = [root.cursor().execute("USE db; SET enable_progress_bar = false") for _ in range(2)]
-    errors = []
-    for index, statements in enumerate({steps!r}):
-        try:
-            cursors[index % 2].execute(statements).fetchone()
-        except duckdb.Error as error:
-            errors.append(str(error))
-    print(json.dumps(errors))
-    os._exit(0)
-"""
-
-
-class Case(NamedTuple):
-    """Two connections alternate in running `steps`. `query` then returns one value."""
-
-    steps: list[str]
-    query: str
-    expected: object
-    symptom: object
-
 
 CREATE_VARIANTS = """
     CREATE TABLE events AS SELECT {'day': 1}::VARIANT AS payload FROM range(40_000); CHECKPOINT;
@@ -123,15 +99,6 @@ WRONG_WRITES = {
         expected=1,
         symptom=0,
     ),
-    "fetchone_of_inserting_cte": Case(
-        [
-            "CREATE TABLE items (id INT)",
-            "WITH added AS (INSERT INTO items VALUES (1) RETURNING id) FROM added",
-        ],
-        "SELECT count(*) FROM items",
-        expected=1,
-        symptom=0,
-    ),
 }
 WRONG_STATISTICS = {
     "variant_filter": Case(
@@ -159,29 +126,27 @@ WRONG_STATISTICS = {
 }
 
 
-@pytest.fixture
-def run_on_mount(start_mount, start_python, tmp_path):
-    """Returns the errors of `steps`. They run in a child, since a default mount can kill it."""
-
-    def run_steps(steps):
-        mount = start_mount("writer", writer=True, accepts_duckdb_faults=False)
-        config = BASE_CONFIG | {"threads": 4}
-        source = CLIENT.format(config=config, path=mount.latest / "db.duckdb", steps=steps)
-        client = start_python(f"    os.chdir({str(tmp_path)!r})" + source)
-        return json.loads(client.read_line())
-
-    return run_steps
-
-
-def check_case(connection, case):
-    [value] = fetch_row(connection, case.query)
-    check_result(value, expected=case.expected, symptom=case.symptom)
-
-
 @pytest.mark.parametrize("case", WRONG_WRITES.values(), ids=WRONG_WRITES)
-def test_client_of_a_mount_stores_what_it_has_committed(run_on_mount, attach, case):
-    assert run_on_mount(case.steps) == []
+def test_client_of_a_mount_stores_what_it_has_committed(
+    start_stock_writer, attach, monkeypatch, tmp_path, case
+):
+    monkeypatch.chdir(tmp_path)
+    run_steps(start_stock_writer(), case.steps)
     check_case(attach("reader"), case)
+
+
+def test_inserted_row_that_fetchone_returns_is_saved(mount, start_python, attach):
+    client = start_python(f"""
+        import duckdb
+        connection = duckdb.connect("{mount.latest}/x.duckdb", config={BASE_CONFIG})
+        connection.execute("SET enable_progress_bar = false; CREATE TABLE items (id INT)")
+        connection.execute("WITH added AS (INSERT INTO items VALUES (1) RETURNING id) FROM added")
+        row = connection.fetchone()
+        connection.close()
+        print(row)
+    """)
+    assert client.read_line() == "(1,)"
+    check_result(count_rows(attach("reader")), expected=1, symptom=0)
 
 
 @pytest.mark.parametrize("case", WRONG_STATISTICS.values(), ids=WRONG_STATISTICS)
@@ -193,15 +158,16 @@ def test_export_gives_the_answers_of_the_extension(attach, url, tmp_path, case):
         check_case(copy, case)
 
 
-def test_conflict_on_a_mount_fails_only_its_transaction(run_on_mount):
+def test_conflict_on_a_mount_fails_only_its_transaction(start_stock_writer):
     steps = [
         """CREATE TABLE items (id INT PRIMARY KEY, code INT); CREATE INDEX by_code ON items (code);
         INSERT INTO items VALUES (1, 1); CREATE TABLE events AS SELECT 1 AS id;
         BEGIN; UPDATE items SET code = 2; DELETE FROM events""",
         "ALTER TABLE events ADD COLUMN note INT",
-        "COMMIT",
-        "FROM items",
     ]
-    errors = run_on_mount(steps)
-    report_symptom_if("has been invalidated" in errors[-1], errors[-1])
-    assert len(errors) == 1, errors
+    client = start_stock_writer()
+    run_steps(client, steps)
+    with pytest.raises(QueryError):
+        client.run_query("COMMIT")
+    with report_matching_error("has been invalidated"):
+        assert client.run_query("FROM items") == [(1, 1)]
