@@ -1,9 +1,11 @@
 """Collection continues on a store that is slow, is full, or whose clock has stepped backward."""
 
+import os
+
 import pytest
 
-from e2e.commands import import_generated_file, list_log_keys, run_successfully
-from e2e.support import wait_until
+from e2e.commands import get_status, import_generated_file, list_log_keys, run_successfully
+from e2e.support import wait_until, write_file
 
 pytestmark = pytest.mark.without_history
 
@@ -33,6 +35,14 @@ def test_gc_needs_no_write_to_delete_garbage(store, url, tmp_path):
     with store.add_rule("error", method="PUT"):
         run_successfully("gc", url)
     assert keys.isdisjoint(store.list_objects())
+
+
+def test_closing_writer_publishes_its_deletes(url, start_mount):
+    for index in range(3):
+        writer = start_mount(f"writer-{index}", writer=True)
+        write_file(writer.latest / "data", os.urandom(2_000_000))
+        writer.unmount()
+    assert get_status(url)["retired_bytes"] == 0
 
 
 @pytest.mark.emulator_only

@@ -353,7 +353,9 @@ impl Writer {
             && self.get_snapshot().get_manifest().previous_writers.is_empty();
         if !is_first_load && self.check_failure().is_ok() {
             // The maintenance records its own errors, and the next writer repeats what is left.
-            drop(tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_maintenance()).await);
+            drop(
+                tokio::time::timeout(FINAL_MAINTENANCE_TIMEOUT, self.run_final_maintenance()).await,
+            );
             self.state.volume.run_final_sweep().await;
         }
         // The last round has usually stored the restore point. If this attempt fails too, the next
@@ -364,6 +366,19 @@ impl Writer {
         let keeps_lease = self.is_lease_only_evidence().await;
         let release = OptionFuture::from((!keeps_lease).then(|| state.lease.release()));
         drop(join3(release, state.announce_close(&failure), probe_deletes).await);
+    }
+
+    /// Runs a round, and publishes its deletes. Otherwise every later writer would repeat them.
+    async fn run_final_maintenance(&self) -> Result<()> {
+        self.run_maintenance().await?;
+        let get_version = || self.get_snapshot().get_manifest().version;
+        let collected_version = get_version();
+        self.state.run_until_failure(Box::pin(self.maintenance.run_flush())).await?;
+        // `repair` would take a reference to a version after the last restore point for a commit.
+        if get_version() > collected_version {
+            self.maintenance.require_point_since(get_version());
+        }
+        Ok(())
     }
 
     /// Whether only its lease may show a commit of this ended writer; see [`crate::recovery`].
