@@ -12,6 +12,8 @@ the URL. A lease, a time mark or a snapshot record of the deleted volume ended t
 No DELETE names the manifest, a snapshot or the copy record. Leases carry the volume id, and leases and snapshots of another id are
 ignored, which also covers a prefix that was emptied by other means. The creator of the next volume completes an interrupted deletion.
 
+The first version checked for a writer only before the prompt; a tester showed that a paused one can resume during it.
+
 **Rejected.**
 
 - The volume id in the keys of leases and history: a collector of `b5c6ab1` would overlook them.

@@ -1,5 +1,6 @@
 """`pailfs delete` harms neither a writer that it races with nor the next volume at its URL."""
 
+import os
 import signal
 import subprocess
 
@@ -109,6 +110,18 @@ def test_delete_loses_against_a_writer_that_opens_after_its_check(
     assert process.wait() == 1
     assert "was not deleted" in process.stderr.read()
     assert export_files(url, tmp_path / "out") == {"data": b"committed"}
+
+
+def test_delete_refuses_a_writer_that_resumes_during_the_prompt(url, start_mount):
+    mount = start_mount("paused", writer=True, options=["--maintenance-interval=24h"])
+    os.kill(mount.pid, signal.SIGSTOP)
+    command = [get_pailfs_binary(), "delete", url]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        prompt = process.stderr.read(len("Delete"))
+        os.kill(mount.pid, signal.SIGCONT)
+        assert prompt == b"Delete"
+        assert b"running writer" in process.communicate(b"y\n")[1]
+    write_file(mount.latest / "data", b"committed")
 
 
 @pytest.mark.parametrize("get_binary", [get_pailfs_binary, FIRST_FORMAT_2])

@@ -89,6 +89,8 @@ def test_delete_asks_refuses_a_writer_and_keeps_other_objects(store, url, writer
     run_successfully("verify", f"{url}2")
     assert "does not exist" in run_expecting_error("verify", url, "--snapshot=kept")
     assert "does not exist" in run_expecting_error("delete", f"{url}3", "--yes")
+    run_successfully("delete", url, "--yes")
+    assert sorted(store.list_objects("volume/")) == sorted(foreign_keys + tombstone_keys)
 
 
 def test_interrupted_delete_can_be_repeated(store, url, writer):

@@ -25,6 +25,8 @@ pub async fn run_delete(Arguments { url, yes }: Arguments) -> Result<()> {
         let plan = volume.plan_deletion().await?;
         if !yes {
             confirm_deletion(&url, &plan.objects)?;
+            // A paused writer can have resumed during the prompt.
+            volume.plan_deletion().await?;
         }
         volume.delete_volume(&plan).await?;
         anyhow::Ok(plan.objects)
