@@ -3,6 +3,7 @@
 import pytest
 
 from e2e.commands import (
+    create_database,
     export_files,
     import_generated_file,
     invert_byte,
@@ -40,6 +41,16 @@ def test_damaged_object_of_the_target_is_replaced(store, url, tmp_path, command,
     run_successfully(*command.split(), source, url)
     run_successfully("verify", url)
     assert export_files(url, tmp_path / "out") == {"x.duckdb": content}
+
+
+def test_missing_table_of_the_target_is_rebuilt(store, url, tmp_path):
+    statements = "CREATE TABLE t AS SELECT hash(range) FROM range(600_000); CHECKPOINT"
+    create_database(tmp_path / "x.duckdb", statements, "BLOCK_SIZE 16384")
+    run_successfully("import", tmp_path / "x.duckdb", source_url := store.get_url("source"))
+    run_successfully("copy", source_url, url)
+    store.delete_object(*store.list_objects("volume/tables/"))
+    run_successfully("copy", source_url, url)
+    run_successfully("verify", url)
 
 
 def test_restore_without_verification_reports_a_missing_object(store, url, tmp_path):

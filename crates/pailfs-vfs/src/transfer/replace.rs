@@ -11,6 +11,8 @@ use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Writer};
 
 use super::Progress;
 use super::chunk_output::ChunkOutput;
+use super::repair::rebuild_tables;
+use super::repair_plan::ignore_damage;
 use crate::{FileRecord, Namespace};
 
 /// A copy or an import compacts at most this fraction of the bytes that it has changed. Without the
@@ -30,12 +32,23 @@ impl ReplacedVersion {
         Self { snapshot, damaged_logs: BTreeSet::new() }
     }
 
-    /// Finds the missing and truncated objects, and with `reads_chunks` all damaged ones.
+    /// Finds the missing and truncated objects, and with `reads_chunks` all damaged ones. A damaged
+    /// table is rebuilt if it can be.
     pub async fn find_damage(snapshot: Snapshot, reads_chunks: bool) -> Result<Self, Error> {
-        let damaged_logs = match reads_chunks {
-            true => snapshot.find_damaged_logs().await?,
-            false => snapshot.find_incomplete_logs().await?,
-        };
+        match ignore_damage(snapshot.find_incomplete_logs().await)? {
+            Some(damaged_logs) if !reads_chunks => return Ok(Self { snapshot, damaged_logs }),
+            Some(_) => {}
+            None => {
+                let tables = snapshot.verify_objects(|_| {}).await?.damaged_tables;
+                rebuild_tables(&snapshot, &tables).await?;
+            }
+        }
+        let damaged_logs = snapshot.find_damaged_logs().await.map_err(|error| match error {
+            Error::Corrupt { .. } => Error::InvalidArgument(format!(
+                "the target needs `pailfs repair`, or `pailfs delete`: {error}"
+            )),
+            _ => error,
+        })?;
         Ok(Self { snapshot, damaged_logs })
     }
 
