@@ -7,9 +7,12 @@
 **Cause.** A checkpoint can double the database, and the temporary volume stayed until the result had been exported. That volume had
 the default options.
 
-**Fix.** The export deletes each log object of the temporary volume once it has read it. That volume has the command's memory limit,
-and log objects of 2 MiB. With the default of 8 MiB, the partly read objects kept the peak at 2.31 times a database of 82 MiB.
+**Fix.** The export deletes each log object of the temporary volume once it has read it. That volume has a memory limit of at
+most 32 MiB, so few objects are read in part at any time.
 
-**Cost.** Four times as many temporary files. The time is unmeasured.
+**Failed attempt.** Importing into log objects of 2 MiB: the checkpoint's objects still have 8 MiB, and the peak reached 2.41 times a
+database of 82 MiB.
+
+**Cost.** The local transfers have less concurrency. The time is unmeasured.
 
 **Test.** `test_checkpoint_that_doubles_the_database_stays_within_the_bounds`.

@@ -45,7 +45,8 @@ def test_directory_has_the_values_of_a_running_writer(url, writer, tmp_path):
         assert list_names(tmp_path / name) == {"pailfs.duckdb"}
 
 
-def test_each_database_gets_its_wal_applied(url, tmp_path):
+def test_each_database_gets_its_wal_applied(url, monkeypatch, tmp_path):
+    monkeypatch.setenv("PAILFS_ENCRYPTION_KEY", "of another database")
     paths = [tmp_path / "in" / name for name in ("a.duckdb", "b ü.db")]
     for path in paths:
         create_database(path, LOST_UPDATE)

@@ -5,7 +5,7 @@ import json
 import duckdb
 import pytest
 
-from e2e.commands import run_successfully
+from e2e.commands import list_names, run_successfully
 from e2e.support import wait_until
 from golden.generate import compute_digests
 from golden.upload import upload_golden_volume
@@ -51,6 +51,13 @@ def test_history_and_settings_of_format_2(store, url, tmp_path):
     arguments = ["export", url, tmp_path / "point", "--at=0s", "--keep-wal"]
     wait_until(lambda: run_pailfs(*arguments).returncode == 0)
     assert compute_digests(tmp_path / "point") == expected_digests["restore_point"]
+
+
+def test_export_has_the_commits_of_the_wal(expected_digests, url, tmp_path):
+    run_successfully("export", url, tmp_path / "out")
+    assert expected_digests["latest"].keys() - list_names(tmp_path / "out") == {"golden.duckdb.wal"}
+    with duckdb.connect(tmp_path / "out/golden.duckdb") as backup:
+        assert backup.execute("SELECT count(*), sum(id) FROM items").fetchall() == [(1100, 604450)]
 
 
 def test_writer_continues_the_database(expected_digests, open_writer):

@@ -35,13 +35,14 @@ pub async fn apply_wal(
         return Ok(());
     }
     if has_wal(directory, database) {
-        let key_remedy = match is_encrypted(&header) {
+        let is_encrypted = is_encrypted(&header);
+        let key_remedy = match is_encrypted {
             true => {
                 "it is encrypted, so that needs PAILFS_ENCRYPTION_KEY, and a LOAD of httpfs in PAILFS_RECOVERY_SQL; "
             }
             false => "",
         };
-        checkpoint_in_volume(directory, database, transfer).await.with_context(|| {
+        checkpoint_in_volume(directory, database, is_encrypted, transfer).await.with_context(|| {
             format!(
                 "cannot apply the WAL of {database:?} ({key_remedy}--keep-wal exports the unchanged \
                  files to a directory, for `pailfs import`)"
@@ -74,6 +75,7 @@ fn remove_wals(directory: &Path, database: &str) -> Result<()> {
 async fn checkpoint_in_volume(
     directory: &Path,
     database: &str,
+    is_encrypted: bool,
     transfer: &TransferArguments,
 ) -> Result<()> {
     let mut signals = TerminationSignals::new()?;
@@ -100,7 +102,7 @@ async fn checkpoint_in_volume(
     fs::remove_file(directory.join(database))?;
     remove_wals(directory, database)?;
     tokio::select! {
-        result = checkpoint_database(&url, database, work_directory.path()) => result?,
+        result = checkpoint_database(&url, database, is_encrypted, work_directory.path()) => result?,
         () = signals.wait_for_signal() => bail!("interrupted by a signal"),
     }
     run_with_snapshot(&volume, &VersionSelector::Latest, async |snapshot| {

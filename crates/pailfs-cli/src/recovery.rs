@@ -108,9 +108,18 @@ impl Recovery {
 }
 
 /// Opens the volume at `url` as its writer, and checkpoints `database`.
-pub async fn checkpoint_database(url: &str, database: &str, work_directory: &Path) -> Result<()> {
+pub async fn checkpoint_database(
+    url: &str,
+    database: &str,
+    is_encrypted: bool,
+    work_directory: &Path,
+) -> Result<()> {
     let python = find_python();
-    check_output(&python, build_command(&python, url, database, work_directory)?.output().await)
+    let mut command = build_command(&python, url, database, work_directory)?;
+    if !is_encrypted {
+        command.env_remove(KEY_VARIABLE);
+    }
+    check_output(&python, command.output().await)
 }
 
 fn build_command(python: &Path, url: &str, database: &str, directory: &Path) -> Result<Command> {

@@ -11,8 +11,8 @@ use pailfs_engine::{Options, Volume};
 use super::daemon_arguments::{check_memory_limit, parse_size};
 use crate::connection::connect_with_options;
 
-/// An object that has been read in part takes its space twice.
-const TEMPORARY_LOG_BYTES: u64 = 2 << 20;
+/// An object that has been read in part takes its space twice, so few are read at once.
+const TEMPORARY_MEMORY_BYTES: u64 = 32 << 20;
 
 #[derive(Args)]
 pub struct TransferArguments {
@@ -33,7 +33,8 @@ impl TransferArguments {
 
     /// Connects to a local volume whose objects are deleted while it is read.
     pub async fn connect_temporary_volume(&self, url: &str) -> Result<Arc<Volume>> {
-        let options = Options { log_object_bytes: TEMPORARY_LOG_BYTES, ..self.build_options()? };
+        let mut options = self.build_options()?;
+        options.memory_limit = options.memory_limit.min(TEMPORARY_MEMORY_BYTES);
         connect_with_options(url, None, options).await
     }
 }
