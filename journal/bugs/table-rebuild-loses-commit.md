@@ -11,7 +11,8 @@ A row that another connection had committed after its snapshot was gone, and bot
 a commit that it cannot see has changed that table's rows.
 
 **Failed attempt:** the first rule covered only drops, in a transaction that writes rows. A second tester lost the commit through
-a swap of names, the drop of a struct's field, and `COPY TO` before the drop.
+a swap of names, the drop of a struct's field, and `COPY TO` before the drop. A third did so with a copy whose scan the optimizer
+removes, so a scan counts from its binding.
 
 **Cost:** such a transaction must be repeated. The writer keeps a few bytes for each commit until all older transactions have
 ended.

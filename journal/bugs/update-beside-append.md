@@ -8,9 +8,12 @@ newest row beside ingest. A local file also crashed.
 **Cause:** An update reads a whole vector of old values without a lock. If an append fills the last segment and adds another
 meanwhile, it continues in that one at a wrong offset.
 
-**Fix:** An update of a table's last vector holds its append lock. The actions of a `MERGE` that updates run one after another.
+**Fix:** An update of a table's last vector holds its append lock. The actions of a `MERGE` that updates run one after another
+if its transaction has already inserted into the table.
 
-**Cost:** An upsert buffers the rows of its later actions, which can spill; not measured.
+**Failed attempt:** doing that for every upsert buffered all new rows, and a second tester's large one ran out of temporary space.
+
+**Cost:** Such an upsert buffers the rows of its later actions, which can spill; not measured.
 
 **Test:** `test_update_beside_an_append_reads_only_its_segment` in `tests/extension/test_updated_values.py`. It repeats a race,
 so it does not fail every time without the fix.

@@ -107,6 +107,14 @@ def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, m
     assert run_statement(attach("reader"), "FROM items") == expected_rows
 
 
+def test_copy_that_statistics_show_to_be_empty_counts_as_a_read(writer):
+    cursor = writer.cursor()
+    run_statement(cursor, "USE db; BEGIN; CREATE TABLE copy AS FROM items WHERE id < 0")
+    run_statement(writer, "INSERT INTO items VALUES (-1, 1, [])")
+    with pytest.raises(duckdb.TransactionException, match='changed rows of table "items"'):
+        run_statement(cursor, "DROP TABLE items; COMMIT")
+
+
 def test_drop_of_an_unread_table_does_not_conflict_with_an_earlier_commit(writer):
     cursor = writer.cursor()
     run_statement(cursor, "USE db; SELECT sum(id) FROM items; BEGIN; FROM duckdb_tables()")

@@ -122,3 +122,13 @@ def test_update_beside_an_append_reads_only_its_segment(attach):
         upsert = "INSERT OR REPLACE INTO items SELECT range, range FROM range(40000)"
         assert fetch_row(writer, upsert) == (40_000,)
         writer.execute("ROLLBACK")
+
+
+def test_upsert_does_not_buffer_its_new_rows(attach):
+    limits = {"threads": 2, "memory_limit": "200MB", "max_temp_directory_size": "100MB"}
+    writer = attach("writer", writer=True, config=limits)
+    writer.execute("CREATE TABLE items AS SELECT range AS id, 'old' AS label FROM range(1000)")
+    source = "SELECT range AS id, repeat('y', 200) || id % 10 AS label FROM range(2000000)"
+    actions = "WHEN MATCHED THEN UPDATE WHEN NOT MATCHED THEN INSERT"
+    merge = f"MERGE INTO items USING ({source}) USING (id) {actions}"
+    assert fetch_row(writer, merge) == (2_000_000,)

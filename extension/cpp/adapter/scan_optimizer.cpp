@@ -16,6 +16,7 @@
 #include "tuning/zone_partitions.hpp"
 #include "workarounds/sampled_row_numbers.hpp"
 #include "workarounds/scan_pruning.hpp"
+#include "workarounds/scanned_tables.hpp"
 #include "workarounds/wrong_statistics.hpp"
 
 namespace pailfs {
@@ -52,14 +53,16 @@ void ReplaceStatistics(FUNCTION &table_scan) {
 }
 
 // Runs before the optimizers. Returns whether `plan` scans a table of a replica or a writer.
-bool PrepareScans(LogicalOperator &plan) {
+bool PrepareScans(ClientContext &context, LogicalOperator &plan) {
 	if (IsVolumeScan(plan) && plan.Cast<LogicalGet>().function.function == GetStockScan().function) {
 		ReplaceStatistics(plan.Cast<LogicalGet>().function);
+		// The optimizer can answer from statistics, and remove the scan.
+		RecordTableScan(context, plan.Cast<LogicalGet>().GetTable()->GetStorage());
 		return true;
 	}
 	bool has_scan = false;
 	for (auto &child : plan.children) {
-		has_scan |= PrepareScans(*child);
+		has_scan |= PrepareScans(context, *child);
 	}
 	if (!has_scan) {
 		return false;
@@ -118,7 +121,7 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 	check.post_bind_function = [](PlannerExtensionInput &input, BoundStatement &statement) {
 		CheckOptimizerExtensions(input, statement);
 		if (statement.plan) {
-			PrepareScans(*statement.plan);
+			PrepareScans(input.context, *statement.plan);
 		}
 	};
 	PlannerExtension::Register(instance.config, check);

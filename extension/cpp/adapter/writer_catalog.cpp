@@ -51,19 +51,19 @@ unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, Creat
 
 PhysicalOperator &WriterCatalog::PlanInsert(ClientContext &context, PhysicalPlanGenerator &planner,
                                             LogicalInsert &insert, optional_ptr<PhysicalOperator> input) {
-	return AddWritePreparation(planner, DuckCatalog::PlanInsert(context, planner, insert, input),
+	return AddWritePreparation(context, planner, DuckCatalog::PlanInsert(context, planner, insert, input),
 	                           insert.table.GetStorage());
 }
 
 PhysicalOperator &WriterCatalog::PlanUpdate(ClientContext &context, PhysicalPlanGenerator &planner,
                                             LogicalUpdate &update, PhysicalOperator &input) {
-	return AddWritePreparation(planner, DuckCatalog::PlanUpdate(context, planner, update, input),
+	return AddWritePreparation(context, planner, DuckCatalog::PlanUpdate(context, planner, update, input),
 	                           update.table.GetStorage());
 }
 
 PhysicalOperator &WriterCatalog::PlanMergeInto(ClientContext &context, PhysicalPlanGenerator &planner,
                                                LogicalMergeInto &merge, PhysicalOperator &input) {
-	return AddWritePreparation(planner, DuckCatalog::PlanMergeInto(context, planner, merge, input),
+	return AddWritePreparation(context, planner, DuckCatalog::PlanMergeInto(context, planner, merge, input),
 	                           merge.table.GetStorage());
 }
 

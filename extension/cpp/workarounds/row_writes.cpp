@@ -187,13 +187,14 @@ PhysicalOperator &PrepareSink(PhysicalPlanGenerator &planner, PhysicalOperator &
 
 } // namespace
 
-PhysicalOperator &AddWritePreparation(PhysicalPlanGenerator &planner, PhysicalOperator &sink, DataTable &table) {
+PhysicalOperator &AddWritePreparation(ClientContext &context, PhysicalPlanGenerator &planner, PhysicalOperator &sink,
+                                      DataTable &table) {
 	auto matches = make_shared_ptr<SharedMatches>();
 	if (sink.type != PhysicalOperatorType::MERGE_INTO) {
 		return PrepareSink(planner, sink, table, matches);
 	}
 	auto &merge = sink.Cast<PhysicalMergeInto>();
-	ExcludeLocalAppends(merge);
+	ExcludeLocalAppends(context, merge, table);
 	for (auto &action : merge.actions) {
 		if (action->op && action->action_type != MergeActionType::MERGE_DELETE) {
 			action->op = PrepareSink(planner, *action->op, table, matches);

@@ -15,6 +15,7 @@
 namespace pailfs {
 
 // Inserts that operator below `sink`, which is an INSERT, an UPDATE or a MERGE of `table`. Returns the new plan.
-PhysicalOperator &AddWritePreparation(PhysicalPlanGenerator &planner, PhysicalOperator &sink, DataTable &table);
+PhysicalOperator &AddWritePreparation(ClientContext &context, PhysicalPlanGenerator &planner, PhysicalOperator &sink,
+                                      DataTable &table);
 
 } // namespace pailfs

@@ -43,7 +43,10 @@ PhysicalUpdate &ExcludeCommitAppends(PhysicalPlanGenerator &planner, PhysicalUpd
 	return update.update_is_del_and_insert ? update : planner.Make<PhysicalLockedUpdate>(update).Cast<PhysicalUpdate>();
 }
 
-void ExcludeLocalAppends(PhysicalMergeInto &merge) {
+void ExcludeLocalAppends(ClientContext &context, PhysicalMergeInto &merge, DataTable &table) {
+	if (!LocalStorage::Get(context, table.db).Find(table)) {
+		return;
+	}
 	for (auto &action : merge.actions) {
 		merge.serialize_actions |= action->action_type == MergeActionType::MERGE_UPDATE;
 	}

@@ -16,7 +16,8 @@ namespace pailfs {
 // Returns the replacement of `update`, which excludes other transactions' commits from the table's last vector.
 PhysicalUpdate &ExcludeCommitAppends(PhysicalPlanGenerator &planner, PhysicalUpdate &update);
 
-// Makes the actions of `merge` run one after another if one is an update, since another can append to its local rows.
-void ExcludeLocalAppends(PhysicalMergeInto &merge);
+// Makes the actions of `merge` run one after another if one can update the transaction's own rows of `table`, to which
+// another can append. DuckDB plans a prepared statement that reads a table again for each execution.
+void ExcludeLocalAppends(ClientContext &context, PhysicalMergeInto &merge, DataTable &table);
 
 } // namespace pailfs
