@@ -11,6 +11,7 @@ use pailfs_vfs::{Result, SnapshotSet};
 use tokio::time::{sleep, timeout};
 
 use crate::actors::leaseless::set_min_age;
+use crate::actors::reader::check_reader_in_outage;
 use crate::actors::writer::{check_writer_error, commit_continuously, list_written_ranges};
 use crate::script::check_snapshot;
 use crate::session::{Operation, Session};
@@ -77,7 +78,17 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
     let expected = world.checker.lock().get_completed_version(world.get_time());
     assert!(directory.version >= expected, "freshness: a new reader misses version {expected}");
     check_snapshot(world, &directory, list_written_ranges).await?;
-    session.check_files(list_written_ranges).await
+    session.check_files(list_written_ranges).await?;
+    if world.get_random().generate_bool(0.25) {
+        let commit = async {
+            session
+                .apply_operation(&Operation::Rename { name: "other", new_name: "x.duckdb.wal" })
+                .await?;
+            session.sync_all_files().await
+        };
+        Box::pin(check_reader_in_outage(&world.start_node(0.0), commit)).await?;
+    }
+    Ok(())
 }
 
 /// Returns the time in which the lowered minimum ages lapse.

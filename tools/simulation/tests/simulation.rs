@@ -3,7 +3,6 @@
 use pailfs_simulation::{run_seeds, run_simulation};
 
 const QUICK_SEED_COUNT: u64 = 600;
-const MAX_SEED_COUNT: u64 = 6000;
 
 /// A change to the product or to the scenario changes the run of a seed, so each bug also has a
 /// mutation in `scripts/test-mutations`.
@@ -67,17 +66,11 @@ const REQUIRED_EVENTS: &[&str] = &[
 #[test]
 fn quick_seeds_pass_and_reach_every_code_path() {
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
-    let mut missing_events = REQUIRED_EVENTS.to_vec();
-    // The rarest event occurs in one of about 500 seeds, so the first set can lack it by chance.
-    for first_seed in (0..MAX_SEED_COUNT).step_by(QUICK_SEED_COUNT as usize) {
-        let summary = run_seeds(first_seed..first_seed + QUICK_SEED_COUNT, thread_count, 1);
-        assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
-        missing_events.retain(|event| !summary.coverage.contains_key(*event));
-        if missing_events.is_empty() {
-            return;
-        }
+    let summary = run_seeds(0..QUICK_SEED_COUNT, thread_count, 1);
+    assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
+    for event in REQUIRED_EVENTS {
+        assert!(summary.coverage.contains_key(*event), "no seed reached {event:?}");
     }
-    panic!("no seed reached {missing_events:?}");
 }
 
 #[test]

@@ -63,6 +63,25 @@ async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: 
     }
 }
 
+/// Cuts a new reader off from the store, runs `commit`, and checks that a request beyond the
+/// freshness bound gets the old snapshot, or fails once the lease has ended.
+pub(crate) async fn check_reader_in_outage(
+    node: &Node,
+    commit: impl Future<Output = pailfs_vfs::Result<()>>,
+) -> pailfs_vfs::Result<()> {
+    let (world, snapshots) = (node.get_world(), SnapshotSet::open(&node.volume).await?);
+    node.connection.history.lock().partitioned_until = Duration::MAX;
+    commit.await?;
+    sleep(MAX_STALENESS + Duration::from_secs(1)).await;
+    let arrived_at = world.get_time();
+    match snapshots.wait_for_latest().await {
+        Ok(directory) => check_freshness(node, directory.version, arrived_at),
+        Err(Error::Engine(LeaseExpired | LeaseNotRenewed(_))) => {}
+        Err(error) => check_transient_error(node, "a request in an outage", &error),
+    }
+    Ok(())
+}
+
 pub(super) fn check_freshness(node: &Node, version: Version, arrived_at: Duration) {
     let world = node.get_world();
     let required_at = arrived_at.saturating_sub(MAX_STALENESS);
