@@ -135,3 +135,16 @@ def test_idle_fork_of_a_killed_client_does_not_prevent_the_recovery(
     assert client.wait(60) == -signal.SIGKILL
     with report_matching_error("Input/output error"):
         assert start_stock_writer().run_query("FROM items") == [(1,)]
+
+
+def test_reader_replays_an_alter_of_a_table_that_names_the_alias_of_its_writer(
+    start_stock_writer, attach
+):
+    start_stock_writer().run_query("""
+        CREATE MACRO is_valid(id) AS id > 0;
+        CREATE TABLE items (id INT CHECK (x.main.is_valid(id)));
+        INSERT INTO items VALUES (1); CHECKPOINT; ALTER TABLE items ADD COLUMN note INT
+    """)
+    assert fetch_row(attach("reader", alias="x"), "FROM items") == (1, None)
+    with report_matching_error("Failure while replaying WAL.*is_valid"):
+        assert fetch_row(attach("reader"), "FROM items") == (1, None)
