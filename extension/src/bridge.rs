@@ -433,7 +433,7 @@ pub(crate) mod ffi {
         fn get_max_result_bytes(memory_limit: u64) -> u64;
 
         type Permit;
-        fn enter_transaction(self: &Writer, is_write: bool) -> Result<Box<Permit>>;
+        fn enter_transaction(self: &Writer, is_inside_task: bool) -> Result<Box<Permit>>;
         fn block_starts(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits(self: &Writer) -> Result<Box<Permit>>;
         fn lock_commits_for_rollback(self: &Writer) -> Box<Permit>;
@@ -451,7 +451,7 @@ pub(crate) mod ffi {
         fn should_attempt(self: &CheckpointWait) -> bool;
         fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
         fn start_pause(self: &mut CheckpointWait);
-        fn pause_writes(self: &mut CheckpointWait);
+        fn pause_clients(self: &mut CheckpointWait);
         fn end_pause(self: &mut CheckpointWait);
     }
 }

@@ -52,8 +52,8 @@ fn convert_blocker(blocker: ffi::Blocker) -> Blocker {
 }
 
 impl Writer {
-    pub fn enter_transaction(&self, is_write: bool) -> Result<Box<Permit>> {
-        run_with_timeout(|| self.acquire_permit(|| self.gate.enter_transaction(is_write)))
+    pub fn enter_transaction(&self, is_inside_task: bool) -> Result<Box<Permit>> {
+        run_with_timeout(|| self.acquire_permit(|| self.gate.enter_transaction(is_inside_task)))
     }
 
     pub fn block_starts(&self) -> Result<Box<Permit>> {
@@ -128,8 +128,8 @@ impl CheckpointWait {
         self.0.start_pause();
     }
 
-    pub fn pause_writes(&mut self) {
-        self.0.pause_writes();
+    pub fn pause_clients(&mut self) {
+        self.0.pause_clients();
     }
 
     pub fn end_pause(&mut self) {

@@ -20,29 +20,34 @@ def run_statement(connection, statement):
     return connection.execute(statement).fetchall()
 
 
-def test_queries_run_and_writes_wait_during_an_alter(attach):
+def test_tasks_run_and_transactions_wait_during_an_alter(attach):
     writer = attach("writer", writer=True).execute(SCHEMA)
     has_started, may_end = threading.Event(), threading.Event()
+    nested, listing, inserter, reader = (writer.cursor() for _ in range(4))
 
     def convert_id(value):
+        [offset] = fetch_row(nested, "SET max_execution_time = 30_000; FROM db.offsets")
         has_started.set()
-        return value * may_end.wait(2 * TIMEOUT_SECONDS)
+        return value + offset * may_end.wait(2 * TIMEOUT_SECONDS)
+
+    def insert_batch():
+        inserter.begin().executemany("INSERT INTO db.items VALUES (?)", [[2], [3]]).commit()
 
     writer.create_function("convert_id", convert_id, ["INTEGER"], "BIGINT")
-    queries = ["FROM db.offsets", *["FROM duckdb_tables()"] * 6]
-    inserter, *cursors = (writer.cursor() for _ in range(len(queries) + 1))
-    with ThreadPoolExecutor(len(queries) + 2) as pool:
-        alter = pool.submit(
-            writer.execute, "ALTER TABLE items ALTER id TYPE BIGINT USING convert_id(id)"
-        )
+    alter = "ALTER TABLE items ALTER id TYPE BIGINT USING convert_id(id)"
+    insert_after_read = "BEGIN; FROM db.items; INSERT INTO db.items VALUES (4); COMMIT"
+    with ThreadPoolExecutor(4) as pool:
+        futures = [pool.submit(writer.execute, alter)]
         assert has_started.wait(TIMEOUT_SECONDS)
-        insert = pool.submit(inserter.execute, "INSERT INTO db.items VALUES (?)", [2])
-        futures = [pool.submit(run_statement, *pair) for pair in zip(cursors, queries, strict=True)]
-        blocked_queries = wait(futures, TIMEOUT_SECONDS).not_done
+        futures += [pool.submit(insert_batch), pool.submit(reader.execute, insert_after_read)]
+        # This function starts its transaction in a task, which `SET threads` would wait for.
+        query = pool.submit(run_statement, listing, "FROM system.duckdb_tables()")
+        blocked_queries = wait([query], TIMEOUT_SECONDS).not_done
+        wait(futures, 1.5)
         may_end.set()
     assert not blocked_queries
-    assert [future.exception() for future in (alter, insert, *futures)] == [None] * 9
-    assert run_statement(writer, "FROM items") == [(1,), (2,)]
+    assert [future.exception() for future in (query, *futures)] == [None] * 4
+    assert run_statement(writer, "FROM items ORDER BY id") == [(2,), (3,), (4,), (6,)]
 
 
 def test_checkpoint_in_a_transaction_does_not_wait_for_an_alter(attach):

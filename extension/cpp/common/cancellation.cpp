@@ -56,6 +56,10 @@ void EnableCancellation(ClientContext &context) {
 	install_sigint_observer();
 }
 
+bool IsInsideTask() {
+	return task_depth > 0;
+}
+
 shared_ptr<ClientContext> FindRunningContext() {
 	return is_client_thread || task_depth > 0 ? running_context.lock() : nullptr;
 }

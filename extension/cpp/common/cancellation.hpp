@@ -11,6 +11,9 @@ void RegisterCancellationState(ClientContext &context);
 // Lets an interrupt of `context`, or a SIGINT, end this thread's blocked calls. A query's own threads need no call.
 void EnableCancellation(ClientContext &context);
 
+// Whether the calling thread is executing a task of any query, or a function that the task has called.
+bool IsInsideTask();
+
 // Returns the connection that the calling thread works for, or null.
 shared_ptr<ClientContext> FindRunningContext();
 

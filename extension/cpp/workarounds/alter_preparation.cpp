@@ -2,16 +2,10 @@
 
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
-#include "duckdb/main/client_context_state.hpp"
-#include "duckdb/main/client_data.hpp"
-#include "duckdb/main/prepared_statement_data.hpp"
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
-#include "duckdb/parser/statement/execute_statement.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/row_version_manager.hpp"
 #include "private_members.hpp"
-
-#include <thread>
 
 namespace pailfs {
 namespace {
@@ -43,39 +37,7 @@ bool HasGeneratedUpdate(ClientContext &context, const AlterInfo &alter) {
 	return column.HasDefaultValue() && column.DefaultValue().ToString() == "NULL";
 }
 
-struct StatementState : ClientContextState {
-	static StatementState &Get(ClientContext &context) {
-		return *context.registered_state->GetOrCreate<StatementState>("pailfs_statement_type");
-	}
-	void QueryEnd() override {
-		writing_thread = std::thread::id();
-	}
-	// The thread that binds the statement, if that writes. A pause must not block a thread of DuckDB's pool.
-	atomic<std::thread::id> writing_thread {std::thread::id()};
-};
-
-bool IsWrite(ClientContext &context, SQLStatement &statement) {
-	if (statement.type == StatementType::EXECUTE_STATEMENT) {
-		auto &statements = ClientData::Get(context).prepared_statements;
-		auto prepared = statements.find(statement.Cast<ExecuteStatement>().name);
-		return prepared != statements.end() && !prepared->second->properties.IsReadOnly();
-	}
-	auto types = {StatementType::INSERT_STATEMENT,     StatementType::UPDATE_STATEMENT, StatementType::DELETE_STATEMENT,
-	              StatementType::MERGE_INTO_STATEMENT, StatementType::COPY_STATEMENT,   StatementType::CREATE_STATEMENT,
-	              StatementType::ALTER_STATEMENT,      StatementType::DROP_STATEMENT};
-	return std::find(types.begin(), types.end(), statement.type) != types.end();
-}
-
 } // namespace
-
-void RecordStatementType(ClientContext &context, SQLStatement &statement) {
-	StatementState::Get(context).writing_thread =
-	    IsWrite(context, statement) ? std::this_thread::get_id() : std::thread::id();
-}
-
-bool IsRunningWrite(ClientContext &context) {
-	return StatementState::Get(context).writing_thread.load() == std::this_thread::get_id();
-}
 
 bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter) {
 	auto is_of_table =

@@ -15,11 +15,6 @@
 
 namespace pailfs {
 
-// An ALTER pauses the transactions that start with a write, which would only conflict with it. Others wait briefly.
-// RecordStatementType precedes the binding of each `statement`, and IsRunningWrite returns its class.
-void RecordStatementType(ClientContext &context, SQLStatement &statement);
-bool IsRunningWrite(ClientContext &context);
-
 // Whether `alter` should wait for the blockers of a checkpoint before it executes.
 bool ShouldWaitForBlockers(DuckTransaction &transaction, const AlterInfo &alter);
 

@@ -74,7 +74,7 @@ rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &tr
 			                                  is_destructive ? MAX_COMMIT_ID : group.last_destructive_commit.load());
 		should_retry = CallRust([&] { return wait->wait_for_retry(std::move(blockers)); });
 	}
-	wait->pause_writes();
+	wait->pause_clients();
 	return wait;
 }
 

@@ -4,7 +4,6 @@
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/planner_extension.hpp"
-#include "workarounds/alter_preparation.hpp"
 #include "workarounds/commit_exclusion.hpp"
 #include "workarounds/commit_statement.hpp"
 #include "workarounds/early_commit.hpp"
@@ -44,9 +43,6 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 
 void RegisterStatementPreparation(DatabaseInstance &instance) {
 	PlannerExtension extension;
-	extension.pre_bind_function = [](PlannerExtensionInput &input, SQLStatement &statement) {
-		RecordStatementType(input.context, statement);
-	};
 	extension.post_bind_function = PrepareStatement;
 	PlannerExtension::Register(instance.config, std::move(extension));
 }

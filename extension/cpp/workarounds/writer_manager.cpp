@@ -1,10 +1,10 @@
 #include "workarounds/writer_manager.hpp"
 
+#include "common/cancellation.hpp"
 #include "duckdb/main/connection.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
-#include "workarounds/alter_preparation.hpp"
 #include "workarounds/commit_outcome.hpp"
 #include "workarounds/commit_validation.hpp"
 #include "workarounds/foreign_key_ends.hpp"
@@ -51,7 +51,7 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	if (IsInternal()) {
 		return ReplayManager::StartTransaction(context);
 	}
-	auto permit = CallRust([&] { return writer.enter_transaction(IsRunningWrite(context)); });
+	auto permit = CallRust([&] { return writer.enter_transaction(IsInsideTask()); });
 	auto &transaction = ReplayManager::StartTransaction(context).Cast<DuckTransaction>();
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
 	transaction.SetIsCheckpointTransaction();

@@ -16,9 +16,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 /// An interrupt does not notify the condition variable, so each wait looks for one this often.
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// An `ALTER` delays queries only this long, since it can itself be waiting for one.
-const MAX_QUERY_DELAY: Duration = Duration::from_secs(1);
-
 /// The locks of one writer.
 pub struct CheckpointGate {
     state: Mutex<State>,
@@ -30,9 +27,7 @@ pub struct CheckpointGate {
 struct State {
     start_count: u64,
     pause_count: u64,
-    write_pause_count: u64,
-    /// The time until which the pauses of writes also delay queries.
-    query_deadline: Option<Instant>,
+    client_pause_count: u64,
     /// Counts the starts and the ends of the WAL's syncs, so it is odd during one.
     sync_event_count: u64,
     /// The lowest ticket has the commit permit, and the others wait for it.
@@ -44,7 +39,7 @@ struct State {
 enum Role {
     Start,
     Pause,
-    WritePause,
+    ClientPause,
     Sync,
     Commit { ticket: u64, requested_at: Instant },
 }
@@ -61,15 +56,14 @@ impl CheckpointGate {
         Arc::new(Self { state: Mutex::default(), state_changed: Condvar::new(), check_interrupt })
     }
 
-    /// Waits for the end of every pause that applies to a transaction whose first statement
-    /// `is_write`. The permit must last until the transaction has its snapshot.
-    pub fn enter_transaction(self: &Arc<Self>, is_write: bool) -> Result<Permit> {
+    /// Waits for the end of every pause that applies to the caller. The permit must last until the
+    /// transaction has its snapshot.
+    pub fn enter_transaction(self: &Arc<Self>, is_inside_task: bool) -> Result<Permit> {
         let sync_end_count = self.state.lock().sync_event_count.next_multiple_of(2);
         let may_start = |state: &State| {
-            let is_exempt = || !is_write && state.query_deadline < Some(Instant::now());
             state.pause_count == 0
                 && state.sync_event_count >= sync_end_count
-                && (state.write_pause_count == 0 || is_exempt())
+                && (state.client_pause_count == 0 || is_inside_task)
         };
         self.wait_until(may_start, self.check_interrupt)?.start_count += 1;
         Ok(Permit { gate: self.clone(), role: Role::Start })
@@ -81,12 +75,10 @@ impl CheckpointGate {
         Permit { gate: self.clone(), role: Role::Pause }
     }
 
-    /// Delays new writes, and new queries for at most [`MAX_QUERY_DELAY`].
-    pub(super) fn pause_writes(self: &Arc<Self>) -> Permit {
-        let mut state = self.state.lock();
-        state.write_pause_count += 1;
-        state.query_deadline = Some(Instant::now() + MAX_QUERY_DELAY);
-        Permit { gate: self.clone(), role: Role::WritePause }
+    /// Delays new transactions, except inside DuckDB's tasks, for which the caller may be waiting.
+    pub(super) fn pause_clients(self: &Arc<Self>) -> Permit {
+        self.state.lock().client_pause_count += 1;
+        Permit { gate: self.clone(), role: Role::ClientPause }
     }
 
     /// Makes new transactions wait here for the caller's sync, instead of at DuckDB's transaction
@@ -179,7 +171,7 @@ impl Drop for Permit {
         match self.role {
             Role::Start => state.start_count -= 1,
             Role::Pause => state.pause_count -= 1,
-            Role::WritePause => state.write_pause_count -= 1,
+            Role::ClientPause => state.client_pause_count -= 1,
             Role::Sync => state.sync_event_count += 1,
             Role::Commit { ticket, .. } => drop(state.commit_tickets.remove(&ticket)),
         }
@@ -212,13 +204,12 @@ mod tests {
     }
 
     #[test]
-    fn ends_the_delay_of_queries_before_that_of_writes() {
+    fn exempts_only_tasks_from_a_pause_of_clients() {
         let gate = create_interrupted_gate();
-        let pause = gate.pause_writes();
-        thread::sleep(MAX_QUERY_DELAY);
-        assert!(gate.enter_transaction(false).is_ok() && gate.enter_transaction(true).is_err());
+        let pause = gate.pause_clients();
+        assert!(gate.enter_transaction(true).is_ok() && gate.enter_transaction(false).is_err());
         drop(pause);
-        assert!(gate.enter_transaction(true).is_ok());
+        assert!(gate.enter_transaction(false).is_ok());
     }
 
     #[test]

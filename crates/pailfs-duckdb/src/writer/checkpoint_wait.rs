@@ -121,9 +121,9 @@ impl CheckpointWait {
         self.pause = Some(self.gate.pause_starts());
     }
 
-    /// Replaces the pause by one for an executing `ALTER`, which queries soon pass.
-    pub fn pause_writes(&mut self) {
-        self.pause = Some(self.gate.pause_writes());
+    /// Replaces the pause by one for an executing `ALTER`, which DuckDB's tasks pass.
+    pub fn pause_clients(&mut self) {
+        self.pause = Some(self.gate.pause_clients());
     }
 
     /// Lets new transactions start, as they can during a checkpoint that contains no unsaved commit.
