@@ -198,6 +198,7 @@ mod tests {
         let gate = create_interrupted_gate();
         for pause in [gate.pause_starts(), gate.block_starts().unwrap()] {
             assert!(gate.enter_transaction(false).is_err());
+            assert!(gate.enter_transaction(true).is_err());
             drop(pause);
         }
         assert!(gate.enter_transaction(false).is_ok());
@@ -215,10 +216,12 @@ mod tests {
     #[test]
     fn blocks_starts_only_once_each_entered_transaction_has_its_snapshot() {
         let gate = create_interrupted_gate();
-        let start = gate.enter_transaction(false).unwrap();
-        assert!(gate.block_starts().is_err());
-        drop((start, gate.enter_transaction(false).unwrap()));
-        assert!(gate.block_starts().is_ok());
+        for is_inside_task in [false, true] {
+            let start = gate.enter_transaction(is_inside_task).unwrap();
+            assert!(gate.block_starts().is_err());
+            drop((start, gate.enter_transaction(is_inside_task).unwrap()));
+            assert!(gate.block_starts().is_ok());
+        }
     }
 
     #[test]
