@@ -11,3 +11,6 @@
 **Cost.** A connection that dies inside a manifest delays the next poll by up to 4 s, instead of 2.
 
 **Test.** `test_reader_receives_a_large_manifest_once` in `tests/e2e/test_slow_link.py`.
+
+**What failed.** With the first fix, one slow connection blocked all polls. A download of 5 s now gets one duplicate, and ends once a
+later poll has succeeded: `test_slow_manifest_download_does_not_block_polls`.

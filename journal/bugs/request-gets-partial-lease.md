@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `refuses_a_version_whose_lease_lacks_its_whole_duration` in `crates/pailfs-duckdb/src/reader/freshness.rs`.
+
+**What failed.** The first fix blocked a named snapshot's requests in an outage, which it recognized by staleness:
+`test_named_snapshot_answers_in_an_outage`.

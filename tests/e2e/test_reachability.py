@@ -1,15 +1,18 @@
 """A store that replies in any way has no outage, so no request gets data that is over 15 s old."""
 
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from functools import partial
+from http.server import BaseHTTPRequestHandler
 
 import pytest
 
 import pailfs
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
-from testkit.aws_mocks import MockServer, build_s3_error, forward_request
+from testkit.aws_mocks import MockServer, Request, build_s3_error, forward_request
 from testkit.mount import Mount
 
 INTERNAL_ERROR = build_s3_error(500, "InternalError")
@@ -64,3 +67,48 @@ def test_request_waits_or_fails_while_the_store_replies(
         assert old_target not in {future.result(timeout=60) for future in targets.values()}
     assert count_rows(readers["revoked-keys"]) == 2
     wait_until(lambda: all(mount.get_status()["state"] == "ok" for mount in mounts.values()))
+
+
+def test_named_snapshot_answers_in_an_outage(store, url, writer, open_reader):
+    pailfs.snapshot(url, "nightly")
+    reader = open_reader(snapshot="nightly", mount_options=["--lease-duration=36s"])
+    assert count_rows(reader) == 1
+    with store.add_rule("reset", client="reader"):
+        # The lease has its whole duration left for 6 s.
+        time.sleep(8)
+        assert count_rows(reader) == 1
+
+
+def test_slow_manifest_download_does_not_block_polls(store, url, writer, cleanup, monkeypatch):
+    slow_permits = threading.Semaphore(0)
+
+    class SlowHandler(BaseHTTPRequestHandler):
+        def forward_reply(self):
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            request = Request(self.command, self.path, dict(self.headers), body)
+            status, headers, body = forward_request(request, store.get_endpoint())
+            self.send_response_only(status)
+            for name, value in (headers | {"content-length": len(body)}).items():
+                self.send_header(name, value)
+            self.end_headers()
+            is_manifest = status == 200 and self.path.endswith("/manifest")
+            with suppress(ConnectionError):
+                if is_manifest and slow_permits.acquire(blocking=False):
+                    for index in range(len(body)):
+                        self.wfile.write(body[index : index + 1])
+                        time.sleep(0.2)
+                else:
+                    self.wfile.write(body)
+
+        do_GET = do_PUT = do_POST = forward_reply
+
+    proxy = cleanup.enter_context(MockServer(None))
+    proxy.RequestHandlerClass = SlowHandler
+    monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+    options = ["--sync-timeout=20s"]
+    reader = cleanup.enter_context(pailfs.open_reader(url, mount_options=options))
+    slow_permits.release()
+    for row_count in (2, 3):
+        writer.execute("INSERT INTO items VALUES (?)", [row_count])
+        assert count_rows(reader, min_version=writer.version) == row_count
+    assert not slow_permits.acquire(blocking=False)

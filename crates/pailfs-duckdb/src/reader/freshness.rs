@@ -33,6 +33,7 @@ pub(super) struct FreshnessLog {
     /// Each version includes every sync that completed before its time.
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
+    is_unreachable: bool,
     is_outage: bool,
     lease_ends_at: Duration,
     lease_slack: Duration,
@@ -50,6 +51,7 @@ impl FreshnessLog {
         if *measured_at >= self.last_report_at || freshness.version > self.latest_version {
             self.last_report_at = *measured_at;
             self.latest_version = freshness.version;
+            self.is_unreachable = !freshness.is_reachable;
             self.is_outage = !freshness.is_reachable
                 && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
             self.lease_slack = freshness.lease_slack;
@@ -96,8 +98,10 @@ impl FreshnessLog {
         }
         let staleness = self.get_staleness(version, arrived_at);
         if !self.is_outage(arrived_at) {
-            let has_full_lease = arrived_at + self.lease_duration <= self.lease_ends_at;
-            return Ok(has_full_lease
+            // A named snapshot never becomes stale, so only the daemon's report shows its outage.
+            let is_lease_sufficient = arrived_at + self.lease_duration <= self.lease_ends_at
+                || self.is_unreachable && arrived_at < self.last_report_at + OUTAGE_REPORT_VALIDITY;
+            return Ok(is_lease_sufficient
                 && staleness <= requirements.max_staleness.min(self.get_staleness_bound()));
         }
         if staleness > requirements.max_staleness {

@@ -27,6 +27,8 @@ const INTERVALS_PER_IDLE_POLL: u32 = 10;
 const MAX_THROTTLED_POLLS: usize = 3;
 /// A poll whose manifest has stopped arriving for this long no longer delays the next.
 const STALLED_POLL_DURATION: Duration = Duration::from_secs(4);
+/// A poll that takes this long can get a duplicate, and ends once a later poll has succeeded.
+const SLOW_DOWNLOAD_DURATION: Duration = Duration::from_secs(5);
 /// A key that no process writes, so that no request can lock it.
 pub(super) const UNWRITTEN_KEY: &str = "probes/reachability";
 /// A poll without a result for this long also reads [`UNWRITTEN_KEY`].
@@ -105,9 +107,11 @@ impl Poller {
         let now = self.volume.get_time();
         let is_saturated =
             state.running_count >= MAX_THROTTLED_POLLS && self.volume.store.is_throttling();
-        let is_running = state.running_count > 0
-            && (now - state.last_started_at <= max_age
-                || self.volume.store.is_receiving_control_reply(STALLED_POLL_DURATION));
+        let age = now - state.last_started_at;
+        // One further poll tests whether only the connection is slow.
+        let is_receiving = (state.running_count > 1 || age < SLOW_DOWNLOAD_DURATION)
+            && self.volume.store.is_receiving_control_reply(STALLED_POLL_DURATION);
+        let is_running = state.running_count > 0 && (age <= max_age || is_receiving);
         if is_saturated || is_running || state.has_diverged {
             return;
         }
@@ -151,7 +155,7 @@ impl Poller {
                 drop(store.get(UNWRITTEN_KEY).await);
             }
         };
-        match select(pin!(self.poll_once(store)), pin!(probe)).await {
+        match select(pin!(self.poll_until_superseded(store)), pin!(probe)).await {
             Either::Left((outcome @ Err(Error::Store(StoreError::Unreachable(_))), probe)) => {
                 // The status has the cause by the time that it reports a stale head.
                 self.volume.record_outcome("poll", &outcome);
@@ -162,6 +166,17 @@ impl Poller {
             Either::Left((outcome, _)) => outcome,
             Either::Right(((), poll)) => poll.await,
         }
+    }
+
+    async fn poll_until_superseded(&self, store: &Store) -> Result<bool> {
+        let (sent_at, mut heads) = (self.volume.get_time(), self.head.subscribe());
+        let wait_for_later_poll = async {
+            sleep(SLOW_DOWNLOAD_DURATION).await;
+            let is_later =
+                |head: &Head| self.stored_version.is_none() && head.confirmed_at > sent_at;
+            Ok(heads.wait_for(is_later).await.is_ok())
+        };
+        select(pin!(self.poll_once(store)), pin!(wait_for_later_poll)).await.factor_first().0
     }
 
     pub async fn acquire_lease(&self, store: &Store) -> Result<()> {
