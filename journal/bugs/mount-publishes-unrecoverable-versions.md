@@ -25,7 +25,7 @@ Extension readers still cannot replay such an `ALTER`, and fail until the next c
 | A second writer on a copy-on-write store | Shares no cache, so each check would start with cold reads |
 | **The extension's writer on an overlay** | Needs Python for every writer, and not only after a crash |
 
-**Cost.** With small tables, no store latency and a load of 75 on 32 cores, the mean of 20 statements, in one run of each build:
+**Cost.** With small tables, 2-10 ms of store latency and a load of 75 on 32 cores, the mean of 20 statements, in one run of each build:
 
 | Statement | Before | After |
 |---|---|---|

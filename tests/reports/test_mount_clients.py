@@ -1,7 +1,6 @@
 """No client of a writer mount escapes its guards, by a fork, a link or an outage."""
 
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -95,14 +94,25 @@ def test_sync_after_a_header_write_publishes_other_files(mount, start_client):
         assert mount.get_status()["version"] > version
 
 
-@pytest.mark.parametrize("names", [["."], [WAL_NAME, DATABASE_NAME]], ids=["all", "wal_first"])
-def test_copy_after_a_crash_and_the_deletion_of_the_cache(mount, start_client, tmp_path, names):
+@pytest.fixture
+def crashed_mount(mount, start_client):
     client = start_client().open_database(mount.latest)
     client.run_query(CREATE_ITEMS)
     client.terminate_abruptly()
     wait_until(lambda: mount.get_status()["open_files"] == 0)
-    shutil.rmtree(mount.cache_directory, ignore_errors=True)
+    return mount
+
+
+@pytest.mark.parametrize("names", [["."], [WAL_NAME, DATABASE_NAME]], ids=["all", "wal_first"])
+def test_copy_after_a_crash_has_every_commit(crashed_mount, start_client, tmp_path, names):
     (tmp_path / "copy").mkdir()
-    subprocess.run(["cp", "-r", *names, tmp_path / "copy"], cwd=mount.latest, check=True)
-    for directory in (tmp_path / "copy", mount.latest):
+    subprocess.run(["cp", "-r", *names, tmp_path / "copy"], cwd=crashed_mount.latest, check=True)
+    for directory in (tmp_path / "copy", crashed_mount.latest):
         assert run_and_close(start_client(), directory, "FROM items") == [(1,)]
+
+
+def test_recovery_needs_no_existing_cache_directory(crashed_mount, start_client):
+    client = start_client().close_database()
+    crashed_mount.cache_directory.rename(f"{crashed_mount.cache_directory}.old")
+    client.run_query(f"ATTACH '{crashed_mount.latest / DATABASE_NAME}' (TYPE duckdb)")
+    assert client.run_query("FROM x.items") == [(1,)]
