@@ -5,8 +5,10 @@
 **Cause.** The WAL has the cast and not its values, and the recovery runs DuckDB 2.0.1.
 
 **Fix.** About 2,000 values were cast between 15 numeric types, and from text. DuckDB 1.4.5 and 1.5.6 differed from 2.0.1 in seven pairs,
-all with the target `DECIMAL`, `FLOAT` or `DOUBLE`. `wal/alter.rs` refuses those targets below storage format 2.0, where the writer's
-release is unknown. DuckDB 2.0.0 differed in the last bit of four casts from `HUGEINT` to `DOUBLE`, which is still accepted.
+all with the target `DECIMAL`, `FLOAT` or `DOUBLE`. Below storage format 2.0, where the writer's release is unknown, the
+verification refuses such a cast from `DECIMAL` or `HUGEINT`, and from `FLOAT` to `DECIMAL`. It compares the types before and after the commit, so it
+misses an intermediate one. The first attempt refused those targets for every source, and so also `INTEGER` to `DOUBLE`.
+DuckDB 2.0.0 differed in the last bit of four casts from `HUGEINT` to `DOUBLE`, which is still accepted.
 
 **Cost.** DuckDB 2.0.1 is refused too in such a format. It can commit the change by a checkpoint.
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, QueryError
+from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, QueryError, get_package_directory
 from reports.test_mount_recovery import attach_database, python_wrapper  # noqa: F401
 from reports.test_mount_verification import start_safe_writer  # noqa: F401
 from reports.test_safe_mounts import INSERT, ITEMS, REFUSED, check_refusal
@@ -16,6 +16,8 @@ CHANGES = {
     "empty_string": f"{INSERT}; UPDATE items SET label = '' WHERE id = 7",
     "struct": """ALTER TABLE items ADD COLUMN nested STRUCT(a INTEGER); CHECKPOINT;
         INSERT INTO items (id, nested) VALUES (1000, {'a': 1})""",
+    "list_of_structs": """ALTER TABLE items ADD COLUMN nested STRUCT(a INTEGER)[]; CHECKPOINT;
+        INSERT INTO items (id, nested) VALUES (1000, [{'a': 1}])""",
     "unique_constraint": f"DROP INDEX items_id; ALTER TABLE items ADD UNIQUE (id); {INSERT}",
     "index": f"CREATE INDEX amounts ON items (amount); {INSERT}",
     "sequence_owner": f"""CREATE SEQUENCE ids; CREATE TABLE owner (id INT DEFAULT nextval('ids'));
@@ -78,6 +80,12 @@ def test_reader_is_refused_only_until_the_mount_can_apply_the_wal(
     assert mount.get_status()["state"] == "ok"
 
 
+def test_mount_ignores_the_duckdb_on_its_python_path(start_writer, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(get_package_directory(DUCKDB_1_5)))
+    expected = start_writer("old", DUCKDB_1_5)[1].run_query(f"{ITEMS}; {INSERT}; {QUERY}")
+    assert start_writer("new", DUCKDB_1_5)[1].run_query(QUERY) == expected
+
+
 def test_mounts_need_no_cache_directory(start_writer, start_reader_mount, start_client):
     writer_mount, writer = start_writer("writer")
     mount = start_reader_mount()
@@ -110,6 +118,8 @@ def test_cast_that_another_release_rounds_differently_is_refused(start_writer):
     for change in changes:
         with pytest.raises(QueryError, match=REFUSED):
             writer.run_query(f"ALTER TABLE items ALTER {change}")
+    for change in ["id TYPE DOUBLE", "id TYPE FLOAT", "id TYPE DOUBLE", "id TYPE DECIMAL(9, 2)"]:
+        writer.run_query(f"ALTER TABLE items ALTER {change}")
 
     _, writer = start_writer("upgraded", None, "STORAGE_VERSION 'v2.0.0'")
     for change in changes:

@@ -13,6 +13,8 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
+# PYTHONPATH can select a client's release of DuckDB, so the interpreter's own packages come first.
+sys.path.sort(key=lambda path: not path.startswith((sys.prefix, sys.base_prefix)))
 import duckdb
 
 # The type, the schema and the name of a catalog entry.
@@ -28,6 +30,9 @@ ENTRY_QUERY = """
         SELECT 'Sequence', database_name, schema_name, sequence_name FROM duckdb_sequences()
         UNION ALL
         SELECT 'Index', database_name, schema_name, index_name FROM duckdb_indexes()
+        UNION ALL
+        SELECT 'Column', database_name, [schema_name, table_name, column_name]::TEXT, data_type
+        FROM duckdb_columns() WHERE data_type SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*|U?HUGEINT'
     ) WHERE database_name = """
 
 
@@ -136,17 +141,33 @@ def check_indexes(
             raise
 
 
+def check_casts(old_entries: list[Entry], entries: list[Entry]) -> None:
+    """Fails if a column has lost a type from which DuckDB 1.x and 2.0 cast to other values."""
+    types = {path: data_type for kind, path, data_type in entries if kind == "Column"}
+    for kind, path, old_type in old_entries:
+        exact_types = {old_type, "DOUBLE"} if old_type == "FLOAT" else {old_type}
+        if kind == "Column" and old_type != "DOUBLE" and types.get(path) not in exact_types:
+            raise duckdb.Error(f"releases round the cast of {path} from {old_type} differently")
+
+
 def verify_database(
-    target: Target, alias: str, needs_checkpoint: bool, old_entries: list[Entry] | None
+    target: Target,
+    alias: str,
+    needs_checkpoint: bool,
+    has_fractional_cast: bool,
+    old_entries: list[Entry] | None,
 ) -> list[Entry]:
     """Fails unless a recovery would succeed. Returns the tables, sequences and indexes."""
     with target.attach_database(alias) as connection:
         connection.execute("PRAGMA disable_checkpoint_on_shutdown")
-        entries = connection.execute(ENTRY_QUERY + quote_literal(alias)).fetchall()
+        rows = connection.execute(ENTRY_QUERY + quote_literal(alias)).fetchall()
+        entries = [list(row) for row in rows]
+        if has_fractional_cast:
+            check_casts(old_entries or [], entries)
         if needs_checkpoint:
             connection.execute(f"CHECKPOINT {quote_name(alias)}")
         check_indexes(connection, alias, old_entries)
-    return [list(entry) for entry in entries]
+    return entries
 
 
 def serve_requests(extension: str) -> None:

@@ -32,6 +32,8 @@ pub enum OverlayAction {
     Verify {
         /// Whether the checkpoint that a recovery makes must succeed too.
         needs_checkpoint: bool,
+        /// Whether to fail if a column of `old_entries` has been cast with rounding.
+        has_fractional_cast: bool,
         /// An index that these lack is also compared with rows of its table.
         old_entries: Option<Arc<HashSet<EntryName>>>,
     },
@@ -69,7 +71,10 @@ pub(crate) struct Verifications {
 pub(crate) enum CompletedChange {
     Checkpoint,
     /// A commit that changes the catalog, with the alias of the WAL's last `ALTER TABLE`.
-    CatalogCommit(String),
+    CatalogCommit {
+        alias: String,
+        has_fractional_cast: bool,
+    },
     /// A commit of rows and values for these tables and sequences.
     RowCommit(HashSet<EntryName>),
 }
@@ -127,13 +132,16 @@ impl Mount {
     ) -> Result<Option<String>, String> {
         let PendingWrite { directory, database_id, change, .. } = write;
         let writer_alias = match change {
-            CompletedChange::CatalogCommit(alias) if !alias.is_empty() => alias.clone(),
+            CompletedChange::CatalogCommit { alias, .. } if !alias.is_empty() => alias.clone(),
             _ => self.find_writer_alias(directory, database).await,
         };
         let run_recovery = async |is_applied, needs_checkpoint, old_entries| {
             let overlay = self.build_overlay(write, database, is_applied);
             let overlay = Arc::new(overlay.map_err(|error| error.to_string())?);
-            let action = OverlayAction::Verify { needs_checkpoint, old_entries };
+            let has_fractional_cast =
+                matches!(change, CompletedChange::CatalogCommit { has_fractional_cast: true, .. });
+            let action =
+                OverlayAction::Verify { needs_checkpoint, has_fractional_cast, old_entries };
             (self.config.open_overlay)(OverlayRequest {
                 overlay,
                 database: database.into(),
@@ -153,7 +161,7 @@ impl Mount {
         if !change.needs_verification(&old_outcome) {
             return Ok(None);
         }
-        let needs_checkpoint = matches!(change, CompletedChange::CatalogCommit(_));
+        let needs_checkpoint = matches!(change, CompletedChange::CatalogCommit { .. });
         let mut outcome = run_recovery(true, needs_checkpoint, old_outcome.clone().ok()).await?;
         if let Err(error) = &outcome
             && old_outcome.is_ok()

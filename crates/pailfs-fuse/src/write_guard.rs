@@ -343,7 +343,7 @@ impl Mount {
                 (Err(_), CompletedChange::Checkpoint) => {
                     handles.kill_clients(Some(number), "its checkpoint was refused");
                 }
-                (Err(_), CompletedChange::CatalogCommit(_)) => {
+                (Err(_), CompletedChange::CatalogCommit { .. }) => {
                     self.kill_old_clients(directory, database_id).await;
                 }
                 _ => {}
@@ -388,8 +388,14 @@ impl Mount {
                 self.inspect_wal(&handle, offset, Replayer::Extension).await?.0
             }
         };
-        let Findings { hazard, has_commit, has_blocks, has_catalog_change, used_names } =
-            inspector.inspect_bytes(data);
+        let Findings {
+            hazard,
+            has_commit,
+            has_blocks,
+            has_catalog_change,
+            has_fractional_cast,
+            used_names,
+        } = inspector.inspect_bytes(data);
         if let Some(hazard) = hazard {
             let name = directory.find_name(database_id).unwrap_or_default();
             let error = self.refuse_use(&format!("a commit to {name:?}, because it has {hazard}"));
@@ -397,7 +403,10 @@ impl Mount {
             return Err(error);
         }
         let change = match has_catalog_change {
-            true => CompletedChange::CatalogCommit(inspector.writer_alias.clone()),
+            true => CompletedChange::CatalogCommit {
+                alias: inspector.writer_alias.clone(),
+                has_fractional_cast,
+            },
             false => CompletedChange::RowCommit(used_names),
         };
         if has_blocks {

@@ -30,6 +30,8 @@ const NULL_LITERAL: u64 = 1;
 pub(super) enum Alter {
     /// It can create an index.
     Constraint,
+    /// A cast to one of [`FRACTIONAL_TYPES`], in a format that DuckDB 1.x can write.
+    FractionalCast,
     Other,
 }
 
@@ -59,7 +61,7 @@ pub(super) fn parse_alter(bytes: &mut &[u8], alias: &mut String) -> Option<Alter
     let is_listed = match parse_field(bytes, 300)? {
         ADD_CONSTRAINT => return Some(Alter::Constraint),
         ADD_COLUMN => has_constant_default(bytes)?,
-        CHANGE_TYPE => is_cast_to_number(bytes, is_format_2)?,
+        CHANGE_TYPE => return parse_cast_to_number(bytes, is_format_2),
         other => VALUELESS_ALTERS.contains(&other),
     };
     is_listed.then_some(Alter::Other)
@@ -103,17 +105,16 @@ fn has_constant_default(bytes: &mut &[u8]) -> Option<bool> {
 }
 
 /// The entry lacks the column's old type, which can have a time zone. No such type casts to a number.
-fn is_cast_to_number(bytes: &mut &[u8], is_format_2: bool) -> Option<bool> {
+fn parse_cast_to_number(bytes: &mut &[u8], is_format_2: bool) -> Option<Alter> {
     skip_string_field(bytes, 400)?;
     skip_field_id(bytes, 401)?;
-    if !is_format_2 && FRACTIONAL_TYPES.contains(&parse_field(&mut { *bytes }, 100)?) {
-        return Some(false);
-    }
+    let is_fractional = FRACTIONAL_TYPES.contains(&parse_field(&mut { *bytes }, 100)?);
     let class = parse_type(bytes)?;
     parse_field(bytes, 402)?;
     if class != TypeClass::Number || parse_expression_class(bytes)? != CAST {
-        return Some(false);
+        return None;
     }
     parse_field(bytes, 200)?;
-    Some(parse_expression_class(bytes)? == COLUMN_REFERENCE)
+    let alter = if is_fractional && !is_format_2 { Alter::FractionalCast } else { Alter::Other };
+    (parse_expression_class(bytes)? == COLUMN_REFERENCE).then_some(alter)
 }

@@ -13,6 +13,8 @@ pub enum EntryType {
     Sequence,
     /// An index that is not a constraint's.
     Index,
+    /// A column of a type that casts can round. It has its path and its type as the two names.
+    Column,
 }
 
 /// A catalog entry's type, innermost schema and name.

@@ -102,6 +102,7 @@ struct Commit {
     has_delete: bool,
     has_blocks: bool,
     has_catalog_change: bool,
+    has_fractional_cast: bool,
     used_names: HashSet<EntryName>,
 }
 
@@ -116,6 +117,8 @@ pub struct Findings {
     pub has_blocks: bool,
     /// Whether such a commit creates, alters or drops a catalog entry.
     pub has_catalog_change: bool,
+    /// Whether such a commit has a cast that DuckDB 1.x rounds differently for some source types.
+    pub has_fractional_cast: bool,
     /// The tables and sequences that such a commit gives rows or values.
     pub used_names: HashSet<EntryName>,
 }
@@ -188,6 +191,7 @@ impl WalInspector {
             ALTER => {
                 let alter = parse_alter(entry, &mut self.writer_alias).ok_or(Hazard::Alter)?;
                 self.commit.has_index |= alter == Alter::Constraint;
+                self.commit.has_fractional_cast |= alter == Alter::FractionalCast;
             }
             CREATE_INDEX => self.commit.has_index = true,
             INSERT if is_stock && has_only_flat_columns(entry) != Some(true) => {
@@ -213,6 +217,7 @@ impl WalInspector {
                 self.findings.has_commit = true;
                 self.findings.has_blocks |= commit.has_blocks;
                 self.findings.has_catalog_change |= commit.has_catalog_change;
+                self.findings.has_fractional_cast |= commit.has_fractional_cast;
                 self.findings.used_names.extend(commit.used_names);
             }
             _ if is_catalog_change || entry_type == CHECKPOINT => {}
