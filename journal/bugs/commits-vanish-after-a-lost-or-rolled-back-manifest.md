@@ -12,6 +12,9 @@
 **Rejected.** Reading the owner record concurrently with the PUT, or only after a slow one: the takeover and the loss can precede a
 fast PUT, and a delayed PUT can follow the read.
 
+**Failed attempts.** Testers found that the first version failed an open on a refusal after its fence, and read all 400 leases again, for
+7 s. It now retries, and reads only changed leases. It also missed a manifest that a takeover or a change of the settings recreated.
+
 **Limits.** On MinIO, readers can see the recreated manifest until its writer has made it unreadable, and a writer that dies first
 leaves it; later restore points then show a rollback. A successor of an earlier release stores no owner record.
 

@@ -12,6 +12,8 @@ and numbers, and `strptime` without a time zone. For the rest, the error says ho
 
 **Rejected.** Accepting every function that DuckDB marks as consistent: `/` and string comparisons are, and depend on settings.
 
+**Failed attempt.** The first version ignored a function's qualifier, so `column.concat('')` hid a column with a time zone.
+
 **Limit.** The list goes by name, so it assumes that no macro replaced one of these built-in functions in the writer's session.
 
 **Cost.** None.

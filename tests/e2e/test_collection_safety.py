@@ -95,6 +95,7 @@ def test_rollback_is_detected_after_the_versions_have_caught_up(
 def test_foreign_object_below_the_snapshots_is_ignored(store, url, start_mount, tmp_path, body):
     import_generated_file(url, tmp_path, 16)
     log_key = list_log_keys(store)[0]
+    store.put_object("volume/snapshots/.keep", b"")
     store.put_object("volume/snapshots/notes/README.txt", body)
     write_content(start_mount)
     run_successfully("gc", url)

@@ -221,3 +221,11 @@ def test_release_without_tombstones_refuses_one_and_uses_the_next_volume(
     create_next_volume(url, start_mount).unmount()
     assert get_status(url)["version"] > last_version
     check_next_volume(url, start_mount("older", writer=True, binary=binary), start_mount, tmp_path)
+
+
+@pytest.mark.requires("previous-release")
+def test_url_is_usable_after_a_delete_by_the_release_without_tombstones(url, tmp_path):
+    run_successfully("retention", url, "7d")
+    subprocess.run([get_first_format_2_binary(), "delete", url, "--yes"], check=True)
+    content = import_generated_file(url, tmp_path, 1)
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": content}

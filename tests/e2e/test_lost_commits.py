@@ -14,6 +14,7 @@ from e2e.commands import (
     invert_byte,
     run_expecting_error,
     run_successfully,
+    start_command,
 )
 from e2e.support import wait_until, write_file
 
@@ -87,6 +88,43 @@ def test_fenced_writer_cannot_recreate_a_lost_manifest(store, url, start_mount, 
     assert export_files(url, tmp_path / "out") == {"data": b"successor"}
 
 
+@pytest.mark.without_history
+@pytest.mark.parametrize("command", ["retention", "import"])
+def test_late_command_cannot_recreate_a_lost_manifest(
+    store, url, start_mount, cleanup, tmp_path, command
+):
+    import_generated_file(url, tmp_path, 1)
+    arguments = {"retention": [url, "7d"], "import": [tmp_path / "x.duckdb", url, "--replace"]}
+    with store.add_rule("pause", client="default", method="PUT", key_contains=MANIFEST_KEY) as rule:
+        process = start_command(cleanup, command, *arguments[command])
+        rule.wait_until_triggered()
+        successor = start_mount("successor", writer=True)
+        write_file(successor.latest / "data", b"successor")
+        successor.unmount()
+        store.delete_object(MANIFEST_KEY)
+    assert process.wait() == 1
+    run_expecting_error("verify", url)
+
+
+def test_takeover_waits_through_a_refusal_after_its_fence(store, url, start_mount, tmp_path):
+    import_generated_file(url, tmp_path, 1)
+    start_mount("reader").kill()
+    [lease_key] = store.list_objects("volume/leases/")
+    for index in range(40):
+        store.put_object(f"volume/leases/{index:016x}", store.get_object(lease_key))
+    with ThreadPoolExecutor() as pool:
+        with store.add_rule("pause", method="PUT", key_contains=MANIFEST_KEY) as rule:
+            takeover = pool.submit(start_mount, "next", writer=True, options=WITHOUT_MAINTENANCE)
+            rule.wait_until_triggered()
+            lease_reads = store.add_rule("pause", key_contains="leases/0000000", delay_ms=1)
+            refusal = store.add_rule("error", operation="ListObjects", status=403, count=6)
+        write_file(takeover.result().latest / "data", b"committed")
+    assert (refusal.get_status().triggered_count, lease_reads.get_status().triggered_count) == (
+        6,
+        0,
+    )
+
+
 def write_two_versions(url, start_mount, tmp_path):
     import_generated_file(url, tmp_path, 1)
     run_successfully("snapshot", "create", url, "first")
@@ -149,6 +187,7 @@ def test_repair_keeps_the_settings_that_only_the_lost_manifest_had(store, url, t
         expected = run_successfully("retention", url, retention, "--min-age=2h", "--json")
     store.delete_object(MANIFEST_KEY)
     run_successfully("repair", url)
-    assert json.loads(run_successfully("retention", url, "--json")) == json.loads(expected)
+    with store.add_rule("error", method="PUT", status=403):
+        assert json.loads(run_successfully("retention", url, "--json")) == json.loads(expected)
     run_successfully("delete", url, "--yes")
     assert store.list_objects().keys() == {MANIFEST_KEY}

@@ -6,7 +6,7 @@ import pytest
 from e2e.commands import create_database, run_successfully
 
 CREATE_TABLE = """CREATE TABLE {} AS SELECT range AS n, ' a' || range AS s, '[1]' AS j,
-    '2024-01-0' || (range + 1) AS d FROM range(9)"""
+    '2024-01-0' || (range + 1) AS d, to_timestamp(range) AS t FROM range(9)"""
 REPRODUCIBLE_CHANGES = [
     "ADD COLUMN tags JSON DEFAULT '{}'::JSON",
     "ADD COLUMN tags INT[] DEFAULT [1, 2]",
@@ -19,6 +19,7 @@ REPRODUCIBLE_CHANGES = [
 ]
 SESSION_DEPENDENT_CHANGES = [
     "ALTER s TYPE BOOLEAN USING s = ' A1'",
+    "ALTER t TYPE TEXT USING t.concat('')",
     "ALTER n TYPE DOUBLE USING n / 2",
     "ALTER n TYPE BOOLEAN USING n > random()",
     "ALTER d TYPE TIMESTAMP USING strptime(d || '+01', '%Y-%m-%d%z')",

@@ -34,6 +34,9 @@ const CONCURRENT_LEASE_READS: usize = 32;
 /// How long a release waits for the first PUT of a lease, which its DELETE must follow.
 const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The key and the ETag of each lease of one listing.
+pub(crate) type LeaseEtags = BTreeSet<(String, String)>;
+
 /// What a lease is held for.
 #[derive(Clone, Copy)]
 pub(crate) enum LeaseHolder {
@@ -212,7 +215,23 @@ impl LeaseInfo {
 impl Volume {
     /// Reads every lease of this volume. One that is listed and then gone has been released.
     pub async fn read_leases(&self) -> Result<Vec<LeaseInfo>> {
-        let mut leases = self.read_leases_except(&BTreeSet::new()).await?;
+        self.read_changed_leases(&LeaseEtags::new()).await
+    }
+
+    pub(crate) async fn list_lease_etags(&self) -> Result<LeaseEtags> {
+        let objects = self.store.list(LEASE_PREFIX).await?.into_iter();
+        Ok(objects.filter_map(|object| Some((object.key, object.etag?.0))).collect())
+    }
+
+    /// Like [`Volume::read_leases`], but omits those that still have their ETag in `known`.
+    pub(crate) async fn read_changed_leases(&self, known: &LeaseEtags) -> Result<Vec<LeaseInfo>> {
+        let mut unchanged_keys = BTreeSet::new();
+        // Fewer leases take one round trip, as another listing does.
+        if known.len() > CONCURRENT_LEASE_READS {
+            let listed = self.list_lease_etags().await?;
+            unchanged_keys.extend(listed.intersection(known).map(|(key, _)| key.clone()));
+        }
+        let mut leases = self.read_leases_except(&unchanged_keys).await?;
         leases.retain(|lease| !self.is_foreign_lease(lease));
         Ok(leases)
     }

@@ -16,6 +16,7 @@ use pailfs_store::Priority;
 use crate::format::{Format, Manifest, WriterId};
 use crate::history::History;
 use crate::keys::is_random_key;
+use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume};
 
 /// Identifies a published manifest, even if a rollback has caused its version to be used twice.
@@ -140,12 +141,25 @@ impl Volume {
 
     /// Fails if a stored reference shows a rollback. `manifest` was read before the call.
     pub(crate) async fn check_rollback(&self, manifest: &Manifest) -> Result<()> {
+        self.check_rollback_except(manifest, &LeaseEtags::new()).await
+    }
+
+    /// Like [`Volume::check_rollback`], but does not read `checked_leases` again.
+    pub(crate) async fn check_rollback_except(
+        &self,
+        manifest: &Manifest,
+        checked_leases: &LeaseEtags,
+    ) -> Result<()> {
         // A new volume has an empty prefix.
         if manifest.epoch == Epoch(0) {
             return Ok(());
         }
-        let (leases, snapshots, history) =
-            try_join3(self.read_leases(), self.read_named_snapshots(), self.read_history()).await?;
+        let (leases, snapshots, history) = try_join3(
+            self.read_changed_leases(checked_leases),
+            self.read_named_snapshots(),
+            self.read_history(),
+        )
+        .await?;
         // A damaged record stops collection, and must not keep a writer from opening as well.
         let snapshots: Vec<_> = snapshots.into_iter().flatten().collect();
         if manifest.check_references(&leases, &snapshots, &history).is_ok() {

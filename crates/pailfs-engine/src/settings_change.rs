@@ -15,8 +15,10 @@ use futures::future::try_join;
 use pailfs_store::{Condition, ETag, Priority, PutOutcome};
 
 use crate::format::{Envelope, FeatureRole, Manifest, Settings};
-use crate::keys::{MANIFEST_KEY, SETTINGS_PREFIX, format_settings_key, parse_settings_key};
-use crate::writer::NoticeSender;
+use crate::keys::{
+    MANIFEST_KEY, OWNER_KEY, SETTINGS_PREFIX, format_settings_key, parse_settings_key,
+};
+use crate::writer::{NoticeSender, check_recreation};
 use crate::{Result, Volume};
 
 /// Returns `current` with the settings that `change` gives it, or `None` if they are the same.
@@ -66,10 +68,15 @@ impl Volume {
     ) -> Result<Manifest> {
         let store = self.get_persistent_store(Priority::Control);
         let mut notices = NoticeSender::new(self);
+        let owner_etag = store.get(OWNER_KEY).await?.map(|object| object.etag);
         while let Some(next) = apply_change(&current, &change)? {
             let (sent_at, origin) = (self.get_time(), current.get_origin());
             match store.put_if(MANIFEST_KEY, next.encode(), Condition::IfMatch(etag)).await? {
                 PutOutcome::Applied(_) => {
+                    let owner = store.get(OWNER_KEY).await?;
+                    let new_owner = owner.filter(|owner| Some(&owner.etag) != owner_etag.as_ref());
+                    check_recreation(&store, (next.epoch, next.writer_id), new_owner.as_ref())
+                        .await?;
                     current = self.accept_manifest(next)?;
                     break;
                 }

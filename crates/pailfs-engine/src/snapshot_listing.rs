@@ -102,7 +102,10 @@ impl Volume {
         });
         let parse_name = |object: ObjectInfo| {
             let name = SnapshotName::from_listed_key(&object.key)?;
-            (!tombstone_sizes.contains(&object.size)).then_some((name, object))
+            // Some tools keep a directory by an empty object such as `.keep`.
+            let is_placeholder =
+                object.size == 0 && object.key[SNAPSHOT_PREFIX.len()..].starts_with('.');
+            (!is_placeholder && !tombstone_sizes.contains(&object.size)).then_some((name, object))
         };
         let objects = self.store.list(SNAPSHOT_PREFIX).await?;
         let mut records: Vec<ListedRecord> = objects.into_iter().filter_map(parse_name).collect();

@@ -43,10 +43,15 @@ bool IsPlainType(const TypeExpression &expression) {
 
 // Whether the result of `function` depends only on its arguments, none of which has a time zone. A function that
 // compares strings is absent, because it applies the session's collation.
-bool IsPureFunction(const FunctionExpression &function) {
+bool IsPureFunction(TableCatalogEntry &table, const FunctionExpression &function) {
 	static const case_insensitive_set_t NAMES = {
 	    "+",     "-",     "*",   "||",    "abs",   "ceil",        "concat", "floor",     "length", "list_value",
 	    "lower", "ltrim", "md5", "round", "rtrim", "struct_pack", "substr", "substring", "trim",   "upper"};
+	// A qualifier can be an argument, as in `column.concat('')`, or the schema of a macro. The parser adds `main`.
+	auto &path = function.GetQualifiedName().Path();
+	if (path.size() > 1 && (path.size() > 2 || path[0] != "main" || table.ColumnExists(path[0]))) {
+		return false;
+	}
 	auto &name = function.FunctionName();
 	if (name != "strptime" && name != "try_strptime") {
 		return NAMES.count(name.GetIdentifierName()) != 0;
@@ -90,7 +95,7 @@ bool IsIndependentOfSession(TableCatalogEntry &table, const ParsedExpression &ex
 		return table.ColumnExists(name) && !HasTimeZone(table.GetColumn(name).Type());
 	}
 	case ExpressionClass::FUNCTION:
-		return IsPureFunction(expression.Cast<FunctionExpression>());
+		return IsPureFunction(table, expression.Cast<FunctionExpression>());
 	case ExpressionClass::COMPARISON:
 	case ExpressionClass::BETWEEN:
 		return HasNonStringOperand(table, expression);

@@ -37,6 +37,8 @@ pub enum Mutation {
 pub struct ExpiryModel {
     /// The last tick of real time.
     pub max_time: u8,
+    /// Whether the store's clock steps at most once.
+    pub has_single_step: bool,
     /// The broken variant, or `None` for the correct protocol.
     pub mutation: Option<Mutation>,
 }
@@ -149,6 +151,7 @@ impl ExpiryModel {
             }
             Action::StepClock(tick_count) => {
                 require(now.store + tick_count <= now.real + MAX_STEP_TICKS)?;
+                require(!self.has_single_step || now.store == now.real)?;
                 state.now.store += tick_count;
             }
             Action::Renew => state.renewed_at = now,

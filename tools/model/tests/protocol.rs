@@ -144,9 +144,12 @@ mod expiry {
 
     use super::*;
 
-    const MODEL: ExpiryModel = ExpiryModel { max_time: 4, mutation: None };
+    const MODEL: ExpiryModel = ExpiryModel { max_time: 4, has_single_step: false, mutation: None };
 
-    define_correctness_tests! { satisfies_properties: MODEL; }
+    define_correctness_tests! {
+        satisfies_properties: MODEL;
+        satisfies_properties_for_longer: ExpiryModel { max_time: 7, has_single_step: true, ..MODEL };
+    }
 
     define_mutation_tests! { ExpiryModel;
         detects_trusted_store_clock: MODEL, StoreClockTrusted => EXPIRY_FOLLOWS_THE_LIFETIME;

@@ -48,7 +48,13 @@ pub async fn run_retention(Arguments { url, duration, min_age, json }: Arguments
         manifest.set_min_age(min_age.unwrap_or(manifest.settings.min_age));
         Ok(())
     };
-    let manifest = volume.change_settings(change).await;
+    let manifest = match duration.or(min_age) {
+        Some(_) => volume.change_settings(change).await,
+        None => volume
+            .read_manifest()
+            .await
+            .and_then(|(manifest, _)| manifest.require_format_2("history").map(|()| manifest)),
+    };
     let Settings { retention, min_age, .. } =
         manifest.with_context(|| format!("cannot access the retention of {url}"))?.settings;
     if json {

@@ -36,6 +36,7 @@ use futures::future::{OptionFuture, join3};
 pub(crate) use idle_check::FIRST_LEASE_TIMEOUT;
 pub(crate) use log_object::LogObject;
 pub(crate) use notice::NoticeSender;
+pub(crate) use owner_record::check_recreation;
 use pailfs_store::{ETag, Priority, RetryPolicy, Store};
 use parking_lot::Mutex;
 pub use reset::ResetSource;

@@ -1,16 +1,25 @@
 //! Opening a writer: raising the epoch in the manifest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{join3, try_join};
-use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome};
+use futures::future::{join, join3, try_join};
+use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, StoreError};
+use tokio::time::sleep;
 
 use super::NoticeSender;
 use super::owner_record::{prepare_owner_record, store_owner_record};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
-use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, MANIFEST_KEY, is_random_key};
+use crate::keys::{
+    HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, MANIFEST_KEY, OWNER_KEY, is_random_key,
+    parse_settings_key,
+};
+use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, Result, Volume};
+
+const CHECK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the first PUT of a new writer replaces.
 pub(super) struct Predecessor {
@@ -37,15 +46,18 @@ pub(super) async fn acquire_epoch(
     let check_prefix = async {
         match condition {
             // An incomplete listing could have hidden a volume that has lost its manifest.
-            Condition::IfAbsent => volume.probe_listing("").await,
-            _ => volume.check_rollback(&current).await,
+            Condition::IfAbsent => volume.probe_listing("").await.map(|()| BTreeSet::new()),
+            _ => {
+                let leases = volume.list_lease_etags().await?;
+                volume.check_rollback(&current).await.map(|()| leases)
+            }
         }
     };
     let probe = volume.store.probe_conditional_writes();
     let (probed, checked, owner_condition) =
         join3(probe, check_prefix, prepare_owner_record(&volume.store)).await;
     probed?;
-    checked?;
+    let checked_leases = checked?;
     let owner_condition = owner_condition?;
 
     let store = volume.get_persistent_store(Priority::Control);
@@ -86,17 +98,26 @@ pub(super) async fn acquire_epoch(
     };
     let has_owner_record = owner_condition.is_some();
     let store_record = store_owner_record(volume, &manifest, owner_condition);
-    try_join(store_record, repeat_rollback_check(volume, &manifest)).await?;
+    let (stored, checked) =
+        join(store_record, repeat_rollback_check(volume, &manifest, &checked_leases)).await;
+    stored.and(checked)?;
     Ok((manifest, etag, has_owner_record))
 }
 
 /// A manifest that is put back has its old ETag, so the PUT of `manifest` can have replaced one that
-/// was rolled back after the first check. This waits through an outage, since the PUT has fenced.
-async fn repeat_rollback_check(volume: &Volume, manifest: &Manifest) -> Result<()> {
+/// was rolled back after the first check. This waits through outages and refusals, since the PUT has
+/// fenced.
+async fn repeat_rollback_check(
+    volume: &Volume,
+    manifest: &Manifest,
+    checked_leases: &LeaseEtags,
+) -> Result<()> {
     let deadline = volume.get_time() + volume.options.sync_timeout;
     while !manifest.previous_writers.is_empty() {
-        match volume.check_rollback(manifest).await {
-            Err(error) if error.is_outage() && volume.get_time() < deadline => {}
+        match volume.check_rollback_except(manifest, checked_leases).await {
+            Err(Error::Store(
+                StoreError::Throttled(_) | StoreError::Unreachable(_) | StoreError::Rejected(_),
+            )) if volume.get_time() < deadline => sleep(CHECK_RETRY_INTERVAL).await,
             result => return result,
         }
     }
@@ -178,6 +199,9 @@ async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
             !is_random_key(key, PROBE_PREFIX)
                 && key != HEARTBEAT_KEY
                 && key != HEARTBEAT_REQUEST_KEY
+                // The `delete` of an earlier release keeps these.
+                && key != OWNER_KEY
+                && parse_settings_key(key).is_none()
         });
         let foreign_key = volume.skip_deleted_volumes(keys.collect()).await?;
         cursor = page.next;
