@@ -40,9 +40,9 @@ def check_completion(future, timeout):
 
 @contextmanager
 def report_matching_error(pattern):
-    """Reports an error of DuckDB or of a client process whose message matches `pattern`."""
+    """Reports an error of DuckDB, a client process or Arrow whose message matches `pattern`."""
     try:
         yield
-    except (duckdb.Error, ChildError) as error:
+    except (duckdb.Error, ChildError, OSError) as error:
         report_symptom_if(re.search(pattern, str(error)), str(error))
         raise

@@ -1,14 +1,14 @@
-"""Requests that wait, and a standby that fails, although the store could serve them."""
+"""Requests that wait, fail or get old data, although the store could serve them."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
 import pytest
 
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, find_daemons, wait_until
 from extension.attachments import fetch_row, kill_process, pause_daemon
-from known_issues.symptoms import KNOWN_ISSUE, check_completion, report_matching_error
+from known_issues.symptoms import KNOWN_ISSUE, check_completion, check_result, report_matching_error
 
 pytestmark = KNOWN_ISSUE
 
@@ -103,6 +103,33 @@ def test_timeout_ends_a_rollback_behind_a_blocked_commit(store, attach, pool):
     rule.wait_until_triggered()
     wait_until(lambda: is_query_blocked(probe))
     check_completion(pool.submit(cursor.execute, "ROLLBACK"), TIMEOUT_SECONDS)
+
+
+def test_alter_does_not_block_a_query_for_which_its_function_waits(attach, pool):
+    writer = attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 1::BIGINT AS id")
+    cursor, blocked_queries = writer.cursor().execute("USE db"), set()
+
+    def look_up_id(value: int) -> int:
+        blocked_queries.update(wait([pool.submit(count_rows, cursor)], TIMEOUT_SECONDS).not_done)
+        return value
+
+    writer.create_function("look_up_id", look_up_id)
+    writer.execute("ALTER TABLE items ALTER id TYPE INT USING look_up_id(id)")
+    check_result(len(blocked_queries), expected=0, symptom=1)
+
+
+def test_first_request_after_an_outage_is_fresh(store, attach):
+    """A reader assumes an outage for 3 s after a failed poll. Load can delay a query for longer."""
+    writer = attach("writer", writer=True).execute("CREATE TABLE items (id INT)")
+    reader = attach("reader")
+    for row_count in range(1, 5):
+        with store.add_rule("reset", client="reader") as rule:
+            rule.wait_until_triggered()
+            writer.execute("INSERT INTO items VALUES (1)")
+            time.sleep(FRESHNESS_BOUND_SECONDS + 1)
+            store.set_network(client="reader", latency_ms=(1000, 1000))
+        check_result(count_rows(reader), expected=row_count, symptom=row_count - 1)
+        store.set_network(client="reader", latency_ms=(0, 0))
 
 
 def test_standby_survives_the_loss_of_its_daemon(store, attach, pool, tmp_path):

@@ -89,6 +89,12 @@ def test_client_of_a_paused_mount_stops_answering_after_a_takeover(
     report_symptom_if(has_old_row, "the client returns a row that the successor has deleted")
 
 
+def test_commit_without_a_wal_is_saved(start_stock_writer, attach):
+    client = start_stock_writer(options="RECOVERY_MODE 'no_wal_writes'")
+    client.run_query(f"{CREATE_ITEMS}; INSERT INTO items VALUES (2)")
+    check_result(count_rows(attach("reader")), expected=2, symptom=1)
+
+
 def test_commit_of_duckdb_1_4_through_a_symbolic_link_is_saved(
     mount, start_client, attach, tmp_path
 ):

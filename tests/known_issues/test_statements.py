@@ -108,3 +108,11 @@ def test_schema_change_keeps_a_large_result_of_a_slow_consumer(attach):
     writer.execute("UPDATE small SET id = 1; CREATE MACRO get_one() AS 1")
     with report_matching_error("it was idle for 5 s and prevented a checkpoint"):
         assert len(result.fetchall()) == 4_999_999
+
+
+def test_unread_arrow_stream_outlives_its_writer(writer):
+    writer.execute("CREATE TABLE large AS FROM range(3_000_000)")
+    stream = writer.cursor().sql("FROM large").to_arrow_reader(2048)
+    writer.close()
+    with report_matching_error("this result was cancelled"):
+        assert stream.read_all().num_rows == 3_000_000

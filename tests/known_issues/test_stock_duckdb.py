@@ -39,6 +39,12 @@ WRONG_WRITES = {
         expected=2,
         symptom=1,
     ),
+    "added_column_beside_insert": Case(
+        [*OVERLAPPING_INSERT, "ALTER TABLE items ADD COLUMN code UUID DEFAULT uuid(); COMMIT"],
+        "SELECT count(code) FROM items",
+        expected=2,
+        symptom=1,
+    ),
     "child_beside_deleted_parent": Case(
         [
             """CREATE TABLE parents (id INT PRIMARY KEY); INSERT INTO parents VALUES (1);
@@ -106,6 +112,15 @@ WRONG_STATISTICS = {
         "SELECT count(*) FROM events WHERE payload.day::INT = 2",
         expected=1,
         symptom=0,
+    ),
+    "geometry_filter": Case(
+        [
+            """CREATE TABLE routes AS SELECT 'LINESTRING (1 2, 3 4)'::GEOMETRY AS shape
+            FROM range(100_000); CHECKPOINT"""
+        ],
+        "SELECT count(*) FROM routes WHERE shape = 'LINESTRING (1 2, 3 4)'",
+        expected=100_000,
+        symptom=1696,
     ),
     "minimum_of_infinity": Case(
         ["CREATE TABLE prices AS SELECT DATE 'infinity' AS valid_to FROM range(2); CHECKPOINT"],

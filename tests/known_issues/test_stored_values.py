@@ -38,6 +38,16 @@ def test_adbc_insert_keeps_the_table_that_its_cursor_ingested(attach, url, tmp_p
     check_result(row_counts, expected=(100, 1), symptom=(1, 0))
 
 
+def test_merge_applies_one_action_to_a_row_with_two_matches(writer):
+    writer.execute("CREATE TABLE stock AS SELECT 1 AS id, 0 AS amount")
+    actions = writer.execute("""
+        MERGE INTO stock USING (VALUES (1, 0), (1, 5)) AS changes(id, change) USING (id)
+        WHEN MATCHED AND change = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = change
+        RETURNING merge_action
+    """).fetchall()
+    check_result(len(actions), expected=1, symptom=2)
+
+
 def test_checkpoint_keeps_the_sign_of_nan(writer):
     """All NaNs compare equal, so DuckDB stores a segment of them as one constant."""
     query = "SELECT list(signbit(value) ORDER BY id) FROM samples"
