@@ -20,7 +20,9 @@ def list_anchors(page):
 
 def test_manual_is_within_its_word_limit():
     pages = list_pages("README.md", "docs/*.md")
-    assert 0 < sum(len(page.read_text().split()) for page in pages) < MAX_MANUAL_WORD_COUNT
+    # The limit must never be a reason to omit a known issue.
+    texts = [re.sub(r"(?ms)^## Known issues$.*?(?=^## )", "", page.read_text()) for page in pages]
+    assert 0 < sum(len(text.split()) for text in texts) < MAX_MANUAL_WORD_COUNT
 
 
 def test_relative_links_have_targets():
