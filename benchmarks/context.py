@@ -63,11 +63,12 @@ class Context:
     output_directory: Path
 
     def start_mount(self, url: str, name: str, *, writer: bool = False) -> Mount:
-        """Start a mount with default settings, as the store client `name`."""
+        """Start a mount that accepts DuckDB's faults, as the store client `name`."""
         return Mount(
             url,
             self.directory / f"{name}-mount",
             writer=writer,
+            accepts_duckdb_faults=True,
             environment=self.store.get_environment(name),
             cache_directory=self.get_cache_directory(name),
         )

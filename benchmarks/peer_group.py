@@ -30,7 +30,13 @@ def start_peers(
     def start_peer(index: int) -> Mount:
         mountpoint = context.directory / f"{name}-peer-{index}"
         return cleanup.enter_context(
-            Mount(url, mountpoint, environment=environment, options=options)
+            Mount(
+                url,
+                mountpoint,
+                environment=environment,
+                options=options,
+                accepts_duckdb_faults=True,
+            )
         )
 
     with ThreadPoolExecutor(_DAEMON_COUNT) as pool:

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from testkit.mount import ACCEPT_FAULTS_VARIABLE
 from testkit.programs import is_installed
 
 # A failed assertion in a support module shows its operands, as one in a test does.
@@ -27,6 +28,27 @@ PATHS_WITHOUT_HISTORY = (
     "tests/reports/test_idle_writer.py",
     "tests/reports/test_opening.py::test_readers_and_writer_do_not_exclude_each_other",
 )
+# These tests need a client that outlives its failed mount, a use that a default mount refuses, or
+# a reader mount of an earlier release. Their `Mount`s get --accept-duckdb-faults by default.
+PATHS_ACCEPTING_DUCKDB_FAULTS = (
+    "tests/e2e/test_durability.py::test_writer_that_is_paused_during_a_commit",
+    "tests/extension/test_writer_ownership.py",
+    "tests/faults/test_concurrent_commits.py",
+    "tests/faults/test_mixed_releases.py",
+    "tests/faults/test_negative_controls.py",
+    "tests/faults/test_rolling_upgrade.py",
+    "tests/faults/test_takeover.py::test_applied_sync_whose_reply_is_lost",
+    "tests/faults/test_writer_restarts.py",
+    "tests/reports/test_duckdb_versions.py",
+    "tests/reports/test_fencing.py",
+    "tests/reports/test_local_deletes.py::test_duckdb_removes_its_wal",
+    "tests/reports/test_mount_recipes.py",
+    "tests/reports/test_mount_recovery.py",
+    "tests/reports/test_outages.py",
+    "tests/reports/test_recovery.py::test_duckdb_1_5_reader_fails",
+    "tests/reports/test_safe_mount_failures.py",
+    "tests/reports/test_safe_mounts.py",
+)
 
 
 @pytest.fixture(autouse=True)
@@ -47,6 +69,8 @@ def isolate_environment(request, monkeypatch, tmp_path):
         "PAILFS_PYTHON": sys.executable,
         "PAILFS_INITIAL_RETENTION": "0s" if is_history_off(request.node) else "",
     }
+    if request.node.nodeid.startswith(PATHS_ACCEPTING_DUCKDB_FAULTS):
+        environment[ACCEPT_FAULTS_VARIABLE] = "true"
     if request.node.get_closest_marker("emulator_only"):
         environment["PAILFS_TEST_STORE"] = "emulator"
     for name, value in environment.items():

@@ -52,8 +52,13 @@ class Ingest:
     def resume_process(self):
         self.process.process.send_signal(signal.SIGCONT)
 
+    def expect_failure(self, timeout):
+        """A default mount kills the writer before it sees the error."""
+        expected_code = 1 if self.mount.accepts_duckdb_faults else -signal.SIGKILL
+        assert self.process.process.wait(timeout) == expected_code
+
     def expect_fenced(self):
-        assert self.process.process.wait(120) == 1
+        self.expect_failure(120)
         assert self.mount.get_status()["state"] == "fenced"
 
 

@@ -91,7 +91,7 @@ def test_damaged_manifest_stops_the_writer_and_loses_nothing(cluster, damage):
     cluster.start_fault("unreachable", "sql", "api")
     body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
     replace_objects(cluster.store, {MANIFEST_KEY: body})
-    assert cluster.start_writer("restarted", mount=mount).process.process.wait(120) == 1
+    cluster.start_writer("restarted", mount=mount).expect_failure(120)
     if damage != "rolled_back":
         # A new process cannot distinguish an old manifest from the current one.
         with pytest.raises(RuntimeError, match="exit code 1"):
@@ -121,7 +121,7 @@ def test_manifest_that_is_damaged_during_ingest_stops_the_mounts_for_good(cluste
             manifest = cluster.store.get_object(MANIFEST_KEY)
             body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
             replace_objects(cluster.store, {MANIFEST_KEY: body})
-        assert ingest.process.process.wait(60) == 1
+        ingest.expect_failure(60)
         failed_mounts.extend(
             [ingest.mount] if damage == "flipped" else [ingest.mount, reader_mount]
         )

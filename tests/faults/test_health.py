@@ -16,7 +16,7 @@ def test_health_follows_an_outage_a_sync_timeout_and_a_takeover(cluster):
         cluster.record_fault("unreachable", "sql"),
         cluster.store.add_rule("pause", key_contains="manifest"),
     ):
-        assert ingest.process.process.wait(60) == 1
+        ingest.expect_failure(60)
         assert get_health_state(mount) == (503, "failed")
         wait_until(lambda: get_health_state(reader_mount) == (503, "stale"))
     wait_until(lambda: get_health_state(reader_mount) == (200, "ok"))

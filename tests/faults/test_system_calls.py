@@ -58,7 +58,7 @@ def check_sigterm_publishes_only_without_open_files(cluster, reader, published_p
     cluster.wait_for_progress(ingest, [reader], commit_count=1)
     ingest.mount.process.terminate()
     assert ingest.mount.process.wait(60) == 0
-    assert ingest.process.process.wait(60) == 1
+    ingest.expect_failure(60)
     with suppress(OSError):
         os.close(descriptor)
     assert published_path.read_bytes() == b"before SIGTERM"

@@ -194,7 +194,9 @@ class StockRoute(Route):
 
     def _start_mount(self, cleanup: ExitStack, *options: str) -> Mount:
         mountpoint = Path(tempfile.mkdtemp(dir=self._directory), "mount")
-        return cleanup.enter_context(Mount(self.url, mountpoint, options=options))
+        return cleanup.enter_context(
+            Mount(self.url, mountpoint, options=options, accepts_duckdb_faults=True)
+        )
 
 
 class MixedRoute(StockRoute):

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Self
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
+ACCEPT_FAULTS_VARIABLE = "PAILFS_TEST_ACCEPT_DUCKDB_FAULTS"
 START_TIMEOUT_SECONDS = 60.0
 EXIT_TIMEOUT_SECONDS = 30.0
 
@@ -55,8 +56,8 @@ class Mount:
     and cannot be paused. `pid` is the mount's process id in its own namespace, as its status
     reports it. The log is `<mountpoint>.log`, and the default cache is `<mountpoint>.cache`.
 
-    Unlike the command, this accepts DuckDB's faults by default: most callers run DuckDB in their
-    own process, which a failed mount would kill, or read every version with stock DuckDB.
+    A failed writer mount kills its clients, so a caller that writes with DuckDB in its own process
+    needs `accepts_duckdb_faults`. Its default is whether `ACCEPT_FAULTS_VARIABLE` is set.
     """
 
     def __init__(
@@ -69,7 +70,7 @@ class Mount:
         cache_directory: Path | None = None,
         options: Sequence[str] = (),
         is_pid_isolated: bool = False,
-        accepts_duckdb_faults: bool = True,
+        accepts_duckdb_faults: bool | None = None,
         binary: Path | None = None,
     ) -> None:
         self.mountpoint = mountpoint
@@ -84,6 +85,9 @@ class Mount:
         if is_pid_isolated:
             command = ["unshare", "--pid", "--kill-child", *command]
         environment = dict(environment or {})
+        if accepts_duckdb_faults is None:
+            accepts_duckdb_faults = bool(os.environ.get(ACCEPT_FAULTS_VARIABLE))
+        self.accepts_duckdb_faults = accepts_duckdb_faults
         if accepts_duckdb_faults:
             environment["PAILFS_ACCEPT_DUCKDB_FAULTS"] = "true"
         mountpoint.parent.mkdir(parents=True, exist_ok=True)
