@@ -7,7 +7,7 @@ A row that another connection had committed after its snapshot was gone, and bot
 
 **Cause:** DuckDB fails a row change that follows the drop, but never compares a drop with earlier commits.
 
-**Fix:** `RowConflicts` fails a transaction that has scanned a table, and drops or renames it, or drops or converts a column, if
+**Fix:** `RowConflicts` fails a transaction that has scanned a table, and drops or renames it, or drops a column or a field, if
 a commit that it cannot see has changed that table's rows.
 
 **Failed attempt:** the first rule covered only drops, in a transaction that writes rows. A second tester lost the commit through

@@ -1,6 +1,7 @@
 #include "workarounds/row_conflicts.hpp"
 
 #include "common/undo_entries.hpp"
+#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/delete_info.hpp"
@@ -12,14 +13,22 @@
 namespace pailfs {
 namespace {
 
-// Returns whether the change of `table` drops or renames it, or drops or converts a column.
-bool IsReplaced(DuckTableEntry &table) {
-	if (table.Parent().type != CatalogType::TABLE_ENTRY) {
-		return true;
+idx_t CountColumnsAndFields(DuckTableEntry &table) {
+	idx_t field_count = table.GetStorage().ColumnCount();
+	for (auto &column_type : table.GetStorage().GetTypes()) {
+		TypeVisitor::Contains(column_type, [&](const LogicalType &type) {
+			field_count += type.id() == LogicalTypeId::STRUCT ? StructType::GetChildCount(type) : 0;
+			return false;
+		});
 	}
-	auto old_types = table.GetStorage().GetTypes();
-	auto new_types = table.Parent().Cast<DuckTableEntry>().GetStorage().GetTypes();
-	return new_types.size() < old_types.size() || !std::equal(old_types.begin(), old_types.end(), new_types.begin());
+	return field_count;
+}
+
+// Returns whether the change of `table` drops or renames it, or drops a column or a field. A change of a column's type
+// also converts the rows that its transaction cannot see.
+bool IsReplaced(DuckTableEntry &table) {
+	return table.Parent().type != CatalogType::TABLE_ENTRY ||
+	       CountColumnsAndFields(table.Parent().Cast<DuckTableEntry>()) < CountColumnsAndFields(table);
 }
 
 } // namespace
