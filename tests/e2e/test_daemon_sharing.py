@@ -15,6 +15,7 @@ from e2e.test_credentials import STATIC_KEYS, aws, select_emulator  # noqa: F401
 from extension.attachments import attach_volume, get_status, pause_daemon
 from testkit.aws_home import configure_assumed_role, configure_process, configure_web_identity
 from testkit.store import Store
+from zinfandel.process import is_running
 
 OTHER_UID = 54321
 CLIENT_SOURCE = """
@@ -168,7 +169,10 @@ def test_socket_of_another_user_is_bypassed(url, attach_reader, cleanup, tmp_pat
 def test_files_of_another_user_get_no_data(url, tmp_path, pattern):
     create_volume(url, tmp_path, 1)
     directory = tmp_path / "reader"
-    attach_volume(url, directory).close()
+    with attach_volume(url, directory) as first_reader:
+        daemon_pid = get_daemon_pid(first_reader)
+    # That daemon logs its last line after it has released its client.
+    wait_until(lambda: not is_running(daemon_pid))
     for path in directory.glob(pattern):
         os.chown(path, OTHER_UID, OTHER_UID)
     foreign_files = [path for path in directory.glob(pattern) if path.is_file()]
