@@ -8,6 +8,8 @@
 all with the target `DECIMAL`, `FLOAT` or `DOUBLE`. Below storage format 2.0, where the writer's release is unknown, the
 verification refuses such a cast from `DECIMAL` or `HUGEINT`, and from `FLOAT` to `DECIMAL`. It compares the types before and after the commit, so it
 misses an intermediate one. The first attempt refused those targets for every source, and so also `INTEGER` to `DOUBLE`.
+A second tester found that text with an exponent also gives another `DECIMAL`, and that a wider `DECIMAL` was refused. The
+former is now refused too, as is `BIGNUM`, and the latter is accepted.
 DuckDB 2.0.0 differed in the last bit of four casts from `HUGEINT` to `DOUBLE`, which is still accepted.
 
 **Cost.** DuckDB 2.0.1 is refused too in such a format. It can commit the change by a checkpoint.

@@ -95,9 +95,10 @@ def test_changes_of_other_rows_do_not_conflict(writer):
         ALTER TABLE copy RENAME TO items""",
         """ALTER TABLE items ALTER amount TYPE STRUCT(a INT, b INT) USING {'a': amount, 'b': 0};
         CREATE TABLE copy AS FROM items; ALTER TABLE items DROP COLUMN amount.a""",
+        "CREATE TABLE copy AS FROM items; ALTER TABLE items ALTER amount TYPE DATE USING NULL",
         "COPY items TO '/dev/null' (USE_TMP_FILE false); DROP TABLE items",
     ],
-    ids=["replace", "rename", "column", "swap", "field", "export"],
+    ids=["replace", "rename", "column", "swap", "field", "conversion", "export"],
 )
 def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, migration, change):
     cursor = begin_transaction(writer)

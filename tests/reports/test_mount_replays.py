@@ -126,3 +126,12 @@ def test_cast_that_another_release_rounds_differently_is_refused(start_writer):
         writer.run_query(f"ALTER TABLE items ALTER {change}")
     expected = writer.run_query(QUERY)
     assert start_writer("new")[1].run_query(QUERY) == expected
+
+
+def test_decimal_can_be_widened_but_not_cast_from_text(start_writer):
+    _, writer = start_writer("old", DUCKDB_1_5, "STORAGE_VERSION 'v1.5.0'")
+    columns = "19.99::DECIMAL(10, 2) AS price, '6.2e-05' AS fee"
+    writer.run_query(f"CREATE TABLE items AS SELECT {columns}; CHECKPOINT")
+    writer.run_query("ALTER TABLE items ALTER price TYPE DECIMAL(18, 2)")
+    with pytest.raises(QueryError, match=REFUSED):
+        writer.run_query("ALTER TABLE items ALTER fee TYPE DECIMAL(18, 2)")

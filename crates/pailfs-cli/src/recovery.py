@@ -32,7 +32,8 @@ ENTRY_QUERY = """
         SELECT 'Index', database_name, schema_name, index_name FROM duckdb_indexes()
         UNION ALL
         SELECT 'Column', database_name, [schema_name, table_name, column_name]::TEXT, data_type
-        FROM duckdb_columns() WHERE data_type SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*|U?HUGEINT'
+        FROM duckdb_columns()
+        WHERE data_type SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*|U?HUGEINT|BIGNUM|VARCHAR|JSON'
     ) WHERE database_name = """
 
 
@@ -141,12 +142,20 @@ def check_indexes(
             raise
 
 
+def is_cast_repeatable(old_type: str, new_type: str) -> bool:
+    """`new_type` is empty if `ENTRY_QUERY` no longer lists the column."""
+    if old_type in ("VARCHAR", "JSON"):
+        return not new_type.startswith("DECIMAL")
+    if scales := re.fullmatch(r"DECIMAL\(\d+,(\d+)\)" * 2, old_type + new_type):
+        return int(scales[1]) <= int(scales[2])
+    return old_type in (new_type, "DOUBLE") or (old_type, new_type) == ("FLOAT", "DOUBLE")
+
+
 def check_casts(old_entries: list[Entry], entries: list[Entry]) -> None:
     """Fails if a column has lost a type from which DuckDB 1.x and 2.0 cast to other values."""
     types = {path: data_type for kind, path, data_type in entries if kind == "Column"}
     for kind, path, old_type in old_entries:
-        exact_types = {old_type, "DOUBLE"} if old_type == "FLOAT" else {old_type}
-        if kind == "Column" and old_type != "DOUBLE" and types.get(path) not in exact_types:
+        if kind == "Column" and not is_cast_repeatable(old_type, types.get(path, "")):
             raise duckdb.Error(f"releases round the cast of {path} from {old_type} differently")
 
 

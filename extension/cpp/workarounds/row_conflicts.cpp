@@ -24,11 +24,25 @@ idx_t CountColumnsAndFields(DuckTableEntry &table) {
 	return field_count;
 }
 
+bool HasAddedTableOrColumn(DuckTransaction &transaction) {
+	auto tables = ListChangedTables(transaction);
+	return std::any_of(tables.begin(), tables.end(), [](DuckTableEntry &table) {
+		return table.Child().type != CatalogType::TABLE_ENTRY ||
+		       CountColumnsAndFields(table) > CountColumnsAndFields(table.Child().Cast<DuckTableEntry>());
+	});
+}
+
 // Returns whether the change of `table` drops or renames it, or drops a column or a field. A change of a column's type
-// also converts the rows that its transaction cannot see.
-bool IsReplaced(DuckTableEntry &table) {
-	return table.Parent().type != CatalogType::TABLE_ENTRY ||
-	       CountColumnsAndFields(table.Parent().Cast<DuckTableEntry>()) < CountColumnsAndFields(table);
+// also converts the rows that `transaction` cannot see, so it counts only if the old values can have a new copy.
+bool IsReplaced(DuckTransaction &transaction, DuckTableEntry &table) {
+	if (table.Parent().type != CatalogType::TABLE_ENTRY) {
+		return true;
+	}
+	auto &new_table = table.Parent().Cast<DuckTableEntry>();
+	if (CountColumnsAndFields(new_table) != CountColumnsAndFields(table)) {
+		return CountColumnsAndFields(new_table) < CountColumnsAndFields(table);
+	}
+	return new_table.GetStorage().GetTypes() != table.GetStorage().GetTypes() && HasAddedTableOrColumn(transaction);
 }
 
 } // namespace
@@ -76,7 +90,8 @@ void RowConflicts::CheckDroppedData(DuckTransaction &transaction, const std::set
 			return;
 		}
 		auto &table = old_entry.Cast<DuckTableEntry>().GetStorage();
-		if (changed_tables.count(table.GetDataTableInfo().get()) && IsReplaced(old_entry.Cast<DuckTableEntry>()) &&
+		if (changed_tables.count(table.GetDataTableInfo().get()) &&
+		    IsReplaced(transaction, old_entry.Cast<DuckTableEntry>()) &&
 		    HasScannedTable(*transaction.context.lock(), table)) {
 			throw TransactionException(
 			    "pailfs: conflict on migration: another transaction has changed rows of table %s since "
