@@ -1,14 +1,18 @@
 """Clients that escape the guards of a default mount, or that a guard crashes."""
 
 import os
+import select
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 
-from e2e.commands import list_names
+from e2e.commands import list_names, start_command
 from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until
 from extension.attachments import fetch_row
+from extension.clients import BASE_CONFIG
 from known_issues.symptoms import (
     KNOWN_ISSUE,
     check_result,
@@ -142,3 +146,23 @@ def test_duckdb_1_5_survives_a_refused_commit(start_stock_writer):
     with report_matching_error("exited with code -6$"), pytest.raises(QueryError):
         client.run_query("COMMIT")
     assert client.run_query("FROM items") == [(5,)]
+
+
+def test_sigterm_of_run_ends_its_stopped_client_in_an_outage(store, url, cleanup):
+    source = f"""if True:
+        import os, time, duckdb
+        path = os.environ["PAILFS_DIRECTORY"] + "/x.duckdb"
+        connection = duckdb.connect(path, config={BASE_CONFIG})
+        connection.execute("SET enable_progress_bar = false; {CREATE_ITEMS}")
+        print(os.getpid(), flush=True)
+        time.sleep(300)
+    """
+    process = start_command(cleanup, "run", url, "--writer", "--", sys.executable, "-c", source)
+    pid = int(process.stdout.readline())
+    cleanup.callback(os.close, descriptor := os.pidfd_open(pid))
+    with store.add_rule("reset"):
+        wait_until(lambda: "T (stopped)" in Path(f"/proc/{pid}/status").read_text())
+        process.terminate()
+        has_exited = select.select([descriptor], [], [], 5)[0]
+    process.wait(120)
+    report_symptom_if(not has_exited, "the client has not exited 5 s after SIGTERM")
