@@ -162,7 +162,8 @@ def test_expression_can_name_the_alias_of_its_writer(start_safe_writer, definiti
 def test_database_that_a_recovery_cannot_open_accepts_its_repair(
     start_mount, start_client, start_safe_writer
 ):
-    client = attach_database(start_client(), start_mount("first", writer=True).latest)
+    unguarded_mount = start_mount("first", writer=True, accepts_duckdb_faults=True)
+    client = attach_database(start_client(), unguarded_mount.latest)
     client.run_query(f"{TABLES}; {TEMPORARY_INDEX}; CHECKPOINT")
     mount, writer = start_safe_writer("second")
     writer.run_query("CREATE TABLE events AS SELECT 1 AS id; CHECKPOINT")
