@@ -19,7 +19,9 @@ def _run_copy(context: Context, source_url: str, target_url: str) -> tuple[float
     context.store.reset_counters()
     started_at = time.monotonic()
     environment = context.store.get_environment("copy") | {"PAILFS_INITIAL_RETENTION": "0s"}
-    run_pailfs("copy", source_url, target_url, environment=environment).check_returncode()
+    run_pailfs(
+        "copy", source_url, target_url, "--no-verify", environment=environment
+    ).check_returncode()
     return time.monotonic() - started_at, *context.count_traffic("copy")[1:]
 
 

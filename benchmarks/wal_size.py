@@ -12,7 +12,8 @@ from benchmarks.report import Report
 from benchmarks.workload_runner import PROCESS_TIMEOUT_SECONDS, SHIPMENT_COUNT, WorkloadRunner
 from zinfandel.history import Record
 
-_WAL_MEBIBYTES = (16, 32, 64)
+# The writer checkpoints above 64 MiB, whatever the threshold.
+_WAL_MEBIBYTES = (16, 32, 60)
 _NO_CHECKPOINTS = "--set=checkpoint_threshold=1TB"
 # Each kind of first operation: its record type, and the arguments that do it once and then idle.
 _OPERATIONS = {

@@ -21,3 +21,5 @@ headers and the body of a manifest write.
 Running readers cannot see the manifest for those 30 s either, so for them it is an outage. The history checker knows only the
 outages that a test injects. The emulator's proxy therefore forwards a conditional PUT only with its whole body, and a test of
 its own blocks the manifest during an open. The table of stores states MinIO's limit.
+
+Readers now wait for a blocked manifest, and [the proxy no longer buffers](stricter-oracles.md).

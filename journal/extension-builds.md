@@ -45,6 +45,11 @@ ThreadSanitizer ignores those calls.
 - **A later run** of AddressSanitizer reported nothing in 572 tests. ThreadSanitizer had three kinds of report, all false. It does not intercept a timed lock
   on the steady clock, so `leader_lock` now uses the system clock. It does not see Rust's locks either, which order the zone statistics and a reader's stop.
   Those two are suppressed: a C++ lock in `CloseAllReplicas` would also silence it, but a forked child could find that lock held.
+- **After the fixes in [bugs/](bugs/),** AddressSanitizer reported nothing in 740 tests, nor in 183 of the later ones. Two of those, in
+  `test_reader_waits.py`, timed out. ThreadSanitizer ran 800 tests, and reported three kinds, each judged false by reading: the commit permit
+  orders `SavedSequences`, `host_lock` the close of a replica pool, and DuckDB's task queue an operator's states. With atomics for the
+  second and suppressions for the others, 168 tests had no race. Four tests are now excluded: the runtime aborted two forked children, and
+  two daemons ignored SIGTERM only with the runtime preloaded.
 - Its runtime (GCC 12) failed in three ways. The deadlock detector aborts at a fork, so it is off. A forked child cannot
   start a thread, so that test is excluded. One test process died of "failed to allocate", whose cause is not known.
 - A statement that took over 2 s wrote DuckDB's progress bar into a test writer's replies. That was a fault of the tests.

@@ -35,7 +35,8 @@ Silence counts only in polls that succeed, at most 0.75 s for each. It takes 6 s
   Any fault or slow poll restarts the 6 s.
 - **Restarting the count at each fault**, and nothing else, would never replace a dead writer under lasting throttling. Hence the 30 s:
   40 PUTs of the standby succeed, and none of the writer.
-- **A writer that alone is throttled** cannot be told from a dead one. The timeout is at least three times the longest recent gap.
+- **A writer that alone is throttled** cannot be told from a dead one. The timeout is at least three times the longest recent gap,
+  less the pauses that the writer reports (`bugs/failover-after-a-pause-is-slow.md`).
 
 ## What failed
 

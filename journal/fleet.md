@@ -219,3 +219,13 @@ process from each other, and cannot lock a directory exclusively.
 ## The third run on 60 machines
 
 ![60 machines: staleness, latency, bucket size, memory and CPU through the faults](fleet-timeline.png)
+
+## With killed daemons, at `0b5ce50`
+
+One run of `scripts/fleet local`, on 32 cores with a load average of 60 to 85 from other work: 60 daemons, 320 readers, 2.3 GB, caches
+of 128 MiB, and two queries of 20 minutes. The faults were 40 s of throttling, a checkpoint of 8,000 blocks, a pause of the store for 40 s,
+and a writer frozen for 40 s in such a checkpoint. Meanwhile a reader's daemon got SIGKILL every 30 s, 26 in all, and those of the
+two long queries twice.
+
+It checked 40,640 answers, with no violation and no reader error. With the store reachable, the staleness was at most 7.8 s. The
+frozen writer left 11.5 s between commits. The request p99 of 716 ms missed its target, and says little on that machine.

@@ -20,4 +20,5 @@ that age.
   once that is gone. Until that poll a read can report a missing object; hashes rule out wrong bytes. Real protection would need a
   delayed delete, and was not built.
 
-A client whose daemon was killed cannot reopen a superseded version, because nothing in the bucket proves when that was last the newest.
+A client whose daemon was killed at first could not reopen a superseded version, because nothing in the bucket proves when that was last the newest.
+See `bugs/transaction-without-a-lease-ends-with-its-daemon.md`.

@@ -28,6 +28,18 @@ PATHS_WITHOUT_HISTORY = (
     "tests/reports/test_idle_writer.py",
     "tests/reports/test_opening.py::test_readers_and_writer_do_not_exclude_each_other",
 )
+# `--with-history` deselects these tests of tests/faults, which wait until objects are collected.
+PATHS_AWAITING_COLLECTION = (
+    "tests/faults/test_clocks.py",
+    "tests/faults/test_commands_under_load.py::test_stalled_commands",
+    "tests/faults/test_expiry.py",
+    "tests/faults/test_long_snapshot.py",
+    "tests/faults/test_negative_controls.py::test_snapshot_without_its_lease",
+    "tests/faults/test_paused_readers.py::test_pause_beyond_the_lease",
+    "tests/faults/test_space.py",
+    "tests/faults/test_stored_format.py",
+    "tests/faults/test_takeover.py::test_writer_frozen_in_mid_flush",
+)
 # These tests need a client that outlives its failed mount, a use that a default mount refuses, or
 # a reader mount of an earlier release. Their `Mount`s get --accept-duckdb-faults by default.
 PATHS_ACCEPTING_DUCKDB_FAULTS = (
@@ -78,10 +90,16 @@ def isolate_environment(request, monkeypatch, tmp_path):
 
 
 def is_history_off(item):
-    if item.get_closest_marker("with_history"):
+    if item.get_closest_marker("with_history") or item.config.getoption("with_history"):
         return False
     is_listed = item.nodeid.startswith(PATHS_WITHOUT_HISTORY)
     return is_listed or item.get_closest_marker("without_history") is not None
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--with-history", action="store_true", help="run tests/faults with the default retention"
+    )
 
 
 def pytest_configure(config):
@@ -97,6 +115,8 @@ def pytest_collection_modifyitems(config, items):
 
     `--dist worksteal` gives each worker a contiguous range, and never steals its last two tests.
     """
+    if config.getoption("with_history"):
+        items[:] = [item for item in items if not item.nodeid.startswith(PATHS_AWAITING_COLLECTION)]
     worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
     long_tests = [item for item in items if item.get_closest_marker("timeout")]
     test_count = len(items)

@@ -4,7 +4,10 @@
 
 #include "common.hpp"
 #include "duckdb/catalog/dependency_manager.hpp"
+#include "duckdb/common/adbc/wrappers.hpp"
+#include "duckdb/common/arrow/arrow.hpp"
 #include "duckdb/execution/executor.hpp"
+#include "duckdb/execution/index/art/leaf.hpp"
 #include "duckdb/execution/index/fixed_size_allocator.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
 #include "duckdb/execution/operator/set/physical_recursive_cte.hpp"
@@ -13,6 +16,7 @@
 #include "duckdb/main/active_query_context.hpp"
 #include "duckdb/main/buffered_data/simple_buffered_data.hpp"
 #include "duckdb/main/valid_checker.hpp"
+#include "duckdb/planner/binder.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/metadata/metadata_reader.hpp"
 #include "duckdb/storage/single_file_block_manager.hpp"
@@ -69,6 +73,21 @@ PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database,
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
+// workarounds/adbc_ingestion.cpp, which also uses ContextLock, and writes the target and `bound_stream`: the first
+// members of DuckDBAdbcStatementWrapper, which only adbc.cpp declares. The compiler cannot check this layout.
+struct AdbcStatementLayout {
+	void *connection;
+	void *connection_wrapper;
+	duckdb_prepared_statement query;
+	char *target_table;
+	char *target_catalog;
+	char *target_schema;
+	ArrowArrayStream bound_stream;
+};
+PAILFS_EXPOSE_MEMBER(AdbcStatementLock, DuckDBAdbcConnectionWrapper, statement_mutex, mutex)
+PAILFS_EXPOSE_MEMBER(AdbcStatements, DuckDBAdbcConnectionWrapper, statements,
+                     vector<duckdb_adbc::DuckDBAdbcStatementWrapper *>)
+
 // workarounds/append_mode.cpp, which writes the second, row_conflicts.cpp, row_writes.cpp, and
 // tuning/replayed_indexes.cpp and wal_bytes.cpp
 PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
@@ -93,6 +112,9 @@ PAILFS_EXPOSE_METHOD(SubjectLookup, DependencyManager::LookupEntry,
 PAILFS_EXPOSE_METHOD(DependencyAddition, DependencyManager::AddObject,
                      void (DependencyManager::*)(CatalogTransaction, CatalogEntry &, const LogicalDependencyList &))
 
+// workarounds/copied_triggers.cpp, which writes `trigger_expanded_tables`
+PAILFS_EXPOSE_MEMBER(BinderState, Binder, global_binder_state, shared_ptr<GlobalBinderState>)
+
 // workarounds/failed_deletes.cpp
 PAILFS_EXPOSE_MEMBER(LoadedVersions, RowGroup, version_info, atomic<optional_ptr<RowVersionManager>>)
 PAILFS_EXPOSE_METHOD(VersionOwner, RowGroup::GetOrCreateVersionInfoPtr, shared_ptr<RowVersionManager> (RowGroup::*)())
@@ -100,6 +122,12 @@ PAILFS_EXPOSE_METHOD(VersionOwner, RowGroup::GetOrCreateVersionInfoPtr, shared_p
 // workarounds/index_builds.cpp, which also uses TransactionLock, FinishedTransactions, EntryLock and Deltas, and writes
 // ScannedDelta
 PAILFS_EXPOSE_METHOD(QueuedCleanup, DuckTransactionManager::CleanupTransactions, void (DuckTransactionManager::*)())
+
+// workarounds/index_checksum.cpp, which also uses Buffers and PinnedBuffer
+using LeafRowIdArray = row_t[Leaf::LEAF_SIZE];
+PAILFS_EXPOSE_MEMBER(LeafCount, Leaf, count, uint8_t)
+PAILFS_EXPOSE_MEMBER(LeafRowIds, Leaf, row_ids, LeafRowIdArray)
+PAILFS_EXPOSE_MEMBER(NextLeaf, Leaf, next_leaf, NodePtr)
 
 // workarounds/outdated_rows.cpp, which writes both
 PAILFS_EXPOSE_MEMBER(BoundKeys, BoundIndex, bound_expressions, vector<unique_ptr<Expression>>)
@@ -123,6 +151,33 @@ PAILFS_EXPOSE_MEMBER(BufferLimit, BufferedData, total_buffer_size, const idx_t)
 PAILFS_EXPOSE_MEMBER(SimpleBufferLimit, SimpleBufferedData, buffer_size, const idx_t)
 PAILFS_EXPOSE_MEMBER(ExecutorPool, PhysicalRecursiveCTE, shared_executor_pool, shared_ptr<RecursiveExecutorPool>)
 
+// workarounds/drained_result.cpp, which writes it
+PAILFS_EXPOSE_MEMBER(RootOperator, Executor, physical_plan, optional_ptr<PhysicalOperator>)
+
+// workarounds/alter_functions.cpp
+PAILFS_EXPOSE_MEMBER(ExpandedStatements, ActiveQueryContext, statements, vector<unique_ptr<SQLStatement>>)
+
+// workarounds/catalog_functions.cpp: DuckDBConstraintsData, which only duckdb_constraints.cpp declares. The compiler
+// cannot check this layout.
+struct ConstraintListingLayout : GlobalTableFunctionState {
+	struct Entry {
+		TableCatalogEntry &table;
+		vector<unique_ptr<BoundConstraint>> bound_constraints;
+	};
+
+	vector<Entry> entries;
+	idx_t offset = 0;
+	idx_t constraint_offset = 0;
+	idx_t unique_constraint_offset = 0;
+	identifier_set_t constraint_names;
+};
+
+// workarounds/view_bindings.cpp, which writes it: the first member of DuckDBColumnsData and of DuckDBViewsData, which
+// no header declares. The compiler cannot check this layout.
+struct EntryListingLayout : GlobalTableFunctionState {
+	vector<reference<CatalogEntry>> entries;
+};
+
 // workarounds/replay_isolation.cpp, which writes `is_invalidated`
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
 PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
@@ -142,9 +197,15 @@ PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, 
 PAILFS_EXPOSE_MEMBER(UpdateLock, ColumnData, update_lock, mutex)
 PAILFS_EXPOSE_MEMBER(Updates, ColumnData, updates, unique_ptr<UpdateSegment>)
 PAILFS_EXPOSE_MEMBER(UpdateSelector, UpdateSegment, get_effective_updates, UpdateSegment::get_effective_updates_t)
+PAILFS_EXPOSE_MEMBER(StatisticsUpdater, UpdateSegment, statistics_update_function,
+                     UpdateSegment::statistics_update_function_t)
 
 // workarounds/updates_beside_appends.cpp and omitted_updates.cpp
 PAILFS_EXPOSE_MEMBER(AppendLock, DataTable, append_lock, mutex)
+
+// workarounds/string_bounds.cpp, which writes `stats`, and also uses StructFields, ListChild and ArrayChild
+PAILFS_EXPOSE_MEMBER(StatisticsLock, ColumnData, stats_lock, mutex)
+PAILFS_EXPOSE_MEMBER(RootStatistics, ColumnData, stats, unique_ptr<SegmentStatistics>)
 
 // workarounds/wrong_statistics.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(CastBinders, CastFunctionSet, registered_bind_functions, vector<BindCastFunction>)

@@ -28,6 +28,7 @@ pub(crate) fn connect_writer(
     name_check: &ffi::DatabaseNameCheck,
 ) -> Result<Box<Writer>> {
     let check_name = |file_name: &str| {
+        check_cancellation()?;
         name_check
             .CheckDatabaseName(file_name)
             .map_err(|exception| Error::new(ErrorKind::InvalidArgument, exception.what()))
@@ -38,13 +39,24 @@ pub(crate) fn connect_writer(
             instance_id,
             check_writer_wait,
             check_name,
-            |files| open_trial_replica(trial_host, files),
+            |files| {
+                let result = open_trial_replica(trial_host, files);
+                check_cancellation().and(result)
+            },
         )?;
         Ok(Box::new(Writer {
             writer: Arc::new(writer),
             gate: CheckpointGate::new(check_writer_wait),
         }))
     })
+}
+
+/// Keeps a cancelled ATTACH from fencing, even if none of its calls has been blocked for long.
+fn check_cancellation() -> Result<()> {
+    if ffi::IsQueryInterrupted() {
+        return Err(Error::new(ErrorKind::Interrupted, "the query was cancelled"));
+    }
+    Ok(())
 }
 
 /// Opens `files` read-only, closes them again, and returns the number of replayed WAL bytes.

@@ -11,4 +11,4 @@ outcome there.
 **Cost.** Other clients on a terminal show it twice.
 
 **Test.** `test_terminal_shows_the_outcome_of_an_interrupted_commit` in `tests/extension/test_writer_waits.py`, on a
-pseudo-terminal. The CLI itself was not run.
+pseudo-terminal. `tests/clients/test_cli_interrupts.py` runs the CLI itself.

@@ -13,7 +13,10 @@
 | `cp -r` failed after a crash, or paired the old WAL with the recovered database | The recovery unlinked a WAL that `cp` had listed | An open of the WAL also recovers, and an empty WAL remains | An empty file until the next writer |
 | A recovery failed after the cache was deleted | Its working directory had no parent | It creates that again | None expected |
 
-## Still open
+## Left open at first
+
+[A supervisor](clients-outlive-a-paused-mount.md) later ended the first two, and refusals of DuckDB 1.x as a
+[writer](duckdb-1-commits-to-another-table.md) and a [reader](duckdb-1-4-reader-never-advances.md) the others.
 
 - A forked client that has made no request yet is not killed with its mount. The mount is not told of a fork, and killing every
   process with an inherited descriptor would end the idle workers of `multiprocessing`.

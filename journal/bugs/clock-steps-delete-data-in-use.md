@@ -11,8 +11,7 @@ protection of a reader without a lease, if the minimum age was at most 60 s.
 boot, and the wall clock, which counts otherwise. A lease expires only when its lifetime has passed on that clock too. Every minimum
 age uses the confirmed age. The simulation no longer exempts readers without a lease after a step.
 
-**Limit.** The retention and the minimum age tolerate one step, not two. Their time marks are only listed, and a listing has no
-second clock. Bounding the store's time by the collector's wall clock would not help when a slow store clock is corrected.
+**Limit.** The retention and the minimum age still [tolerated only one step](clock-steps-expire-history.md).
 
 **Cost.** Without a running writer, a short minimum age needs one more run of `gc`. A collector whose wall clock is behind that of the
 marker's machine expires a lease later by the difference. The model's time bound fell from 7 ticks to 4: with repeated steps and the

@@ -15,8 +15,8 @@ fast PUT, and a delayed PUT can follow the read.
 **Failed attempts.** Testers found that the first version failed an open on a refusal after its fence, and read all 400 leases again, for
 7 s. It now retries, and reads only changed leases. It also missed a manifest that a takeover or a change of the settings recreated.
 
-**Limits.** On MinIO, readers can see the recreated manifest until its writer has made it unreadable, and a writer that dies first
-leaves it; later restore points then show a rollback. A successor of an earlier release stores no owner record.
+**Limits.** On MinIO, readers could still [see a recreated manifest](late-request-recreates-a-lost-manifest.md). A successor of an earlier
+release stores no owner record.
 
 **Cost.** On MinIO, each commit takes two round trips instead of one. On every store, an open repeats the reads of the rollback check,
 and the first commit waits for the lease's PUT. Unmeasured.

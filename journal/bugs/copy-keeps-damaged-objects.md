@@ -11,8 +11,7 @@ was missing.
 object are written again. `restore --no-verify` runs its verification after all if an object is missing or truncated.
 A table of the chunk index is rebuilt, as by `repair`; the first version failed on one.
 
-**Limit.** A plain repeat of `copy` does not find changed bytes in an object of the right size. That takes a download of the whole
-target, and a repeat promises to transfer only the changes. `verify` finds them, and `copy --replace` repairs them.
+**Limit.** A plain repeat still [kept corrupt objects](repeated-copy-keeps-corrupt-objects.md).
 
 **Cost.** One listing and one scan of the index for each repeat, and a download of the target with `--replace`. Unmeasured.
 

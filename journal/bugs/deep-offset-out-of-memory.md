@@ -8,7 +8,10 @@
 pruning afterwards, and gave the top-N the whole offset.
 
 **Fix:** `PreventOffsetPruning` hides the scan's partitions before the optimizers, so DuckDB chooses by the whole offset.
+That missed a scan in a CTE, which a tester then showed. So a top-N whose restored offset is too large by DuckDB's own rule also gets a
+sort below it.
 
-**Cost:** none measured. A scan that the optimizer copies, as in a CTE that is inlined twice, still gets the top-N.
+**Cost:** none measured.
 
-**Test:** `test_offset_beyond_the_memory_limit_spills` in `tests/extension/test_query_plans.py`.
+**Test:** `test_offset_beyond_the_memory_limit_spills` in `tests/extension/test_query_plans.py`, and
+`tests/extension/test_deep_offsets.py`.

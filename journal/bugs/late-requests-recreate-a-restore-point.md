@@ -7,14 +7,18 @@
 **Cause.** The first attempts of its two PUTs landed after its delete. Every pending point had the same body, and so the ETag that the
 second PUT requires.
 
-**Fix.** Each attempt of the first PUT has eight random bytes. The ETag that the writer has used then never comes back.
+**First fix.** Each attempt of the first PUT has eight random bytes. That left MinIO, which accepts the second PUT alone, and a network
+that applies one attempt twice.
 
-**Limit.** The bug remains where a network applies one attempt twice, as the simulation's does, which therefore keeps its exemption,
-and on MinIO, which accepts the second PUT alone. Reading such a point fails with an error.
+**Fix.** Any of the writer's requests can be repeated, so only a record of the delete can help. Collectors store the deleted ranges of
+versions in `history-summary`, before their DELETEs. Ranges with no kept point between them are merged. The simulation has lost its
+exemption.
 
 **Rejected.** A tombstone for each deleted point, which is 1,440 objects a day. Checking the objects of points that are listed out of
 order: the order is restored once their successors are thinned.
 
-**Cost.** None.
+**Limit.** A collector of `b5c6ab1` records no deletes.
 
-**Test.** `test_late_requests_do_not_recreate_a_deleted_restore_point`.
+**Cost.** One GET for each listing of the history, and one PUT for each round in which it has changed. Unmeasured.
+
+**Test.** `test_deleted_restore_point_stays_deleted`, and the model `history`.

@@ -17,5 +17,6 @@ has died in an outage waits, where it failed.
 **Test.** `test_open_waits_through_a_fault` in `tests/extension/test_takeover_faults.py`, and `test_restart_waits_for_the_store` in
 `tests/extension/test_daemon_restarts.py`.
 
-**What failed.** The first fix let new requests wait for a restart as long as transactions do. They now fail after 30 s. It also
+**What failed.** The first fix let new requests wait for a restart as long as transactions do. The second failed them after 30 s, so two requests of a run with 60 daemons
+failed in a store pause of 40 s. Now only those with `max_staleness` fail after 30 s. It also
 retried a waiting standby's refusals forever; one that cannot ask a live writer for heartbeats again fails at once.

@@ -10,8 +10,6 @@ releases, but not encrypted ones.
 
 **Cost.** Such entries are replayed twice, and a recovery rewrites their WAL first. Neither was measured.
 
-**Still open.** If one transaction inserts a value and updates it to NULL, DuckDB can keep it under that NULL, and then omits it from
-the WAL when a later commit restores it. The value is in no published byte. The entry equals that of an ordinary update of a NULL to
-the value that a checkpoint has stored under it, so refusing it would refuse plain updates.
+A value that the writer itself omits is [another bug](restored-value-is-missing-on-a-mount.md).
 
 **Test.** `test_update_to_an_equal_value_is_replayed` in `tests/reports/test_mount_replays.py`.

@@ -14,10 +14,11 @@ a commit that it cannot see has changed that table's rows.
 a swap of names, the drop of a struct's field, and `COPY TO` before the drop. A third did so with a copy whose scan the optimizer
 removes, so a scan counts from its binding.
 
-A change of a column's type counts only if the transaction has also added a table or a column. Counting every one refused an
+A conversion of a column counts only if the transaction has also added a table or a column, or has copied the table to another one,
+to a variable or to a file. A fourth tester found those copies, and conversions to the same type, missing. Counting every one refused an
 `UPDATE` before an `ALTER TYPE`, and counting none lost what a narrowing conversion dropped.
 
 **Cost:** such a transaction must be repeated. The writer keeps a few bytes for each commit until all older transactions have
 ended.
 
-**Test:** `test_migration_conflicts_with_a_commit_that_its_copy_lacks` in `tests/extension/test_transaction_conflicts.py`.
+**Test:** `test_migration_conflicts_with_a_commit_that_its_copy_lacks` and the next in `tests/extension/test_transaction_conflicts.py`.

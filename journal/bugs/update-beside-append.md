@@ -16,4 +16,8 @@ if its transaction has already inserted into the table.
 **Cost:** Such an upsert buffers the rows of its later actions, which can spill; not measured.
 
 **Test:** `test_update_beside_an_append_reads_only_its_segment` in `tests/extension/test_updated_values.py`. It repeats a race,
-so it does not fail every time without the fix.
+so it does not fail every time without the fix. `test_insert_during_an_update_of_evicted_strings_keeps_both` needs no repetition.
+
+**An intermittent failure.** The script for stock DuckDB first repeated that upsert for up to 240 s, and once missed the race in CI. It now
+evicts the vector's strings, and inserts once the update has begun to read them back. Its first round showed the fault in 24 of 24 runs at a
+load average of 80, half of them on one core.

@@ -6,6 +6,7 @@
 # Expected: [], which are the rows without a value
 # Actual:   [(2,)]
 #
+# Workaround: extension/cpp/workarounds/alter_functions.hpp
 # Workaround: extension/cpp/workarounds/alter_preparation.hpp
 
 import duckdb

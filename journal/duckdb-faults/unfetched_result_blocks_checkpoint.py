@@ -5,6 +5,7 @@
 # Expected: []
 # Actual:   TransactionContext Error: Cannot CHECKPOINT: there are other write transactions active
 #
+# Workaround: extension/cpp/workarounds/drained_result.hpp
 # Workaround: extension/cpp/workarounds/idle_results.hpp
 
 import tempfile

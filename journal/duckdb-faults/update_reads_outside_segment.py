@@ -1,26 +1,45 @@
-# DuckDB 2.0.1: an upsert's update reads outside a segment while its insert appends to that vector.
+# DuckDB 2.0.1: an update reads outside a segment while an insert appends to that vector.
 #
-# It is a race, which can also crash the process, so a child process repeats it.
+# The insert must fill the segment while the update reads it. That read is slow here, because its
+# strings have been evicted. The fault can also crash the process, so a child process runs it.
 #
-# Expected: exit code 0
-# Actual:   an error "Corrupted ... segment", or SIGSEGV
+# Expected: no error
+# Actual:   an error "Corrupted ... segment", or a signal
 #
 # Workaround: extension/cpp/workarounds/updates_beside_appends.hpp
 
 import subprocess
 import sys
+import tempfile
 
 SOURCE = '''
-import time, duckdb
-connection = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 4})
-connection.execute("CREATE TABLE items (id INT PRIMARY KEY, label TEXT)")
-deadline = time.monotonic() + 240
-while time.monotonic() < deadline:
-    connection.execute("""
-        BEGIN; INSERT INTO items SELECT range, 'a' FROM range(20000);
-        INSERT OR REPLACE INTO items SELECT range, range FROM range(40000); ROLLBACK
-    """)
+import duckdb, resource
+from concurrent.futures import ThreadPoolExecutor
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+connection = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 1})
+
+def get_evicted_size():
+    return connection.execute("SELECT sum(temporary_storage_bytes) FROM duckdb_memory()").fetchall()
+
+with ThreadPoolExecutor(1) as executor:
+    for _ in range(30):
+        connection.execute("""
+            CREATE OR REPLACE TABLE items AS
+            SELECT range AS id, repeat(md5(range::TEXT), 30_000) AS label FROM range(100);
+            SET memory_limit = '10MB'; SET memory_limit = '1GB'
+        """)
+        evicted_size = get_evicted_size()
+        statement = "UPDATE items SET label = 'a' WHERE id = 0"
+        update = executor.submit(connection.cursor().execute, statement)
+        while not update.done() and get_evicted_size() == evicted_size:
+            pass
+        connection.execute("INSERT INTO items SELECT range, range FROM range(100, 3000)")
+        update.result()
 '''
 
+with tempfile.TemporaryDirectory() as directory:
+    command = [sys.executable, "-c", SOURCE]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+assert result.returncode <= 0 or "Corrupted" in result.stderr, result.stderr
 print("expected:", 0)
-print("actual:  ", subprocess.run([sys.executable, "-c", SOURCE], capture_output=True).returncode)
+print("actual:  ", result.returncode)

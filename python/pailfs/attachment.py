@@ -63,10 +63,10 @@ def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
         path = quote_string("pailfs:" + options.url.partition("?")[0])
         statement = f"ATTACH {path} ({arguments})"
         try:
-            if values.get("if_active", "fence") == "fence":
-                connection.execute(statement, parameters)
-            else:
+            if values.get("writer"):
                 execute_interruptibly(connection, statement, parameters)
+            else:
+                connection.execute(statement, parameters)
         except duckdb.Error as error:
             raise_converted(error)
     # In a container, ATTACH lowers the default, and cannot tell it from an equal value in `config`.

@@ -51,6 +51,8 @@ _HIDDEN_EXPRESSIONS_QUERY = """
     UNION ALL SELECT NULL FROM duckdb_triggers()"""
 # `schema` follows from `search_path`.
 _SETTINGS_QUERY = "SELECT name, value FROM duckdb_settings() WHERE name != 'schema'"
+# DuckDB rounds a size when it shows it, so its copy can be slightly smaller. No size changes a row.
+_SIZE_PATTERN = re.compile(r"\d+\.\d [KMGTP]iB")
 
 
 def can_share_transaction(connection: duckdb.DuckDBPyConnection, query: object) -> bool:
@@ -77,13 +79,16 @@ def try_copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPy
     expected = _fetch_settings(source)
     differences = expected - _fetch_settings(target)
     try:
-        for name, value in differences:
+        # `enable_profiling` must precede `profiling_output`.
+        for name, value in sorted(differences):
             target.execute(f"SET SESSION {quote_identifier(name)} = {quote_string(value or '')}")
     except duckdb.InterruptException:
         raise
     except duckdb.Error:
         return False
-    return not differences or _fetch_settings(target) == expected
+    return not differences or all(
+        _SIZE_PATTERN.fullmatch(value or "") for _, value in expected ^ _fetch_settings(target)
+    )
 
 
 def _fetch_settings(connection: duckdb.DuckDBPyConnection) -> set[tuple[str, str | None]]:

@@ -24,7 +24,12 @@ def execute_interruptibly(
             outcome.set_exception(error)
 
     # The interpreter's exit would wait for the thread of a ThreadPoolExecutor.
-    threading.Thread(target=execute_statement, name="pailfs-standby", daemon=True).start()
+    try:
+        threading.Thread(target=execute_statement, name="pailfs-standby", daemon=True).start()
+    except RuntimeError:
+        # Python 3.12 starts no thread in an exit handler.
+        connection.execute(statement, parameters)
+        return
     try:
         outcome.result()
     finally:

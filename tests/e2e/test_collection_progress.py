@@ -1,10 +1,19 @@
 """Collection continues on a store that is slow, is full, or whose clock has stepped backward."""
 
+import json
 import os
+import time
 
 import pytest
 
-from e2e.commands import get_status, import_generated_file, list_log_keys, run_successfully
+from e2e.commands import (
+    export_files,
+    generate_database_bytes,
+    get_status,
+    import_generated_file,
+    list_log_keys,
+    run_successfully,
+)
 from e2e.support import wait_until, write_file
 
 pytestmark = pytest.mark.without_history
@@ -52,3 +61,37 @@ def test_lease_expires_after_a_backward_step_of_the_clock(store, start_mount):
     start_mount("reader", options=["--lease-duration=3s"]).kill()
     store.set_clock_offset(-86_400)
     wait_until(lambda: store.list_objects("volume/leases/").keys() == expected_keys)
+
+
+def store_restore_points(url, tmp_path, retention):
+    """Stores three restore points with different content, and then sets the retention."""
+    import_generated_file(url, tmp_path, 8)
+    run_successfully("retention", url, "24h")
+    for seed in (1, 2, 3):
+        (tmp_path / "x.duckdb").write_bytes(generate_database_bytes(8, seed))
+        run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    run_successfully("retention", url, retention)
+
+
+@pytest.mark.parametrize(("retention", "point_count"), [("0s", 0), ("1s", 1)])
+def test_gc_expires_the_history_in_a_full_store(store, url, tmp_path, retention, point_count):
+    store_restore_points(url, tmp_path, "24h")
+    # This round starts the ages, which exceed 1 s once the probe has been refused for 30 s.
+    run_successfully("gc", url)
+    run_successfully("retention", url, retention)
+    stored_bytes = store.get_usage().stored_bytes
+    with store.add_rule("error", method="PUT"):
+        run_successfully("gc", url)
+    assert len(run_successfully("history", url).splitlines()) == point_count
+    assert store.get_usage().stored_bytes < stored_bytes / 2
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": generate_database_bytes(8, 3)}
+
+
+def test_dry_run_reports_the_history_that_gc_waits_for(store, url, tmp_path):
+    store_restore_points(url, tmp_path, "2s")
+    store.delete_object("volume/history-summary")
+    # The listed time of a restore point can be one second later than its PUT.
+    time.sleep(3)
+    preview = json.loads(run_successfully("gc", url, "--dry-run", "--json"))
+    assert json.loads(run_successfully("gc", url, "--json")) == preview
+    assert preview["restore_points"] >= 2 and preview["retired_objects"] > 0

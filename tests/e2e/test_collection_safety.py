@@ -16,6 +16,8 @@ from e2e.metrics_client import METRICS_OPTIONS, get_health, get_health_state
 from e2e.support import read_bucket, wait_until, write_file
 
 MANIFEST_KEY = "volume/manifest"
+# On MinIO, this object shows every rollback.
+OWNER_KEY = "volume/owner"
 WRITER_OPTIONS = [*METRICS_OPTIONS, "--maintenance-interval=500ms"]
 RECORD_DAMAGES = {
     "magic": lambda body: flip_bits(body, [0]),
@@ -70,6 +72,7 @@ def test_newer_lease_shows_a_rollback_until_it_is_deleted(store, url, first_mani
     store.put_object(MANIFEST_KEY, first_manifest)
     check_that_nothing_continues(store, url, start_mount, lease_key.removeprefix("volume/"))
     store.delete_object(lease_key)
+    store.delete_object(OWNER_KEY)
     write_content(start_mount)
 
 
@@ -81,6 +84,7 @@ def test_rollback_is_detected_after_the_versions_have_caught_up(
     run_successfully("snapshot", "create", url, "newer")
     record = store.get_object("volume/snapshots/newer")
     store.delete_object("volume/snapshots/newer")
+    store.delete_object(OWNER_KEY)
     store.put_object(MANIFEST_KEY, first_manifest)
     for _ in range(3):
         write_content(start_mount)

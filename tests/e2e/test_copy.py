@@ -49,9 +49,9 @@ def write_chunks(path, indexes):
     write_file(path.with_name("marker"), b"publishes the closed file")
 
 
-def count_log_bytes(store):
+def count_log_bytes(store, prefix=""):
     """Returns the bytes of data that the default client has downloaded and uploaded."""
-    rows = store.get_counters(client="default", key_contains="logs/")
+    rows = store.get_counters(client="default", key_contains=f"{prefix}logs/")
     return sum(row.response_bytes for row in rows), sum(row.request_bytes for row in rows)
 
 
@@ -72,7 +72,8 @@ def assert_equal_files(url, target, directory):
     run_successfully("verify", target)
 
 
-def test_repeat_transfers_only_the_changes(store, url, target, start_mount, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--no-verify"]])
+def test_repeat_transfers_only_the_changes(store, url, target, start_mount, tmp_path, options):
     mount = start_mount("writer", writer=True)
     write_file(mount.latest / "removed", b"removed")
     write_chunks(mount.latest / "data", range(CHUNK_COUNT))
@@ -83,8 +84,12 @@ def test_repeat_transfers_only_the_changes(store, url, target, start_mount, tmp_
     changed_indexes = [*range(0, CHUNK_COUNT, 10), CHUNK_COUNT + 5]
     write_chunks(mount.latest / "data", changed_indexes)
     store.reset_counters()
-    run_successfully("copy", url, target)
-    assert max(count_log_bytes(store)) < 1.2 * len(changed_indexes) * CHUNK_BYTES
+    run_successfully("copy", url, target, *options)
+    # The verification of the target downloads it.
+    prefix = "" if options else "volume/"
+    transferred_bytes = count_log_bytes(store, prefix)[0], count_log_bytes(store)[1]
+    assert max(transferred_bytes) < 1.2 * len(changed_indexes) * CHUNK_BYTES
+    assert count_log_bytes(store, "target/")[0] < 1.2 * (CHUNK_COUNT + 1) * CHUNK_BYTES
     assert_equal_files(url, target, tmp_path / "out")
 
     version = get_status(target)["version"]
@@ -95,7 +100,10 @@ def test_repeat_transfers_only_the_changes(store, url, target, start_mount, tmp_
     assert store.list_objects("target/").keys() == {"target/copy", "target/manifest"}
 
 
-def test_repeat_compacts_the_target_within_its_share(store, url, target, start_mount, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--no-verify"]])
+def test_repeat_compacts_the_target_within_its_share(
+    store, url, target, start_mount, tmp_path, options
+):
     mount = start_mount("writer", writer=True)
     write_chunks(mount.latest / "data", range(CHUNK_COUNT))
     run_successfully("copy", url, target)
@@ -106,10 +114,14 @@ def test_repeat_compacts_the_target_within_its_share(store, url, target, start_m
     ):
         write_chunks(mount.latest / "data", changed_indexes)
         store.reset_counters()
-        run_successfully("copy", url, target)
-        assert max(count_log_bytes(store)) < 1.2 * len(changed_indexes) * CHUNK_BYTES
+        run_successfully("copy", url, target, *options)
+        transferred_bytes = (
+            count_log_bytes(store, "" if options else "volume/")[0],
+            count_log_bytes(store)[1],
+        )
+        assert max(transferred_bytes) < 1.2 * len(changed_indexes) * CHUNK_BYTES
         read_count = store.count_requests(operation="GetObject", key_contains="target/logs/")
-        assert (read_count > 0) == is_compacted
+        assert (read_count > 0) == (is_compacted or not options)
     assert_equal_files(url, target, tmp_path / "out")
 
 

@@ -3,13 +3,16 @@
 import os
 import signal
 import subprocess
+import tarfile
 
 import pytest
 
 from e2e.commands import (
     export_files,
+    generate_database_bytes,
     get_status,
     import_generated_file,
+    invert_byte,
     run_expecting_error,
     run_successfully,
     start_program,
@@ -182,8 +185,9 @@ def test_delete_refuses_a_part_of_a_volume(store, url):
     expected_objects = read_bucket(store)
     assert "part of the volume" in run_expecting_error("delete", f"{url}/snapshots", "--yes")
     # Credentials can be limited to the inner prefix.
-    with store.add_rule("error", key_contains="volume/manifest", status=403):
-        assert "does not exist" in run_expecting_error("delete", f"{url}/snapshots", "--yes")
+    for denied, expected in (("manifest", "part of the volume"), ("logs/", "does not exist")):
+        store.add_rule("error", key_contains=f"volume/{denied}", status=403)
+        assert expected in run_expecting_error("delete", f"{url}/snapshots", "--yes")
     assert read_bucket(store) == expected_objects
 
 
@@ -229,3 +233,51 @@ def test_url_is_usable_after_a_delete_by_the_release_without_tombstones(url, tmp
     subprocess.run([get_first_format_2_binary(), "delete", url, "--yes"], check=True)
     content = import_generated_file(url, tmp_path, 1)
     assert export_files(url, tmp_path / "out") == {"x.duckdb": content}
+
+
+@pytest.mark.parametrize("key", ["volume/snapshots/notes.txt", "volume/takeover"])
+def test_delete_keeps_a_text_that_starts_with_the_program_name(store, url, key):
+    store.put_object(key, content := b"pailfs snapshot create runs each night")
+    run_successfully("delete", url, "--yes")
+    assert store.get_object(key) == content
+
+
+def test_delete_keeps_an_archive_that_starts_with_the_program_name(store, url):
+    key, content = "volume/snapshots/backup.tar", tarfile.TarInfo("pailfs/").tobuf()
+    store.put_object(key, content)
+    run_successfully("delete", url, "--yes")
+    assert store.get_object(key) == content
+
+
+@pytest.mark.parametrize("size", [6, 8, 9])
+def test_delete_removes_a_truncated_record(store, url, tmp_path, size):
+    run_successfully("snapshot", "create", url, "truncated")
+    [key] = store.list_objects("volume/snapshots/truncated")
+    store.put_object(key, store.get_object(key)[:size])
+    run_successfully("delete", url, "--yes")
+    (path := tmp_path / "next.duckdb").write_bytes(generate_database_bytes(1, seed=1))
+    run_successfully("import", path, url)
+
+
+@pytest.mark.parametrize(
+    ("content", "is_deleted"), [(b"{}", False), (b"pailfs volumes: 1", False), (b"{}", True)]
+)
+def test_delete_keeps_a_foreign_object_named_manifest(store, url, content, is_deleted):
+    if is_deleted:
+        run_successfully("delete", url, "--yes")
+    store.put_object("volume/manifest", content)
+    expected_objects = read_bucket(store)
+    assert "move or remove that object" in run_expecting_error("delete", url, "--yes")
+    assert read_bucket(store) == expected_objects
+    store.delete_object("volume/manifest")
+    run_successfully("delete", url, "--yes")
+
+
+@pytest.mark.parametrize("offset", [0, 7, 8, None])
+def test_volume_with_a_damaged_manifest_header_is_deleted(store, url, offset):
+    if offset is None:
+        store.put_object("volume/manifest", bytes(4096))
+    else:
+        invert_byte(store, "volume/manifest", offset)
+    run_successfully("delete", url, "--yes")
+    assert store.list_objects().keys() == {"volume/manifest", "volume/snapshots/nightly"}

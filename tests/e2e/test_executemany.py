@@ -149,6 +149,21 @@ def test_names_constants_and_settings_do_not_split_a_batch(open_writer, setup, q
     assert 1 <= writer.version - version < len(ROWS) // 4
 
 
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "SET operator_memory_limit = '100MB'; SET max_streaming_buffer_size = '123MB'",
+        "SET enable_profiling = 'json'; SET profiling_output = '{}/profile.json'",
+    ],
+    ids=["rounded_sizes", "dependent_settings"],
+)
+def test_settings_that_are_hard_to_copy_do_not_split_a_batch(open_writer, tmp_path, settings):
+    writer = open_writer().execute(f"{TABLE}; {settings.format(tmp_path)}")
+    version = writer.version
+    assert writer.executemany(INSERT, ROWS).rowcount == len(ROWS)
+    assert 1 <= writer.version - version < len(ROWS) // 4
+
+
 class RowWithCallback(list):
     """Runs `callback` once, while `executemany` is between two rows, as a signal handler can."""
 

@@ -16,9 +16,12 @@ from e2e.commands import (
     list_names,
     read_directory,
     run_expecting_error,
+    run_program,
     run_successfully,
     start_command,
+    start_program,
 )
+from testkit.mount import get_pailfs_binary
 
 # Stock DuckDB's replay loses this update of a NULL string.
 LOST_UPDATE = """
@@ -72,6 +75,32 @@ def test_version_from_inside_a_checkpoint_is_exported(url, tmp_path, step, desti
     assert read_label(tmp_path / "out/x.duckdb") == [("updated",)]
 
 
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "db.get_key(code)",
+        "lower(db.items.code)",
+        "code::db.label",
+        "recovered.get_key(code)",
+        "wrap_key(code)",
+    ],
+)
+def test_wal_is_applied_to_an_index_with_a_qualified_name(url, tmp_path, expression):
+    statements = f"""CREATE MACRO get_key(x) AS lower(x); CREATE TYPE label AS TEXT;
+        CREATE SCHEMA recovered; CREATE MACRO recovered.get_key(x) AS x || x;
+        CREATE MACRO wrap_key(x) AS db.get_key(x);
+        CREATE TABLE items (code TEXT); CREATE UNIQUE INDEX by_code ON items (({expression}));
+        INSERT INTO items VALUES ('A'); CHECKPOINT; INSERT INTO items VALUES ('B')"""
+    create_database(tmp_path / "in/x.duckdb", statements)
+    run_successfully("import", tmp_path / "in/x.duckdb", url)
+    run_successfully("export", url, path := tmp_path / "db.duckdb")
+    with duckdb.connect(path, config={"autoinstall_known_extensions": False}) as connection:
+        assert connection.execute("FROM items").fetchall() == [("A",), ("B",)]
+        for code in "AB":
+            with pytest.raises(duckdb.ConstraintException):
+                connection.execute("INSERT INTO items VALUES (?)", [code])
+
+
 def test_wal_without_a_whole_commit_is_omitted(url, tmp_path):
     create_database(tmp_path / "in/x.duckdb", LOST_UPDATE)
     wal_path = tmp_path / "in/x.duckdb.wal"
@@ -116,3 +145,57 @@ def test_wal_that_cannot_be_applied_is_exported_only_on_request(url, monkeypatch
     monkeypatch.setenv("PAILFS_RECOVERY_SQL", "SET force_mbedtls_unsafe = 'true'")
     run_successfully("export", url, tmp_path / "out")
     assert read_label(tmp_path / "out/x.duckdb", KEY_OPTION) == [("updated",)]
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["/".join(["\u5907" * 21] * 4), os.fsdecode(b"donn\xe9es"), "volume/backup"],
+    ids=["long", "not UTF-8", "inside a volume"],
+)
+def test_wal_is_applied_in_a_directory_that_no_volume_can_have(tmp_path, name):
+    url = (tmp_path / "volume").as_uri()
+    create_database(tmp_path / "in/x.duckdb", LOST_UPDATE)
+    run_successfully("import", tmp_path / "in/x.duckdb", url)
+    run_successfully("export", url, tmp_path / name)
+    output_directory = (tmp_path / name).rename(tmp_path / "out")
+    assert list_names(output_directory) == {"x.duckdb"}
+    assert read_label(output_directory / "x.duckdb") == [("updated",)]
+
+
+def test_commands_get_exit_codes_if_the_parent_ignores_sigchld(url, tmp_path):
+    create_database(tmp_path / "in/x.duckdb", LOST_UPDATE)
+    run_successfully("import", tmp_path / "in/x.duckdb", url)
+    command = ["env", "--ignore-signal=CHLD", "pailfs"]
+    run_program(*command, "export", url, tmp_path / "out")
+    assert read_label(tmp_path / "out/x.duckdb") == [("updated",)]
+    run_program(*command, "run", url, "--", "true")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a file system")
+def test_export_fails_at_once_if_its_temporary_volume_fills_the_disk(url, tmp_path, cleanup):
+    statements = "CREATE TABLE t AS SELECT hash(range) FROM range(1000000); CHECKPOINT"
+    create_database(path := tmp_path / "x.duckdb", f"{statements}; INSERT INTO t VALUES (0)")
+    run_successfully("import", path, url)
+    process = start_export_to_tmpfs(cleanup, url, tmp_path / "disk", path.stat().st_size * 3 // 2)
+    assert process.wait(15) == 1
+    assert "No space left on device" in process.stderr.read()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a file system")
+def test_export_fails_if_its_checkpoint_fills_the_disk(url, tmp_path, cleanup):
+    statements = "CREATE TABLE t AS SELECT range AS id FROM range(4_000_000); CHECKPOINT;"
+    statements += (
+        "SET wal_autocheckpoint = '1TB'; UPDATE t SET id = hash(id) // 2 WHERE id % 99 = 0"
+    )
+    create_database(path := tmp_path / "x.duckdb", statements)
+    run_successfully("import", path, url)
+    process = start_export_to_tmpfs(cleanup, url, tmp_path / "disk", 4 << 20)
+    assert process.wait(60) == 1
+    message = process.stderr.read()
+    assert re.search("volume/.*No space left on device.*python", message), message
+
+
+def start_export_to_tmpfs(cleanup, url, mountpoint, size):
+    script = 'mkdir "$0" && mount -t tmpfs -o size=$1 tmpfs "$0" && exec "$2" export "$3" "$0/out"'
+    arguments = [mountpoint, str(size), get_pailfs_binary(), url]
+    return start_program(cleanup, "unshare", "--mount", "sh", "-c", script, *arguments)

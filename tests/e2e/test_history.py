@@ -3,6 +3,7 @@
 import json
 import os
 import shlex
+import time
 from datetime import datetime, timedelta, timezone
 
 import duckdb
@@ -143,18 +144,22 @@ def test_running_writer_follows_the_retention_and_is_not_fenced(store, url, star
 
 
 @pytest.mark.emulator_only
-def test_history_survives_one_step_of_the_clock_and_expires_after_two(
+def test_history_survives_steps_of_the_clock_and_expires_in_real_time(
     store, url, start_mount, tmp_path
 ):
-    (files, at_option), (newest_files, _) = [write_version(start_mount, url) for _ in range(2)]
-    store.set_clock_offset(30 * DAY_SECONDS)
-    run_successfully("gc", url)
-    start_mount("writer", writer=True).unmount()
-    assert export_files(url, tmp_path / "old", at_option) == files
-    store.set_clock_offset(32 * DAY_SECONDS)
+    versions = [write_version(start_mount, url) for _ in range(2)]
+    for offset_days in (30, 32, -30, 60, 90):
+        store.set_clock_offset(offset_days * DAY_SECONDS)
+        run_successfully("gc", url)
+        assert export_files(url, tmp_path / f"now{offset_days}", "--at=now") == versions[-1][0]
+        versions.append(write_version(start_mount, url))
+    for index, (files, at_option) in enumerate(versions):
+        assert export_files(url, tmp_path / f"old{index}", at_option) == files
+    store.set_clock_offset(92 * DAY_SECONDS)
+    run_successfully("retention", url, "2s")
     run_successfully("gc", url)
     assert (len(list_history(url)), count_stored_files(store)) == (1, 1)
-    assert export_files(url, tmp_path / "newest", "--at=31d") == newest_files
+    assert export_files(url, tmp_path / "newest", "--at=1d") == versions[-1][0]
 
 
 @pytest.mark.emulator_only
@@ -174,22 +179,32 @@ def test_retention_refuses_a_unit_that_can_mean_minutes_or_months(url, writer):
 
 
 @pytest.mark.emulator_only
-@pytest.mark.parametrize("age", ["1h", "60s"])
+@pytest.mark.parametrize("age_seconds", [3600, 60, 4])
 def test_minimum_age_protects_without_history_even_after_it_is_lowered(
-    store, url, start_mount, age
+    store, url, start_mount, age_seconds
 ):
     write_version(start_mount, url)
-    run_successfully("retention", url, "0s", f"--min-age={age}")
+    run_successfully("retention", url, "0s", f"--min-age={age_seconds}s")
+    started_at = time.monotonic()
     writer = start_mount("writer", writer=True)
     write_file(writer.latest / "x.bin", os.urandom(FILE_BYTES))
     writer.unmount()
     settings = json.loads(run_successfully("retention", url, "--min-age=0s", "--json"))
     assert settings == {"retention_seconds": 0, "min_age_seconds": 0}
-    # The longest interval between two runs does not count, since it can be a step of the clock.
-    for offset_hours, expected_count in [(0, 2), (10, 2), (20, 1)]:
-        store.set_clock_offset(offset_hours * 3600)
+
+    def collect_old_file():
         run_successfully("gc", url)
-        assert count_stored_files(store) == expected_count
+        file_count = count_stored_files(store)
+        assert file_count in (1, 2)
+        is_collected = file_count == 1
+        assert not is_collected or time.monotonic() - started_at >= age_seconds
+        return is_collected
+
+    for offset_hours in (0, 10, 20, 30):
+        store.set_clock_offset(offset_hours * 3600)
+        collect_old_file()
+    if age_seconds < 60:
+        wait_until(collect_old_file)
 
 
 def test_newer_restore_point_shows_a_rollback(store, url, start_mount, tmp_path):

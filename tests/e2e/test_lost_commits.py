@@ -2,14 +2,17 @@
 
 import json
 import os
+import re
 import shlex
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from e2e.commands import (
     export_files,
+    generate_database_bytes,
     import_generated_file,
     invert_byte,
     run_expecting_error,
@@ -191,3 +194,174 @@ def test_repair_keeps_the_settings_that_only_the_lost_manifest_had(store, url, t
         assert json.loads(run_successfully("retention", url, "--json")) == json.loads(expected)
     run_successfully("delete", url, "--yes")
     assert store.list_objects().keys() == {MANIFEST_KEY}
+
+
+@pytest.mark.emulator_only
+def test_commands_refuse_to_read_a_rolled_back_manifest(store, url, tmp_path):
+    """On MinIO, the owner record already shows the rollback to every reader."""
+    import_generated_file(url, tmp_path, 1)
+    older_manifest, target_url = store.get_object(MANIFEST_KEY), store.get_url("backup")
+    content = generate_database_bytes(2)
+    (tmp_path / "x.duckdb").write_bytes(content)
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    run_successfully("copy", url, target_url)
+    store.put_object(MANIFEST_KEY, older_manifest)
+    for command in (["verify", url], ["export", url, tmp_path / "no"], ["copy", url, target_url]):
+        assert "rolled back" in run_expecting_error(*command)
+    assert store.list_objects("volume/leases/") == {}
+    run_successfully("repair", url)
+    for name, source_url in (("source", url), ("target", target_url)):
+        assert export_files(source_url, tmp_path / name) == {"x.duckdb": content}
+
+
+@pytest.mark.without_history
+def test_manifest_is_restored_twice_without_a_commit_in_between(store, url, tmp_path):
+    content = import_generated_file(url, tmp_path, 8)
+    run_successfully("snapshot", "create", url, "first")
+    for _ in range(2):
+        store.delete_object(MANIFEST_KEY)
+        run_successfully("restore", url, "first")
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": content}
+
+
+@pytest.mark.emulator_only
+def test_unreadable_snapshot_neither_prevents_an_export_nor_hides_a_rollback(store, url, tmp_path):
+    """MinIO answers 503 for an object that is damaged on its disk."""
+    content = import_generated_file(url, tmp_path, 1)
+    older_manifest = store.get_object(MANIFEST_KEY)
+    run_successfully("snapshot", "create", url, "damaged")
+    (tmp_path / "x.duckdb").write_bytes(content + b"newer")
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    store.add_rule("error", operation="GetObject", key_contains="snapshots/damaged", status=503)
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": content + b"newer"}
+    store.put_object(MANIFEST_KEY, older_manifest)
+    assert "rolled back" in run_expecting_error("verify", url)
+
+
+@pytest.mark.emulator_only
+@pytest.mark.without_history
+@pytest.mark.parametrize("key", ["history", "snapshots/newer"], ids=["outage", "delay"])
+def test_fault_does_not_skip_the_check_for_a_rollback(store, url, tmp_path, key):
+    """A listing fails for good, or the only evidence arrives after 12 s."""
+    import_generated_file(url, tmp_path, 1)
+    older_manifest = store.get_object(MANIFEST_KEY)
+    (tmp_path / "x.duckdb").write_bytes(generate_database_bytes(2))
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    run_successfully("snapshot", "create", url, "newer")
+    store.put_object(MANIFEST_KEY, older_manifest)
+    with ThreadPoolExecutor() as pool:
+        if key == "history":
+            store.add_rule("error", key_contains=key, status=500)
+        with store.add_rule("pause", operation="GetObject", key_contains="snapshots/newer"):
+            error = pool.submit(run_expecting_error, "verify", url)
+            time.sleep(12)
+        assert re.search("rolled back|unreachable", error.result())
+
+
+@pytest.mark.emulator_only
+@pytest.mark.without_history
+@pytest.mark.parametrize(
+    ("unreadable_key", "status", "evidence"),
+    [
+        ("snapshots/damaged", 503, "snapshots/newer"),
+        ("snapshots/damaged", 403, "snapshots/newer"),
+        ("snapshots/damaged", 403, "leases/"),
+        ("leases/0000000000000000", 403, "snapshots/newer"),
+        ("leases/0000000000000000", 403, "leases/"),
+    ],
+)
+def test_verify_reports_a_rollback_beside_an_unreadable_record(
+    store, url, start_mount, tmp_path, unreadable_key, status, evidence
+):
+    import_generated_file(url, tmp_path, 1)
+    run_successfully("snapshot", "create", url, "damaged")
+    older_manifest = store.get_object(MANIFEST_KEY)
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    if evidence == "leases/":
+        start_mount("reader").kill()
+    else:
+        run_successfully("snapshot", "create", url, "newer")
+    store.put_object(MANIFEST_KEY, older_manifest)
+    store.put_object(f"volume/{unreadable_key}", b"damaged")
+    store.add_rule("error", operation="GetObject", key_contains=unreadable_key, status=status)
+    assert f"rolled back: {evidence}" in run_expecting_error("verify", url)
+
+
+def test_snapshot_of_a_rolled_back_manifest_is_refused(store, url, tmp_path):
+    """`copy --snapshot` would revert a backup to it."""
+    import_generated_file(url, tmp_path, 1)
+    older_manifest = store.get_object(MANIFEST_KEY)
+    (tmp_path / "x.duckdb").write_bytes(generate_database_bytes(2))
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    store.put_object(MANIFEST_KEY, older_manifest)
+    assert "rolled back" in run_expecting_error("snapshot", "create", url, "nightly")
+    run_successfully("repair", url)
+    assert run_successfully("snapshot", "list", url) == ""
+    run_successfully("snapshot", "create", url, "nightly")
+
+
+def roll_back_retention(store, url, older_retention, newer_retention):
+    run_successfully("retention", url, older_retention)
+    older_manifest = store.get_object(MANIFEST_KEY)
+    run_successfully("retention", url, newer_retention)
+    store.put_object(MANIFEST_KEY, older_manifest)
+
+
+def test_writer_keeps_the_history_after_a_rollback_of_the_settings(
+    store, url, start_mount, tmp_path
+):
+    import_generated_file(url, tmp_path, 1)
+    point_keys = store.list_objects("volume/history/").keys()
+    assert point_keys
+    roll_back_retention(store, url, "0s", "7d")
+    start_mount("writer", writer=True).unmount()
+    assert point_keys <= store.list_objects("volume/history/").keys()
+    assert run_successfully("history", url) != ""
+
+
+def test_restore_can_be_undone_after_a_rollback_of_the_settings(store, url, tmp_path, monkeypatch):
+    monkeypatch.setenv("PAILFS_INITIAL_RETENTION", "0s")
+    import_generated_file(url, tmp_path, 1)
+    run_successfully("snapshot", "create", url, "first")
+    (tmp_path / "newer.duckdb").write_bytes(content := generate_database_bytes(2, seed=2))
+    run_successfully("import", tmp_path / "newer.duckdb", url, "--replace")
+    roll_back_retention(store, url, "0s", "7d")
+    [undo_time] = re.findall(r"--at (\S+)", run_successfully("restore", url, "first"))
+    run_successfully("export", url, tmp_path / "undone.duckdb", "--at", undo_time)
+    assert (tmp_path / "undone.duckdb").read_bytes() == content
+
+
+@pytest.mark.parametrize(("older", "newer"), [("0s", "48h"), ("48h", "0s")])
+def test_retention_shows_what_collection_applies_after_a_rollback(
+    store, url, tmp_path, older, newer
+):
+    import_generated_file(url, tmp_path, 1)
+    roll_back_retention(store, url, older, newer)
+    assert run_successfully("retention", url).startswith(f"retention {newer}\n")
+    run_successfully("gc", url)
+    assert (run_successfully("history", url) == "") == (newer == "0s")
+
+
+@pytest.mark.emulator_only
+def test_server_error_for_one_snapshot_does_not_prevent_an_export(store, url, tmp_path):
+    content = import_generated_file(url, tmp_path, 1)
+    run_successfully("snapshot", "create", url, "damaged")
+    store.add_rule("error", operation="GetObject", key_contains="snapshots/damaged", status=500)
+    assert export_files(url, tmp_path / "out") == {"x.duckdb": content}
+
+
+@pytest.mark.emulator_only
+@pytest.mark.without_history
+def test_outage_after_the_listings_does_not_skip_the_check(store, url, cleanup, tmp_path):
+    """The outage exceeds the 30 s of retries for the only evidence."""
+    import_generated_file(url, tmp_path, 1)
+    older_manifest = store.get_object(MANIFEST_KEY)
+    run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
+    run_successfully("snapshot", "create", url, "newer")
+    store.put_object(MANIFEST_KEY, older_manifest)
+    rule = store.add_rule("error", operation="GetObject", key_contains="snapshots/newer")
+    process = start_command(cleanup, "verify", url)
+    rule.wait_until_triggered()
+    with store.add_rule("error", operation="GetObject"), rule:
+        time.sleep(40)
+    assert "rolled back" in process.communicate()[1]

@@ -10,17 +10,20 @@ import pytest
 from e2e.commands import (
     create_database,
     export_files,
+    generate_database_bytes,
     get_status,
     import_generated_file,
     invert_byte,
     list_log_keys,
     run_expecting_error,
     run_successfully,
+    start_program,
 )
 from e2e.support import count_rows, read_bucket, wait_until, write_file
 from golden.generate import compute_digests
 from golden.upload import upload_golden_volume
-from testkit.mount import run_pailfs
+from testkit.mount import get_pailfs_binary, run_pailfs
+from testkit.programs import get_first_format_2_binary
 
 MANIFEST_KEY = "volume/manifest"
 # With blocks of 16 KiB, these rows have more chunks than a manifest lists without a table.
@@ -317,3 +320,46 @@ def test_format_1_is_restored_without_its_manifest(store, url, start_mount):
     run_successfully("snapshot", "delete", url, "first")
     run_successfully("gc", url)
     assert compute_digests(start_mount("reader").latest) == expected_digests["first"]
+
+
+def import_inline_version(url, directory, seed):
+    """Imports a file that any store's manifest holds inline, and returns the volume's files."""
+    (path := directory / "x.duckdb").write_bytes(generate_database_bytes(0, seed))
+    run_successfully("import", path, url, "--replace")
+    return {path.name: path.read_bytes()}
+
+
+def test_killed_repair_of_a_manifest_can_be_repeated(store, url, tmp_path, cleanup):
+    """The log object of the killed repair has a higher epoch, like that of a lost commit."""
+    expected_files = import_inline_version(url, tmp_path, seed=1)
+    store.delete_object(MANIFEST_KEY)
+    rule = store.add_rule("pause", client="slow", method="PUT", key_contains="manifest")
+    variable = f"AWS_ENDPOINT_URL={store.get_endpoint('slow')}"
+    process = start_program(cleanup, "env", variable, get_pailfs_binary(), "repair", url)
+    rule.wait_until_triggered()
+    process.kill()
+    for command in ("repair", "gc", "verify"):
+        run_successfully(command, url)
+    assert export_files(url, tmp_path / "out") == expected_files
+
+
+def test_repair_does_not_undo_a_restore_that_only_its_log_object_shows(store, url, tmp_path):
+    import_inline_version(url, tmp_path, seed=1)
+    run_successfully("snapshot", "create", url, "older")
+    import_inline_version(url, tmp_path, seed=2)
+    store.delete_object(MANIFEST_KEY)
+    old_keys = store.list_objects("volume/history/").keys()
+    run_successfully("restore", url, "older")
+    for key in {MANIFEST_KEY, *store.list_objects("volume/history/")} - old_keys:
+        store.delete_object(key)
+    assert "may lack later commits: logs/" in run_expecting_error("repair", url)
+
+
+@pytest.mark.requires("previous-release")
+def test_earlier_release_uses_a_rebuilt_manifest(store, url, tmp_path):
+    expected_files = import_inline_version(url, tmp_path, seed=1)
+    store.delete_object(MANIFEST_KEY)
+    run_successfully("repair", url)
+    for words in (["import", "--replace", tmp_path / "x.duckdb"], ["gc"], ["verify"]):
+        run_pailfs(*words, url, binary=get_first_format_2_binary()).check_returncode()
+    assert export_files(url, tmp_path / "out") == expected_files

@@ -93,6 +93,22 @@ def test_virtual_hosted_requests_name_the_bucket_in_the_host(proxy, url, monkeyp
     assert proxy.requests[0].path == "http://test-bucket.store.invalid/volume/manifest"
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("HTTP_PROXY", "htp://user:hidden@127.0.0.1:1"), ("all_proxy", "http://127.0.0.1: 1")],
+)
+def test_malformed_proxy_is_not_bypassed(proxy, url, monkeypatch, name, value):
+    for variable in [variable for variable in os.environ if variable.lower().endswith("_proxy")]:
+        monkeypatch.delenv(variable)
+    monkeypatch.setenv(name, value)
+    message = run_pailfs("verify", url).stderr
+    assert f"{name.upper()} is not a URL" in message
+    assert "hidden" not in message
+    assert not proxy.requests
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    assert "the volume does not exist" in run_pailfs("verify", url).stderr
+
+
 def test_prefix_with_reserved_characters_is_signed_correctly(store, start_writer, start_mount):
     url = store.get_url("día 1/a+b=c&d%20e~*'(x)<y>")
     write_file(start_writer(url).latest / "file", b"content")

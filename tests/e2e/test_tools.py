@@ -128,7 +128,7 @@ def test_export_to_one_file_refuses_two_databases(url, writer, open_writer, tmp_
     writer.close()
     run_successfully("run", url, "--writer", "--", "sh", "-c", 'echo >"$PAILFS_DIRECTORY/z"')
     assert "not one database" in run_expecting_error("export", url, tmp_path / "out/x.duckdb")
-    assert list_names(tmp_path / "out") == set()
+    assert not (tmp_path / "out").exists()
 
 
 def test_python_functions_undo_a_mistake(url, writer, open_reader):

@@ -87,8 +87,9 @@ def commit_keys(writer, key_count):
 
 @contextmanager
 def add_rules_for_stored_blocks(store, action, client, **arguments):
-    """Applies `action` to reads of today's large objects. Yields a count of the affected reads."""
-    keys = [key for key, size in store.list_objects().items() if size > 100_000]
+    """Applies `action` to reads of today's large logs. Yields a count of the affected reads."""
+    # A large table of the chunk index is excluded, since a read of any file can need it.
+    keys = [key for key, size in store.list_objects().items() if size > 100_000 and "logs/" in key]
     with ExitStack() as stack:
         filters = {"client": client, "method": "GET"} | arguments
         rules = [

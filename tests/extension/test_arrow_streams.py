@@ -20,8 +20,7 @@ def start_streams(writer):
 
 
 def check_streams(unread, started):
-    with pytest.raises(OSError, match="this result was cancelled"):
-        unread.read_all()
+    assert unread.read_all()["id"].to_pylist() == list(range(ROW_COUNT))
     assert started.read_all()["id"].to_pylist() == list(range(2048, ROW_COUNT))
 
 
@@ -31,11 +30,33 @@ def test_streams_do_not_block_a_schema_change(large_writer):
     check_streams(*streams)
 
 
-def test_close_ends_the_writer_beside_streams(large_writer, open_writer):
+@pytest.mark.parametrize("thread_count", [1, 2, 4])
+def test_close_ends_the_writer_beside_streams(large_writer, open_writer, thread_count):
+    large_writer.execute(f"SET threads = {thread_count}")
     streams = start_streams(large_writer)
     large_writer.close()
     open_writer(if_active="error")
     check_streams(*streams)
+
+
+def test_close_cancels_only_the_stream_that_exceeds_the_buffer(large_writer, open_writer):
+    queries = ["FROM t, range(10)", "SELECT max(id) AS id FROM t"]
+    large, small = (large_writer.cursor().sql(query).to_arrow_reader(2048) for query in queries)
+    large_writer.close()
+    open_writer(if_active="error")
+    assert small.read_all()["id"].to_pylist() == [ROW_COUNT - 1]
+    with pytest.raises(OSError, match="this result was cancelled"):
+        large.read_next_batch()
+
+
+def test_close_ends_the_writer_beside_a_stream_whose_task_never_blocks(large_writer, open_writer):
+    query = "FROM t UNION ALL FROM range(1_000_000_000_000) WHERE hash(range) = 1"
+    stream = large_writer.execute("SET threads = 4").cursor().sql(query).to_arrow_reader(2048)
+    stream.read_next_batch()
+    large_writer.close()
+    open_writer(if_active="error")
+    with pytest.raises(OSError, match="this result was cancelled"):
+        stream.read_next_batch()
 
 
 def test_forked_child_exits_beside_a_stream(large_writer, start_python):

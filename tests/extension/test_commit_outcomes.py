@@ -56,6 +56,16 @@ def test_commit_beside_a_takeover_succeeds_if_and_only_if_it_is_saved(
         writer.execute("DELETE FROM items")
 
 
+def test_commit_after_the_end_of_its_writer_says_that_it_was_not_saved(attach):
+    writer = attach("writer", writer=True).execute(SCHEMA)
+    cursor = writer.cursor().execute("BEGIN; INSERT INTO db.items VALUES (2, 0)")
+    attach("successor", writer=True)
+    with pytest.raises(duckdb.Error, match="writer fenced"):
+        writer.execute("DELETE FROM items")
+    with pytest.raises(duckdb.TransactionException, match="the transaction was not saved"):
+        cursor.execute("COMMIT")
+
+
 @pytest.mark.parametrize("case", ["wal", "checkpoint"])
 def test_commit_is_unknown_and_not_fenced_after_17_takeovers(store, attach, case):
     store.set_network(latency_ms=(0, 0))
@@ -138,3 +148,21 @@ def test_commit_that_runs_out_of_memory_saves_nothing(store, attach, tmp_path):
     query = "SELECT sum(weight), (SELECT count(*) FROM events) FROM items"
     assert fetch_row(attach("reader"), query) == (0, 0)
     assert "the transaction was not saved" in str(error)
+
+
+@pytest.mark.parametrize("statement", [None, "COMMIT", "END; DELETE FROM items"])
+def test_commit_of_an_aborted_transaction_fails_and_ends_it(attach, statement):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {REPLACE_KEY}")
+    with pytest.raises(duckdb.ConstraintException):
+        writer.execute("INSERT INTO items VALUES (1, 2)")
+    with pytest.raises(duckdb.TransactionException, match=r"not saved.*aborted"):
+        writer.execute(statement) if statement else writer.commit()
+    writer.execute("BEGIN; UPDATE items SET weight = weight + 5; COMMIT")
+    assert fetch_row(attach("reader"), WEIGHT) == (5,)
+
+
+def test_commit_of_an_aborted_transaction_without_writes_returns(attach):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN")
+    with pytest.raises(duckdb.InvalidInputException):
+        writer.execute("SELECT error('failed') FROM items").fetchall()
+    assert fetch_row(writer.commit(), WEIGHT) == (0,)

@@ -4,13 +4,21 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 
 import duckdb
 import pytest
 
 from e2e.commands import run_successfully
-from e2e.support import count_rows, find_daemons, get_daemon_pid, wait_until
+from e2e.support import (
+    FRESHNESS_BOUND_SECONDS,
+    count_rows,
+    find_daemons,
+    get_daemon_pid,
+    wait_until,
+)
 from extension.attachments import (
+    add_rules_for_stored_blocks,
     create_attach_function,  # noqa: F401
     fetch_row,
     get_status,
@@ -72,15 +80,35 @@ def test_restart_waits_for_the_store(store, attach, sql_writer):
     check_rows_through_fault(rule, [transaction])
 
 
+def test_one_read_outlasts_several_daemons(store, attach, sql_writer):
+    reader = attach("reader", mount_options="--cache-size=0")
+    transaction = begin_transaction(reader)
+    with (
+        ThreadPoolExecutor() as pool,
+        add_rules_for_stored_blocks(store, "black_hole", "reader") as count_blocked_reads,
+    ):
+        future = pool.submit(fetch_row, transaction, CHECK_ROWS)
+        for _ in range(8):
+            pid, old_count = get_daemon_pid(reader), count_blocked_reads()
+            wait_until(lambda old=old_count: future.done() or count_blocked_reads() > old)
+            kill_process(pid)
+    assert future.result() == (ROW_COUNT,)
+
+
 def test_new_request_fails_while_a_transaction_waits_for_the_restart(store, attach, sql_writer):
     reader = attach("reader", max_staleness=0)
     transaction, pid = begin_transaction(reader), get_daemon_pid(reader)
+    default_reader = attach("reader")
     with ThreadPoolExecutor() as pool, store.add_rule("reset", client="reader"):
         kill_process(pid)
         future = pool.submit(fetch_row, transaction, CHECK_ROWS)
+        time.sleep(FRESHNESS_BOUND_SECONDS)
+        default_request = pool.submit(count_rows, default_reader)
         with pytest.raises(duckdb.Error, match="stale snapshot: the daemon has exited"):
             count_rows(reader)
+        assert not wait([default_request], timeout=2).done
     assert (future.result(), count_rows(reader)) == ((ROW_COUNT,), 1)
+    assert default_request.result() == 1
 
 
 def test_reopen_waits_for_the_store_and_ignores_a_step_of_its_clock(store, attach, sql_writer):
@@ -101,6 +129,43 @@ def test_daemon_that_is_killed_while_it_starts_is_replaced(store, attach, sql_wr
         rule.wait_until_triggered()
         kill_process(*find_daemons(tmp_path / "reader"))
     assert count_rows(future.result()) == 1
+
+
+def terminate_starting_daemon(rule, cache_directory):
+    rule.wait_until_triggered()
+    kill_process(*find_daemons(cache_directory), signal.SIGTERM)
+
+
+def test_sigterm_of_a_starting_daemon_fails_a_first_open(store, attach, sql_writer, tmp_path):
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", client="new") as rule:
+        future = pool.submit(attach, "new", writer=True)
+        terminate_starting_daemon(rule, tmp_path / "new")
+    with pytest.raises(duckdb.IOException, match="interrupted by a signal"):
+        future.result()
+    assert count_rows(sql_writer.execute("INSERT INTO items VALUES (1)")) == 2
+
+
+def test_sigterm_of_a_starting_daemon_ends_no_standby(store, attach, sql_writer, tmp_path):
+    sql_writer.close()
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", client="new") as rule:
+        future = pool.submit(attach, "new", writer=True, if_active="wait")
+        terminate_starting_daemon(rule, tmp_path / "new")
+    assert count_rows(future.result()) == 1
+
+
+def test_sigterm_of_a_starting_daemon_ends_no_transaction(store, attach, sql_writer, tmp_path):
+    reader = attach("reader", mount_options="--cache-size=0")
+    transaction, pid = begin_transaction(reader), get_daemon_pid(reader)
+    with ThreadPoolExecutor() as pool, store.add_rule("reset", client="reader"):
+        kill_process(pid)
+        future = pool.submit(fetch_row, transaction, CHECK_ROWS)
+        # The reader's background thread, which repeats any failure, can start the first daemon.
+        for _ in range(3):
+            wait([future], timeout=1)
+            wait_until(lambda: future.done() or find_daemons(tmp_path / "reader"))
+            for pid in find_daemons(tmp_path / "reader"):
+                kill_process(pid, signal.SIGTERM)
+    assert future.result() == (ROW_COUNT,)
 
 
 def test_readers_wait_for_one_throttled_daemon(store, attach, sql_writer):
@@ -177,6 +242,32 @@ def test_stored_versions_are_reopened_by_version(url, attach, sql_writer):
         assert fetch_row(reader, CHECK_ROWS) == (ROW_COUNT,)
 
 
+@pytest.mark.parametrize("min_age_seconds", [3600, 8], ids=["protected", "expired"])
+def test_transaction_without_a_lease_continues_within_the_minimum_age(
+    url, attach, sql_writer, min_age_seconds
+):
+    run_successfully("retention", url, f"--min-age={min_age_seconds}s")
+    sql_writer.execute(
+        "CREATE TABLE other AS SELECT hash(payload) AS payload FROM large; CHECKPOINT"
+    )
+    reader = attach("reader", lease=False)
+    transaction = begin_transaction(reader)
+    drop_table(sql_writer, reader)
+    expires_at = time.monotonic() + min_age_seconds
+    # No restart may extend the protection.
+    for row_id in (0, ROW_COUNT // 2):
+        time.sleep(2)
+        kill_process(get_daemon_pid(reader))
+        with suppress(duckdb.Error):
+            fetch_row(transaction, f"SELECT payload FROM other WHERE rowid = {row_id}")
+    if min_age_seconds == 3600:
+        assert fetch_row(transaction, CHECK_ROWS) == (ROW_COUNT,)
+        return
+    time.sleep(max(expires_at - time.monotonic(), 0))
+    with pytest.raises(duckdb.Error, match=r"snapshot expired|transaction is aborted"):
+        fetch_row(transaction, CHECK_ROWS)
+
+
 def test_reader_follows_a_manifest_that_was_missing(store, url, attach, sql_writer):
     def wait_for_polls(status):
         store.reset_counters()
@@ -203,4 +294,23 @@ def test_max_staleness_polls_as_soon_as_an_outage_ends(store, attach, sql_writer
     reader = attach("reader", max_staleness=1)
     with store.add_rule("reset", client="reader"):
         time.sleep(4.5)
+        store.set_network(client="reader", latency_ms=(1500, 1500))
     assert count_rows(reader) == 1
+
+
+@pytest.mark.parametrize("is_superseded", [False, True], ids=["latest", "superseded"])
+def test_transaction_continues_after_many_writers_without_a_commit(
+    attach, sql_writer, is_superseded
+):
+    """The manifest records only the last 16 writers."""
+    sql_writer.close()
+    reader = attach("reader")
+    transaction = begin_transaction(reader)
+    for _ in range(17):
+        attach("writer", writer=True).close()
+    # Each poll refreshes the manifest from which the next daemon reopens the snapshot.
+    time.sleep(2)
+    if is_superseded:
+        drop_table(attach("writer", writer=True), reader)
+    kill_process(get_status(reader)["daemon"]["pid"])
+    assert fetch_row(transaction, CHECK_ROWS) == (ROW_COUNT,)

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from differential.__main__ import wait_for_reply
+from differential.steps import STEPS_WITH_MODEL
 from testkit.child_process import ChildError
 
 # The command ends a seed after 150 s without progress, and then prints its history.
@@ -15,7 +16,8 @@ pytestmark = pytest.mark.timeout(600)
 MIN_ANSWER_COUNT = 10_000
 # Stock DuckDB fails on these so early that the control would compare few answers.
 EXCLUDED_STOCK_STEPS = ["series", "alias", "index", "unique_index", "comment", "offset_probes"]
-EXCLUDED_STOCK_STEPS += ["concurrent", "low_memory"]
+EXCLUDED_STOCK_STEPS += ["concurrent", "low_memory", "ledger", "returning", "copy", "vacuum"]
+EXCLUDED_STOCK_STEPS += ["special_table", "special_column", "transition_trigger"]
 
 
 def run_differential(route, *seeds, options=("--steps=60",)):
@@ -31,11 +33,28 @@ def test_readers_and_new_writers_return_the_writers_answers(route, seeds):
     totals = re.search(r"(\d+) seeds passed with (\d+) answers", result.stdout)
     assert int(totals[1]) == len(seeds)
     assert int(totals[2]) >= MIN_ANSWER_COUNT
-    # A fault of stock DuckDB ends a seed's comparisons with it, and can depend on timing.
-    assert result.stdout.count("without the local file") < len(seeds), result.stdout
 
 
-@pytest.mark.parametrize("step", ["bulk_transactions", "overlapping_changes", "read_beside_vacuum"])
+@pytest.mark.parametrize(("route", "seed"), [("sql", 6), ("python", 7)])
+def test_encrypted_database_on_a_slow_store_returns_the_writers_answers(route, seed):
+    options = ("--steps=15", "--encrypt", "--latency=60", "--start-with", "ledger", "concurrent")
+    result = run_differential(route, seed, options=options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "1 seeds passed" in result.stdout
+
+
+def test_seed_that_loses_its_local_file_does_not_pass(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, differential.local_file as module\n"
+        "module._Database.read_state = lambda *_: os._exit(1)"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    result = run_differential("sql", 1, options=("--steps=0",))
+    assert result.returncode == 2, result.stdout + result.stderr
+    assert re.search(r"0 seeds passed .* inconclusive seeds: \[1\]", result.stdout)
+
+
+@pytest.mark.parametrize("step", STEPS_WITH_MODEL)
 def test_writer_and_readers_return_the_models_answers(step):
     result = run_differential("sql", 1, 2, options=("--steps=0", f"--start-with={step}"))
     assert result.returncode == 0, result.stdout + result.stderr

@@ -103,6 +103,14 @@ def test_path_option_as_a_setting_names_the_sqlalchemy_spelling(url, sql_writer,
         connection.execute("SET VARIABLE writer = 'true'")
 
 
+def test_interrupt_of_an_idle_connection_cancels_no_open(url, install_config):
+    with duckdb.connect(f"pailfs:{url}-other?writer=true", config=install_config) as other:
+        other.execute("SELECT 1").fetchall()
+        other.interrupt()
+        with duckdb.connect(f"pailfs:{url}?writer=true", config=install_config) as writer:
+            assert writer.execute("CREATE TABLE items AS SELECT 1").fetchall() == [(1,)]
+
+
 def test_reader_of_a_missing_volume_names_the_writer_option(url, install_config):
     with pytest.raises(duckdb.Error, match=r"volume does not exist.*\?writer=true.*%3Fwriter=true"):
         duckdb.connect(f"pailfs:{url}", config=install_config)

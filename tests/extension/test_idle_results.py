@@ -139,6 +139,21 @@ def test_wal_stays_bounded_beside_a_stalled_result(sql_writer):
     check_cancellation(result, "it was idle for 5 s and prevented a checkpoint")
 
 
+def test_stalled_result_is_cancelled_at_any_threshold(sql_writer):
+    """Each UPDATE has 31 MiB, so nine exceed four times the highest effective threshold."""
+    sql_writer.execute("""
+        SET checkpoint_threshold = '1TB';
+        CREATE TABLE hashes AS SELECT hash(range) AS value FROM range(2_000_000); CHECKPOINT
+    """)
+    result = start_result(sql_writer, "large")
+    sql_writer.execute("UPDATE hashes SET value = hash(value);" * 9)
+    query = "SELECT wal_size FROM pragma_database_size() WHERE database_name = 'db'"
+    commit = f"UPDATE counters SET value = value + 1; {query}"
+    # The checkpoint can precede that commit, which then is all that the WAL has.
+    wait_until(lambda: fetch_row(sql_writer, commit)[0].endswith(" bytes"))
+    check_cancellation(result, "it was idle for 5 s and prevented a checkpoint")
+
+
 def test_attachment_leaves_the_streaming_buffer_unchanged(attach, sql_writer):
     query = "SELECT current_setting('max_streaming_buffer_size')"
     with duckdb.connect() as stock:
@@ -240,3 +255,28 @@ def test_migration_cancels_a_slow_result_that_exceeds_an_eighth_of_memory_limit(
     result.fetchone()
     sql_writer.execute(f"UPDATE small SET id = -1 WHERE id = 9999; {CHANGE_TYPE}")
     check_cancellation(result, "it was idle for 5 s and prevented a checkpoint")
+
+
+@pytest.mark.filterwarnings("ignore:Arrow output on a DB-API result")
+def test_migration_keeps_results_that_have_had_no_fetch(sql_writer):
+    """Their clients choose between streaming and materializing only afterwards."""
+    fetchers = [
+        fetch_ids,
+        lambda result: [row[0] for row in iter(result.fetchone, None)],
+        lambda result: result.fetchnumpy()["id"].tolist(),
+        lambda result: result.to_arrow_table()["id"].to_pylist(),
+        lambda result: result.to_arrow_reader().read_all()["id"].to_pylist(),
+    ]
+    sql_writer.execute("SET memory_limit = '1GB'")
+    oversized = sql_writer.cursor().execute("USE db; FROM large, range(20)")
+    results = [
+        (sql_writer.cursor().execute("FROM db.large WHERE id < ?", [row_count]), fetch, row_count)
+        for row_count in (0, 1, 300_000)
+        for fetch in fetchers
+    ]
+    sql_writer.execute(f"UPDATE large SET id = -1 WHERE id = 299_999; {CHANGE_TYPE}")
+    for result, fetch, row_count in results:
+        assert fetch(result) == list(range(row_count))
+        assert fetch_row(result, "SELECT min(id) FROM db.large") == (-1,)
+    with pytest.raises(duckdb.Error, match="this result was cancelled"):
+        oversized.fetchall()

@@ -3,6 +3,7 @@
 import duckdb
 import pytest
 
+from e2e.commands import create_database, run_successfully
 from extension.attachments import create_attach_function, fetch_row, wait_for_writer  # noqa: F401
 
 CREATE_OBJECTS = """
@@ -112,3 +113,118 @@ def test_new_index_cannot_commit_once_a_macro_shadows_its_name(attach):
     with pytest.raises(duckdb.TransactionException, match=SHADOWED):
         writer.execute(f"{create_index}; COMMIT")
     assert fetch_row(writer, "SELECT count(*) FROM duckdb_indexes()") == (0,)
+
+
+@pytest.mark.parametrize(
+    ("expression", "alteration"),
+    [
+        ("users.id", "ADD COLUMN id INT"),
+        ("users.id + 1", "ADD COLUMN id TEXT"),
+        ("hash(users.id, user)", "ADD COLUMN user TEXT"),
+    ],
+)
+def test_alter_cannot_shadow_a_name_of_an_index(attach, expression, alteration):
+    insert = "INSERT INTO app.users (users) VALUES (row(1))"
+    writer = attach("writer", writer=True).execute(f"""
+        CREATE SCHEMA app; CREATE TABLE app.users (users STRUCT(id INT));
+        {CREATE_INDEX.format(expression)}
+    """)
+    with pytest.raises(duckdb.TransactionException, match=SHADOWED):
+        writer.execute(f"ALTER TABLE app.users {alteration}")
+    writer.execute(f"ALTER TABLE app.users ADD COLUMN other INT; {insert}")
+    successor = attach("successor", writer=True)
+    with pytest.raises(duckdb.ConstraintException):
+        successor.execute(insert)
+    with pytest.raises(duckdb.TransactionException, match=SHADOWED):
+        successor.execute(f"ALTER TABLE app.users {alteration}")
+    successor.execute(f"DROP INDEX app.users_key; ALTER TABLE app.users {alteration}")
+
+
+def import_ambiguous_index(url, directory, default_schema, ending):
+    """Each order of the two schemas uses exactly the index's dependencies."""
+    statements = f"""
+        CREATE SCHEMA app; CREATE MACRO main.get_key(id) AS id % 10;
+        CREATE MACRO app.get_key(id) AS 100 + id; CREATE TABLE app.items AS SELECT 1 AS id;
+        USE db.{default_schema}; CREATE UNIQUE INDEX by_key
+        ON app.items ((main.get_key(0) + app.get_key(0) + get_key(id))); {ending}
+    """
+    create_database(directory / "db.duckdb", statements)
+    run_successfully("import", directory / "db.duckdb", url)
+
+
+@pytest.mark.parametrize("ending", ["CHECKPOINT", ""])
+def test_imported_index_is_not_rebuilt_with_another_macro_of_its_name(
+    attach, url, tmp_path, ending
+):
+    import_ambiguous_index(url, tmp_path, "app", ending)
+    for name in ("writer", "successor"):
+        writer = attach(name, writer=True)
+        with pytest.raises(duckdb.TransactionException, match=r"is not qualified.*drop it"):
+            writer.execute("INSERT INTO app.items VALUES (11)")
+        writer.execute(f"CREATE TABLE {name} AS FROM app.items; CHECKPOINT")
+    writer.execute("""
+        DROP INDEX app.by_key; CREATE UNIQUE INDEX by_key ON app.items (app.get_key(id));
+        INSERT INTO app.items VALUES (11)
+    """)
+    assert attach("reader").execute("FROM app.items").fetchall() == [(1,), (11,)]
+
+
+@pytest.mark.parametrize("ending", ["CHECKPOINT", ""])
+def test_imported_index_with_an_ambiguous_name_works_if_its_keys_match(
+    attach, url, tmp_path, ending
+):
+    import_ambiguous_index(url, tmp_path, "main", ending)
+    writer = attach("writer", writer=True).execute("INSERT INTO app.items VALUES (2)")
+    with pytest.raises(duckdb.ConstraintException):
+        writer.execute("INSERT INTO app.items VALUES (11)")
+
+
+@pytest.mark.parametrize("parameters", ["id", "id, step"], ids=["other_keys", "failed_binding"])
+def test_macro_cannot_reorder_the_schemas_of_an_index(attach, parameters):
+    """Only an overload that the index does not use calls `pad` without its schema."""
+    writer = attach("writer", writer=True).execute(f"""
+        CREATE SCHEMA app; SET search_path = 'db.main,db.app';
+        CREATE MACRO main.scale(id) AS id * 2; CREATE MACRO app.scale({parameters}) AS id + 100;
+        CREATE MACRO app.pad(id) AS id + 1;
+        CREATE MACRO app.get_key(id) AS app.pad(app.scale({parameters.replace("step", "1")})),
+            (id, step) AS pad(id) + step;
+        CREATE TABLE app.users AS SELECT 1 AS id; {CREATE_INDEX.format("get_key(scale(id))")}
+    """)
+    writer.execute("CREATE MACRO main.pad(id) AS 0")
+    check_unique_key(attach("successor", writer=True), 1)
+
+
+CREATE_METHODS = """
+    CREATE MACRO get_key(id, step := 100) AS id + step; CREATE MACRO negate(id) AS -id;
+    CREATE MACRO wrap_key(code) AS code.get_key(code); CREATE TABLE items AS SELECT 1 AS code
+"""
+EACH_METHOD_CALL = pytest.mark.parametrize("key", ["code.get_key(code)", "abs(wrap_key(code))"])
+
+
+@EACH_METHOD_CALL
+@pytest.mark.parametrize("ending", ["CHECKPOINT", "INSERT INTO items VALUES (2)"])
+def test_writer_is_refused_under_an_alias_that_changes_a_method_call(attach, key, ending):
+    attach("writer", writer=True).execute(
+        f"{CREATE_METHODS}; CREATE UNIQUE INDEX by_key ON items ({key}); {ending}"
+    )
+    assert fetch_row(attach("reader", alias="code"), f"FROM items WHERE {key} = 101") == (1,)
+    with pytest.raises(duckdb.Error, match="attach the volume under another alias"):
+        attach("refused", writer=True, alias="code")
+    successor = attach("successor", writer=True)
+    with pytest.raises(duckdb.ConstraintException):
+        successor.execute("INSERT INTO items VALUES (1)")
+    successor.execute(
+        "DROP INDEX by_key; CREATE UNIQUE INDEX by_key ON items (get_key(code, code))"
+    )
+    with pytest.raises(duckdb.ConstraintException):
+        attach("last", writer=True, alias="code").execute("INSERT INTO items VALUES (1)")
+
+
+@EACH_METHOD_CALL
+def test_new_index_can_contain_the_alias_only_if_it_is_no_method_call(attach, key):
+    writer = attach("writer", writer=True, alias="code").execute(CREATE_METHODS)
+    with pytest.raises(duckdb.BinderException, match="contains the database's alias"):
+        writer.execute(f"CREATE UNIQUE INDEX by_key ON items ({key})")
+    writer.execute("CREATE UNIQUE INDEX by_key ON items (code.negate(code))")
+    with pytest.raises(duckdb.ConstraintException):
+        attach("successor", writer=True, alias="code").execute("INSERT INTO items VALUES (1)")

@@ -57,8 +57,9 @@ def test_old_format_refuses_only_what_it_would_change(attach, import_database, s
 
 @pytest.mark.parametrize("default", ["0", "nextval('ids')"])
 @pytest.mark.parametrize("change", ["ADD COLUMN weight INT", "RENAME TO renamed"])
-def test_later_writers_know_the_owner_of_a_sequence(attach, default, change):
-    attach("first", writer=True).execute(f"""
+@pytest.mark.parametrize("version", ["v1.0.0", "v2.0.0"])
+def test_later_writers_know_the_owner_of_a_sequence(attach, default, change, version):
+    attach("first", writer=True, clause=f"(STORAGE_VERSION '{version}')").execute(f"""
         CREATE SEQUENCE ids; CREATE TABLE items (id INT DEFAULT {default});
         ALTER SEQUENCE ids OWNED BY items
     """).close()
@@ -68,6 +69,16 @@ def test_later_writers_know_the_owner_of_a_sequence(attach, default, change):
         writer.execute(f"ALTER TABLE items {change}")
     attach("third", writer=True).execute("DROP TABLE IF EXISTS items; DROP TABLE IF EXISTS renamed")
     assert fetch_row(attach("reader"), "SELECT count(*) FROM duckdb_sequences()") == (0,)
+
+
+def test_storage_upgrade_keeps_the_owner_of_a_sequence(attach):
+    attach("first", writer=True, clause="(STORAGE_VERSION 'v1.5.0')").execute("""
+        CREATE SCHEMA "a.b"; CREATE SEQUENCE "a.b".c; CREATE SCHEMA a; CREATE SEQUENCE a."b.c";
+        CREATE TABLE items (id INT); ALTER SEQUENCE "a.b".c OWNED BY main.items
+    """).close()
+    attach("second", writer=True, clause="(STORAGE_VERSION 'v2.0.0')").close()
+    writer = attach("third", writer=True).execute("DROP TABLE items")
+    assert fetch_row(writer, "SELECT sequence_name FROM duckdb_sequences()") == ("b.c",)
 
 
 def test_dependency_cycle_fails_only_its_transaction(start_oracle):
@@ -139,26 +150,3 @@ def test_prepared_statement_of_a_reader_follows_a_type_and_a_macro(attach):
     assert [fetch_row(reader, f"EXECUTE get_{name}") for name in ("status", "name")] == [
         ("new",)
     ] * 2
-
-
-@pytest.mark.parametrize(
-    ("setting", "key"),
-    [
-        ("default_collation = 'nocase'", "(name || (name < 'B'))"),
-        ("default_order = 'DESC'", "(list_sort([name, name || '-'])[1])"),
-    ],
-    ids=["collation", "order"],
-)
-def test_table_refuses_changes_while_its_index_has_other_keys(
-    attach, import_database, setting, key
-):
-    create_index = f"CREATE UNIQUE INDEX by_key ON users ({key})"
-    import_database(f"""
-        CREATE TABLE users AS SELECT repeat('a', 20) || range AS name FROM range(100);
-        CREATE INDEX by_upper_name ON users (upper(name)); SET {setting}; {create_index}
-    """)
-    writer = attach("writer", writer=True)
-    for statement in ("INSERT INTO users FROM users LIMIT 1", "DELETE FROM users"):
-        with pytest.raises(duckdb.TransactionException, match=r"by_key.*create it again"):
-            writer.execute(statement)
-    assert fetch_row(writer, f"DROP INDEX by_key; {create_index}; DELETE FROM users") == (100,)

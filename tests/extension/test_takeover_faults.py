@@ -7,7 +7,7 @@ import duckdb
 import pytest
 
 from e2e.support import count_rows, find_daemons, get_daemon_pid, wait_until
-from extension.attachments import create_attach_function, kill_process  # noqa: F401
+from extension.attachments import create_attach_function, kill_process, pause_daemon  # noqa: F401
 
 INSERT_ITEM = "INSERT INTO items VALUES (1)"
 MANIFEST_PUT = {"method": "PUT", "key_contains": "manifest"}
@@ -89,3 +89,22 @@ def test_standby_has_the_usual_timeout_for_the_second_writer(store, attach, sql_
         assert count_rows(future.result()) == 1
     # A poll adds at least 0.5 s of silence, whatever the machine's load, and the timeout is 6 s.
     assert count_polls() < 24
+
+
+def test_pause_of_the_writer_does_not_lengthen_the_timeout(store, attach, sql_writer):
+    def count_requests(client):
+        return store.count_requests(client=client, key_contains="heartbeat")
+
+    pid = get_daemon_pid(sql_writer)
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(attach, "standby", writer=True, if_active="wait")
+        wait_until(lambda: count_requests("writer") > 1)
+        with pause_daemon(sql_writer):
+            time.sleep(4)
+        store.reset_counters()
+        wait_until(lambda: future.done() or count_requests("writer") > 2)
+        kill_process(pid)
+        store.reset_counters()
+        assert count_rows(future.result()) == 1
+    # A timeout of 6 s takes at most 12 polls after the last heartbeat. Without the deduction, 21.
+    assert count_requests("standby") < 17

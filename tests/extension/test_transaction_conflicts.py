@@ -10,6 +10,7 @@ from extension.attachments import create_attach_function, fetch_row  # noqa: F40
 IN_PLACE_UPDATE = "UPDATE items SET amount = 1 WHERE id = {}"
 REPLACEMENT = "UPDATE items SET tags = [1] WHERE id = {}"
 UPDATE_TO_NULL = "UPDATE items SET amount = NULL WHERE id = {}"
+ERASE_AMOUNTS = "ALTER TABLE items ALTER amount TYPE USING amount - amount"
 DELETE = "DELETE FROM items WHERE id = {}"
 CHANGED_ROWS = "FROM items WHERE amount = 1 OR tags = [1] ORDER BY id"
 
@@ -97,16 +98,42 @@ def test_changes_of_other_rows_do_not_conflict(writer):
         CREATE TABLE copy AS FROM items; ALTER TABLE items DROP COLUMN amount.a""",
         "CREATE TABLE copy AS FROM items; ALTER TABLE items ALTER amount TYPE DATE USING NULL",
         "COPY items TO '/dev/null' (USE_TMP_FILE false); DROP TABLE items",
+        f"COPY items TO '/dev/null' (USE_TMP_FILE false); {ERASE_AMOUNTS}",
+        f"INSERT INTO archive SELECT amount FROM items; {ERASE_AMOUNTS}",
+        f"""INSERT INTO archive SELECT b.range FROM range(2) a LEFT JOIN range(2) b
+        ON EXISTS (FROM items WHERE id = a.range AND amount = b.range); {ERASE_AMOUNTS}""",
     ],
-    ids=["replace", "rename", "column", "swap", "field", "conversion", "export"],
+    ids=[
+        "replace",
+        "rename",
+        "column",
+        "swap",
+        "field",
+        "conversion",
+        "export",
+        "file",
+        "archive",
+        "join_condition",
+    ],
 )
 def test_migration_conflicts_with_a_commit_that_its_copy_lacks(writer, attach, migration, change):
+    run_statement(writer, "CREATE TABLE archive (amount BIGINT)")
     cursor = begin_transaction(writer)
     run_statement(writer, change)
     expected_rows = run_statement(writer, "FROM items")
     with pytest.raises(duckdb.TransactionException, match='changed rows of table "items"'):
         run_statement(cursor, f"{migration}; COMMIT")
     assert run_statement(attach("reader"), "FROM items") == expected_rows
+
+
+def test_copy_through_a_variable_counts_as_a_copy(writer):
+    run_statement(writer, "CREATE TABLE archive (amounts BIGINT[])")
+    cursor = begin_transaction(writer)
+    run_statement(writer, "INSERT INTO items VALUES (-1, 1, [])")
+    run_statement(cursor, "SET VARIABLE amounts = (SELECT list(amount) FROM items)")
+    run_statement(cursor, "INSERT INTO archive VALUES (getvariable('amounts'))")
+    with pytest.raises(duckdb.TransactionException, match='changed rows of table "items"'):
+        run_statement(cursor, f"{ERASE_AMOUNTS}; COMMIT")
 
 
 def test_copy_that_statistics_show_to_be_empty_counts_as_a_read(writer):

@@ -1,5 +1,7 @@
 """An UPDATE stores, returns and replays exactly the values that it assigns."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from extension.all_clients import check_all_clients
@@ -122,6 +124,30 @@ def test_update_beside_an_append_reads_only_its_segment(attach):
         upsert = "INSERT OR REPLACE INTO items SELECT range, range FROM range(40000)"
         assert fetch_row(writer, upsert) == (40_000,)
         writer.execute("ROLLBACK")
+
+
+def test_insert_during_an_update_of_evicted_strings_keeps_both(attach):
+    """The insert fills the segment that the update is reading."""
+    config = {"threads": 1, "checkpoint_threshold": "1GB"}
+    writer = attach("writer", writer=True, config=config)
+    writer.execute("""
+        CREATE TABLE items (id INTEGER, label VARCHAR);
+        INSERT INTO items SELECT range, repeat(md5(range::TEXT), 15_000) FROM range(100);
+        SET memory_limit = '10MB'; SET memory_limit = '1GB'
+    """)
+    size_query = "SELECT sum(temporary_storage_bytes) FROM duckdb_memory()"
+    evicted_size = fetch_row(writer, size_query)
+    assert evicted_size > (0,)
+    with ThreadPoolExecutor(1) as pool:
+        update = pool.submit(
+            writer.cursor().execute, "UPDATE db.items SET label = 'a' WHERE id = 0"
+        )
+        while not update.done() and fetch_row(writer, size_query) == evicted_size:
+            pass
+        writer.execute("INSERT INTO items SELECT range, range FROM range(100, 3000)")
+        update.result()
+    query = "SELECT count(*), count_if(label = 'a') FROM items"
+    check_all_clients(attach, writer, {query: [(3000, 1)]})
 
 
 def test_upsert_does_not_buffer_its_new_rows(attach):

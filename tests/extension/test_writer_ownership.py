@@ -48,6 +48,7 @@ def test_writer_without_a_confirmation_answers_nothing_until_it_has_one(
         (cut_off.cursor(), "FROM pragma_storage_info('db.items')"),
         (cut_off.cursor(), "FROM pragma_metadata_info('db')"),
         (cut_off.cursor(), "PRAGMA database_size"),
+        (cut_off.cursor(), "ALTER TABLE IF EXISTS db.missing ADD COLUMN note TEXT"),
         (prepared, "EXECUTE columns"),
         (cut_off.cursor(), "SELECT system.main.pailfs_version('db')"),
         (cut_off.cursor(), "SELECT system.main.pailfs_staleness('db')"),

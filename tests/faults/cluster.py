@@ -180,6 +180,10 @@ class Cluster:
         yield
         self.history.append_record("fault_end", fault_id=fault_id, ended_at=read_clock())
 
+    def kill_writer_mount(self, ingest):
+        self.start_fault("killed", ingest.process.name)
+        ingest.mount.kill()
+
     def run_command(self, *arguments):
         """Runs a `pailfs` command as the client `operator`, and returns its standard output."""
         result = run_pailfs(*arguments, environment=self.store.get_environment("operator"))

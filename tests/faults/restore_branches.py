@@ -1,6 +1,7 @@
 """Applies the checker to the two branches of a history with a restore."""
 
-from promises.checks import FRESHNESS_SECONDS, find_violations
+from promises.checks import find_violations
+from promises.timeline import FRESHNESS_SECONDS
 from zinfandel.history import select_successes
 
 OLD_WRITERS = ("first", "second")

@@ -14,6 +14,10 @@ from zinfandel.workload import Workload
 
 WORKLOAD = Workload(batch_size=10, customer_count=10)
 DEPOT_WORKLOAD = replace(WORKLOAD, depot_count=2)
+FENCED = "FencedError: pailfs: this writer was fenced by epoch 2"
+LOST_DAEMON = "TransactionException: pailfs: the daemon process has exited"
+UNKNOWN_OUTCOME = f"{LOST_DAEMON}; the outcome of the commit is unknown"
+READ_ERROR = "IOException: Input/output error"
 
 
 class ForgedHistory:
@@ -71,7 +75,8 @@ def test_later_writer_finds_acknowledged_commit(history, number, expected):
 
 @pytest.mark.parametrize(("is_read", "expected"), [(False, []), (True, ["durability", "fencing"])])
 def test_failed_commit_may_be_lost_only_if_unread(history, is_read, expected):
-    history.add_commit("a", 6, 2, error="IOException")
+    history.add_fault("killed", "a", 6, 8)
+    history.add_commit("a", 6, 2, error=UNKNOWN_OUTCOME)
     if is_read:
         history.add_query(8, "a", 2)
     history.add_writer("b", 10, "a", 1)
@@ -127,8 +132,8 @@ def test_only_concurrent_requests_may_see_an_older_commit(history, time, expecte
     [
         (19.9, None, []),
         (20.1, None, ["freshness"]),
-        (74, ("unreachable", "r", 10, 60), []),
-        (76, ("unreachable", "r", 10, 60), ["freshness"]),
+        (59.9, ("unreachable", "r", 10, 60), []),
+        (60.1, ("unreachable", "r", 10, 60), ["freshness"]),
         (50, ("unreachable", "r", 21, 60), ["freshness"]),
         (50, ("unreachable", "other", 10, 60), ["freshness"]),
         (50, ("paused", "r", 10, 60), ["freshness"]),
@@ -151,7 +156,7 @@ def test_clock_offset_is_removed(history, offset, expected):
 
 @pytest.mark.parametrize(
     ("error", "is_read", "expected"),
-    [("fenced", False, []), (None, False, ["fencing"]), ("fenced", True, ["fencing"])],
+    [(FENCED, False, []), (None, False, ["fencing"]), (FENCED, True, ["rejections", "fencing"])],
 )
 def test_commit_after_a_takeover_fails_and_is_invisible(history, error, is_read, expected):
     history.add_record("takeover", "controller", 10, mountpoint="/m", mount_pid=7)
@@ -170,7 +175,8 @@ def test_commit_during_a_takeover_succeeds_only_if_the_successor_sees_it(history
 
 @pytest.mark.parametrize(("number", "expected"), [(2, []), (1, ["writer_reads"])])
 def test_writer_reads_only_commits_that_its_successor_has(history, number, expected):
-    history.add_commit("a", 6, 2, error="IOException")
+    history.add_fault("killed", "a", 6, 8)
+    history.add_commit("a", 6, 2, error=UNKNOWN_OUTCOME)
     history.add_record("writer_read", "a", 6.5, writer_name="a", commit_number=2)
     history.add_writer("b", 10, "a", number)
     assert history.list_failed_checks() == expected
@@ -178,7 +184,7 @@ def test_writer_reads_only_commits_that_its_successor_has(history, number, expec
 
 @pytest.mark.parametrize(
     ("time", "error", "expected"),
-    [(25.9, None, []), (26.1, None, ["writer_reads"]), (26.1, "fenced", [])],
+    [(25.9, None, []), (26.1, None, ["writer_reads"]), (26.1, FENCED, [])],
 )
 def test_fenced_writer_answers_for_at_most_15_seconds(history, time, error, expected):
     history.add_writer("b", 10, "a", 1)
@@ -186,7 +192,7 @@ def test_fenced_writer_answers_for_at_most_15_seconds(history, time, error, expe
     assert history.list_failed_checks() == expected
 
 
-@pytest.mark.parametrize(("error", "expected"), [("fenced", []), (None, ["fencing"])])
+@pytest.mark.parametrize(("error", "expected"), [(FENCED, []), (None, ["fencing"])])
 def test_only_one_of_two_overlapping_takeovers_commits(history, error, expected):
     history.add_writer("b", 10, "a", 1)
     history.add_writer("c", 10.5, "a", 1)
@@ -201,7 +207,83 @@ def test_only_one_of_two_overlapping_takeovers_commits(history, error, expected)
 )
 def test_read_under_a_lease_fails_only_during_a_fault(history, resumed_at, fault_end, expected):
     history.add_fault("unreachable", "r", 300, fault_end)
-    history.add_query(10, "a", 1, resumed_at=resumed_at, ended_at=resumed_at + 1, error="EIO")
+    history.add_query(10, "a", 1, resumed_at=resumed_at, ended_at=resumed_at + 1, error=READ_ERROR)
+    assert history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("observer", ["reader", "writer"])
+@pytest.mark.parametrize(
+    ("error", "expected"), [(UNKNOWN_OUTCOME, []), (LOST_DAEMON, ["rejections"])]
+)
+def test_failed_commit_is_visible_only_if_its_outcome_was_unknown(
+    history, observer, error, expected
+):
+    history.add_fault("killed", "a", 6, 8)
+    history.add_commit("a", 6, 2, error=error)
+    if observer == "reader":
+        history.add_query(10, "a", 2)
+    else:
+        history.add_writer("b", 10, "a", 2)
+    assert history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(("is_sent", "expected"), [(True, []), (False, ["rejections"])])
+def test_failed_transaction_of_a_mount_is_visible_only_after_its_commit(history, is_sent, expected):
+    mount = {"mountpoint": "/m", "mount_pid": 7}
+    history.add_record("takeover", "controller", 10, **mount)
+    history.add_writer("b", 12, "a", 1, target="/m/latest/x", **mount)
+    history.add_fault("killed", "b", 14, 16)
+    history.add_commit("b", 14, 2, error=READ_ERROR)
+    if not is_sent:
+        del history.records[-1]["commit_sent_at"]
+    history.add_query(16, "b", 2)
+    assert history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(
+    ("takeover_time", "error", "expected"),
+    [
+        (10.9, FENCED, []),
+        (11.1, FENCED, ["errors"]),
+        (10.9, "ConstraintException: Duplicate key", ["errors"]),
+        (10.9, f"INTERNAL Error: {FENCED}", ["errors"]),
+    ],
+)
+def test_writer_fails_only_for_a_recorded_cause(history, takeover_time, error, expected):
+    history.add_commit("a", 10, 2, error=error)
+    history.add_writer("b", takeover_time, "a", 1)
+    assert history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(
+    ("fault", "error", "expected"),
+    [
+        (("unreachable", "r", 5, 20), READ_ERROR, []),
+        (("unreachable", "r", 5, 20), "CatalogException: Table does not exist", ["errors"]),
+        (("killed", "r", 5, 20), READ_ERROR, ["lease"]),
+        (("paused", "r", 5, 1805), READ_ERROR, ["lease"]),
+        (("paused", "r", 5, 1806), READ_ERROR, []),
+    ],
+)
+def test_fault_permits_only_the_errors_that_a_promise_allows(history, fault, error, expected):
+    history.add_fault(*fault)
+    history.add_query(10, "a", 1, error=error)
+    assert history.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(
+    ("role", "time", "error", "expected"),
+    [
+        ("reader", 17.9, "database does not exist", []),
+        ("reader", 18.1, "database does not exist", ["errors"]),
+        ("reader", 10, READ_ERROR, ["errors"]),
+        ("writer", 10, READ_ERROR, ["errors"]),
+    ],
+)
+def test_open_without_a_fault_fails_only_before_the_first_commit(
+    history, role, time, error, expected
+):
+    history.add_open("s", role, time, None, -1, error=error)
     assert history.list_failed_checks() == expected
 
 

@@ -59,7 +59,8 @@ def wait_for_depot_commit(writer, depot, after):
     )
 
 
-def kill_mount(writer):
+def kill_mount(cluster, writer):
+    cluster.start_fault("killed", writer.name)
     os.kill(writer.wait_for_record("open")["mount_pid"], signal.SIGKILL)
 
 
@@ -74,7 +75,7 @@ def fail_sync_during_large_commit(writers, name, fault):
         rule.wait_until_triggered()
         time.sleep(2)  # It sends its COMMIT in this one.
         if fault == "crash":
-            kill_mount(writer)
+            kill_mount(writers.cluster, writer)
         writers.cluster.start_mount(f"after-{name}", writer=True).unmount()
     assert writer.process.wait(120) == 1
 
@@ -109,7 +110,7 @@ def test_takeover_crashes_and_outage(cluster, writers):
     wait_for_depots(killed, readers)
     killed.process.kill()
     unmounted = writers.start_writer("unmounted")
-    kill_mount(unmounted)
+    kill_mount(cluster, unmounted)
     assert unmounted.process.wait(120) == 1
     survivor = writers.start_writer("survivor")
     with cluster.record_fault("unreachable", "sql", "api"), cluster.store.add_rule("reset"):

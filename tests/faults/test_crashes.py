@@ -42,7 +42,7 @@ def is_triggered_before_exit(rule, process):
     return False
 
 
-def kill_target(ingest, target_process, rule):
+def kill_target(cluster, ingest, target_process, rule):
     """Returns DuckDB's exit status: 0 if the held request was only a background upload."""
     if target_process != "mount":
         ingest.process.process.kill()
@@ -50,7 +50,7 @@ def kill_target(ingest, target_process, rule):
         # A process cannot exit until the mount answers its pending request.
         rule.release_requests()
     else:
-        ingest.mount.kill()
+        cluster.kill_writer_mount(ingest)
     if target_process == "mount":
         shutil.rmtree(ingest.mount.cache_directory / "chunks")
     return ingest.process.process.wait(60)
@@ -87,7 +87,7 @@ def test_sigkill_at_each_step(cluster, operation, target_process):
             ingest.process.wait_for_success()
             assert key == "manifest" and skip > 0, "the operation ended before the planned crash"
             break
-        exit_statuses.append(kill_target(ingest, target_process, rule))
+        exit_statuses.append(kill_target(cluster, ingest, target_process, rule))
     uploaded_bytes = cluster.count_bytes("request", client=client) - previous_bytes
     print(f"{exit_statuses=}, {uploaded_bytes=}")
     assert any(exit_statuses)

@@ -52,7 +52,7 @@ def test_damaged_data_fails_requests_until_it_is_restored(cluster, damage):
     sizes = cluster.list_data_objects()
     keys = [key for key, size in sizes.items() if size * 4 >= max(sizes.values())]
     originals = {key: cluster.store.get_object(key) for key in keys}
-    with cluster.record_fault("damaged", "reader"):
+    with cluster.record_fault("damaged", "reader", "during-damage"):
         replace_objects(cluster.store, {key: DAMAGES[damage](originals[key]) for key in keys})
         mount = cluster.start_mount("reader")
         reader = cluster.start_process(
@@ -88,7 +88,7 @@ def test_damaged_manifest_stops_the_writer_and_loses_nothing(cluster, damage):
     cluster.stop_processes(ingest.process)
     manifest, keys = cluster.store.get_object(MANIFEST_KEY), cluster.list_data_objects().keys()
 
-    cluster.start_fault("unreachable", "sql", "api")
+    cluster.start_fault("unreachable", "sql", "api", "restarted")
     body = old_manifest if damage == "rolled_back" else DAMAGES[damage](manifest)
     replace_objects(cluster.store, {MANIFEST_KEY: body})
     cluster.start_writer("restarted", mount=mount).expect_failure(120)
@@ -114,7 +114,7 @@ def test_manifest_that_is_damaged_during_ingest_stops_the_mounts_for_good(cluste
         reader_mount = cluster.start_mount(name)
         reader = cluster.start_reader(name, "--rate=5", mount=reader_mount)
         cluster.wait_for_progress(ingest, [reader], commit_count=1)
-        cluster.start_fault("unreachable", name)
+        cluster.start_fault("unreachable", name, damage)
         filters = {"client": damage, "method": "PUT", "key_contains": "manifest"}
         with cluster.store.add_rule("pause", **filters) as rule:
             rule.wait_until_triggered()

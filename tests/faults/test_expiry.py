@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -24,7 +25,7 @@ def sleep_until(deadline):
 
 
 def test_fenced_mount_and_abandoned_snapshots_expire_while_a_successor_ingests(cluster):
-    """The old writer is idle after the takeover, so no sync tells its mount that it is fenced."""
+    """No client of the old mount syncs after the takeover."""
     cluster.lease_seconds = LEASE_SECONDS
     cluster.mount_options += (f"--lease-duration={LEASE_SECONDS}s",)
     old_mount = cluster.start_mount("old", "--maintenance-interval=1h", DEFAULT_LEASE, writer=True)
@@ -32,9 +33,11 @@ def test_fenced_mount_and_abandoned_snapshots_expire_while_a_successor_ingests(c
     # A Python reader's mount has the default lease, and so releases versions a minute later.
     readers = [cluster.start_reader("sql", mount=cluster.start_mount("sql"))]
     cluster.stop_processes(old.process)
-    (old_mount.latest / "unsynced").write_bytes(b"closed")
     mount = cluster.start_mount("new", "--memory-limit=16MiB", "--cache-size=0", writer=True)
     fenced_at = read_clock()
+    # A mount publishes a closed file after a second, which could precede a slow takeover.
+    with suppress(OSError):
+        (old_mount.latest / "unsynced").write_bytes(b"closed")
     ingest = cluster.start_writer("new", "--commit-interval=0.3", mount=mount)
 
     unlinked = BlockFile(mount.latest / "unlinked.bin", BLOCK_COUNT)

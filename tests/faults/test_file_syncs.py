@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -84,10 +85,13 @@ def test_sync_that_timed_out_appears_whole_and_fails_later_calls(cluster):
 def test_fenced_mount_without_a_sync_rejects_writes_and_publishes_nothing(cluster):
     old = cluster.start_mount("old", "--maintenance-interval=1h", writer=True)
     write_file(old.latest / "file", b"synced")
-    # The file stays open, since a close would lead to an idle publish.
-    descriptor = os.open(old.latest / "file", os.O_WRONLY | os.O_TRUNC)
-    os.write(descriptor, b"unsynced")
-    cluster.start_mount("new", writer=True)
+    # A close would lead to an idle publish. So the file stays open, and no fork inherits it.
+    with ThreadPoolExecutor(1) as pool, cluster.store.add_rule("pause", client="new") as rule:
+        takeover = pool.submit(cluster.start_mount, "new", writer=True)
+        rule.wait_until_triggered()
+        descriptor = os.open(old.latest / "file", os.O_WRONLY | os.O_TRUNC)
+        os.write(descriptor, b"unsynced")
+    takeover.result()
     time.sleep(FENCE_NOTICE_SECONDS)
     with pytest.raises(OSError, match=EIO_MESSAGE):
         (old.latest / "file").write_bytes(b"fenced")

@@ -13,7 +13,7 @@ def test_health_follows_an_outage_a_sync_timeout_and_a_takeover(cluster):
     readers = [cluster.start_reader("sql", mount=reader_mount)]
     assert get_health_state(mount) == get_health_state(reader_mount) == (200, "ok")
     with (
-        cluster.record_fault("unreachable", "sql"),
+        cluster.record_fault("unreachable", "sql", "failed"),
         cluster.store.add_rule("pause", key_contains="manifest"),
     ):
         ingest.expect_failure(60)

@@ -41,7 +41,7 @@ class FaultInjector:
         self.start_writer(self.ingest.mount)
 
     def inject_mount_crash(self):
-        self.ingest.mount.kill()
+        self.cluster.kill_writer_mount(self.ingest)
         self.start_writer()
 
     def inject_takeover(self):

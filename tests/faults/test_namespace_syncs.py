@@ -62,7 +62,7 @@ def test_replaced_file_and_synchronous_appends_are_whole_and_survive_sigkill(clu
             wait_until(lambda: check_snapshot(inspector, acknowledged) >= MINIMUM_SYNC_COUNT, 120)
             assert not any(future.done() for future in futures)
         finally:
-            ingest.mount.kill()
+            cluster.kill_writer_mount(ingest)
     for future in futures:
         future.result()
     cluster.wait_for_progress(cluster.start_writer("successor"), readers, commit_count=1)

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pailfs
 from e2e.support import count_open_snapshots, find_daemons, get_daemon_pid, wait_until
 from faults.cluster import TESTS_DIRECTORY, build_import_environment
-from promises.checks import FRESHNESS_SECONDS
+from promises.timeline import FRESHNESS_SECONDS
 from zinfandel.history import select_successes
 from zinfandel.workload import Workload
 
@@ -115,7 +115,7 @@ def test_reader_follows_a_long_wal_across_a_takeover(cluster):
     cluster.wait_for_progress(ingest)
     reader = cluster.start_reader("api", "--rate=5")
     time.sleep(FRESHNESS_SECONDS + 5)
-    ingest.mount.kill()
+    cluster.kill_writer_mount(ingest)
     successor = cluster.start_writer("successor", "--commit-interval=0.3")
     cluster.wait_for_progress(successor, [reader])
     cluster.check_promises()

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pailfs
 from e2e.support import count_rows, wait_until
 from faults.poll_faults import FAULT_SECONDS, MAX_STALENESS_SECONDS, pause_mount
-from promises.checks import FRESHNESS_SECONDS
+from promises.timeline import FRESHNESS_SECONDS
 
 
 class Clients:

@@ -44,6 +44,7 @@ class DaemonFaultInjector(FaultInjector):
         self.ingest = start_writer(self.cluster, name, "--commit-interval=0.2")
 
     def inject_mount_crash(self):
+        self.cluster.start_fault("killed", self.ingest.process.name)
         os.kill(find_daemon(self.cluster, self.ingest.process.name), signal.SIGKILL)
         self.start_writer()
 

@@ -5,7 +5,8 @@ import time
 import pytest
 
 from faults.cluster import SMALL_WORKLOAD
-from promises.checks import FRESHNESS_SECONDS, find_violations
+from promises.checks import find_violations
+from promises.timeline import FRESHNESS_SECONDS
 from zinfandel.history import select_successes
 
 

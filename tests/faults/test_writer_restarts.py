@@ -24,6 +24,7 @@ def test_writer_that_outlives_its_mount_cannot_write_into_the_next_one(cluster):
     for signal_number, exit_status in ((signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)):
         old = ingest
         old.process.process.send_signal(signal.SIGSTOP)
+        cluster.start_fault("killed", old.process.name)
         old.mount.process.send_signal(signal_number)
         assert old.mount.process.wait(60) == exit_status
         mount = cluster.start_mount("ingest", writer=True)
@@ -61,11 +62,11 @@ def test_old_duckdb_takes_over_a_wal_and_loses_nothing(cluster, packages):
     ingest = cluster.start_writer("crashed", *arguments, environment=environment)
     readers = cluster.start_readers()
     cluster.wait_for_progress(ingest, readers)
-    ingest.mount.kill()
+    cluster.kill_writer_mount(ingest)
 
     ingest = cluster.start_writer("resumed", FAST_INGEST, environment=environment)
     cluster.wait_for_progress(ingest, readers, commit_count=4)
-    ingest.mount.kill()
+    cluster.kill_writer_mount(ingest)
     # This writer only audits the indexes.
     cluster.start_writer("auditor", "--commits=0").process.wait_for_success()
     cluster.check_promises()
@@ -76,6 +77,7 @@ def test_crash_during_concurrent_syncs_and_recovery_by_a_client_that_never_syncs
     arguments = ("--commit-interval=0.3", "--checkpoint-every=0", "--set=checkpoint_threshold=1GB")
     ingest = cluster.start_writer("writer", *arguments)
     readers = cluster.start_readers()
+    cluster.start_fault("killed", "writer")
     check_concurrent_syncs_and_kill_mount(cluster, ingest.mount)
     environment = build_import_environment(get_package_directory(DUCKDB_2_0_0))
     arguments = ("--commits=0", "--set=fsync_mode=NONE")
@@ -93,6 +95,7 @@ def test_writer_whose_flushes_fail_stops_and_loses_no_sync(cluster):
     readers = cluster.start_readers()
     for client in ("ingest", "inspector"):
         cluster.store.set_network(client=client, latency_ms=(0, 0))
+    cluster.start_fault("refused", "ingest")
     cluster.store.add_rule(
         "error", client="ingest", method="PUT", key_contains="tables/", status=403
     )
@@ -124,7 +127,7 @@ def test_client_outside_the_pid_namespace_of_the_mount_takes_over_a_wal(cluster)
     ingest = cluster.start_writer("crashed", "--commit-interval=0.3", "--checkpoint-every=0")
     readers = cluster.start_readers()
     cluster.wait_for_progress(ingest, readers)
-    ingest.mount.kill()
+    cluster.kill_writer_mount(ingest)
 
     mount = cluster.start_mount("isolated", writer=True, is_pid_isolated=True)
     ingest = cluster.start_writer("isolated", FAST_INGEST, mount=mount)

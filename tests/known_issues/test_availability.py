@@ -1,19 +1,18 @@
 """Requests that wait, fail or get old data, although the store could serve them."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
 
-from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, find_daemons, wait_until
-from extension.attachments import fetch_row, kill_process, pause_daemon
-from known_issues.symptoms import KNOWN_ISSUE, check_completion, check_result, report_matching_error
+from e2e.support import count_rows, get_daemon_pid, wait_until
+from extension.attachments import fetch_row, kill_process
+from known_issues.symptoms import KNOWN_ISSUE, check_completion, report_symptom_if
 
 pytestmark = KNOWN_ISSUE
 
 TIMEOUT_SECONDS = 5
-CREATE_HASHES = "CREATE TABLE {0} (id, value) AS SELECT range, hash(range, '{0}') FROM range({1})"
 
 
 @pytest.fixture
@@ -22,11 +21,6 @@ def pool(store, cleanup):
     with ThreadPoolExecutor() as executor:
         yield executor
         store.release_all_rules()
-        store.set_network(client="reader", latency_ms=(0, 0))
-
-
-def list_large_objects(store):
-    return {key for key, size in store.list_objects().items() if size > 2_000_000}
 
 
 def is_query_blocked(connection):
@@ -38,65 +32,10 @@ def is_query_blocked(connection):
     return False
 
 
-def check_count_after_freshness_bound(pool, reader):
-    time.sleep(FRESHNESS_BOUND_SECONDS)
-    row_count = pool.submit(count_rows, reader)
-    check_completion(row_count, TIMEOUT_SECONDS)
-    assert row_count.result() == 1
-
-
-def test_reader_answers_after_a_scattered_update(store, attach, pool):
-    """The replay reads each updated row's block in turn: 300 times 150 ms."""
-    writer = attach("writer", writer=True, clause="(BLOCK_SIZE 16384)")
-    writer.execute(CREATE_HASHES.format("hashes", 54_000_000))
-    writer.execute("CREATE TABLE items (id INT); CHECKPOINT")
-    reader = attach("reader")
-    writer.execute("BEGIN; UPDATE hashes SET value = 0 WHERE id % 180_000 = 0")
-    store.set_network(client="reader", latency_ms=(150, 150))
-    writer.execute("INSERT INTO items VALUES (1); COMMIT")
-    check_count_after_freshness_bound(pool, reader)
-
-
-def test_reader_abandons_a_slow_wal_for_the_next_checkpoint(store, attach, pool):
-    """Paused downloads stand for a WAL that is large in relation to the reader's bandwidth."""
-    writer = attach("writer", writer=True).execute(CREATE_HASHES.format("hashes", 1_000_000))
-    writer.execute("CREATE TABLE items (id INT); CHECKPOINT; SET checkpoint_threshold = '1GB'")
-    reader, old_keys = attach("reader"), list_large_objects(store)
-    with pause_daemon(reader):
-        writer.execute("UPDATE hashes SET value = hash(value)")
-        rules = [
-            store.add_rule("pause", client="reader", key_contains=key)
-            for key in list_large_objects(store) - old_keys
-        ]
-    wait_until(lambda: any(rule.get_status().triggered_count for rule in rules))
-    writer.execute("CHECKPOINT; INSERT INTO items VALUES (1)")
-    check_count_after_freshness_bound(pool, reader)
-
-
-def test_cancelled_scan_does_not_delay_another_reader_of_its_daemon(store, attach, pool):
-    """A failing download keeps its share of the buffer through all retries, without any client."""
-    query = "SELECT bit_xor(value) FROM {}"
-    with attach("writer", writer=True) as writer:
-        writer.execute(CREATE_HASHES.format("archive", 40_000_000) + "; CHECKPOINT")
-        failing_keys = sorted(list_large_objects(store))[1:-1]
-        writer.execute(CREATE_HASHES.format("recent", 6_000_000))
-        expected = fetch_row(writer, query.format("recent"))
-    reader = attach("reader")
-    with attach("reader") as scanner:
-        rules = [store.add_rule("error", method="GET", key_contains=key) for key in failing_keys]
-        scan = pool.submit(fetch_row, scanner, query.format("archive"))
-        wait_until(lambda: sum(rule.get_status().triggered_count > 0 for rule in rules) >= 4)
-        time.sleep(3)
-        wait_until(lambda: scanner.interrupt() or scan.done())
-        assert isinstance(scan.exception(), duckdb.InterruptException)
-    result = pool.submit(fetch_row, reader, query.format("recent"))
-    check_completion(result, FRESHNESS_BOUND_SECONDS)
-    assert result.result() == expected
-
-
-def test_timeout_ends_a_rollback_behind_a_blocked_commit(store, attach, pool):
+def test_timeout_ends_the_rollback_of_a_schema_change_behind_a_blocked_commit(store, attach, pool):
     writer = attach("writer", writer=True).execute("CREATE TABLE items (id INT)")
-    cursor = writer.cursor().execute("USE db; BEGIN; FROM items; SET max_execution_time = 500")
+    cursor = writer.cursor().execute("USE db; BEGIN; CREATE SCHEMA app")
+    cursor.execute("SET max_execution_time = 500")
     probe = writer.cursor().execute("USE db; SET max_execution_time = 3000")
     rule = store.add_rule("pause", method="PUT", key_contains="manifest")
     pool.submit(writer.execute, "INSERT INTO items VALUES (1)")
@@ -105,37 +44,65 @@ def test_timeout_ends_a_rollback_behind_a_blocked_commit(store, attach, pool):
     check_completion(pool.submit(cursor.execute, "ROLLBACK"), TIMEOUT_SECONDS)
 
 
-def test_alter_does_not_block_a_query_for_which_its_function_waits(attach, pool):
-    writer = attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 1::BIGINT AS id")
-    cursor, blocked_queries = writer.cursor().execute("USE db"), set()
-
-    def look_up_id(value: int) -> int:
-        blocked_queries.update(wait([pool.submit(count_rows, cursor)], TIMEOUT_SECONDS).not_done)
-        return value
-
-    writer.create_function("look_up_id", look_up_id)
-    writer.execute("ALTER TABLE items ALTER id TYPE INT USING look_up_id(id)")
-    check_result(len(blocked_queries), expected=0, symptom=1)
-
-
-def test_first_request_after_an_outage_is_fresh(store, attach):
-    """A reader assumes an outage for 3 s after a failed poll. Load can delay a query for longer."""
-    writer = attach("writer", writer=True).execute("CREATE TABLE items (id INT)")
-    reader = attach("reader")
-    for row_count in range(1, 5):
-        with store.add_rule("reset", client="reader") as rule:
-            rule.wait_until_triggered()
-            writer.execute("INSERT INTO items VALUES (1)")
-            time.sleep(FRESHNESS_BOUND_SECONDS + 1)
-            store.set_network(client="reader", latency_ms=(1000, 1000))
-        check_result(count_rows(reader), expected=row_count, symptom=row_count - 1)
-        store.set_network(client="reader", latency_ms=(0, 0))
+def test_max_staleness_fails_promptly_if_the_daemon_is_killed_in_an_outage(store, attach, pool):
+    attach("writer", writer=True).execute("CREATE TABLE items (id INT)")
+    reader = attach("reader", max_staleness=1)
+    daemon_pid = get_daemon_pid(reader)
+    store.add_rule("reset", client="reader")
+    kill_process(daemon_pid)
+    # The snapshot must be older than `max_staleness`.
+    time.sleep(1.5)
+    query = pool.submit(fetch_row, reader, "SELECT count(*) FROM items")
+    check_completion(query, timeout=12)
+    with pytest.raises(duckdb.Error, match="stale snapshot"):
+        query.result()
 
 
-def test_standby_survives_the_loss_of_its_daemon(store, attach, pool, tmp_path):
-    with attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 0 AS id"):
-        standby = pool.submit(attach, "standby", writer=True, if_active="wait")
-        wait_until(lambda: store.count_requests(client="standby", key_contains="heartbeat") > 2)
-        kill_process(*find_daemons(tmp_path / "standby"))
-    with report_matching_error("daemon disconnected"):
-        assert count_rows(standby.result()) == 1
+def open_cursors(writer, reader):
+    """Returns cursors on so many versions that the first one, with two rows, has no replica."""
+    cursors = []
+    for row_count in range(2, 10):
+        writer.execute("INSERT INTO items VALUES (?)", [row_count])
+        cursors.append(reader.cursor(min_version=writer.version))
+    return cursors
+
+
+def start_outage_of_idle_reader(store, writer):
+    """Its daemon has adopted a version whose WAL it has not downloaded."""
+    time.sleep(4)
+    rule = store.add_rule("reset", client="reader", key_contains="logs/")
+    writer.execute("INSERT INTO texts SELECT sha256(range::TEXT) FROM range(100_000)")
+    rule.wait_until_triggered()
+    store.add_rule("reset", client="reader")
+    time.sleep(5)
+
+
+def test_cached_cursor_of_an_idle_reader_answers_in_an_outage(store, writer, open_reader, pool):
+    """The reader has reused that cursor's replica, and first waits for the newest version's WAL."""
+    writer.execute("CREATE TABLE texts (text TEXT)")
+    cursors = open_cursors(writer, open_reader(idle_timeout=1))
+    start_outage_of_idle_reader(store, writer)
+    query = pool.submit(count_rows, cursors[0])
+    check_completion(query, timeout=20)
+    assert query.result() == 2
+
+
+def test_idle_reader_answers_from_its_last_snapshot_in_an_outage(store, writer, open_reader, pool):
+    writer.execute("CREATE TABLE texts (text TEXT)")
+    reader = open_reader(idle_timeout=1)
+    assert count_rows(reader) == 1
+    start_outage_of_idle_reader(store, writer)
+    query = pool.submit(count_rows, reader)
+    error = query.exception(timeout=60)
+    report_symptom_if("from its cache" in str(error), str(error))
+    assert query.result() == 1
+
+
+def test_cursor_outlasts_a_killed_daemon_while_leases_are_refused(store, writer, open_reader, pool):
+    cursors = open_cursors(writer, open_reader())
+    daemon_pid = get_daemon_pid(cursors[-1])
+    store.add_rule("error", status=403, client="reader", method="PUT")
+    kill_process(daemon_pid)
+    query = pool.submit(count_rows, cursors[0])
+    check_completion(query, timeout=20)
+    assert query.result() == 2

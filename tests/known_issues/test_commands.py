@@ -1,26 +1,43 @@
-"""Commands that fail although they could wait, or succeed although they should refuse or repair."""
+"""Commands beside processes of earlier releases, and in a full or failing store."""
 
+import os
 import subprocess
+import sys
 from contextlib import suppress
+from pathlib import Path
+from textwrap import dedent
 
 import pytest
 
-import pailfs
 from e2e.commands import (
     generate_database_bytes,
     get_status,
-    import_generated_file,
-    invert_byte,
-    list_log_keys,
+    run_program,
     run_successfully,
     start_command,
+    start_program,
 )
-from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
-from testkit.mount import get_previous_release_binary, run_pailfs
+from e2e.support import write_file
+from known_issues.symptoms import (
+    KNOWN_ISSUE,
+    check_result,
+    report_symptom_if,
+)
+from testkit.mount import Mount, get_pailfs_binary, get_previous_release_binary, run_pailfs
+from testkit.programs import get_first_format_2_binary
+from testkit.store import Store
 
 pytestmark = KNOWN_ISSUE
 
-OUTAGE_SECONDS = 26
+
+def get_manifest_key(store, url):
+    return url.removeprefix(store.get_url("")) + "/manifest"
+
+
+def start_slow_command(store, cleanup, *arguments):
+    """Starts a command whose requests have the client name `slow`."""
+    variable = f"AWS_ENDPOINT_URL={store.get_endpoint('slow')}"
+    return start_program(cleanup, "env", variable, get_pailfs_binary(), *arguments)
 
 
 @pytest.fixture
@@ -28,56 +45,6 @@ def source_path(tmp_path):
     path = tmp_path / "source.duckdb"
     path.write_bytes(generate_database_bytes(1, seed=1))
     return path
-
-
-@pytest.fixture
-def select_minio(isolate_environment, monkeypatch):
-    monkeypatch.setenv("PAILFS_TEST_STORE", "minio")
-
-
-def test_repeated_copy_replaces_a_corrupt_object_of_its_target(store, url, tmp_path):
-    import_generated_file(url, tmp_path, 8)
-    run_successfully("copy", url, store.get_url())
-    key = list_log_keys(store)[0]
-    invert_byte(store, key, 1000)
-    run_successfully("copy", url, store.get_url())
-    result = run_pailfs("verify", store.get_url())
-    output = result.stdout + result.stderr
-    report_symptom_if(result.returncode == 1 and key.removeprefix("volume/") in output, output)
-    assert result.returncode == 0, output
-
-
-@pytest.mark.emulator_only
-def test_retention_outlasts_two_forward_steps_of_the_store_clock(store, url, attach):
-    attach("writer", writer=True).execute("CREATE TABLE items (id INT)").close()
-    version = max(point["version"] for point in pailfs.history(url))
-    attach("writer", writer=True).execute("DROP TABLE items").close()
-
-    def is_retained_after_step(offset_days):
-        store.set_clock_offset(offset_days * 86_400)
-        run_successfully("gc", url)
-        return version in {point["version"] for point in pailfs.history(url)}
-
-    assert is_retained_after_step(2)
-    check_result(is_retained_after_step(4), expected=True, symptom=False)
-
-
-def test_import_waits_through_an_outage_at_its_first_request(store, url, source_path, cleanup):
-    with store.add_rule("error") as rule:
-        process = start_command(cleanup, "import", source_path, url)
-        rule.wait_until_triggered()
-        with suppress(subprocess.TimeoutExpired):
-            process.wait(OUTAGE_SECONDS)
-    _, error = process.communicate()
-    report_symptom_if(process.returncode == 1 and "the store is unreachable" in error, error)
-    assert process.returncode == 0, error
-
-
-def test_volume_below_an_unreadable_volume_is_refused(store, source_path):
-    run_successfully("import", source_path, store.get_url("outer"))
-    store.add_rule("error", status=403, key_contains="outer/manifest")
-    result = run_pailfs("import", source_path, store.get_url("outer/inner"))
-    check_result(result.returncode, expected=1, symptom=0)
 
 
 @pytest.mark.requires("previous-release")
@@ -90,17 +57,125 @@ def test_import_refuses_an_old_writer_without_a_stored_lease(store, url, start_m
     check_result(get_status(url)["epoch"], expected=1, symptom=2)
 
 
-@pytest.mark.requires("minio")
-@pytest.mark.usefixtures("select_minio")
-def test_late_request_does_not_recreate_a_restore_point_on_minio(store, url, source_path):
-    """MinIO accepts `If-Match` on a missing key. The point's objects are no longer protected."""
-    assert store.kind == "minio"
-    rule = store.add_rule("apply_late", method="PUT", key_contains="history/", skip=1, count=1)
-    run_successfully("import", source_path, url)
-    run_successfully("retention", url, "0s")
-    run_successfully("gc", url)
-    assert run_successfully("history", url) == ""
+@pytest.mark.requires("previous-release", "minio")
+def test_recreated_manifest_of_an_old_writer_is_refused(cleanup, tmp_path):
+    """That release keeps no owner record, so only the lost manifest had its last version."""
+    store = cleanup.enter_context(Store(kind="minio"))
+    url, environment = store.get_url(), store.get_environment()
+    binary = get_first_format_2_binary()
+    with Mount(
+        url, tmp_path / "writer", environment=environment, writer=True, binary=binary
+    ) as old:
+        rule = store.add_rule("apply_late", method="PUT", key_contains="manifest", count=1)
+        for content in (b"older", b"newer"):
+            write_file(old.latest / "data", content)
+        old.kill()
+    store.delete_object("volume/manifest")
     rule.release_requests()
     rule.wait_until_completed()
-    history = run_successfully("history", url)
-    report_symptom_if(history, f"a deleted restore point is listed: {history}")
+    with (
+        pytest.raises(RuntimeError, match="rolled back"),
+        Mount(url, tmp_path / "reader", environment=environment) as reader,
+    ):
+        contents = [path.read_bytes() for path in reader.latest.iterdir()]
+        report_symptom_if(contents != [b"newer"], f"the reader has {contents}")
+
+
+@pytest.mark.emulator_only
+@pytest.mark.requires("previous-release")
+def test_history_survives_clock_steps_under_an_old_collector(store, url, source_path):
+    for seed in range(2):
+        source_path.write_bytes(generate_database_bytes(1, seed))
+        run_successfully("import", source_path, url, "--replace")
+    point_count = run_successfully("history", url).count("\n")
+    assert point_count > 1
+    for offset_days in (30, 60, 90):
+        store.set_clock_offset(offset_days * 24 * 60 * 60)
+        assert run_pailfs("gc", url, binary=get_first_format_2_binary()).returncode == 0
+    check_result(run_successfully("history", url).count("\n"), expected=point_count, symptom=1)
+
+
+def test_delete_frees_a_store_that_accepts_no_write(store, url, source_path):
+    """Its commit point is the PUT of a tombstone, for which only the history can make room."""
+    run_successfully("import", source_path, url)
+    with store.add_rule("error", method="PUT"):
+        result = run_pailfs("delete", url, "--yes")
+    report_symptom_if("the store is unreachable" in result.stderr, result.stderr)
+    assert result.returncode == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a file system")
+def test_delete_frees_a_full_disk_after_its_writer_is_killed(tmp_path):
+    """The PUT of a heartbeat request precedes the deletion of the history that makes room."""
+    script = """
+        mkdir disk && mount -t tmpfs -o size=16m tmpfs disk
+        url="file://$PWD/disk/volume"
+        "$0" -c "$1" "$url" "$PWD/cache"
+        cat /dev/zero >disk/filler || true
+        pailfs delete "$url" --yes 2>&1 || echo "delete failed"
+    """
+    writer_source = """
+        import os, sys, pailfs
+        from e2e.support import get_daemon_pid
+        from extension.attachments import kill_process
+        for index in range(3):
+            with pailfs.open_writer(sys.argv[1], cache_directory=sys.argv[2]) as writer:
+                writer.execute(f"CREATE TABLE table_{index} AS FROM range(1000)")
+        writer = pailfs.open_writer(sys.argv[1], cache_directory=sys.argv[2])
+        kill_process(get_daemon_pid(writer))
+        os._exit(0)
+    """
+    command = ["unshare", "--mount", "sh", "-ec", script, sys.executable, dedent(writer_source)]
+    output = run_program("env", f"PYTHONPATH={Path(__file__).parents[1]}", *command, cwd=tmp_path)
+    has_failed = "delete failed" in output
+    report_symptom_if(has_failed and "volume/standby: No space left on device" in output, output)
+    assert not has_failed, output
+
+
+def test_writer_opens_beside_an_unreadable_summary(store, url, source_path, cleanup):
+    """MinIO answers 503 for an object that is damaged on its disk, as it does to throttle."""
+    run_successfully("import", source_path, url)
+    rule = store.add_rule(
+        "error", operation="GetObject", key_contains="history-summary", status=503
+    )
+    process = start_command(cleanup, "import", source_path, url, "--replace")
+    rule.wait_until_triggered()
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(15)
+    check_result(process.returncode, expected=0, symptom=None)
+
+
+@pytest.mark.emulator_only
+@pytest.mark.without_history
+def test_export_refuses_a_rollback_whose_only_record_is_unreadable(
+    store, url, source_path, tmp_path
+):
+    older_content = source_path.read_bytes()
+    run_successfully("import", source_path, url)
+    manifest_key = get_manifest_key(store, url)
+    older_manifest = store.get_object(manifest_key)
+    # Without history, the next writer can otherwise collect that version's objects.
+    run_successfully("snapshot", "create", url, "older")
+    source_path.write_bytes(generate_database_bytes(1, seed=2))
+    run_successfully("import", source_path, url, "--replace")
+    run_successfully("snapshot", "create", url, "newer")
+    store.put_object(manifest_key, older_manifest)
+    assert "rolled back" in run_pailfs("verify", url).stderr
+    store.add_rule("error", operation="GetObject", key_contains="snapshot", status=403)
+    result = run_pailfs("export", url, output_path := tmp_path / "export.duckdb")
+    is_outdated = result.returncode == 0 and output_path.read_bytes() == older_content
+    report_symptom_if(is_outdated, "the export lacks the last commit")
+    assert "rolled back" in result.stderr
+
+
+def test_import_refuses_a_writer_that_checks_for_a_rollback(store, url, source_path, cleanup):
+    """A writer's heartbeats start only after the check that follows its first manifest."""
+    run_successfully("import", source_path, url)
+    arguments = ["import", source_path, url, "--replace"]
+    with store.add_rule("pause", client="slow", method="PUT", key_contains="manifest") as takeover:
+        start_slow_command(store, cleanup, *arguments)
+        takeover.wait_until_triggered()
+        check = store.add_rule("pause", client="slow", key_contains="history")
+    check.wait_until_triggered()
+    run_pailfs(*arguments)
+    check_result(get_status(url)["epoch"], expected=2, symptom=3)

@@ -1,59 +1,35 @@
 """A default mount accepts commits of stock DuckDB that a replay changes, or cannot apply."""
 
+import shutil
 import signal
+import subprocess
+import sys
 
+import duckdb
 import pytest
 
-from e2e.support import wait_until
+from e2e.support import count_rows, wait_until
 from extension.attachments import fetch_row
 from extension.clients import BASE_CONFIG
-from known_issues.cases import Case, run_steps
 from known_issues.symptoms import (
     KNOWN_ISSUE,
     check_result,
     report_matching_error,
     report_symptom_if,
 )
-from reports.sql_client import DUCKDB_1_5, QueryError
+from reports.sql_client import DUCKDB_2_0_0
+from reports.test_mount_clients import CREATE_ITEMS, DAEMON_SCRIPT
+from reports.test_mount_replays import (
+    ADD_NOTE,
+    APPEND_STRUCT,
+    CREATE_KEYS,
+    LOAD_ROWS,
+    LOAD_STRUCTS,
+    STORED_NULLS,
+)
+from reports.test_safe_mounts import WITHOUT_WAL
 
 pytestmark = KNOWN_ISSUE
-
-WRITER_1_5 = (DUCKDB_1_5, "STORAGE_VERSION 'v1.5.0'")
-CREATE_TABLES = """
-    CREATE TABLE items AS SELECT 1 AS id; CREATE TABLE staging AS SELECT 2 AS id; CHECKPOINT;
-"""
-WRONG_REPLAYS = {
-    "value_restored_after_bulk_load": Case(
-        [
-            """CREATE TABLE items (id INT, value INT);
-            BEGIN; INSERT INTO items SELECT range, range * 7919 % 1000 FROM range(700_000);
-            UPDATE items SET value = NULL WHERE id = 5; COMMIT;
-            UPDATE items SET value = 595 WHERE id = 5"""
-        ],
-        "SELECT value = 595 FROM items WHERE id = 5",
-        expected=True,
-        symptom=False,
-    ),
-    "1.5_insert_beside_swap": Case(
-        [
-            CREATE_TABLES + "BEGIN; DROP TABLE items; ALTER TABLE staging RENAME TO items",
-            "INSERT INTO staging VALUES (3)",
-            "COMMIT",
-        ],
-        "SELECT list(id ORDER BY id) FROM items",
-        expected=[2, 3],
-        symptom=[2],
-    ),
-    "1.5_geometry_index": Case(
-        [
-            """CREATE TABLE items (site GEOMETRY UNIQUE);
-            INSERT INTO items SELECT 'POINT (' || range || ' 2)' FROM range(5); CHECKPOINT"""
-        ],
-        "SELECT count(*) FROM items WHERE site = 'POINT (2 2)'",
-        expected=1,
-        symptom=0,
-    ),
-}
 
 
 def kill_client(mount, client):
@@ -61,26 +37,33 @@ def kill_client(mount, client):
     wait_until(lambda: mount.get_status()["open_files"] == 0)
 
 
-@pytest.mark.parametrize("name", WRONG_REPLAYS)
-def test_next_client_gets_the_answer_of_a_killed_one(mount, start_stock_writer, name):
-    case = WRONG_REPLAYS[name]
-    client = start_stock_writer(*WRITER_1_5) if name.startswith("1.5") else start_stock_writer()
-    run_steps(client, case.steps)
-    assert client.run_query(case.query) == [(case.expected,)]
+def test_size_of_a_crashed_database_is_that_of_its_open(mount, start_stock_writer):
+    """An archiver that lists no directory copies only the size from before the recovery."""
+    client, path = start_stock_writer(), mount.latest / "x.duckdb"
+    client.run_query("CREATE TABLE items AS SELECT 1 AS id")
     kill_client(mount, client)
-    [(value,)] = start_stock_writer().run_query(case.query)
-    check_result(value, expected=case.expected, symptom=case.symptom)
+    size = path.stat().st_size
+    report_symptom_if(len(path.read_bytes()) > size, "the open has enlarged the file")
 
 
-def test_insert_after_a_failed_rename_of_duckdb_1_5_stays_in_its_table(start_stock_writer, attach):
-    query = "SELECT (SELECT count(*) FROM staging), (SELECT count(*) FROM items)"
-    client = start_stock_writer(*WRITER_1_5)
-    run_steps(client, [CREATE_TABLES, "BEGIN; ALTER TABLE staging ALTER id SET DEFAULT 0"])
-    with pytest.raises(QueryError, match="conflict"):
-        client.run_query("ALTER TABLE staging RENAME TO items")
-    client.call_method("run_query", "COMMIT", 1)
-    assert client.run_query(f"INSERT INTO staging VALUES (3); {query}") == [(2, 1)]
-    check_result(fetch_row(attach("reader"), query), expected=(2, 1), symptom=(1, 2))
+def test_listed_size_of_a_database_with_an_idle_fork_is_that_of_its_open(mount):
+    """Only an open kills the fork, and recovers the WAL."""
+    path = mount.latest / "x.duckdb"
+    command = [sys.executable, "-c", DAEMON_SCRIPT, path, CREATE_ITEMS]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
+        assert process.wait(60) == 0
+        sizes = {own: own.stat().st_size for own in mount.latest.iterdir()}
+        report_symptom_if(len(path.read_bytes()) > sizes[path], "the open has enlarged the file")
+
+
+def test_commit_without_a_wal_is_saved(mount, start_stock_writer, attach):
+    client = start_stock_writer(options="RECOVERY_MODE 'no_wal_writes'")
+    client.run_query("CREATE TABLE items AS SELECT 1 AS id; CHECKPOINT; FROM items")
+    # The commit makes no request that the mount could refuse.
+    mount.pause()
+    client.run_query("INSERT INTO items VALUES (2)")
+    mount.resume()
+    check_result(count_rows(attach("reader")), expected=2, symptom=1)
 
 
 def test_sequence_continues_after_a_transaction_above_memory_limit(mount, start_stock_writer):
@@ -98,53 +81,72 @@ def test_sequence_continues_after_a_transaction_above_memory_limit(mount, start_
     report_symptom_if(next_id <= 2_000_000, f"nextval repeats the committed id {next_id}")
 
 
-def test_recovery_keeps_the_row_group_size_of_its_client(mount, start_stock_writer):
-    client = start_stock_writer(options="ROW_GROUP_SIZE 2048")
-    client.run_query("CREATE TABLE items (id BIGINT);" + "INSERT INTO items FROM range(1000);" * 3)
+def test_sequence_value_of_a_rolled_back_transaction_is_not_repeated(mount, start_stock_writer):
+    """Closing a cursor after `fetchone()` rolls its transaction back too."""
+    client = start_stock_writer()
+    client.run_query("CREATE SEQUENCE ids; CREATE TABLE items (id INT)")
+    [(first_id,)] = client.run_query("BEGIN; SELECT nextval('ids')")
+    client.run_query(f"ROLLBACK; INSERT INTO items VALUES ({first_id})")
     kill_client(mount, client)
-    client = start_stock_writer(options="ROW_GROUP_SIZE 2048")
-    with report_matching_error("Corrupted segment tree"):
-        client.run_query("ALTER TABLE items ADD COLUMN note INT; INSERT INTO items VALUES (1, 1)")
-    assert client.run_query("SELECT len(list(id)) FROM items") == [(3001,)]
+    [(next_id,)] = start_stock_writer().run_query("SELECT nextval('ids')")
+    check_result(next_id, expected=first_id + 1, symptom=first_id)
 
 
-def test_expression_index_of_duckdb_1_4_is_recovered(mount, start_stock_writer):
-    """`date_trunc` has another type in 2.0.1. The mount checks the index while it is empty."""
-    client = start_stock_writer("duckdb-1.4")
-    client.run_query("""
-        CREATE TABLE items (day DATE); CREATE INDEX by_month ON items (date_trunc('month', day));
-        INSERT INTO items SELECT DATE '2026-01-01' + range::INT FROM range(100); CHECKPOINT;
-        DELETE FROM items WHERE day = '2026-01-05'
-    """)
-    kill_client(mount, client)
-    with report_matching_error("Input/output error"):
-        assert start_stock_writer("duckdb-1.4").run_query("SELECT count(*) FROM items") == [(99,)]
-
-
-def test_idle_fork_of_a_killed_client_does_not_prevent_the_recovery(
-    mount, start_python, start_stock_writer
+def test_replaced_geometry_column_keeps_a_coordinate_system(
+    mount, start_stock_writer, attach, tmp_path
 ):
-    client = start_python(f"""
-        import duckdb, signal
-        connection = duckdb.connect("{mount.latest}/x.duckdb", config={BASE_CONFIG})
-        connection.execute("CREATE TABLE items AS SELECT 1 AS id")
-        if os.fork() == 0:
-            sys.stdin.read()
-        os.kill(os.getpid(), signal.SIGKILL)
-    """)
-    assert client.wait(60) == -signal.SIGKILL
-    with report_matching_error("Input/output error"):
-        assert start_stock_writer().run_query("FROM items") == [(1,)]
+    """The mount refuses only a further column, so the first one is copied."""
+    with duckdb.connect(config=BASE_CONFIG) as connection:
+        connection.execute(f"""ATTACH '{tmp_path}/x.duckdb' (STORAGE_VERSION 'v1.0.0');
+            CREATE TABLE x.depots (site GEOMETRY)""")
+    shutil.copy(tmp_path / "x.duckdb", mount.latest)
+    query, expected = "SELECT typeof(any_value(site)) FROM depots", ("GEOMETRY('OGC:CRS84')",)
+    replace = f"CREATE OR REPLACE TABLE depots (site {expected[0]})"
+    assert start_stock_writer().run_query(f"{replace}; {query}") == [expected]
+    check_result(fetch_row(attach("reader"), query), expected=expected, symptom=("GEOMETRY",))
 
 
-def test_reader_replays_an_alter_of_a_table_that_names_the_alias_of_its_writer(
-    start_stock_writer, attach
+def test_struct_behind_deleted_nulls_of_its_load_keeps_its_fields(start_stock_writer, attach):
+    """The WAL equals that of a small batch with the wrong value."""
+    start_stock_writer().run_query(f"""{LOAD_STRUCTS};
+        INSERT INTO items VALUES (-1, {{'amount': 4}});
+        DELETE FROM items WHERE id % 1000 > 0; COMMIT""")
+    [refund] = fetch_row(attach("reader"), "SELECT refund FROM items WHERE id = -1")
+    check_result(refund, expected={"amount": 4}, symptom={"amount": None})
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        f"{LOAD_ROWS}; {ADD_NOTE}; {WITHOUT_WAL}; {APPEND_STRUCT}",
+        f"""{ADD_NOTE}; INSERT INTO items (id, refund) SELECT -2, row(0) FROM range(2048);
+        {APPEND_STRUCT}; {LOAD_ROWS}; {WITHOUT_WAL}; DELETE FROM items WHERE id IN (3, -2)""",
+    ],
+    ids=["appends_it", "deletes_the_first_values"],
+)
+def test_commit_by_checkpoint_keeps_an_appended_struct(start_stock_writer, attach, statements):
+    start_stock_writer().run_query(f"{STORED_NULLS}; {statements}")
+    [refund] = fetch_row(attach("reader"), "SELECT refund FROM items WHERE id + 0 = -1")
+    check_result(refund, expected={"amount": -1}, symptom={"amount": None})
+
+
+@pytest.mark.parametrize(
+    "statement", [ADD_NOTE, CREATE_KEYS], ids=["alter", "key_of_another_table"]
+)
+def test_checkpoint_whose_commit_empties_a_struct_before_a_load_is_accepted(
+    start_stock_writer, statement
 ):
-    start_stock_writer().run_query("""
-        CREATE MACRO is_valid(id) AS id > 0;
-        CREATE TABLE items (id INT CHECK (x.main.is_valid(id)));
-        INSERT INTO items VALUES (1); CHECKPOINT; ALTER TABLE items ADD COLUMN note INT
-    """)
-    assert fetch_row(attach("reader", alias="x"), "FROM items") == (1, None)
-    with report_matching_error("Failure while replaying WAL.*is_valid"):
-        assert fetch_row(attach("reader"), "FROM items") == (1, None)
+    """The merged row groups are those of a checkpoint that loses the fields."""
+    client = start_stock_writer()
+    client.run_query(f"{STORED_NULLS}; {APPEND_STRUCT}; {statement}; {LOAD_ROWS}")
+    with report_matching_error(f"exited with code {-signal.SIGKILL}$"):
+        client.run_query(f"{WITHOUT_WAL}; UPDATE items SET refund = row(NULL) WHERE id = -1")
+
+
+def test_checkpoint_of_duckdb_2_0_0_can_change_a_struct_behind_a_deleted_row(start_stock_writer):
+    """After a failed commit, that release can give the struct the value of a deleted row."""
+    client = start_stock_writer(DUCKDB_2_0_0)
+    client.run_query(f"""{STORED_NULLS}; INSERT INTO items (id) FROM range(5000, 10_000);
+        DELETE FROM items WHERE id = 5001; {APPEND_STRUCT}; {LOAD_ROWS}""")
+    with report_matching_error(f"exited with code {-signal.SIGKILL}$"):
+        client.run_query(f"{WITHOUT_WAL}; UPDATE items SET refund = row(8) WHERE id = -1")

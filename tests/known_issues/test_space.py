@@ -4,9 +4,8 @@ import time
 
 import pytest
 
-from e2e.commands import get_status, run_successfully
-from e2e.support import find_daemons, wait_until
-from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
+from e2e.commands import get_status
+from known_issues.symptoms import KNOWN_ISSUE, report_symptom_if
 
 pytestmark = [KNOWN_ISSUE, pytest.mark.without_history]
 
@@ -29,6 +28,8 @@ def test_blocks_of_a_rolled_back_load_are_collected(store, url, attach):
         INSERT INTO items VALUES (1)
     """)
     check_space_ratio(store, url)
+    # One checkpoint only makes the blocks live: DuckDB truncates the file after its sync.
+    assert get_status(url)["live_bytes"] < 10_000_000
 
 
 def test_space_bound_includes_the_index_of_very_compressible_chunks(store, url, attach):
@@ -36,16 +37,3 @@ def test_space_bound_includes_the_index_of_very_compressible_chunks(store, url, 
     writer = attach("writer", config=config, **WRITER_OPTIONS)
     writer.execute("CREATE TABLE items AS SELECT range // 2000 FROM range(20_000_000); CHECKPOINT")
     check_space_ratio(store, url)
-
-
-def test_late_request_does_not_recreate_the_lease_of_a_closed_reader(store, url, attach, tmp_path):
-    attach("writer", writer=True).execute("CREATE TABLE items (id INT)").close()
-    selection = {"client": "reader", "method": "PUT", "key_contains": "/leases/", "count": 1}
-    with store.add_rule("apply_late", **selection) as rule:
-        attach("reader").close()
-        wait_until(lambda: not find_daemons(tmp_path))
-        assert not get_status(url)["leases"]
-    rule.wait_until_completed()
-    run_successfully("gc", url)
-    lease_count = sum(not lease["expired"] for lease in get_status(url)["leases"])
-    check_result(lease_count, expected=0, symptom=1)

@@ -5,6 +5,7 @@ from testkit.child_process import CallError, ChildProcess
 from testkit.mount import REPOSITORY_ROOT
 
 DATABASE_NAME = "x.duckdb"
+DUCKDB_1_4 = "duckdb-1.4"
 DUCKDB_1_5 = "duckdb-1.5"
 DUCKDB_2_0_0 = "duckdb-2.0.0"
 # DuckDB raised an exception. The message starts with its class name.

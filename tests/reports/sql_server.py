@@ -1,6 +1,7 @@
 """The side of `SqlClient` that runs in its child process."""
 
 import json
+import os
 from collections import defaultdict
 from contextlib import suppress
 
@@ -19,6 +20,9 @@ class SqlServer:
         with suppress(duckdb.Error):
             self._connection.close()
         self._connection = duckdb.connect(path, read_only, BASE_CONFIG | config)
+
+    def check_access(self, path):
+        return os.access(path, os.F_OK)
 
     def run_query(self, query, connection_index=0):
         """Returns the rows, in which a value that JSON lacks is a string."""

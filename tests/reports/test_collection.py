@@ -36,10 +36,11 @@ def test_readers_recover_from_an_outage_that_outlasts_their_lease(
     """https://github.com/slatedb/slatedb/issues/1888"""
     _, writer = start_writer(options=FREQUENT_MAINTENANCE_OPTIONS)
     write_generations(writer, [0])
-    writer_leases, original_logs = list_keys(store, "leases/"), list_keys(store, "logs/")
+    writer_leases = list_keys(store, "leases/")
     mount = start_mount("reader", options=NO_CACHE_OPTIONS + SHORT_LEASE_OPTIONS)
     held_reader = start_client().open_database(mount.latest, read_only=True)
-    largest_log = max(original_logs, key=store.list_objects().get)
+    log_sizes = store.list_objects("volume/logs/")
+    largest_log = max(log_sizes, key=log_sizes.get)
 
     with store.add_rule("black_hole", client="reader"):
         write_generations(writer, [FULL_REWRITE_PERIOD * index for index in (1, 2, 3)])
@@ -85,7 +86,8 @@ def test_slow_uploads_are_not_collected(store, url, start_writer, start_mount, i
     Small blocks give the index enough entries to need tables.
     """
     row_count = 200_000
-    _, creator = start_writer("creator", default_block_size=16384)
+    # A compaction by the creator would leave too few sparse objects for the next writer.
+    _, creator = start_writer("creator", ("--maintenance-interval=1h",), default_block_size=16384)
     write_generations(creator, range(6), row_count)
     creator.close_database()
     observed_generations = []

@@ -1,11 +1,14 @@
 """An idle writer publishes its unlinks, renames and closed files."""
 
 import os
+import shutil
+from contextlib import nullcontext
 
 import pytest
 
 from e2e.commands import create_database, get_status, list_names, read_directory, run_program
 from e2e.support import FRESHNESS_BOUND_SECONDS, wait_until, write_file
+from faults.poll_faults import pause_mount
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_5
 
 WAL_NAME = f"{DATABASE_NAME}.wal"
@@ -36,11 +39,13 @@ def test_readers_switch_to_a_renamed_database(start_writer, start_mount, start_c
 
 
 def test_upgraded_storage_version_opens_on_readers_and_after_a_crash(
-    start_writer, start_mount, start_client
+    start_writer, start_mount, start_client, tmp_path
 ):
-    writer, old_client = start_writer(packages=DUCKDB_1_5)
+    old_client = start_client(DUCKDB_1_5).open_database(tmp_path)
     old_client.run_query("CREATE TABLE items AS FROM range(1)")
     old_client.close_database()
+    writer = start_mount("writer", writer=True)
+    shutil.copy(tmp_path / DATABASE_NAME, writer.latest)
     client = start_client().close_database()
     client.run_query(
         f"ATTACH '{writer.latest / DATABASE_NAME}' AS db (STORAGE_VERSION 'v2.0.0');"
@@ -65,13 +70,23 @@ def test_new_reader_does_not_download_a_checkpointed_wal(store, start_writer, st
     assert sum(row.response_bytes for row in store.get_counters(client="reader")) < 8 << 20
 
 
-def test_reader_does_not_wait_for_a_checkpoint_that_has_happened(url, open_writer, open_reader):
+@pytest.mark.parametrize("commit_count", [1, 6])
+def test_reader_does_not_wait_for_a_checkpoint_that_has_happened(
+    commit_count, url, open_writer, open_reader
+):
     writer = open_writer(config={"checkpoint_threshold": "1TiB"})
     writer.execute("CREATE TABLE items AS SELECT 0 AS id FROM range(12_000_000); CHECKPOINT")
     reader = open_reader()
-    writer.execute("UPDATE items SET id = 1")
+    # An uncommitted schema change postpones the automatic checkpoint.
+    blocker = writer.cursor().execute("BEGIN; CREATE TABLE uncommitted (id INT)")
+    # The reader gets several commits at once, and runs during a single one.
+    with pause_mount(reader) if commit_count > 1 else nullcontext():
+        for index in range(commit_count):
+            condition = f"rowid // {12_000_000 // commit_count} = {index}"
+            writer.execute(f"UPDATE items SET id = 1 WHERE {condition}")
     wal_version = writer.version
     assert get_status(url)["files"]["pailfs.duckdb.wal"] > 128 << 20
+    blocker.execute("ROLLBACK")
     writer.execute("CHECKPOINT")
     wait_until(lambda: len(get_status(url)["files"]) == 1, FRESHNESS_BOUND_SECONDS)
     result = reader.execute("SELECT sum(id) FROM items", min_version=wal_version)

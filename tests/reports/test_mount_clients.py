@@ -1,15 +1,20 @@
 """No client of a writer mount escapes its guards, by a fork, a link or an outage."""
 
 import os
+import select
+import shutil
 import signal
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from e2e.support import wait_until
-from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, QueryError
+from reports.sql_client import DATABASE_NAME, DUCKDB_2_0_0, QueryError
 from reports.test_mount_sharing import WAL_NAME, mount, run_and_close  # noqa: F401
 from reports.test_safe_mounts import REFUSED, check_refusal
 from testkit.mount import run_pailfs
@@ -44,12 +49,13 @@ def test_forked_client_is_killed_before_it_sees_an_error(mount, start_mount, eve
         if event == "killed":
             assert insert_row() == "[(1,)]\n"
             mount.kill()
-            os.set_blocking(process.stdout.fileno(), False)
-            wait_until(lambda: process.stdout.buffer.read() == b"")
         else:
             start_mount("successor", writer=True)
-            wait_until(lambda: mount.get_status()["state"] == "fenced")
-            assert insert_row() == ""
+            with suppress(BrokenPipeError):
+                os.write(process.stdin.fileno(), b"INSERT INTO items VALUES (2)\n")
+        os.set_blocking(process.stdout.fileno(), False)
+        assert select.select([process.stdout], [], [], 60)[0]
+        assert process.stdout.buffer.read() == b""
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
@@ -71,7 +77,7 @@ def test_client_is_stopped_while_a_takeover_could_go_unnoticed(
 def test_database_whose_wal_would_be_elsewhere_is_not_created(mount, start_client, url, tmp_path):
     (tmp_path / DATABASE_NAME).symlink_to(mount.latest / DATABASE_NAME)
     with pytest.raises(QueryError, match=REFUSED):
-        start_client(DUCKDB_1_5).open_database(tmp_path)
+        start_client(DUCKDB_2_0_0).open_database(tmp_path)
     check_refusal(mount, "symbolic link")
     with pytest.raises(QueryError, match=REFUSED):
         start_client().run_query(f"ATTACH '{mount.latest / DATABASE_NAME}?threads=4' AS x")
@@ -79,8 +85,8 @@ def test_database_whose_wal_would_be_elsewhere_is_not_created(mount, start_clien
     assert not list(mount.latest.iterdir())
     assert "contains a '?'" in run_pailfs("mount", url, tmp_path / "reader?").stderr
 
-    run_and_close(start_client(DUCKDB_1_5), mount.latest, "SELECT 1")
-    start_client(DUCKDB_1_5).open_database(tmp_path).run_query(CREATE_ITEMS)
+    run_and_close(start_client(DUCKDB_2_0_0), mount.latest, "SELECT 1")
+    start_client(DUCKDB_2_0_0).open_database(tmp_path).run_query(CREATE_ITEMS)
     assert (mount.latest / WAL_NAME).exists()
 
 
@@ -111,8 +117,133 @@ def test_copy_after_a_crash_has_every_commit(crashed_mount, start_client, tmp_pa
         assert run_and_close(start_client(), directory, "FROM items") == [(1,)]
 
 
+def test_archive_after_a_crash_has_every_commit(crashed_mount, start_client, tmp_path):
+    """Python's `tarfile` takes each file's size before it opens the file."""
+    archive = shutil.make_archive(tmp_path / "backup", "tar", crashed_mount.latest)
+    subprocess.run(["tar", "--extract", "--file", archive], cwd=tmp_path, check=True)
+    assert run_and_close(start_client(), tmp_path, "FROM items") == [(1,)]
+
+
+@pytest.mark.parametrize("name", [WAL_NAME, DATABASE_NAME])
+@pytest.mark.parametrize("suffix", ["", ".partial"], ids=["copied", "renamed"])
+def test_listing_during_a_restore_keeps_the_wal(mount, start_client, name, suffix):
+    """The restore can still replace or remove the other file."""
+    client, wal_path = start_client().open_database(mount.latest), mount.latest / WAL_NAME
+    client.run_query(f"PRAGMA disable_checkpoint_on_shutdown; {CREATE_ITEMS}")
+    content = (mount.latest / name).read_bytes()
+    client.close_database()
+    wait_until(lambda: mount.get_status()["open_files"] == 0)
+    (mount.latest / (name + suffix)).write_bytes(content)
+    if suffix:
+        (mount.latest / (name + suffix)).rename(mount.latest / name)
+    wait_until(lambda: mount.get_status()["open_files"] == 0)
+    assert wal_path in list(mount.latest.iterdir())
+    assert wal_path.stat().st_size > 0
+
+    query = "PRAGMA disable_checkpoint_on_shutdown; INSERT INTO items VALUES (2); FROM items"
+    assert run_and_close(client, mount.latest, query) == [(1,), (2,)]
+    wait_until(lambda: mount.get_status()["open_files"] == 0)
+    assert wal_path in list(mount.latest.iterdir())
+    assert wal_path.stat().st_size == 0
+
+
+@pytest.mark.parametrize("name", [WAL_NAME, DATABASE_NAME])
+def test_listed_size_of_a_touched_database_is_that_of_its_open(crashed_mount, name):
+    path = crashed_mount.latest / DATABASE_NAME
+    subprocess.run(["touch", crashed_mount.latest / name], check=True)
+    wait_until(lambda: crashed_mount.get_status()["open_files"] == 0)
+    sizes = {own: own.stat().st_size for own in crashed_mount.latest.iterdir()}
+    assert len(path.read_bytes()) == sizes[path]
+
+
+@pytest.mark.parametrize("name", [WAL_NAME, DATABASE_NAME])
+def test_listing_after_a_write_without_a_truncation_keeps_the_wal(crashed_mount, name):
+    """A resumed restore appends to a file, and can then set its time."""
+    wal_path = crashed_mount.latest / WAL_NAME
+    with (crashed_mount.latest / name).open("ab") as file:
+        file.write(b"\0")
+    subprocess.run(["touch", crashed_mount.latest / name], check=True)
+    wait_until(lambda: crashed_mount.get_status()["open_files"] == 0)
+    assert wal_path in list(crashed_mount.latest.iterdir())
+    assert wal_path.stat().st_size > 0
+
+
+def test_listing_after_a_crash_returns_during_an_outage(store, crashed_mount, start_client):
+    with store.add_rule("reset", client="writer"):
+        subprocess.run(["ls", f"{crashed_mount.latest}/"], check=True, timeout=60)
+    assert run_and_close(start_client(), crashed_mount.latest, "FROM items") == [(1,)]
+
+
+@pytest.fixture
+def restarted_mount(crashed_mount, start_mount):
+    crashed_mount.unmount()
+    return start_mount("restarted", writer=True, accepts_duckdb_faults=False)
+
+
+def test_creation_that_precedes_the_mount_keeps_the_wal(restarted_mount, start_client):
+    """These are DuckDB's first requests if it has found no database in the empty mountpoint."""
+    wal_path = restarted_mount.latest / WAL_NAME
+    with ThreadPoolExecutor(1) as executor, pytest.raises(PermissionError):
+        executor.submit(lambda: wal_path.is_file() and wal_path.unlink()).result()
+    assert "before the mount had started" in restarted_mount.read_log()
+    assert run_and_close(start_client(), restarted_mount.latest, "FROM items") == [(1,)]
+
+
+@pytest.mark.parametrize("case", ["new_process", "after_lookup", "after_listing", "repeated"])
+def test_wal_can_be_removed_from_a_new_mount(restarted_mount, case):
+    wal_path = restarted_mount.latest / WAL_NAME
+
+    def remove_wal():
+        if case == "new_process":
+            subprocess.run(["rm", "-f", wal_path], check=True)
+        elif case == "after_lookup":
+            (restarted_mount.latest / DATABASE_NAME).stat()
+        elif case == "after_listing":
+            list(restarted_mount.latest.iterdir())
+        else:
+            with suppress(PermissionError):
+                wal_path.unlink()
+        wal_path.unlink(missing_ok=True)
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(remove_wal).result()
+    assert not wal_path.exists()
+
+
 def test_recovery_needs_no_existing_cache_directory(crashed_mount, start_client):
     client = start_client().close_database()
     crashed_mount.cache_directory.rename(f"{crashed_mount.cache_directory}.old")
     client.run_query(f"ATTACH '{crashed_mount.latest / DATABASE_NAME}' (TYPE duckdb)")
     assert client.run_query("FROM x.items") == [(1,)]
+
+
+@pytest.mark.parametrize("is_writer", [False, True])
+def test_wal_of_a_dead_reader_mount_is_not_reported_as_absent(
+    crashed_mount, start_mount, is_writer
+):
+    """DuckDB would answer from the checkpoint, whose catalog it has just read."""
+    reader_mount = start_mount("reader")
+    wal_path = (reader_mount.latest / WAL_NAME).resolve(strict=True)
+    reader_mount.kill()
+    assert (start_mount("reader", writer=is_writer).latest / WAL_NAME).exists()
+    with pytest.raises(OSError, match="Input/output error"):
+        wal_path.read_bytes()
+
+
+def test_wal_of_an_ending_reader_mount_is_not_reported_as_absent(crashed_mount, start_mount):
+    def is_closing():
+        return subprocess.run(["head", "-c1", path], capture_output=True).returncode != 0
+
+    reader_mount = start_mount("reader", accepts_duckdb_faults=False)
+    path = (reader_mount.latest / DATABASE_NAME).resolve(strict=True)
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.kill(reader_mount.get_status()["pid"], signal.SIGTERM)
+        wait_until(is_closing)
+        time.sleep(0.5)  # DuckDB loads the catalog.
+        with pytest.raises(OSError, match="Input/output error"):
+            path.with_name(WAL_NAME).read_bytes()
+        wait_until(lambda: bytes(reader_mount.mountpoint) not in Path("/proc/mounts").read_bytes())
+    finally:
+        with suppress(OSError):
+            os.close(descriptor)

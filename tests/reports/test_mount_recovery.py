@@ -6,6 +6,7 @@ https://github.com/duckdb/duckdb/pull/23848
 
 import os
 import shutil
+import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -438,3 +439,21 @@ def test_writer_recomputes_lost_values_only_on_request(
         open_writer()
     monkeypatch.setenv(RECOMPUTE_VARIABLE, "true")
     assert open_writer().execute("SELECT typeof(key) FROM items").fetchall() == [("UUID",)]
+
+
+def test_killed_listing_does_not_cancel_its_recovery(
+    python_wrapper, start_writer, start_mount, start_client, tmp_path
+):
+    python_wrapper()
+    crash_after_query(start_writer("old")[1], UPDATE_OF_NULL)
+    mount = start_mount("new", writer=True)
+    started_path, resume_path = tmp_path / "started", tmp_path / "resume"
+    python_wrapper(f"touch '{started_path}'; until [ -e '{resume_path}' ]; do sleep 0.1; done")
+    with subprocess.Popen(["ls", f"{mount.latest}/"]) as listing:
+        try:
+            wait_until(started_path.exists)
+            listing.kill()
+            listing.wait(60)
+        finally:
+            resume_path.touch()
+    assert start_client().open_database(mount.latest).run_query(LABEL_QUERY) == [("updated",)]

@@ -117,7 +117,9 @@ def test_readers_do_not_share_spill_files(mount, start_mount, start_client, is_p
         expected = readers[index].run_query(f"SELECT sum(value) FROM ({queries[index]})")
         assert readers[index].run_query("SELECT sum(value) FROM hashes") == expected
 
-    run_and_close(start_client(DUCKDB_1_5), mount.latest, "SELECT 1")
+    start_client().open_database(
+        mount.latest, storage_compatibility_version="v1.5.0"
+    ).close_database()
     directory = start_mount("reader", is_pid_isolated=is_pid_isolated).latest
     queries = [f"SELECT hash(range, {index}) AS value FROM range(3e6::INT)" for index in range(2)]
     readers = [
@@ -187,3 +189,27 @@ def test_extension_reader_follows_copies_that_have_equal_headers(
         assert run_and_close(client, successor.latest, "SELECT count(*) FROM items") == [(4,)]
         with suppress(OSError):
             file.close()
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("rereads_header", [False, True])
+def test_reader_cannot_reuse_the_header_of_another_checkpoint(
+    mount, start_mount, start_client, has_checkpoint, rereads_header
+):
+    """DuckDB opens a path twice through `latest` if it has resolved it before the mount's start."""
+    header_bytes, client = 3 * 4096, start_client().open_database(mount.latest)
+    client.run_query("CREATE TABLE items AS SELECT 1 AS id; CHECKPOINT")
+    path = start_mount("reader", accepts_duckdb_faults=False).mountpoint / "refresh" / DATABASE_NAME
+    with path.open("rb", buffering=0) as file:
+        file.read(header_bytes)
+    client.run_query("INSERT INTO items VALUES (2)" + "; CHECKPOINT" * has_checkpoint)
+    with path.open("rb", buffering=0) as file:
+        if rereads_header:
+            assert os.pread(file.fileno(), 8, 8).startswith(b"DUCK")
+            file.read(header_bytes)
+        if has_checkpoint and not rereads_header:
+            with pytest.raises(OSError, match="busy"):
+                os.pread(file.fileno(), 1, header_bytes)
+        else:
+            assert os.pread(file.fileno(), 1, header_bytes)
+    assert client.open_database(path.parent, read_only=True).run_query("FROM items") == [(1,), (2,)]

@@ -77,7 +77,7 @@ def test_ducklake_catalog_survives_the_loss_of_the_machine(start_mount, start_cl
         return client
 
     data_option = f"DATA_PATH '{tmp_path}/parquet/'"
-    mount = start_mount("first", writer=True)
+    mount = start_mount("first", writer=True, accepts_duckdb_faults=True)
     client = attach_lake(mount, data_option)
     client.run_query("""
         CREATE TABLE items (id INTEGER NOT NULL);
@@ -87,7 +87,9 @@ def test_ducklake_catalog_survives_the_loss_of_the_machine(start_mount, start_cl
     client.run_query("DELETE FROM items WHERE id < 1000")
     destroy_machine(mount, client)
 
-    writer = attach_lake(start_mount("second", writer=True), data_option)
+    writer = attach_lake(
+        start_mount("second", writer=True, accepts_duckdb_faults=True), data_option
+    )
     with pytest.raises(QueryError, match="NOT NULL"):
         writer.run_query("INSERT INTO items VALUES (NULL)")
     writer.run_query("INSERT INTO items VALUES (-1)")

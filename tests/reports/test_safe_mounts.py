@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from e2e.support import wait_until
-from reports.sql_client import DATABASE_NAME, DUCKDB_1_5, QueryError
+from reports.sql_client import DATABASE_NAME, QueryError
 from testkit.child_process import ChildError
 from testkit.mount import run_pailfs
 
@@ -63,9 +63,9 @@ def start_safe_mount(start_mount):
 
 @pytest.fixture
 def start_safe_writer(start_safe_mount, start_client):
-    def start(name="writer", packages=None, **config):
+    def start(name="writer", **config):
         mount = start_safe_mount(name, writer=True)
-        return mount, start_client(packages).open_database(mount.latest, **config)
+        return mount, start_client().open_database(mount.latest, **config)
 
     return start
 
@@ -165,11 +165,11 @@ def test_commit_takes_one_version(start_safe_writer):
     assert mount.get_status()["version"] == version + 1
 
 
-@pytest.mark.parametrize("packages", [None, DUCKDB_1_5])
+@pytest.mark.parametrize("version", ["v2.0.0", "v0.10.2"])
 def test_safe_changes_replay_with_the_same_values(
-    start_safe_writer, start_safe_mount, start_client, open_reader, packages
+    start_safe_writer, start_safe_mount, start_client, open_reader, version
 ):
-    mount, writer = start_safe_writer(packages=packages)
+    mount, writer = start_safe_writer(storage_compatibility_version=version)
     writer.run_query(ITEMS)
     for change in SAFE_CHANGES:
         writer.run_query(change)
@@ -256,11 +256,19 @@ def test_links_resolve_to_a_directory_without_a_snapshot(store, start_writer, st
     wait_until(lambda: mount.latest.resolve(strict=True).name.isdigit())
 
 
-def test_open_through_an_unresolved_link_never_mixes_snapshots(start_writer, start_mount):
+@pytest.mark.parametrize("has_wal", [True, False])
+def test_open_through_an_unresolved_link_never_mixes_snapshots(start_writer, start_mount, has_wal):
     _, writer = start_writer()
     writer.run_query("CREATE TABLE items AS SELECT 1 AS id")
-    link = start_mount("reader").mountpoint / "refresh"
+    if not has_wal:
+        # The mount applies this WAL itself.
+        writer.run_query("CREATE TABLE notes (note TEXT); INSERT INTO notes VALUES (NULL)")
+        writer.run_query("UPDATE notes SET note = 'text'")
+    link = start_mount("reader", accepts_duckdb_faults=False).mountpoint / "refresh"
+    assert (link / f"{DATABASE_NAME}.wal").exists() == has_wal
     with (link / DATABASE_NAME).open("rb"):
-        writer.run_query("CHECKPOINT")
-        with pytest.raises(OSError, match="Input/output error"):
-            (link / f"{DATABASE_NAME}.wal").open("rb")
+        writer.run_query("CHECKPOINT" + ("" if has_wal else "; INSERT INTO items VALUES (2)"))
+        # DuckDB 2.0.1 ignores the error of the first lookup, which is that of `realpath`.
+        for _ in range(2):
+            with pytest.raises(OSError, match="Input/output error"):
+                (link / f"{DATABASE_NAME}.wal").open("rb")

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import threading
 
 import duckdb
 import pytest
@@ -9,8 +10,8 @@ import pytest
 from zinfandel import summary
 from zinfandel.checker import find_wrong_answers
 from zinfandel.dashboards import DASHBOARDS
-from zinfandel.history import select_successes
-from zinfandel.process import WorkloadProcess
+from zinfandel.history import read_clock, select_successes
+from zinfandel.process import WorkloadProcess, is_running, wait_for_mount_exit
 
 
 def run_process(name, output_directory, *arguments):
@@ -110,3 +111,13 @@ def test_staleness_counts_from_the_oldest_unseen_commit():
 def test_percentile_uses_the_nearest_rank():
     values = range(200, 0, -1)
     assert [summary.compute_percentile(values, p) for p in (0, 50, 99, 100)] == [1, 100, 198, 200]
+
+
+def test_process_that_has_reused_the_pid_of_a_mount_is_not_awaited():
+    seen_at = read_clock() - 1
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        wait_for_mount_exit(process.pid, seen_at)
+        assert is_running(process.pid)
+        threading.Timer(0.5, process.stdin.close).start()
+        wait_for_mount_exit(process.pid)
+        assert not is_running(process.pid)

@@ -13,6 +13,8 @@ use crate::commands::retention::parse_retention;
 const INITIAL_RETENTION_VARIABLE: &str = "PAILFS_INITIAL_RETENTION";
 /// For requests on manifests, leases and listings. Transfers of data wait for the sync timeout.
 const COMMAND_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const COMMAND_RETRY_POLICY: RetryPolicy =
+    RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
 
 /// Parses a URL without echoing it in the error, since a malformed one can hold credentials.
 pub fn parse_url(text: &str) -> Result<VolumeUrl> {
@@ -49,17 +51,21 @@ pub async fn connect_for_command(url: &str) -> Result<Arc<Volume>> {
     connect_with_options(url, None, Options::default()).await
 }
 
-/// Connects for a command that runs once, without a disk cache. The first request fails fast, to
-/// report a wrong setting. Later ones wait through an outage.
+/// Connects for a command that only lists. Its first request fails fast, to report a wrong endpoint.
+pub async fn connect_for_listing(url: &str) -> Result<Arc<Volume>> {
+    let store = create_store(connect_backend(&parse_url(url)?).await?);
+    let store = store.with_deferred_retry_policy(COMMAND_RETRY_POLICY);
+    Ok(Volume::new(store, Options::default(), None, describe_process()))
+}
+
+/// Connects for a command that runs once, without a disk cache. Each request waits through an outage.
 pub async fn connect_with_options(
     url: &str,
     profile: Option<&str>,
     options: Options,
 ) -> Result<Arc<Volume>> {
-    let policy =
-        RetryPolicy { retry_rejections: false, ..RetryPolicy::persist_for(COMMAND_RETRY_TIMEOUT) };
     let connection = connect_with_profile(&parse_url(url)?, profile).await?;
-    let store = create_store(connection).with_deferred_retry_policy(policy);
+    let store = create_store(connection).with_retry_policy(COMMAND_RETRY_POLICY);
     let options = Options { new_volume_retention: read_initial_retention()?, ..options };
     Ok(Volume::new(store, options, None, describe_process()))
 }

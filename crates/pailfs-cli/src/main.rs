@@ -74,7 +74,7 @@ enum Command {
     Import(import::Arguments),
     /// Copy the files of a volume into a local directory, or its database into one file
     Export(export::Arguments),
-    /// Copy one version of a volume into another volume; a repeat transfers only the changes
+    /// Copy one version of a volume into another volume; a repeat uploads only the changes
     Copy(copy::Arguments),
     /// Read every live object of a volume, and name the damaged ones
     Verify(verify::Arguments),
@@ -100,6 +100,9 @@ enum Command {
     /// Serve a volume on a Unix socket; the extension runs this command
     #[command(hide = true)]
     Serve(serve::Arguments),
+    /// Stop or kill the clients of a paused or dead mount; a writer mount runs this command
+    #[command(hide = true, name = pailfs_fuse::SUPERVISOR_COMMAND)]
+    SuperviseClients,
 }
 
 async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -120,6 +123,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(arguments) => restore::run_restore(arguments).await,
         Command::Repair(arguments) => repair::run_repair(arguments).await,
         Command::Serve(arguments) => serve::run_serve(arguments).await,
+        Command::SuperviseClients => mount::supervise_clients(),
         Command::ExtensionPath => extension_path::print_extension_path(),
         Command::InstallExtension(arguments) => install_extension::run_install(arguments),
         Command::Upgrade(arguments) => upgrade::run_upgrade(arguments).await,
@@ -136,7 +140,10 @@ fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
     if matches!(command, Command::Serve(_)) && !daemon::is_daemon() {
         return daemon::spawn_socket_daemon().map(|()| ExitCode::SUCCESS);
     }
-    let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS);
+    let thread_count = match command {
+        Command::SuperviseClients => 1,
+        _ => std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS),
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_keep_alive(std::time::Duration::MAX)
@@ -153,6 +160,7 @@ fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
 fn main() -> ExitCode {
     allocator::configure_buffer_arena();
     termination::install_panic_handler();
+    termination::reset_child_signal();
     match run_in_runtime(Arguments::parse().command) {
         Ok(exit_code) => exit_code,
         Err(error) => {

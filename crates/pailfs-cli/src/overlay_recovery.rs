@@ -1,7 +1,7 @@
 //! Runs the recovery on overlays. The child process is kept between requests, because its start takes
 //! longer than most of them.
 
-use std::io::{Read, Seek};
+use std::io::{self, Read, Seek};
 use std::path::PathBuf;
 use std::process::{Output, Stdio};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use pailfs_client::DaemonAddress;
 use pailfs_client::protocol::TOKEN_VARIABLE;
-use pailfs_fuse::{OpenOverlay, OverlayOutcome, OverlayRequest};
+use pailfs_fuse::{OpenOverlay, OverlayAction, OverlayOutcome, OverlayRequest};
 use pailfs_socket::{OverlayServer, bind_socket};
 use pailfs_vfs::create_memory_file;
 use serde_json::json;
@@ -62,6 +62,13 @@ pub fn start_overlay_recovery(url: String, cache_directory: PathBuf) -> Result<O
     }))
 }
 
+/// Whether `error` is due to an installation without the extension, Python or DuckDB.
+fn is_not_installed(error: &anyhow::Error) -> bool {
+    find_extension().is_err()
+        || error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::NotFound)
+        || error.to_string().starts_with("ModuleNotFoundError")
+}
+
 impl OverlayRecovery {
     async fn serve_requests(
         mut self,
@@ -69,7 +76,15 @@ impl OverlayRecovery {
     ) {
         loop {
             match timeout(IDLE_TIMEOUT, requests.recv()).await {
-                Ok(Some((request, reply))) => drop(reply.send(self.run_request(request).await)),
+                Ok(Some((request, reply))) => {
+                    let is_optional = matches!(request.action, OverlayAction::Recover);
+                    drop(reply.send(match self.run_request(request).await {
+                        Err(error) if is_optional && is_not_installed(&error) => {
+                            Ok(Err(format!("{error:#}")))
+                        }
+                        result => result,
+                    }));
+                }
                 Ok(None) => return,
                 Err(_) => self.idle_worker = None,
             }
@@ -133,7 +148,7 @@ impl Worker {
         BufReader::new(self.process.stdout.as_mut()?).lines().next_line().await.ok()?
     }
 
-    async fn wait_for_output(mut self) -> std::io::Result<Output> {
+    async fn wait_for_output(mut self) -> io::Result<Output> {
         let (status, mut stderr) = (self.process.wait().await?, Vec::new());
         self.stderr.rewind()?;
         self.stderr.read_to_end(&mut stderr)?;

@@ -36,7 +36,8 @@ pub struct Recovery {
 pub fn find_python() -> PathBuf {
     let is_path = |path: &PathBuf| path.components().count() > 1;
     let find_sibling = || {
-        let programs = [env::args_os().next().map(PathBuf::from), env::current_exe().ok()];
+        // A link to this program can be beside an interpreter of another installation.
+        let programs = [env::current_exe().ok(), env::args_os().next().map(PathBuf::from)];
         let programs = programs.into_iter().flatten().filter(is_path);
         programs.map(|program| program.with_file_name("python3")).find(|path| path.is_file())
     };

@@ -67,13 +67,20 @@ async fn release_lease(close: impl Future<Output = ()>, has_succeeded: bool) {
     }
 }
 
-/// Opens the version that `selector` chooses, under a lease.
+/// Opens the version that `selector` chooses, under a lease. Refuses a manifest that was rolled back.
 async fn open_snapshot(
     volume: &Arc<Volume>,
     selector: &VersionSelector,
 ) -> Result<(Snapshot, Arc<Reader>)> {
     let reader = Reader::open_version(volume, selector).await?;
-    Ok((reader.get_head().snapshot, Arc::new(reader)))
+    let snapshot = reader.get_head().snapshot;
+    if matches!(selector, VersionSelector::Latest)
+        && let Err(error) = volume.check_readable_references(snapshot.get_manifest()).await
+    {
+        release_lease(reader.close(), false).await;
+        return Err(error.into());
+    }
+    Ok((snapshot, Arc::new(reader)))
 }
 
 /// Reports the expiry of `snapshot` instead of the damage that its collected objects resemble.
@@ -176,6 +183,11 @@ pub async fn run_with_writer<T>(
             writer.fail(Error::Closed);
         }
         writer.close().await;
+    };
+    let work = async |writer: &Writer| {
+        // The retention decides whether the replaced version gets a restore point.
+        writer.restore_newest_settings().await?;
+        work(writer).await
     };
     run_session(open, work, close).await
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Options, Version, Volume, check_inactive_version, retry_open};
 use pailfs_store::{StoreConnection, VolumeUrl};
@@ -21,7 +21,7 @@ use crate::commands::daemon_arguments::DaemonArguments;
 use crate::connection::{connect_backend, create_store, create_volume};
 use crate::logging::LogFile;
 use crate::start_mode::StartMode;
-use crate::termination::TerminationSignals;
+use crate::termination::{SignalError, TerminationSignals};
 use crate::writer_id_file::resume_writer;
 use crate::{daemon, logging, metrics};
 
@@ -114,7 +114,7 @@ impl Startup {
     ) -> Result<T> {
         tokio::select! {
             result = operation => result,
-            () = self.signals.wait_for_signal() => Err(anyhow!("interrupted by a signal")),
+            () = self.signals.wait_for_signal() => Err(SignalError.into()),
         }
     }
 

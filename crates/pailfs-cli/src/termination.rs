@@ -7,6 +7,11 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
 
+/// The error of an operation that SIGTERM or SIGINT has ended.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by a signal")]
+pub struct SignalError;
+
 /// Receives SIGTERM and SIGINT. Once it has been created, they no longer end the process.
 pub struct TerminationSignals {
     terminate: Signal,
@@ -24,6 +29,13 @@ impl TerminationSignals {
     pub async fn wait_for_signal(&mut self) {
         tokio::select! { _ = self.terminate.recv() => {}, _ = self.interrupt.recv() => {} }
     }
+}
+
+/// An ignored SIGCHLD is inherited, and makes the kernel discard the exit status of each child.
+#[expect(unsafe_code, reason = "`signal` has no safe interface")]
+pub fn reset_child_signal() {
+    // SAFETY: the default action runs no code of this process, and no handler is installed yet.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
 /// Makes a panic on any thread end the process, before it unwinds.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 8;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -109,10 +109,10 @@ pub enum Request {
         handle: u64,
     },
     /// Opens the volume as its writer, which fences all older writers. Returns the new
-    /// [`WriterIdentity`].
+    /// [`WriterHistory`].
     Fence {
-        /// If set, fails with [`ErrorKind::Fenced`] if another writer has opened since this one.
-        predecessor: Option<WriterIdentity>,
+        /// The client's earlier writers, which limit whom the request may fence.
+        known_writers: KnownWriters,
         /// If set, replaces only this result of [`Request::FindInactiveVersion`]. Fails with
         /// [`ErrorKind::WriterActive`] if it has a successor, and with [`ErrorKind::Storage`] in
         /// an outage. The request can be repeated after either.
@@ -282,6 +282,60 @@ pub struct WriterIdentity {
     pub volume_id: u64,
     /// The random id that the writer has stored in the manifest.
     pub writer_id: u64,
+    /// Its epoch.
+    pub epoch: u64,
+}
+
+/// The earlier writers of the process that sends a [`Request::Fence`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct KnownWriters {
+    /// The request fails with [`ErrorKind::Fenced`] if this one's volume has another writer.
+    pub predecessor: Option<WriterIdentity>,
+    /// The request fails alike if one of these has been replaced, or if it would fence an attached one.
+    pub unclosed: Vec<UnclosedWriter>,
+}
+
+/// A writer at any address that has not closed as the owner, and that its own process has not replaced.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct UnclosedWriter {
+    /// The writer.
+    pub identity: WriterIdentity,
+    /// Whether it is open, and has noticed no failure.
+    pub is_working: bool,
+    /// Whether it is working in the DuckDB instance that sends the request.
+    pub is_attached: bool,
+}
+
+/// The writers that a manifest records.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WriterHistory {
+    /// Its writer.
+    pub current: WriterIdentity,
+    /// The ids of the most recently replaced writers.
+    pub previous_ids: Vec<u64>,
+}
+
+impl WriterHistory {
+    /// Whether `writer` is recorded as replaced, or has ended in an epoch that is no longer recorded.
+    /// The volume id alone is not enough, since a copy of the bucket's objects keeps it.
+    pub fn has_replaced(&self, writer: &UnclosedWriter) -> bool {
+        let WriterIdentity { volume_id, writer_id, epoch } = writer.identity;
+        let is_recorded =
+            self.current.epoch.saturating_sub(epoch) <= self.previous_ids.len() as u64;
+        volume_id == self.current.volume_id
+            && (self.previous_ids.contains(&writer_id) || !(is_recorded || writer.is_working))
+    }
+}
+
+impl KnownWriters {
+    /// Returns the error for a second attach of `volume` as the writer in one DuckDB instance.
+    pub fn create_attached_error(volume: &str) -> Error {
+        let message = format!(
+            "this DuckDB instance has already attached {volume} as the writer: use that \
+             attachment, detach it first, or add takeover=true to fence it"
+        );
+        Error::new(ErrorKind::InvalidArgument, message)
+    }
 }
 
 /// How current the daemon's snapshots are.
@@ -293,6 +347,8 @@ pub struct Freshness {
     pub version: u64,
     /// Whether the store answers requests.
     pub is_reachable: bool,
+    /// How long ago the newest of the failed polls was sent.
+    pub failed_poll_age: Option<Duration>,
     /// Each retained version includes every sync that completed more than this long ago.
     pub staleness: Vec<(u64, Duration)>,
     /// How long the daemon may still hand out snapshots without renewing its lease.
@@ -327,6 +383,8 @@ pub struct SnapshotInfo {
     pub version: u64,
     /// The writer that made that sync.
     pub writer_id: u64,
+    /// False if `writer_id` is only the oldest writer that the manifest still records.
+    pub is_writer_exact: bool,
     /// The files.
     pub files: Vec<FileInfo>,
     /// Lets another daemon reopen the snapshot.

@@ -136,18 +136,22 @@ impl Session {
         self.exchange_payloads(request, &[], &mut [])
     }
 
-    /// Fills `buffer` from `offset` of the file that `handle` and `file_id` name.
+    /// Fills `buffer` from `offset` of the file that `handle` and `file_id` name. An error of
+    /// `check_wait` ends a wait for the daemon.
     pub(crate) fn read_at(
         &self,
         handle: u64,
         file_id: u64,
         offset: u64,
         buffer: &mut [u8],
+        check_wait: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
+        let check_interrupt =
+            |blocked_for| (self.check_interrupt)(blocked_for).and_then(|()| check_wait());
         let offsets = (offset..).step_by(MAX_PAYLOAD_BYTES);
         offsets.zip(buffer.chunks_mut(MAX_PAYLOAD_BYTES)).try_for_each(|(offset, output)| {
             let request = Request::Read { handle, file_id, offset, length: output.len() as u32 };
-            if self.exchange_payloads(&request, &[], output)? {
+            if self.exchange_until_interrupt(&request, &[], output, &check_interrupt)? {
                 HAS_READ_MISSED.set(true);
             }
             Ok(())
@@ -159,6 +163,16 @@ impl Session {
         request: &Request,
         payload: &[u8],
         output: &mut [u8],
+    ) -> Result<T> {
+        self.exchange_until_interrupt(request, payload, output, &self.check_interrupt)
+    }
+
+    fn exchange_until_interrupt<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        payload: &[u8],
+        output: &mut [u8],
+        check_interrupt: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<T> {
         self.check_failure()?;
         let check_wait = |blocked_for| {
@@ -185,7 +199,8 @@ impl Session {
                 }
             };
             connection.send_request(request, payload, &check_wait)?;
-            let check_reply_wait = |blocked_for| self.check_reply_wait(&connection, blocked_for);
+            let check_reply_wait =
+                |blocked_for| self.check_reply_wait(&connection, || check_interrupt(blocked_for));
             if let Request::Write { .. } = request
                 && let Err(error) = connection.wait_for_reply(&check_reply_wait)
             {
@@ -228,11 +243,15 @@ impl Session {
 
     /// Returns an error if the wait for a reply on `connection` should end. Only the reply tells
     /// whether a sync has succeeded, so it takes precedence over a later failure of the session.
-    fn check_reply_wait(&self, connection: &Connection, blocked_for: Duration) -> Result<()> {
+    fn check_reply_wait(
+        &self,
+        connection: &Connection,
+        check_interrupt: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let result = match self.check_failure() {
             // A fenced daemon replies to every request.
             Err(error) if error.kind != ErrorKind::Fenced => Err(error),
-            _ => (self.check_interrupt)(blocked_for),
+            _ => check_interrupt(),
         };
         if connection.is_readable() { Ok(()) } else { result }
     }

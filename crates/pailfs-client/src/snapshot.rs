@@ -12,7 +12,8 @@ use crate::protocol::{
 use crate::{Error, ErrorKind, Result, Session};
 
 /// The number of times that one call reopens its snapshot, if each daemon exits before it answers.
-const MAX_REOPEN_COUNT: usize = 2;
+/// It ends a call that itself crashes every daemon.
+const MAX_REOPEN_COUNT: usize = 20;
 
 /// Keeps a [`Request::RetainBlocks`] below the limit on a message.
 const MAX_RETAINED_OFFSET_COUNT: usize = 64 << 10;
@@ -103,6 +104,13 @@ impl Snapshot {
         result
     }
 
+    /// Whether `other`, which has this snapshot's version, can be the same sync.
+    fn has_content_of(&self, other: &SnapshotInfo) -> bool {
+        let are_writers_exact = self.info.is_writer_exact && other.is_writer_exact;
+        (self.info.volume_id, &self.info.files) == (other.volume_id, &other.files)
+            && (self.info.writer_id == other.writer_id || !are_writers_exact)
+    }
+
     /// Returns the handle in `session`, after opening it unless another thread has done so.
     fn reopen_handle(&self, session: Arc<Session>) -> Result<Arc<SnapshotHandle>> {
         let old_handle = self.handle.lock().clone()?;
@@ -111,9 +119,7 @@ impl Snapshot {
         }
         let version = self.info.version;
         let new_handle = match session.call_daemon(&self.create_reopen_request()?) {
-            Ok(SnapshotInfo { volume_id, writer_id, .. })
-                if (volume_id, writer_id) != (self.info.volume_id, self.info.writer_id) =>
-            {
+            Ok(info @ SnapshotInfo { volume_id, writer_id, .. }) if !self.has_content_of(&info) => {
                 Err(format!(
                     "the volume has been replaced: version {version} now belongs to volume {volume_id:016x} and writer {writer_id:016x}"
                 ))
@@ -157,7 +163,20 @@ impl Snapshot {
 
     /// Fills `buffer` from `offset` of `file`.
     pub fn read_at(&self, file: &FileInfo, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.call_daemon(|handle| handle.session.read_at(handle.number, file.id, offset, buffer))
+        self.read_cancellably(file, offset, buffer, &|| Ok(()))
+    }
+
+    /// Like [`Self::read_at`], but calls `check_wait` periodically while it waits, and fails with it.
+    pub fn read_cancellably(
+        &self,
+        file: &FileInfo,
+        offset: u64,
+        buffer: &mut [u8],
+        check_wait: &dyn Fn() -> Result<()>,
+    ) -> Result<()> {
+        self.call_daemon(|handle| {
+            handle.session.read_at(handle.number, file.id, offset, buffer, check_wait)
+        })
     }
 
     /// Sends [`Request::PrefetchScan`] for `file`.

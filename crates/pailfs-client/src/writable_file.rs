@@ -55,7 +55,7 @@ impl WritableFile {
     /// Fills `buffer` from `offset`.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.send_appends(&mut self.end.lock())?;
-        self.session.read_at(self.handle, 0, offset, buffer)
+        self.session.read_at(self.handle, 0, offset, buffer, &|| Ok(()))
     }
 
     /// Writes `data` at `offset`. Calls on several threads run concurrently.

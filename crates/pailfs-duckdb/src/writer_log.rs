@@ -3,6 +3,7 @@
 //! Each copy has its own statics. So they append to an anonymous file, which has the process's id
 //! in its name, and which they find among the process's descriptors.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::IntoRawFd;
@@ -13,7 +14,8 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 /// Records that the last writer of the volume `key` is `writer`, or has closed as the owner.
 pub(crate) fn append_record(key: u128, writer: Option<WriterIdentity>) -> io::Result<()> {
-    let ids = writer.map(|writer| format!("{} {}", writer.volume_id, writer.writer_id));
+    let ids =
+        writer.map(|writer| format!("{} {} {}", writer.volume_id, writer.writer_id, writer.epoch));
     let line = format!("{key} {}\n", ids.unwrap_or_default());
     if list_log_paths()?.is_empty() {
         // The descriptor stays open until the process ends.
@@ -24,18 +26,20 @@ pub(crate) fn append_record(key: u128, writer: Option<WriterIdentity>) -> io::Re
     list_log_paths()?.into_iter().try_for_each(append_line)
 }
 
-/// Returns the `writer` of the last [`append_record`] for `key`, if there was one.
-pub(crate) fn find_last_record(key: u128) -> Option<Option<WriterIdentity>> {
-    let paths = list_log_paths().ok()?;
-    let text: String = paths.iter().flat_map(fs::read_to_string).collect();
-    let prefix = format!("{key} ");
-    let ids = text.lines().rev().find_map(|line| line.strip_prefix(&prefix))?;
-    let mut ids = ids.split(' ').flat_map(str::parse);
-    Some(
-        ids.next()
-            .zip(ids.next())
-            .map(|(volume_id, writer_id)| WriterIdentity { volume_id, writer_id }),
-    )
+/// Returns the `writer` of the last [`append_record`] for each `key`.
+pub(crate) fn read_last_records() -> BTreeMap<u128, Option<WriterIdentity>> {
+    let text: String = list_log_paths().iter().flatten().flat_map(fs::read_to_string).collect();
+    let parse_line = |line: &str| {
+        let (key, ids) = line.split_once(' ')?;
+        let writer = match Vec::from_iter(ids.split(' ').flat_map(str::parse))[..] {
+            [volume_id, writer_id, epoch] => Some(WriterIdentity { volume_id, writer_id, epoch }),
+            _ => None,
+        };
+        Some((key.parse().ok()?, writer))
+    };
+    let mut records = BTreeMap::new();
+    records.extend(text.lines().filter_map(parse_line));
+    records
 }
 
 fn format_log_name() -> String {

@@ -19,24 +19,30 @@
 //! objects at any time.
 
 use std::collections::BTreeSet;
+use std::mem::take;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::future::{join, try_join, try_join3};
-use pailfs_store::{ObjectInfo, PROBE_PREFIX, StoreError};
+use futures::future::{join, try_join3, try_join4};
+use pailfs_store::{ObjectInfo, PROBE_PREFIX};
 use serde::Serialize;
+use tokio::time::{sleep, timeout};
 
 use crate::catalog::Catalog;
-use crate::format::{FeatureRole, ObjectId, ObjectRecord};
+use crate::format::{FeatureRole, Manifest, ObjectId, ObjectRecord};
 use crate::history::HistoryPlan;
-use crate::keys::is_random_key;
+use crate::keys::{OWNER_KEY, RELEASE_PREFIX, is_random_key};
 use crate::lease_expiry::LeaseExpiry;
 use crate::rollback::ManifestOrigin;
 use crate::{Error, Result, Version, Volume};
 
-/// A probe takes seconds. Deleting one early makes it fail, and loses nothing.
+/// A probe takes seconds. Deleting one early makes it fail, and loses nothing. The record of a
+/// lease's release is kept as long.
 const PROBE_LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// A concurrent writer can delete the tables of the manifest that a standalone round has read.
 const MAX_CATALOG_ATTEMPTS: usize = 3;
+/// How long a round waits for each write, after the store has refused its probe.
+const FULL_STORE_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a round of collection deleted, or would delete.
 #[derive(Debug, Default, Clone, Serialize)]
@@ -65,6 +71,8 @@ pub(crate) struct Protection {
     named_versions: BTreeSet<Version>,
     pub expiry: LeaseExpiry,
     pub history: HistoryPlan,
+    /// The manifest lacks a change of the settings, which the round has applied from its copy.
+    has_outdated_settings: bool,
 }
 
 impl Protection {
@@ -85,6 +93,13 @@ impl Protection {
     }
 }
 
+/// The restore points that a standalone round has deleted in advance.
+struct Thinning {
+    point_count: usize,
+    /// Their plan, if a full store has refused its summary. Otherwise an empty one.
+    unrecorded_plan: HistoryPlan,
+}
+
 /// The manifest that a round read after the store's time.
 pub(crate) struct RoundBasis {
     pub store_time: SystemTime,
@@ -97,6 +112,8 @@ pub(crate) struct RoundBasis {
     pub is_writer: bool,
     /// The key of that lease, which need not be read.
     pub own_lease_key: Option<String>,
+    /// The round stores nothing, and plans as if it had waited for [`HistoryPlan::expiry_delay`].
+    pub is_dry_run: bool,
 }
 
 impl RoundBasis {
@@ -109,6 +126,19 @@ impl RoundBasis {
             version: origin.version,
             is_writer: false,
             own_lease_key: None,
+            is_dry_run: false,
+        }
+    }
+
+    /// Runs `write`. If the store has refused the probe of its time, as a full one does, the round
+    /// continues without a write that fails or is slow. Returns whether `write` has succeeded.
+    async fn attempt_write(&self, write: impl Future<Output = Result<()>>) -> Result<bool> {
+        if self.store_time != SystemTime::UNIX_EPOCH {
+            return write.await.map(|()| true);
+        }
+        match timeout(FULL_STORE_WRITE_TIMEOUT, write).await {
+            Err(_) | Ok(Err(Error::Store(_))) => Ok(false),
+            Ok(result) => result.map(|()| true),
         }
     }
 }
@@ -118,26 +148,44 @@ impl Volume {
     pub(crate) async fn read_protection(&self, basis: &RoundBasis) -> Result<Protection> {
         let (store_time, epoch) = (basis.store_time, basis.origin.epoch);
         let mut known_keys: BTreeSet<String> = basis.own_lease_key.iter().cloned().collect();
-        let mut leases = self.read_leases_except(&known_keys).await?;
+        let read_owner = async { Ok(self.store.get_optional(OWNER_KEY).await?) };
+        let (mut leases, summary, owner) = try_join3(
+            self.read_leases_except(&known_keys),
+            self.read_history_summary(),
+            read_owner,
+        )
+        .await?;
         let summaries = leases.iter().map(|lease| lease.summarize(store_time, epoch));
         self.known_leases.lock().listed =
             Some((summaries.filter(|lease| !lease.expired).collect(), self.get_time()));
-        let listings = try_join(self.list_named_snapshots(), self.read_history());
-        let ((snapshots, history), ()) = try_join(listings, self.check_record_listings()).await?;
+        let (snapshots, mut history, settings_copies, ()) = try_join4(
+            self.list_named_snapshots(),
+            self.read_history_after(summary),
+            self.list_settings_copies(),
+            self.check_record_listings(),
+        )
+        .await?;
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
-        let (manifest, _) = self.read_manifest().await?;
-        manifest.check_features(FeatureRole::Collector)?;
-        self.record_rollback(&manifest, basis.origin).await;
-        manifest.check_descent(basis.origin)?;
-        manifest.check_no_reset_since(basis.origin)?;
-        let foreign_leases: Vec<_> =
-            leases.extract_if(.., |lease| self.is_foreign_lease(lease)).collect();
+        let (mut manifest, _) = self.read_manifest().await?;
+        let newest_settings = self.select_newest_settings(&manifest, settings_copies).await?;
+        let has_outdated_settings = manifest.restore_settings(&newest_settings);
+        self.check_last_manifest(&manifest, basis.origin).await?;
+        let obsolete_leases: Vec<_> =
+            leases.extract_if(.., |lease| self.is_obsolete_lease(lease)).collect();
         manifest.check_references(&leases, &snapshots, &history)?;
+        manifest.check_recorded_version(owner.as_ref())?;
 
         let outdated_point =
             history.get_newest_point().filter(|p| p.version < manifest.sync_version);
-        let history = history.plan_round(&manifest.settings, store_time, basis.origin);
+        let mut plan = history.plan_round(&manifest.settings, store_time, basis.origin);
+        let now = self.store.get_platform().read_host_time();
+        if basis.is_dry_run && !plan.expiry_delay.is_zero() {
+            history.simulate_expiry_delay(&plan, &now);
+            plan = history.plan_round(&manifest.settings, store_time, basis.origin);
+        }
+        let summary = history.update_summary(&plan, &now);
+        let history = HistoryPlan { summary, ..plan };
         let snapshot_versions = snapshots.iter().map(|named| named.version);
         let mut protection = Protection {
             oldest_version: basis.version.min(history.oldest_version),
@@ -146,9 +194,10 @@ impl Volume {
                 .collect(),
             expiry: self.find_expired_leases(&leases, basis).await?,
             history,
+            has_outdated_settings,
         };
-        // The manifest was read after these leases, so their volume precedes this one.
-        protection.expiry.expired_keys.extend(foreign_leases.into_iter().map(|lease| lease.key));
+        // The manifest was read after these leases, so any other volume precedes this one.
+        protection.expiry.expired_keys.extend(obsolete_leases.into_iter().map(|lease| lease.key));
         for lease in leases {
             if protection.expiry.expired_keys.contains(&lease.key) {
                 // The lease can be the only evidence of the later commits; see `crate::recovery`.
@@ -169,8 +218,22 @@ impl Volume {
         Ok(protection)
     }
 
+    /// Fails unless a round whose first manifest had `origin` may continue with `manifest`.
+    async fn check_last_manifest(&self, manifest: &Manifest, origin: ManifestOrigin) -> Result<()> {
+        manifest.check_features(FeatureRole::Collector)?;
+        self.record_rollback(manifest, origin).await;
+        manifest.check_descent(origin)?;
+        manifest.check_no_reset_since(origin)
+    }
+
     /// Stores what later rounds need from this one.
-    pub(crate) async fn store_round_results(&self, protection: &Protection) -> Result<()> {
+    pub(crate) async fn store_round_results(
+        self: &Arc<Self>,
+        protection: &Protection,
+    ) -> Result<()> {
+        if protection.has_outdated_settings {
+            Box::pin(self.change_settings(|_| Ok(()))).await?;
+        }
         try_join3(
             self.store_markers(&protection.expiry),
             self.store_time_mark(&protection.history),
@@ -193,7 +256,9 @@ impl Volume {
         match ObjectId::parse_key(&object.key, self.get_id()) {
             Some(object_id) => !catalog.contains(&object_id) && is_abandoned(&object_id),
             None => {
-                is_random_key(&object.key, PROBE_PREFIX)
+                [PROBE_PREFIX, RELEASE_PREFIX]
+                    .iter()
+                    .any(|prefix| is_random_key(&object.key, prefix))
                     && !expiry.needs_marker(&object.key)
                     && store_time
                         .duration_since(object.modified_at)
@@ -203,7 +268,7 @@ impl Volume {
     }
 
     /// Runs one round without fencing anyone. With `dry_run`, only reports what it would delete.
-    pub async fn collect_garbage(&self, dry_run: bool) -> Result<CollectionReport> {
+    pub async fn collect_garbage(self: &Arc<Self>, dry_run: bool) -> Result<CollectionReport> {
         // The clock probe must not write to a prefix that holds no volume.
         self.read_manifest().await?.0.check_features(FeatureRole::Collector)?;
         let report = self.run_standalone_round(dry_run).await;
@@ -211,24 +276,26 @@ impl Volume {
         report.and_then(|report| Ok(deleted.map(|()| report)?))
     }
 
-    async fn run_standalone_round(&self, dry_run: bool) -> Result<CollectionReport> {
+    async fn run_standalone_round(self: &Arc<Self>, dry_run: bool) -> Result<CollectionReport> {
         let read_in_order = async {
             let store_time = match self.store.read_store_time().await {
-                // A full store accepts no probe. With an early time, nothing expires.
-                Err(StoreError::Unreachable(_)) => SystemTime::UNIX_EPOCH,
+                // A full store accepts no probe. With an early time, no lease expires, and only
+                // this machine's monotonic clock ages the history.
+                Err(error) if error.may_mean_full_store() => SystemTime::UNIX_EPOCH,
                 result => result?,
             };
             let (catalog, origin) = self.read_catalog().await?;
             let basis = RoundBasis::new(store_time, self.get_time(), origin);
-            let (protection, thinned_count) = self.thin_history(&basis, dry_run).await?;
-            Ok((basis, catalog, protection, thinned_count))
+            let basis = RoundBasis { is_dry_run: dry_run, ..basis };
+            let (protection, thinning) = self.thin_history(&basis).await?;
+            Ok((basis, catalog, protection, thinning))
         };
         let (result, objects): (Result<_>, _) = join(read_in_order, self.store.list("")).await;
-        let (RoundBasis { store_time, origin, .. }, catalog, protection, thinned_count) = result?;
-        let epoch = origin.epoch;
+        let (basis, catalog, protection, thinning) = result?;
+        let (store_time, epoch) = (basis.store_time, basis.origin.epoch);
         let (expiry, mut keys) = (&protection.expiry, protection.list_obsolete_keys());
         let mut report = CollectionReport {
-            restore_points: thinned_count as u64,
+            restore_points: thinning.point_count as u64,
             expired_leases: expiry.expired_keys.len() as u64,
             overdue_leases: expiry.needed_marker_keys.len() as u64,
             ..Default::default()
@@ -248,24 +315,38 @@ impl Volume {
             keys.insert(object.key);
         }
         if !dry_run {
+            basis.attempt_write(self.store_history_summary(&protection.history)).await?;
             self.store.delete(&Vec::from_iter(keys)).await?;
-            self.store_round_results(&protection).await?;
+            // The deletes can have made room for it.
+            basis.attempt_write(self.store_history_summary(&thinning.unrecorded_plan)).await?;
+            basis.attempt_write(self.store_round_results(&protection)).await?;
         }
         Ok(report)
     }
 
     /// Deletes the restore points that are due, so that the same run can delete their objects.
-    /// Returns what is protected afterwards, and the number of those restore points.
-    async fn thin_history(&self, basis: &RoundBasis, dry_run: bool) -> Result<(Protection, usize)> {
+    /// Returns what is protected afterwards.
+    async fn thin_history(&self, basis: &RoundBasis) -> Result<(Protection, Thinning)> {
         let mut protection = self.read_protection(basis).await?;
-        let thinned_count = protection.history.thinned_versions.len();
-        if dry_run {
-            protection.history.thinned_versions.clear();
-        } else if thinned_count > 0 {
-            self.store.delete(&Vec::from_iter(protection.history.obsolete_keys)).await?;
+        if !basis.is_dry_run && !protection.history.expiry_delay.is_zero() {
+            self.store_history_summary(&protection.history).await?;
+            sleep(protection.history.expiry_delay).await;
             protection = self.read_protection(basis).await?;
         }
-        Ok((protection, thinned_count))
+        let point_count = protection.history.thinned_versions.len();
+        let mut thinning = Thinning { point_count, unrecorded_plan: HistoryPlan::default() };
+        if basis.is_dry_run {
+            protection.history.thinned_versions.clear();
+        } else if point_count > 0 {
+            let mut plan = protection.history;
+            let is_recorded = basis.attempt_write(self.store_history_summary(&plan)).await?;
+            self.store.delete(&Vec::from_iter(take(&mut plan.obsolete_keys))).await?;
+            if !is_recorded {
+                thinning.unrecorded_plan = plan;
+            }
+            protection = self.read_protection(basis).await?;
+        }
+        Ok((protection, thinning))
     }
 
     async fn read_catalog(&self) -> Result<(Catalog, ManifestOrigin)> {
@@ -278,6 +359,29 @@ impl Volume {
                 Err(Error::Corrupt { .. }) if attempt_count < MAX_CATALOG_ATTEMPTS => {}
                 result => return result.map(|()| (catalog, manifest.get_origin())),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_that_thins_a_restore_point_keeps_its_objects() {
+        let (added, retired) = (Version(3), Some(Version(6)));
+        let record = ObjectRecord { size: 1, data_bytes: 1, live_bytes: 0, added, retired };
+        for (thinned_version, allows_deletion) in [(2, true), (3, false), (5, false), (6, true)] {
+            let mut history = HistoryPlan::default();
+            history.thinned_versions.insert(Version(thinned_version));
+            let protection = Protection {
+                oldest_version: Version(9),
+                named_versions: BTreeSet::new(),
+                expiry: LeaseExpiry::default(),
+                history,
+                has_outdated_settings: false,
+            };
+            assert_eq!(protection.allows_deletion(&record), allows_deletion, "{thinned_version}");
         }
     }
 }

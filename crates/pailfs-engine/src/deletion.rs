@@ -6,7 +6,8 @@
 //!   one whose writer was found inactive. That is its commit point, and it fences every writer.
 //! - The next volume at the URL replaces the tombstone, and continues its version and its epoch. So
 //!   the two share no key of the history, and no remnant of the first looks like a later version.
-//! - Objects are deleted only if they were listed before a read that found the tombstone.
+//! - Objects are deleted only if they were listed before a read that found the tombstone. Only in a
+//!   full store does the history go first.
 //! - A DELETE can land at any later time, so none is sent for a key on which the next volume could
 //!   rely: the manifest, a named snapshot, or the record of a copy.
 
@@ -14,9 +15,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, PutOutcome};
 
 use crate::format::{Envelope, Manifest, NamedSnapshotRecord, NamedSnapshotState, WriterId};
-use crate::keys::{COPY_RECORD_KEY, MANIFEST_KEY, SNAPSHOT_PREFIX};
+use crate::history::is_history_object;
+use crate::keys::{COPY_RECORD_KEY, HISTORY_SUMMARY_KEY, MANIFEST_KEY, SNAPSHOT_PREFIX};
 use crate::recovery::COUNTER_GAP;
-use crate::volume_objects::parse_data_key;
+use crate::volume_objects::{may_be_manifest, parse_data_key};
 use crate::{Epoch, Error, Result, Version, Volume, VolumeObjects, check_inactive_version};
 
 const CONCURRENT_SNAPSHOT_DELETES: usize = 32;
@@ -36,14 +38,22 @@ pub(crate) fn decode_tombstone(object: &Object) -> Option<Manifest> {
 
 impl Volume {
     /// Fails if the prefix has no object of pailfs, contains another volume or is a part of one, or
-    /// if the volume has a live writer. One whose manifest is lost has none.
+    /// if the volume has a live writer. One whose manifest is lost has none. Also fails if the tombstone
+    /// would replace another program's object.
     pub async fn plan_deletion(&self) -> Result<DeletionPlan> {
         let object = self.read_manifest_object().await?;
         let replacement = match object.as_ref().and_then(decode_tombstone) {
             Some(_) => None,
             None => Some(self.prepare_tombstone().await?),
         };
-        Ok(DeletionPlan { objects: self.list_own_objects().await?, replacement })
+        let objects = self.list_own_objects().await?;
+        if object.is_some_and(|object| !may_be_manifest(&object.body)) {
+            return Err(Error::InvalidArgument(format!(
+                "its object {MANIFEST_KEY:?} is another program's file, or is too damaged to \
+                 recognize; move or remove that object, and repeat the command"
+            )));
+        }
+        Ok(DeletionPlan { objects, replacement })
     }
 
     async fn prepare_tombstone(&self) -> Result<(Manifest, Condition)> {
@@ -75,7 +85,7 @@ impl Volume {
     pub async fn delete_volume(&self, plan: &DeletionPlan) -> Result<()> {
         if let Some((tombstone, condition)) = &plan.replacement
             && let PutOutcome::Superseded(current) =
-                self.store.put_if(MANIFEST_KEY, tombstone.encode(), condition.clone()).await?
+                self.store_tombstone(tombstone, condition, &plan.objects).await?
             && current.as_ref().and_then(decode_tombstone).is_none()
         {
             return Err(Error::InvalidArgument(
@@ -94,6 +104,31 @@ impl Volume {
         let probe_keys: Vec<_> = keys.filter(|key| key.starts_with(PROBE_PREFIX)).collect();
         self.store.delete(&probe_keys).await?;
         Ok(self.store.wait_for_probe_deletes().await?)
+    }
+
+    /// If the store is full, makes room by deleting the history among `objects`. A writer that opens
+    /// meanwhile keeps all files.
+    async fn store_tombstone(
+        &self,
+        tombstone: &Manifest,
+        condition: &Condition,
+        objects: &VolumeObjects,
+    ) -> Result<PutOutcome> {
+        let put_tombstone =
+            || self.store.put_if(MANIFEST_KEY, tombstone.encode(), condition.clone());
+        let result = put_tombstone().await;
+        if let (Err(error), Condition::IfMatch(etag)) = (&result, condition)
+            && error.is_out_of_space()
+            && self.has_manifest_etag(etag).await?
+        {
+            let history = objects
+                .own
+                .iter()
+                .filter(|object| is_history_object(object) || object.key == HISTORY_SUMMARY_KEY);
+            self.store.delete(&Vec::from_iter(history.map(|object| object.key.clone()))).await?;
+            return Ok(put_tombstone().await?);
+        }
+        Ok(result?)
     }
 
     /// Deletes `objects`, unless the tombstone with `etag` has been replaced since their listing.

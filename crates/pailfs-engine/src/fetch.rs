@@ -3,14 +3,17 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pailfs_disk_cache::Admission;
-use pailfs_store::{Priority, SharedPriority};
+use pailfs_store::{Priority, SharedPriority, Store};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
 
+use crate::download_buffer::DownloadBuffer;
 use crate::format::{ChunkRef, ContentHash, Location, ObjectId};
 use crate::peer_source::RequestedChunk;
 use crate::{ChunkKey, Result, Volume};
@@ -19,6 +22,8 @@ use crate::{ChunkKey, Result, Volume};
 const MAX_GAP_BYTES: u64 = 64 << 10;
 /// A request of this size spends about a fifth of its time on the transfer.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
+/// How often an unfinished request checks whether any caller still waits for it.
+const WAITER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How a read competes for the store and for the cache.
 #[derive(Debug, Clone, Copy)]
@@ -71,23 +76,15 @@ pub(crate) struct Downloads {
     in_progress: Mutex<HashMap<ContentHash, Arc<Download>>>,
     /// The table cache lets concurrent loads of a table share one request, which has this priority.
     table_priorities: Mutex<HashMap<ObjectId, SharedPriority>>,
-    /// Bounds the bytes of content between the request and the disk cache.
-    buffer: Semaphore,
-    /// The part of `buffer` that background requests can hold or wait for.
-    background_share: Semaphore,
-    /// Replaces `buffer` for [`Priority::Scan`], so that no other read waits behind a scan.
-    scan_buffer: Semaphore,
+    buffer: DownloadBuffer,
 }
 
 impl Downloads {
     pub fn new(buffer_bytes: u64) -> Self {
-        let create_semaphore = |bytes: u64| Semaphore::new(bytes.max(MAX_REQUEST_BYTES) as usize);
         Self {
             in_progress: Mutex::default(),
             table_priorities: Mutex::default(),
-            buffer: create_semaphore(buffer_bytes),
-            background_share: create_semaphore(buffer_bytes * 2 / 3),
-            scan_buffer: create_semaphore(buffer_bytes),
+            buffer: DownloadBuffer::new(buffer_bytes, MAX_REQUEST_BYTES),
         }
     }
 
@@ -98,6 +95,28 @@ impl Downloads {
         let shared = priorities.entry(id).or_insert_with(|| priority.into());
         shared.add_waiter(priority);
         shared.clone()
+    }
+
+    /// Runs `request`, which reads `downloads`. Cancels it, and removes them, once no caller waits
+    /// for any of them.
+    async fn run_while_awaited<T>(
+        &self,
+        downloads: &[Arc<Download>],
+        mut request: impl Future<Output = T> + Unpin,
+    ) -> Option<T> {
+        loop {
+            if let Ok(output) = timeout(WAITER_CHECK_INTERVAL, &mut request).await {
+                return Some(output);
+            }
+            let mut in_progress = self.in_progress.lock();
+            // `downloads` and `in_progress` have one reference each. A caller joins under the lock.
+            if downloads.iter().all(|download| Arc::strong_count(download) == 2) {
+                for download in downloads {
+                    in_progress.remove(&download.chunk.hash);
+                }
+                return None;
+            }
+        }
     }
 }
 
@@ -127,9 +146,19 @@ impl Volume {
         chunks: &[ChunkRef],
         priority: impl Into<SharedPriority>,
     ) -> Vec<Result<Bytes>> {
+        self.download_chunks_from(&self.get_persistent_store(priority), chunks).await
+    }
+
+    /// Like [`Self::download_chunks`], through the handle `store`.
+    pub(crate) async fn download_chunks_from(
+        &self,
+        store: &Store,
+        chunks: &[ChunkRef],
+    ) -> Vec<Result<Bytes>> {
         let (first, last) = (chunks[0].location, chunks[chunks.len() - 1].location);
         let start = first.get_range().start;
-        let reply = self.read_object(first.object_id, start..last.get_range().end, priority).await;
+        let reply =
+            self.read_object_from(store, first.object_id, start..last.get_range().end).await;
         let decode = |chunk: &ChunkRef| {
             let stored = chunk.location.slice_from(reply.as_ref().map_err(Clone::clone)?, start);
             self.decode_chunk(chunk, stored.as_deref())
@@ -208,16 +237,18 @@ impl Volume {
             downloads.iter().map(|download| (download.key, download.chunk)).collect();
         let length: u64 = chunks.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
         let length = length.min(MAX_REQUEST_BYTES) as u32;
-        let Downloads { buffer, background_share, scan_buffer, .. } = &self.downloads;
-        let _background_permit = priority
-            .run_while_at(Priority::Background, background_share.acquire_many(length))
-            .await;
-        let _permit =
-            match priority.run_while_at(Priority::Scan, scan_buffer.acquire_many(length)).await {
-                Some(permit) => permit,
-                None => buffer.acquire_many(length).await,
-            };
-        let results = self.download_from_peers_or_store(&chunks, priority).await;
+        let request = async {
+            let reservation =
+                Arc::new(self.downloads.buffer.reserve_bytes(priority.clone(), length).await);
+            let store =
+                self.get_persistent_store(priority.clone()).with_reservation(reservation.clone());
+            (self.download_from_peers_or_store(&chunks, priority, &store).await, reservation)
+        };
+        let Some((results, _reservation)) =
+            self.downloads.run_while_awaited(&downloads, Box::pin(request)).await
+        else {
+            return;
+        };
         for (download, result) in downloads.iter().zip(&results) {
             match result {
                 // A transient chunk skips the memory cache. Its readers find it in this download,

@@ -78,7 +78,7 @@ pub struct ObjectId {
     pub epoch: Epoch,
     /// That writer.
     pub writer_id: WriterId,
-    /// Counts that writer's objects, from 0.
+    /// Counts that writer's objects, from 0 unless it has replaced a lost manifest.
     pub counter: u64,
     /// What the object holds.
     pub kind: ObjectKind,

@@ -6,6 +6,7 @@ use crate::ids::{ObjectId, ObjectKind, VolumeId, WriterId};
 pub(crate) const MANIFEST_KEY: &str = "manifest";
 pub(crate) const TAKEOVER_KEY: &str = "takeover";
 pub(crate) const SNAPSHOT_SUMMARY_KEY: &str = "snapshot-summary";
+pub(crate) const HISTORY_SUMMARY_KEY: &str = "history-summary";
 pub(crate) const HEARTBEAT_KEY: &str = "heartbeat";
 pub(crate) const HEARTBEAT_REQUEST_KEY: &str = "standby";
 pub(crate) const OWNER_KEY: &str = "owner";
@@ -14,6 +15,8 @@ pub const COPY_RECORD_KEY: &str = "copy";
 pub(crate) const LOG_PREFIX: &str = "logs/";
 pub(crate) const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
+/// Precedes the id of a lease that has been released, although a PUT of it can still land.
+pub(crate) const RELEASE_PREFIX: &str = "leases/released-";
 pub(crate) const HISTORY_PREFIX: &str = "history/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
 pub(crate) const SETTINGS_PREFIX: &str = "settings/";
@@ -63,6 +66,7 @@ pub(crate) fn is_fixed_key(key: &str) -> bool {
         OWNER_KEY,
         TAKEOVER_KEY,
         SNAPSHOT_SUMMARY_KEY,
+        HISTORY_SUMMARY_KEY,
         HEARTBEAT_KEY,
         HEARTBEAT_REQUEST_KEY,
     ]

@@ -11,19 +11,22 @@
 //! - A forward step of the store's clock does not shorten that: see [`crate::lease_expiry`].
 //! - The lease of a named snapshot protects only its own version, so it can be held for any time
 //!   without stopping collection.
+//! - A PUT with an unknown outcome can land after the lease's DELETE. The release then also stores
+//!   an object under [`RELEASE_PREFIX`], beside which the lease counts as deleted.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::future::{join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{Condition, ETag, RetryPolicy, Store, StoreError};
+use pailfs_store::{Condition, ETag, RetryPolicy, SentWrites, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::format::{Envelope, LeaseRecord};
-use crate::keys::{LEASE_PREFIX, is_random_key};
+use crate::keys::{LEASE_PREFIX, RELEASE_PREFIX, is_random_key};
 pub(crate) use crate::lease_term::LeaseTerm;
 use crate::snapshot::VersionPins;
 use crate::{Epoch, Options, Result, Version, Volume};
@@ -31,7 +34,7 @@ use crate::{Epoch, Options, Result, Version, Volume};
 /// Covers the store's timestamps, which are in whole seconds.
 const TIMESTAMP_SLACK: Duration = Duration::from_secs(2);
 const CONCURRENT_LEASE_READS: usize = 32;
-/// How long a release waits for the first PUT of a lease, which its DELETE must follow.
+/// How long a release waits for a PUT of the lease, which its DELETE must follow.
 const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The key and the ETag of each lease of one listing.
@@ -56,28 +59,34 @@ pub(crate) struct Lease {
     current: Mutex<Option<Arc<LeaseTerm>>>,
     /// The ETag of the last confirmed PUT. Locked for a whole write.
     last_etag: tokio::sync::Mutex<Option<ETag>>,
+    sent_writes: SentWrites,
 }
 
 pub(crate) fn format_lease_key(id: u64) -> String {
     format!("{LEASE_PREFIX}{id:016x}")
 }
 
+fn format_release_key(lease_key: &str) -> String {
+    lease_key.replacen(LEASE_PREFIX, RELEASE_PREFIX, 1)
+}
+
 /// A renewal is conditional, so that a copy that lands after the lease's DELETE has no effect.
 async fn put_lease(
     store: &Store,
+    writes: &SentWrites,
     id: u64,
     body: Bytes,
     renewed_etag: Option<ETag>,
 ) -> Result<ETag> {
     let key = format_lease_key(id);
     if let Some(etag) = renewed_etag {
-        match store.write(&key, &body, &Condition::IfMatch(etag)).await {
+        match writes.write_object(store, &key, &body, &Condition::IfMatch(etag)).await {
             // An earlier attempt has landed without a reply, or the store has no conditional PUT.
             Err(StoreError::PreconditionFailed(_) | StoreError::Unsupported(_)) => {}
             result => return Ok(result?),
         }
     }
-    Ok(store.put(&key, body).await?)
+    Ok(writes.write_object(store, &key, &body, &Condition::Always).await?)
 }
 
 impl Lease {
@@ -88,6 +97,7 @@ impl Lease {
             holder,
             current: Mutex::new(None),
             last_etag: tokio::sync::Mutex::new(None),
+            sent_writes: SentWrites::default(),
         }
     }
 
@@ -154,7 +164,8 @@ impl Lease {
             volume_id: self.volume.find_id(),
         };
         let renewed_etag = renewed_term.as_ref().and(last_etag.clone());
-        *last_etag = Some(put_lease(store, id, record.encode(), renewed_etag).await?);
+        *last_etag =
+            Some(put_lease(store, &self.sent_writes, id, record.encode(), renewed_etag).await?);
         match renewed_term {
             Some(term) if !term.record_renewal(sent_at, record.duration) => return Ok(()),
             Some(_) => {}
@@ -176,9 +187,20 @@ impl Lease {
         if self.get_valid_term().is_none() {
             drop(timeout(FIRST_WRITE_TIMEOUT, self.last_etag.lock()).await);
         }
-        let Some(id) = self.current.lock().take().and_then(|term| term.id) else { return };
-        let outcome = self.volume.store.delete(&[format_lease_key(id)]).await;
-        self.volume.record_outcome("lease", &outcome);
+        let id = self.current.lock().take().and_then(|term| term.id);
+        let (mut keys, unsettled_keys) =
+            self.sent_writes.wait_for_outcomes(FIRST_WRITE_TIMEOUT).await;
+        keys.extend(id.map(format_lease_key));
+        if keys.is_empty() && unsettled_keys.is_empty() {
+            return;
+        }
+        let store = &self.volume.store;
+        let store_release = |key: String| async move {
+            store.put(&format_release_key(&key), Bytes::from_static(b"released\n")).await
+        };
+        let releases = try_join_all(unsettled_keys.into_iter().map(store_release));
+        let (deleted, stored) = join(store.delete(&Vec::from_iter(keys)), releases).await;
+        self.volume.record_outcome("lease", &stored.and(deleted));
     }
 }
 
@@ -191,6 +213,8 @@ pub struct LeaseInfo {
     pub record: Result<LeaseRecord>,
     /// When the last renewal landed, on the store's clock.
     pub renewed_at: SystemTime,
+    /// Whether a late request has stored the lease after its release.
+    pub is_released: bool,
 }
 
 impl LeaseInfo {
@@ -232,7 +256,7 @@ impl Volume {
             unchanged_keys.extend(listed.intersection(known).map(|(key, _)| key.clone()));
         }
         let mut leases = self.read_leases_except(&unchanged_keys).await?;
-        leases.retain(|lease| !self.is_foreign_lease(lease));
+        leases.retain(|lease| !self.is_obsolete_lease(lease));
         Ok(leases)
     }
 
@@ -248,13 +272,14 @@ impl Volume {
             supports_format_2: true,
             volume_id: self.find_id(),
         };
-        put_lease(store, self.generate_random(), record.encode(), None).await.map(drop)
+        store.put(&format_lease_key(self.generate_random()), record.encode()).await?;
+        Ok(())
     }
 
-    /// Whether `lease` belongs to another volume that has had this URL.
-    pub(crate) fn is_foreign_lease(&self, lease: &LeaseInfo) -> bool {
+    /// Whether `lease` has been released, or belongs to another volume that has had this URL.
+    pub(crate) fn is_obsolete_lease(&self, lease: &LeaseInfo) -> bool {
         let volume_id = lease.record.as_ref().ok().and_then(|record| record.volume_id);
-        volume_id.is_some_and(|volume_id| self.is_other_volume(volume_id))
+        lease.is_released || volume_id.is_some_and(|volume_id| self.is_other_volume(volume_id))
     }
 
     /// Reads the leases of every volume id, except those with `excluded_keys`.
@@ -262,18 +287,32 @@ impl Volume {
         &self,
         excluded_keys: &BTreeSet<String>,
     ) -> Result<Vec<LeaseInfo>> {
+        let read_listed = |(key, is_released)| async move {
+            Result::Ok(self.read_lease(key).await?.map(|lease| LeaseInfo { is_released, ..lease }))
+        };
+        let keys = self.list_lease_keys(excluded_keys).await?;
+        let reads = stream::iter(keys).map(read_listed).buffered(CONCURRENT_LEASE_READS);
+        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the key of each lease except `excluded_keys`, and whether it has been released.
+    pub(crate) async fn list_lease_keys(
+        &self,
+        excluded_keys: &BTreeSet<String>,
+    ) -> Result<Vec<(String, bool)>> {
         let keys = self.store.list(LEASE_PREFIX).await?.into_iter().map(|object| object.key);
         let keys = keys.filter(|key| !excluded_keys.contains(key));
-        let keys: Vec<String> = keys.filter(|key| is_random_key(key, LEASE_PREFIX)).collect();
-        let reads =
-            stream::iter(keys).map(|key| self.read_lease(key)).buffered(CONCURRENT_LEASE_READS);
-        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+        let (keys, other_keys): (BTreeSet<_>, _) =
+            keys.partition(|key| is_random_key(key, LEASE_PREFIX));
+        let is_released = |key: &str| other_keys.contains(&format_release_key(key));
+        Ok(keys.iter().map(|key| (key.clone(), is_released(key))).collect())
     }
 
     pub(crate) async fn read_lease(&self, key: String) -> Result<Option<LeaseInfo>> {
         Ok(self.store.get(&key).await?.map(|object| LeaseInfo {
             record: LeaseRecord::decode(&key, &object.body),
             renewed_at: object.modified_at,
+            is_released: false,
             key,
         }))
     }

@@ -80,6 +80,12 @@ impl LeaseTerm {
         is_valid
     }
 
+    /// Ends the term at `ends_at`, unless it ends earlier.
+    pub fn limit_end(&self, ends_at: Duration) {
+        let mut state = self.state.lock();
+        state.ends_at = state.ends_at.min(ends_at);
+    }
+
     /// Ends the term now.
     pub fn mark_expired(&self) {
         self.state.lock().ends_at = Duration::ZERO;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crate::format::{Format, Manifest};
 use crate::lease::LeaseTerm;
-use crate::{Error, Result, Snapshot};
+use crate::{Error, Result, Snapshot, Volume};
 
 /// The lowest usable minimum age. A snapshot is handed out within 1/8 of the minimum age after its
 /// poll was sent, so a poll's round trip must fit in that time.
@@ -32,6 +32,17 @@ fn compute_term_duration(manifest: &Manifest) -> Result<Duration> {
          volume's is {}s; with write access, run {upgrade}`pailfs retention URL --min-age 1h`",
         min_age.as_secs()
     )))
+}
+
+/// Returns the term of `manifest` on which an earlier process on this machine relied until `ends_at`.
+pub(crate) fn resume_term(
+    volume: &Arc<Volume>,
+    manifest: &Manifest,
+    ends_at: Duration,
+) -> Result<Arc<LeaseTerm>> {
+    let term = LeaseTerm::start(volume, None, volume.get_time(), compute_term_duration(manifest)?);
+    term.limit_end(ends_at);
+    term.check_validity().map(|()| term)
 }
 
 impl Snapshot {

@@ -4,6 +4,7 @@
 //! location. The manifest names the layers, and replacing it by conditional PUT is the only commit
 //! point. `docs/internals/protocol.md` explains the protocol, and `docs/internals/format.md` the bytes.
 
+mod ancestry;
 mod bulk;
 mod cache;
 mod cache_sweep;
@@ -12,6 +13,7 @@ mod collector;
 mod damaged_logs;
 mod deletion;
 mod difference;
+mod download_buffer;
 mod error;
 mod fetch;
 pub mod format;
@@ -67,7 +69,7 @@ pub use pailfs_disk_cache::{
 };
 pub use pailfs_store::{Priority, SharedPriority};
 pub use peer_source::PeerSource;
-pub use reader::{Head, Reader, ReopenSource, retry_open};
+pub use reader::{Head, OutageEvidence, Reader, ReopenSource, retry_open};
 pub use recovery::{LostManifest, StoredVersion, StoredVersions};
 pub use retained_chunks::CachePriority;
 pub use snapshot::Snapshot;

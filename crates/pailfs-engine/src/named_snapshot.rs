@@ -7,6 +7,7 @@
 //!   objects are deleted.
 //! - It is also confirmed only if its volume still existed afterwards, and a listing showed it.
 //!   A record that lands in the next volume at the URL counts there as deleted.
+//! - It is not confirmed after a visible [rollback](crate::rollback), since its readers check for none.
 //! - A delete writes a tombstone. A late DELETE could remove a newer snapshot of the same name.
 
 use std::fmt;
@@ -77,13 +78,14 @@ impl Volume {
             let condition = self.check_name_unused(name, object?)?;
             self.replace_record(name, Pending(manifest.clone()), condition).await
         };
-        let pending_etag = store_pending.await;
+        let (pending_etag, rollback_check) =
+            join(store_pending, Box::pin(self.check_readable_references(manifest))).await;
         // This is the lease under which `manifest` was read. The reader may have a newer one.
         let lease_check = snapshot.check_lease();
         let confirm = async {
             let condition = Condition::IfMatch(pending_etag?);
             let checks = try_join(self.read_manifest(), self.check_listed(name)).await;
-            if let Err(error) = lease_check.and(checks) {
+            if let Err(error) = lease_check.and(checks).and(rollback_check) {
                 self.replace_record(name, Deleted, condition).await?;
                 return Err(error);
             }

@@ -15,6 +15,8 @@ pub struct Options {
     pub is_bulk_transfer: bool,
     /// How long a sync, a write or a read waits while its transfers make no progress.
     pub sync_timeout: Duration,
+    /// False if a write fails once the store is full, instead of waiting for `sync_timeout`.
+    pub waits_for_space: bool,
     /// How long a snapshot stays readable after it is superseded or the store is unreachable.
     pub lease_duration: Duration,
     /// False for a reader that writes nothing, and relies on the volume's minimum age.
@@ -45,6 +47,7 @@ impl Default for Options {
             memory_limit: 1 << 30,
             is_bulk_transfer: false,
             sync_timeout: Duration::from_secs(5 * 60),
+            waits_for_space: true,
             lease_duration: Duration::from_secs(30 * 60),
             has_reader_lease: true,
             maintenance_interval: Duration::from_secs(60),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use pailfs_store::SharedPriority;
+use pailfs_store::{SharedPriority, Store};
 
 use crate::fetch::group_into_requests;
 use crate::format::{ChunkRef, ContentHash, compress_chunk};
@@ -85,6 +85,7 @@ impl Volume {
         &self,
         requested: &[RequestedChunk],
         priority: SharedPriority,
+        store: &Store,
     ) -> Vec<Result<Bytes>> {
         let ask_peers = async |(key, chunk): &RequestedChunk| {
             self.peer_source.get()?.fetch_chunk((*key)?, chunk, &priority).await
@@ -93,7 +94,7 @@ impl Volume {
         let missing = requested.iter().zip(&contents).filter(|(_, content)| content.is_none());
         let missing: Vec<ChunkRef> = missing.map(|((_, chunk), _)| *chunk).collect();
         let requests = group_into_requests(&missing, |chunk| chunk.location).into_iter();
-        let replies = join_all(requests.map(|r| self.download_chunks(r, priority.clone()))).await;
+        let replies = join_all(requests.map(|r| self.download_chunks_from(store, r))).await;
         let mut downloaded = replies.into_iter().flatten();
         contents
             .into_iter()

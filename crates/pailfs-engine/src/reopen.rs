@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::format::{Envelope, Manifest};
 use crate::lease::{Lease, LeaseHolder, LeaseTerm, format_lease_key};
+use crate::leaseless::resume_term;
 use crate::snapshot::WeakSnapshot;
 use crate::{Error, LeaseInfo, Result, Snapshot, Version, Volume, retry_open};
 
@@ -105,6 +106,10 @@ impl ReopenedLeases {
         source: &ReopenSource<'_>,
     ) -> Result<Snapshot> {
         let (manifest, pins) = (volume.accept_manifest(source.decode_manifest()?)?, Arc::default());
+        if !volume.options.has_reader_lease {
+            let term = resume_term(volume, &manifest, source.lease_ends_at)?;
+            return Ok(Snapshot::new_with_lease(volume, manifest, &pins, Some(term)));
+        }
         let unprotected = Snapshot::new(volume, manifest.clone(), &pins);
         let lease = Arc::new(Lease::new(volume, &pins, LeaseHolder::Reader));
         // If this call is cancelled, the lease is released with the reader.

@@ -10,14 +10,26 @@
 //!   of each recent writer. This still shows the rollback after new versions have passed theirs.
 //! - A writer or a collector that sees a rollback stores a reference to the last version that it knew.
 
-use futures::future::try_join3;
-use pailfs_store::Priority;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{try_join4, try_join5};
+use futures::{StreamExt, TryStreamExt, stream};
+use pailfs_store::{Priority, StoreError};
+use tokio::time::timeout;
 
 use crate::format::{Format, Manifest, WriterId};
 use crate::history::History;
-use crate::keys::is_random_key;
+use crate::keys::{HISTORY_SUMMARY_KEY, OWNER_KEY, SNAPSHOT_SUMMARY_KEY, is_random_key};
 use crate::lease::LeaseEtags;
+use crate::snapshot_listing::ListedRecord;
 use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume};
+
+/// How long a command waits for one reference. MinIO throttles each read of a damaged object.
+const READER_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long it waits again, after the store has returned another object.
+const REPEATED_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_CHECKS: usize = 32;
 
 /// Identifies a published manifest, even if a rollback has caused its version to be used twice.
 #[derive(Debug, Clone, Copy)]
@@ -63,7 +75,7 @@ impl Manifest {
 
     /// Whether this manifest is `ancestor` or one of its successors. For a writer that
     /// `previous_writers` no longer records, only the versions are compared.
-    fn is_descendant_of(&self, ancestor: ManifestOrigin) -> bool {
+    pub(crate) fn is_descendant_of(&self, ancestor: ManifestOrigin) -> bool {
         let Some(epoch_distance) = self.epoch.0.checked_sub(ancestor.epoch.0) else { return false };
         let previous = self.previous_writers.iter().rev();
         let mut writers = std::iter::once((self.writer_id, self.version))
@@ -120,7 +132,17 @@ impl Manifest {
             let version = lease.record.as_ref().ok()?.version;
             (version > self.version).then(|| (lease.key.clone(), version))
         });
-        newer_snapshot.or(newer_entry).or(newer_lease)
+        let deleted_version = history.get_last_deleted_version().filter(|v| *v > self.version);
+        let deleted_point = deleted_version.map(|version| (HISTORY_SUMMARY_KEY.into(), version));
+        newer_snapshot.or(newer_entry).or(newer_lease).or(deleted_point)
+    }
+}
+
+/// Replaces any error but an outage or throttling with an empty result.
+pub(crate) fn keep_outage<T: Default>(result: Result<T>) -> Result<T> {
+    match result {
+        Err(Error::Store(StoreError::Unreachable(_) | StoreError::Throttled(_))) => result,
+        _ => Ok(result.unwrap_or_default()),
     }
 }
 
@@ -144,6 +166,99 @@ impl Volume {
         self.check_rollback_except(manifest, &LeaseEtags::new()).await
     }
 
+    /// Fails if a reference that can be read shows a rollback, or if an outage prevents the check. A
+    /// damaged record, or credentials that allow no listing, must not prevent a backup of `manifest`,
+    /// which was read before the call. Each record is checked separately, so that none hides another.
+    pub async fn check_readable_references(&self, manifest: &Manifest) -> Result<()> {
+        let check_history_keys = async {
+            let history = keep_outage(self.read_history_after(Default::default()).await)?;
+            self.confirm_rollback(manifest, |m| m.check_references(&[], &[], &history)).await
+        };
+        let check_history_summary = async {
+            let summary = self.read_or_skip(HISTORY_SUMMARY_KEY, || self.read_history_summary());
+            let history = self.build_history(Vec::new(), summary.await?);
+            self.confirm_rollback(manifest, |m| m.check_references(&[], &[], &history)).await
+        };
+        let check_owner = async {
+            let read = || async { Ok(self.store.get_optional(OWNER_KEY).await?) };
+            let owner = self.read_or_skip(OWNER_KEY, read).await?;
+            self.confirm_rollback(manifest, |m| m.check_recorded_version(owner.as_ref())).await
+        };
+        try_join5(
+            check_history_keys,
+            check_history_summary,
+            check_owner,
+            self.check_readable_leases(manifest),
+            self.check_readable_snapshots(manifest),
+        )
+        .await
+        .map(drop)
+    }
+
+    async fn check_readable_leases(&self, manifest: &Manifest) -> Result<()> {
+        let keys = keep_outage(self.list_lease_keys(&BTreeSet::new()).await)?;
+        let check_lease = |(key, is_released): (String, bool)| async move {
+            let lease = self.read_or_skip(&key, || self.read_lease(key.clone())).await?;
+            let lease = lease.filter(|lease| !is_released && !self.is_obsolete_lease(lease));
+            let history = History::default();
+            self.confirm_rollback(manifest, |m| m.check_references(lease.as_slice(), &[], &history))
+                .await
+        };
+        stream::iter(keys).map(Ok).try_for_each_concurrent(CONCURRENT_CHECKS, check_lease).await
+    }
+
+    async fn check_readable_snapshots(&self, manifest: &Manifest) -> Result<()> {
+        let records = keep_outage(self.list_records().await)?;
+        let known =
+            &self.read_or_skip(SNAPSHOT_SUMMARY_KEY, || self.read_known_entries(&records)).await?;
+        let check_snapshot = |record: ListedRecord| async move {
+            let snapshot =
+                self.read_or_skip(&record.1.key, || self.describe_record(&record, known)).await?;
+            let history = History::default();
+            self.confirm_rollback(manifest, |m| {
+                m.check_references(&[], snapshot.as_slice(), &history)
+            })
+            .await
+        };
+        stream::iter(records)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_CHECKS, check_snapshot)
+            .await
+    }
+
+    /// Returns the result of `read`, or an empty one if the object `key` is refused or damaged. It counts
+    /// as damaged only if it still fails after the store has returned the manifest.
+    pub(crate) async fn read_or_skip<T: Default, F: Future<Output = Result<T>>>(
+        &self,
+        key: &str,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let outcome = timeout(READER_CHECK_TIMEOUT, Box::pin(read())).await;
+        if let Ok(Ok(value)) = outcome.map(keep_outage) {
+            return Ok(value);
+        }
+        self.read_manifest().await?;
+        let outcome = timeout(REPEATED_READ_TIMEOUT, Box::pin(read())).await;
+        if let Ok(Ok(value)) = outcome.map(keep_outage) {
+            return Ok(value);
+        }
+        tracing::warn!("the store does not return {key}; the check for a rollback omits it");
+        Ok(T::default())
+    }
+
+    /// Fails if `check` fails for `manifest`, and then for the current one: a writer can have published
+    /// the versions that `check` requires since `manifest` was read.
+    async fn confirm_rollback(
+        &self,
+        manifest: &Manifest,
+        check: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<()> {
+        if check(manifest).is_ok() {
+            return Ok(());
+        }
+        check(&self.read_manifest().await?.0)
+    }
+
     /// Like [`Volume::check_rollback`], but does not read `checked_leases` again.
     pub(crate) async fn check_rollback_except(
         &self,
@@ -154,18 +269,20 @@ impl Volume {
         if manifest.epoch == Epoch(0) {
             return Ok(());
         }
-        let (leases, snapshots, history) = try_join3(
+        let (leases, snapshots, history, owner) = try_join4(
             self.read_changed_leases(checked_leases),
             self.read_named_snapshots(),
             self.read_history(),
+            async { Ok(self.store.with_opening_policy().get_optional(OWNER_KEY).await?) },
         )
         .await?;
         // A damaged record stops collection, and must not keep a writer from opening as well.
         let snapshots: Vec<_> = snapshots.into_iter().flatten().collect();
-        if manifest.check_references(&leases, &snapshots, &history).is_ok() {
-            return Ok(());
-        }
-        self.read_manifest().await?.0.check_references(&leases, &snapshots, &history)
+        let check_manifest = |manifest: &Manifest| {
+            manifest.check_references(&leases, &snapshots, &history)?;
+            manifest.check_recorded_version(owner.as_ref())
+        };
+        self.confirm_rollback(manifest, check_manifest).await
     }
 }
 

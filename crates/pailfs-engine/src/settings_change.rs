@@ -3,23 +3,24 @@
 //! Invariants:
 //!
 //! - The new manifest differs from the one that it replaces only in its settings, whose revision is
-//!   one higher. It keeps the version, so a writer can still tell from the version alone whether its
+//!   higher. It keeps the version, so a writer can still tell from the version alone whether its
 //!   own write has landed.
 //! - The writer's next conditional PUT fails, and it repeats that with the new settings.
-//! - Each revision is also stored under a key of its own, from which a lost manifest gets it back.
+//! - Each revision is also stored under a key of its own, from which a lost manifest gets it back. So
+//!   does an older one that is put back or recreated, in the next change or round of collection.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join;
-use pailfs_store::{Condition, ETag, Priority, PutOutcome};
+use pailfs_store::{Condition, ETag, ObjectInfo, Priority, PutOutcome, StoreError};
 
 use crate::format::{Envelope, FeatureRole, Manifest, Settings};
 use crate::keys::{
     MANIFEST_KEY, OWNER_KEY, SETTINGS_PREFIX, format_settings_key, parse_settings_key,
 };
 use crate::writer::{NoticeSender, check_recreation};
-use crate::{Result, Volume};
+use crate::{Error, Result, Volume};
 
 /// Returns `current` with the settings that `change` gives it, or `None` if they are the same.
 fn apply_change(
@@ -33,7 +34,8 @@ fn apply_change(
         return Ok(None);
     }
     changed.require_format_2("a change of the settings")?;
-    let settings = Settings { revision: current.settings.revision + 1, ..changed.settings };
+    let revision = current.settings.revision.max(changed.settings.revision) + 1;
+    let settings = Settings { revision, ..changed.settings };
     Ok(Some(Manifest { settings, ..current.clone() }))
 }
 
@@ -45,6 +47,12 @@ impl Volume {
         change: impl Fn(&mut Manifest) -> Result<()>,
     ) -> Result<Manifest> {
         let (current, etag) = self.read_manifest().await?;
+        let newest = self.read_newest_settings(&current).await?;
+        let change = |manifest: &mut Manifest| {
+            manifest.restore_settings(&newest);
+            manifest.check_features(FeatureRole::Writer)?;
+            change(manifest)
+        };
         if apply_change(&current, &change)?.is_none() {
             // An earlier call may have been interrupted.
             self.store_settings_copy(&current).await?;
@@ -68,12 +76,12 @@ impl Volume {
     ) -> Result<Manifest> {
         let store = self.get_persistent_store(Priority::Control);
         let mut notices = NoticeSender::new(self);
-        let owner_etag = store.get(OWNER_KEY).await?.map(|object| object.etag);
+        let owner_etag = store.get_optional(OWNER_KEY).await?.map(|object| object.etag);
         while let Some(next) = apply_change(&current, &change)? {
             let (sent_at, origin) = (self.get_time(), current.get_origin());
             match store.put_if(MANIFEST_KEY, next.encode(), Condition::IfMatch(etag)).await? {
                 PutOutcome::Applied(_) => {
-                    let owner = store.get(OWNER_KEY).await?;
+                    let owner = store.get_optional(OWNER_KEY).await?;
                     let new_owner = owner.filter(|owner| Some(&owner.etag) != owner_etag.as_ref());
                     check_recreation(&store, (next.epoch, next.writer_id), new_owner.as_ref())
                         .await?;
@@ -102,14 +110,42 @@ impl Volume {
         Ok(())
     }
 
+    /// Returns the manifest with the settings that a round of collection applies. Credentials that allow
+    /// no listing get the manifest's own.
+    pub async fn read_effective_manifest(&self) -> Result<Manifest> {
+        let (mut manifest, _) = self.read_manifest().await?;
+        self.apply_newest_settings(&mut manifest).await?;
+        Ok(manifest)
+    }
+
+    /// Gives `manifest` the newest listed settings, and returns whether it lacked them.
+    pub(crate) async fn apply_newest_settings(&self, manifest: &mut Manifest) -> Result<bool> {
+        match self.read_newest_settings(manifest).await {
+            Err(Error::Store(StoreError::Rejected(_))) => Ok(false),
+            newest => Ok(manifest.restore_settings(&newest?)),
+        }
+    }
+
     /// Returns the settings of `known`, or the newest copy that has a higher revision.
     pub(crate) async fn read_newest_settings(&self, known: &Manifest) -> Result<Settings> {
+        self.select_newest_settings(known, self.list_settings_copies().await?).await
+    }
+
+    pub(crate) async fn list_settings_copies(&self) -> Result<Vec<ObjectInfo>> {
+        Ok(self.store.list(SETTINGS_PREFIX).await?)
+    }
+
+    /// Like [`Volume::read_newest_settings`], with `objects` as the listing of the copies.
+    pub(crate) async fn select_newest_settings(
+        &self,
+        known: &Manifest,
+        objects: Vec<ObjectInfo>,
+    ) -> Result<Settings> {
         let is_newer = |key: &String| {
             parse_settings_key(key).is_some_and(|(volume_id, revision)| {
                 volume_id == known.volume_id && revision > known.settings.revision
             })
         };
-        let objects = self.store.list(SETTINGS_PREFIX).await?;
         let keys: BTreeSet<_> =
             objects.into_iter().map(|object| object.key).filter(is_newer).collect();
         for key in keys.iter().rev() {

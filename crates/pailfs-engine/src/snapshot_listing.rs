@@ -48,7 +48,7 @@ pub(crate) struct KnownSnapshots {
     download_count: usize,
 }
 
-type ListedRecord = (SnapshotName, ObjectInfo);
+pub(crate) type ListedRecord = (SnapshotName, ObjectInfo);
 
 /// Adds the remedy to the error of a record that cannot be decoded.
 fn suggest_deletion(error: Error) -> Error {
@@ -96,7 +96,7 @@ impl Volume {
     }
 
     /// Returns the objects under the names of snapshots, without the tombstones, sorted by name.
-    async fn list_records(&self) -> Result<Vec<ListedRecord>> {
+    pub(crate) async fn list_records(&self) -> Result<Vec<ListedRecord>> {
         let tombstone_sizes = [Format::V1, Format::V2].map(|format| {
             NamedSnapshotRecord { format, nonce: [0; 8], state: Deleted }.encode().len() as u64
         });
@@ -113,10 +113,11 @@ impl Volume {
         Ok(records)
     }
 
-    async fn describe_records(
+    /// Returns the entries of the last listing, and those of the summary if `records` need it.
+    pub(crate) async fn read_known_entries(
         &self,
-        records: Vec<ListedRecord>,
-    ) -> Result<Vec<Result<NamedSnapshotInfo>>> {
+        records: &[ListedRecord],
+    ) -> Result<BTreeMap<String, SnapshotSummaryEntry>> {
         let mut known = self.known_snapshots.lock().entries.clone();
         let unknown_count =
             records.iter().filter(|(_, object)| find_entry(&known, object).is_none()).count();
@@ -128,6 +129,27 @@ impl Volume {
                 summary.unwrap_or_default().entries.into_iter().map(|e| (e.key.clone(), e)),
             );
         }
+        Ok(known)
+    }
+
+    /// Returns the snapshot of one `record`, which is downloaded unless `known` has its entry.
+    pub(crate) async fn describe_record(
+        &self,
+        record: &ListedRecord,
+        known: &BTreeMap<String, SnapshotSummaryEntry>,
+    ) -> Result<Option<NamedSnapshotInfo>> {
+        let entry = match find_entry(known, &record.1) {
+            Some(entry) => Some(Ok(entry.clone())),
+            None => self.download_entry(record.1.key.clone()).await?.map(|(_, entry)| entry),
+        };
+        Ok(entry.transpose()?.map(|entry| describe_snapshot(record.clone(), &entry)))
+    }
+
+    async fn describe_records(
+        &self,
+        records: Vec<ListedRecord>,
+    ) -> Result<Vec<Result<NamedSnapshotInfo>>> {
+        let known = self.read_known_entries(&records).await?;
         let (mut outcomes, mut unknown_keys) = (BTreeMap::new(), Vec::new());
         for (_, object) in &records {
             match find_entry(&known, object) {

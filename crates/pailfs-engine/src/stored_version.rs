@@ -1,7 +1,7 @@
 //! Opening a named snapshot or a restore point. Neither needs a readable manifest.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join;
 use pailfs_store::ETag;
@@ -50,10 +50,16 @@ impl Reader {
     /// Opens the restore point `point`, as [`Reader::open_version`] does.
     pub async fn open_restore_point(volume: &Arc<Volume>, point: &RestorePoint) -> Result<Self> {
         let thinned = Error::RestorePointDeleted(format_time(point.time));
-        match volume.read_stored_restore_point(point).await? {
-            Some(stored) => Self::open_stored(volume, stored, thinned).await,
-            None => Err(thinned),
+        let Some(stored) = volume.read_stored_restore_point(point).await? else {
+            return Err(thinned);
+        };
+        let reader = Self::open_stored(volume, stored, thinned.clone()).await?;
+        // A late request can have stored the object again since the listing.
+        if volume.read_history_summary().await?.record.is_point_deleted(point.version) {
+            reader.close().await;
+            return Err(thinned);
         }
+        Ok(reader)
     }
 
     async fn open_at(volume: &Arc<Volume>, selector: TimeSelector) -> Result<Self> {
@@ -93,9 +99,9 @@ impl Volume {
     /// Returns the restore points, oldest version first. If there is none, it fails for a volume
     /// that is absent, has a damaged manifest, or has format 1.
     pub async fn list_history(&self) -> Result<Vec<RestorePoint>> {
-        let (current, points) =
-            join(self.read_manifest_or_loss(), self.list_restore_points()).await;
-        let current = current?;
+        // The manifest comes first, because its volume id selects the summary.
+        let current = self.read_manifest_or_loss().await?;
+        let points = self.list_restore_points().await;
         if !points.as_ref().is_ok_and(|points| !points.is_empty()) {
             current?.require_format_2("history")?;
         }
@@ -115,6 +121,8 @@ impl Volume {
             ));
         };
         let time = match selector {
+            // Every listed point precedes the present, whatever the store's clock shows now.
+            TimeSelector::Age(Duration::ZERO) => return Ok(points[points.len() - 1].clone()),
             TimeSelector::Absolute(time) => Some(time),
             // An age selects the last of the restore points that the store lists with one time.
             TimeSelector::Age(age) => {

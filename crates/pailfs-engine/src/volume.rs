@@ -1,6 +1,7 @@
 //! What all users of a volume in one process share: the store, the caches and the settings.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -42,6 +43,10 @@ pub struct Volume {
     pub(crate) known_leases: Mutex<KnownLeases>,
     pub(crate) known_snapshots: Mutex<KnownSnapshots>,
     pub(crate) lease_observations: Mutex<LeaseObservations>,
+    /// See [`Volume::record_ancestry`].
+    pub(crate) manifest_ancestry: Mutex<Option<(Manifest, ETag)>>,
+    /// Set if the store has refused a read of the owner record, for which no manifest had asked.
+    pub(crate) is_owner_record_denied: AtomicBool,
     /// Set by the first manifest that is accepted.
     identity: OnceLock<(VolumeId, HashSeed)>,
     /// The highest format of the accepted manifests.
@@ -68,6 +73,8 @@ impl Volume {
             known_leases: Mutex::default(),
             known_snapshots: Mutex::default(),
             lease_observations: Mutex::default(),
+            manifest_ancestry: Mutex::default(),
+            is_owner_record_denied: AtomicBool::default(),
             identity: OnceLock::new(),
             format: Mutex::new(Format::V1),
             store,
@@ -208,7 +215,9 @@ impl Volume {
         if manifest.is_tombstone() {
             return Err(report_absence("`pailfs delete` has deleted it"));
         }
-        Ok((self.accept_manifest(manifest)?, object.etag))
+        let manifest = self.accept_manifest(manifest)?;
+        self.record_ancestry(&manifest, &object.etag);
+        Ok((manifest, object.etag))
     }
 
     /// Reads the newest manifest. Without a lease, the objects that it refers to can be deleted.
@@ -224,7 +233,7 @@ impl Volume {
     }
 
     /// Reads the newest manifest through `store`, or returns `None` if it still has `etag`.
-    pub(crate) async fn poll_manifest(
+    pub(crate) async fn poll_unchecked_manifest(
         &self,
         store: &Store,
         etag: &ETag,
@@ -243,8 +252,18 @@ impl Volume {
         range: Range<u64>,
         priority: impl Into<SharedPriority>,
     ) -> Result<Bytes> {
+        self.read_object_from(&self.get_persistent_store(priority), id, range).await
+    }
+
+    /// Like [`Self::read_object`], through the handle `store`.
+    pub(crate) async fn read_object_from(
+        &self,
+        store: &Store,
+        id: ObjectId,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
         let key = id.format_key(self.get_id());
-        match self.get_persistent_store(priority).get_range(&key, range).await {
+        match store.get_range(&key, range).await {
             Err(StoreError::NotFound(_)) => Err(Error::report_missing_object(&key)),
             Err(StoreError::InvalidRange(_)) => Err(Error::corrupt(&key, "it is truncated")),
             result => Ok(result?),

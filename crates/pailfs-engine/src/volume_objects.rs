@@ -3,6 +3,9 @@
 //! That needs no manifest: pailfs's objects are recognized by the form of their keys, or by their
 //! first bytes.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
@@ -12,34 +15,64 @@ use crate::format::{Envelope, Manifest, NamedSnapshotRecord, VolumeId};
 use crate::history::is_history_object;
 use crate::ids::ObjectId;
 use crate::keys::{
-    COPY_RECORD_KEY, LEASE_PREFIX, MANIFEST_KEY, SNAPSHOT_PREFIX, is_fixed_key, is_random_key,
-    parse_settings_key,
+    COPY_RECORD_KEY, LEASE_PREFIX, LOG_PREFIX, MANIFEST_KEY, RELEASE_PREFIX, SNAPSHOT_PREFIX,
+    is_fixed_key, is_random_key, parse_settings_key,
 };
 use crate::{Error, Result, Volume};
 
 /// The start of every frame's magic.
 const MAGIC_PREFIX: &[u8] = b"pailfs";
+/// The position of a frame's format number, whose bytes are below every character of a text.
+const FORMAT_RANGE: Range<usize> = 8..10;
 const CONCURRENT_READS: usize = 64;
 const FINGERPRINT_DIGITS: usize = 64;
 
-/// Returns whether the object `key` starts with `expected`, or `None` if it does not exist.
-async fn compare_start(store: &Store, key: &str, expected: &[u8]) -> Result<Option<bool>> {
-    match store.get_range(key, 0..expected.len() as u64).await {
+/// Returns the first `length` bytes of the object `key`, no bytes if it is shorter, or `None` if it
+/// does not exist.
+async fn read_start(store: &Store, key: &str, length: usize) -> Result<Option<Bytes>> {
+    match store.get_range(key, 0..length as u64).await {
         Err(StoreError::NotFound(_)) => Ok(None),
         // Another program's key can be one that no request can name, such as `a//b`.
-        Err(StoreError::InvalidRange(_) | StoreError::InvalidConfiguration(_)) => Ok(Some(false)),
-        result => Ok(Some(result? == expected)),
+        Err(StoreError::InvalidRange(_) | StoreError::InvalidConfiguration(_)) => {
+            Ok(Some(Bytes::new()))
+        }
+        result => Ok(Some(result?)),
     }
 }
 
 pub(crate) async fn starts_with(store: &Store, key: &str, expected: &[u8]) -> Result<bool> {
-    Ok(compare_start(store, key, expected).await? == Some(true))
+    Ok(read_start(store, key, expected.len()).await?.is_some_and(|start| start == expected))
+}
+
+/// Excludes a user's text or archive that starts with the word "pailfs". One later byte of the magic
+/// or the format may be damaged, and the frame may be truncated before the format.
+fn is_frame_start(start: Bytes) -> bool {
+    start.strip_prefix(MAGIC_PREFIX).is_some_and(|rest| match start.get(FORMAT_RANGE) {
+        Some(format) => {
+            format.iter().any(|byte| *byte < b'\t') && rest[..2].iter().any(u8::is_ascii_uppercase)
+        }
+        None => rest.iter().take(2).all(u8::is_ascii_uppercase),
+    })
+}
+
+/// Whether `body` can be a manifest that was truncated, or whose start has zeros or one wrong byte.
+pub(crate) fn may_be_manifest(body: &Bytes) -> bool {
+    let magic = &body[..body.len().min(Manifest::MAGIC.len())];
+    let equal_count = magic.iter().zip(Manifest::MAGIC).filter(|(a, b)| a == b).count();
+    equal_count >= magic.len().min(Manifest::MAGIC.len() - 1)
+        || magic.iter().all(|byte| *byte == 0)
+        || is_frame_start(body.clone())
 }
 
 /// Whether `key` holds the manifest of a volume that has not been deleted.
 async fn is_volume_manifest(store: &Store, key: &str) -> Result<bool> {
     Ok(starts_with(store, key, Manifest::MAGIC).await?
         && store.get(key).await?.is_some_and(|object| decode_tombstone(&object).is_none()))
+}
+
+async fn has_log_object(store: &Store) -> Result<bool> {
+    let objects = store.list_page(LOG_PREFIX, None).await?.objects;
+    Ok(objects.iter().any(|object| parse_data_key(&object.key).is_some()))
 }
 
 /// Returns the prefix of each manifest among `objects`. It is empty, or ends with a slash.
@@ -87,7 +120,9 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
         || is_peer_key(key)
         || parse_settings_key(key).is_some()
         || is_history_object(object)
-        || [LEASE_PREFIX, PROBE_PREFIX].iter().any(|prefix| is_random_key(key, prefix))
+        || [LEASE_PREFIX, RELEASE_PREFIX, PROBE_PREFIX]
+            .iter()
+            .any(|prefix| is_random_key(key, prefix))
     {
         return Ok(true);
     }
@@ -96,8 +131,9 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
         // Under `URL/snapshots`, the name of a snapshot can equal a fixed key.
         None => is_fixed_key(key) && !starts_with(store, key, NamedSnapshotRecord::MAGIC).await?,
     };
+    let length = (object.size as usize).clamp(MAGIC_PREFIX.len(), FORMAT_RANGE.end);
     // A concurrent deletion can have removed the object.
-    Ok(may_be_own && compare_start(store, key, MAGIC_PREFIX).await? != Some(false))
+    Ok(may_be_own && read_start(store, key, length).await?.is_none_or(is_frame_start))
 }
 
 /// What a deletion finds under a volume's prefix.
@@ -154,7 +190,12 @@ impl Volume {
     /// Returns the URL of a volume whose prefix contains this one.
     pub(crate) async fn find_enclosing_volume(&self) -> Result<Option<String>> {
         let find_volume = |(url, store): (String, Store)| async move {
-            match is_volume_manifest(&store, MANIFEST_KEY).await {
+            let is_volume = match is_volume_manifest(&store, MANIFEST_KEY).await {
+                // Many policies limit reads to a prefix, and allow any listing.
+                Err(Error::Store(StoreError::Rejected(_))) => has_log_object(&store).await,
+                result => result,
+            };
+            match is_volume {
                 Ok(true) => Ok(Some(url)),
                 Err(error) if error.is_outage() => Err(error),
                 // This includes a refusal: credentials may be limited to this volume's prefix.

@@ -19,7 +19,8 @@ impl MemoryBackend {
     }
 
     fn count_leases(&self) -> usize {
-        self.objects.lock().keys().filter(|key| key.starts_with("leases/")).count()
+        let is_lease = |key: &&String| key.starts_with("leases/") && !key.contains("/released-");
+        self.objects.lock().keys().filter(is_lease).count()
     }
 }
 
@@ -165,4 +166,22 @@ async fn commits_fail_before_failing_flushes_make_the_manifest_large() {
     let writer = Writer::open(&backend.connect_volume()).await.unwrap();
     commit_chunks(&writer, 1).await.unwrap();
     commit_chunks(&writer, 1).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_wait_for_a_slow_flush_and_continue_beside_a_blocked_one() {
+    for (table_delay_seconds, expected_layer_count) in [(3, 256), (24 * 60 * 60, 900)] {
+        let backend = Arc::<MemoryBackend>::default();
+        let options = Options { max_inline_entries: 8, ..Options::default() };
+        let writer = Writer::open(&backend.connect_with_options(options)).await.unwrap();
+        backend.put_delays.lock().insert("tables", Duration::from_secs(table_delay_seconds));
+        commit_chunks(&writer, 1).await.unwrap();
+        let mut max_layer_count = 0;
+        for _ in 0..900 {
+            commit_chunks(&writer, 1).await.unwrap();
+            let layer_count = writer.get_snapshot().get_manifest().chunks.get_recent_layers().len();
+            max_layer_count = max_layer_count.max(layer_count);
+        }
+        assert_eq!(max_layer_count, expected_layer_count);
+    }
 }

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    RequestId, SecurityContext, SetAttr, WriteFlags,
+    AccessFlags, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
+    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
+    ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use futures::FutureExt;
+use pailfs_duckdb::database_file::HEADER_BYTES;
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_vfs::{Client, MAX_FILE_COUNT, MAX_NAME_BYTES};
 use rustix::fs::OFlags;
@@ -26,6 +27,7 @@ use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::inodes::Node;
 use crate::interrupts::WaitingReads;
+use crate::release_guard::PathRequest;
 use crate::{Mount, Role};
 
 /// Attributes change only through the kernel, or never.
@@ -141,12 +143,18 @@ impl Filesystem for Adapter {
         let task = self.run_request(|mount| async move {
             let result = async {
                 let (parent, name) = entry?;
+                if parent != Node::Root {
+                    mount.release_guard.record_lookup(thread_id);
+                }
                 mount.prepare_snapshot(parent, Some(&name)).await?;
                 if let Node::Directory(directory) = parent {
-                    mount.read_handles.check_lookup(directory, &name, thread_id)?;
+                    let is_starting = mount.startup_guard.is_active();
+                    mount.read_handles.check_lookup(directory, &name, thread_id, is_starting)?;
                     mount.check_header_at_lookup(&name, thread_id).await?;
                     if is_wal_name(&name) {
                         mount.admit_forked_client(thread_id)?;
+                    } else {
+                        mount.startup_guard.record_access(parent, thread_id);
                     }
                 }
                 mount.register_node(mount.find_child(parent, &name, thread_id)?)
@@ -189,10 +197,21 @@ impl Filesystem for Adapter {
         });
     }
 
+    fn access(&self, request: &Request, _: INodeNo, _: AccessFlags, reply: ReplyEmpty) {
+        self.get_mount().record_path_request(PathRequest::Access, request.pid());
+        reply.ok();
+    }
+
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
-        let node = self.get_node(number);
+        let (node, thread_id) = (self.get_node(number), request.pid());
+        let is_changing = matches!(node, Ok(Node::LatestLink | Node::RefreshLink));
         let task = self.run_request(|mount| async move {
-            send_reply!(reply, async { mount.read_link(node?).await }.await, target => reply.data(target.as_bytes()));
+            send_reply!(reply, async { mount.read_link(node?).await }.await, target => {
+                if is_changing {
+                    mount.record_path_request(PathRequest::ReadLink, thread_id);
+                }
+                reply.data(target.as_bytes());
+            });
         });
         self.waiting_reads.insert(request, task);
     }
@@ -314,7 +333,12 @@ impl Filesystem for Adapter {
     ) {
         let thread_id = request.pid();
         let task = self.run_request(|mount| async move {
-            if offset > 0
+            if let Err(FuseError(errno)) = mount.check_release(handle, offset, size) {
+                return reply.error(errno);
+            }
+            // A reader that starts with the magic bytes reuses no header.
+            let is_reader = matches!(mount.get_role(), Role::Reader(_));
+            if offset >= if is_reader { HEADER_BYTES.into() } else { 1 }
                 && let Err(FuseError(errno)) = mount.check_prefetched_header(handle).await
             {
                 return reply.error(errno);
@@ -416,6 +440,8 @@ impl Filesystem for Adapter {
             let result = async {
                 let node = node?;
                 mount.prepare_snapshot(node, None).await?;
+                mount.startup_guard.record_access(node, thread_id);
+                mount.prepare_listing(node, thread_id).await;
                 let mut entries = vec![(".".to_owned(), node), ("..".to_owned(), Node::Root)];
                 entries.extend(mount.list_children(node, thread_id)?);
                 mount.insert_handle(Handle::Directory(entries.into()))

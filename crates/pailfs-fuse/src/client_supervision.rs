@@ -7,29 +7,28 @@
 //! - While the writer's epoch is not confirmed, its clients are stopped. They would answer from
 //!   DuckDB's buffer pool, with no request that the mount could delay.
 
-use std::path::Path;
-use std::time::Duration;
+use std::io;
 
-use pailfs_engine::Writer;
+use pailfs_engine::FileId;
+use pailfs_vfs::WritableDirectory;
 use tokio::time::sleep;
 
-use crate::client_process::has_writable_descriptor;
+use crate::client_process::{MountedFile, find_writing_processes, has_writable_descriptor};
 use crate::error::FuseResult;
-use crate::names::format_writer_name;
+use crate::supervisor::HEARTBEAT_INTERVAL;
 use crate::{Mount, Role};
 
-const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
 impl Mount {
+    fn identify_file(&self, name: &str) -> MountedFile {
+        MountedFile { device: self.device, name: name.to_owned() }
+    }
+
     /// Admits or refuses the process of `thread_id`, if it has inherited a database's descriptor.
     pub(crate) fn admit_forked_client(&self, thread_id: u32) -> FuseResult<()> {
         let Role::Writer(directory) = self.get_role() else { return Ok(()) };
         for (file_id, number) in self.guarded_handles.list_databases_of_others(thread_id) {
             let Some(name) = directory.find_name(file_id) else { continue };
-            if has_writable_descriptor(
-                thread_id,
-                &Path::new(&format_writer_name(directory)).join(&name),
-            ) {
+            if has_writable_descriptor(thread_id, &[self.identify_file(&name)]) {
                 let mut process = self.open_client_process(&name, thread_id)?;
                 process.is_forked = true;
                 self.guarded_handles.add_client(number, process);
@@ -41,13 +40,51 @@ impl Mount {
         Ok(())
     }
 
-    /// Stops and continues the clients as the confirmation of `writer` expires and is renewed.
-    pub(crate) async fn hold_unconfirmed_clients(&self, writer: &Writer) -> ! {
+    /// Kills the processes that have inherited the database `file_id`, if none of them has used it
+    /// and its opener is gone. Returns whether there were any.
+    pub(crate) fn kill_idle_forks(&self, directory: &WritableDirectory, file_id: FileId) -> bool {
+        let is_abandoned = self.guarded_handles.list_databases().get(&file_id) == Some(&false);
+        let Some(name) = directory.find_name(file_id).filter(|_| is_abandoned) else {
+            return false;
+        };
+        let forks = find_writing_processes(&[self.identify_file(&name)]);
+        for fork in &forks {
+            let result = fork.kill_process();
+            tracing::warn!(
+                process_id = fork.id,
+                name,
+                ?result,
+                "killed a process that has inherited a database, because its WAL needs a recovery"
+            );
+        }
+        !forks.is_empty()
+    }
+
+    pub(crate) fn send_heartbeat(&self, directory: &WritableDirectory) -> io::Result<()> {
+        let Some(supervisor) = &mut *self.supervisor.lock() else { return Ok(()) };
+        let file_ids = self.guarded_handles.list_databases().into_keys();
+        let names = file_ids.filter_map(|file_id| directory.find_name(file_id));
+        let databases = names.map(|name| self.identify_file(&name)).collect();
+        let mut process_ids = Vec::new();
+        self.guarded_handles.visit_clients(|process| process_ids.push(process.id));
+        let mut result = supervisor.send_heartbeat(directory.get_writer(), databases, process_ids);
+        self.guarded_handles.visit_clients(|process| {
+            if let Err(error) = process.renew_stop_pipe(|| supervisor.open_stop_pipe()) {
+                result = Err(error);
+            }
+        });
+        result
+    }
+
+    /// Stops and continues the clients as the writer's confirmation expires and is renewed.
+    pub(crate) async fn hold_unconfirmed_clients(&self, directory: &WritableDirectory) -> ! {
         loop {
-            let is_expired = writer.get_confirmation_validity() <= CONFIRMATION_POLL_INTERVAL;
+            self.get_volume().record_outcome("supervisor", &self.send_heartbeat(directory));
+            let is_expired =
+                directory.get_writer().get_confirmation_validity() <= HEARTBEAT_INTERVAL;
             self.guarded_handles.visit_clients(|process| process.set_stopped(is_expired));
             // A timer for the whole validity would not count a suspension of the machine.
-            sleep(CONFIRMATION_POLL_INTERVAL).await;
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 }

@@ -77,12 +77,18 @@ impl Mount {
             writer_request = Some(request);
         }
         let handle = self.open_file(inode, is_writing).await?;
+        if let (Handle::Control(..), Role::Reader(snapshots)) = (&handle, self.get_role()) {
+            self.snapshot_links.record_shown_version(snapshots.get_freshness().version);
+        }
         let number = self.insert_handle(handle.clone())?;
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {
             self.read_write_handles.record_open(number, file_id, thread_id, is_unrecovered);
         }
+        self.release_guard.record_open(number, access_mode, thread_id);
         if let Some(request) = &writer_request {
             self.header_guard.record_open(number, &request.file_name, thread_id);
+        } else if let Some(name) = self.find_guarded_snapshot_name(&handle, thread_id) {
+            self.header_guard.record_open(number, &name, thread_id);
         }
         let result = match writer_request {
             Some(request) if is_writing => self.guard_handle(number, &request).await,
@@ -114,6 +120,7 @@ impl Mount {
         self.read_handles.record_release(number);
         self.guarded_handles.record_release(number);
         self.header_guard.record_release(number);
+        self.release_guard.record_release(number);
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }

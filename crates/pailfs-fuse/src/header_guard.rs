@@ -9,8 +9,11 @@
 //! - A thread that reuses a header can neither read a block nor look up the WAL, unless that header
 //!   is the current one.
 //! - A handle that knows no header cannot replace one.
-//! - A thread creates a database only after it has looked up that database's WAL. Before 2.0, DuckDB
-//!   keeps the WAL beside a symbolic link through which it creates one.
+//! - A thread creates a database only after it has looked up that database's WAL. Before 2.0.1,
+//!   DuckDB keeps the WAL beside a symbolic link through which it creates one.
+//!
+//! The first also holds on a default reader mount that has just started. A client that could not yet
+//! resolve `latest` follows that link again at its second open.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -20,9 +23,9 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header};
 use pailfs_duckdb::file_names::strip_wal_suffix;
-use pailfs_duckdb::wal::has_checkpoint;
+use pailfs_duckdb::wal::{has_checkpoint, is_created_before_duckdb_2};
 use pailfs_engine::FileId;
-use pailfs_vfs::{WritableDirectory, WritableFile};
+use pailfs_vfs::{Client, WritableDirectory, WritableFile};
 use parking_lot::Mutex;
 
 use crate::error::FuseResult;
@@ -48,8 +51,6 @@ struct HeaderState {
     wal_lookups: HashMap<u32, (String, Duration)>,
     /// The handles that have read or written the header, or whose prefetched one was current.
     validated_handles: HashSet<FileHandle>,
-    /// The handles that have relied on a prefetched header.
-    prefetching_handles: HashSet<FileHandle>,
 }
 
 #[derive(Default)]
@@ -61,11 +62,6 @@ impl HeaderGuard {
         let state = self.0.lock();
         let header = state.prefetched_headers.get(&thread_id);
         header.is_some_and(|own| own.name == name && own.handle.is_none() && own.read_at > time)
-    }
-
-    /// Whether `number` has relied on a prefetched header, as only DuckDB 2.0 and later do.
-    pub fn is_prefetching(&self, number: FileHandle) -> bool {
-        self.0.lock().prefetching_handles.contains(&number)
     }
 
     pub fn record_open(&self, number: FileHandle, name: &str, thread_id: u32) {
@@ -81,7 +77,6 @@ impl HeaderGuard {
     pub fn record_release(&self, number: FileHandle) {
         let mut state = self.0.lock();
         state.validated_handles.remove(&number);
-        state.prefetching_handles.remove(&number);
         state.prefetched_headers.retain(|_, header| header.handle != Some(number));
     }
 
@@ -104,6 +99,21 @@ fn refuse_outdated_header() -> FuseResult<()> {
 }
 
 impl Mount {
+    /// Returns the file name of `handle`, if it is a snapshot's and `thread_id` has its header checked.
+    /// All threads outside the PID namespace have the id 0.
+    pub(crate) fn find_guarded_snapshot_name(
+        &self,
+        handle: &Handle,
+        thread_id: u32,
+    ) -> Option<String> {
+        let Handle::Snapshot(record, snapshot) = handle else { return None };
+        if thread_id == 0 || self.config.accepts_duckdb_faults || !self.startup_guard.is_active() {
+            return None;
+        }
+        let mut files = snapshot.namespace.files.iter();
+        files.find(|(_, own)| own.id == record.id).map(|(name, _)| name.clone())
+    }
+
     /// Records that `thread_id` has read `segments` at offset 0 of the handle `number`.
     pub(crate) fn record_header_read(
         &self,
@@ -111,16 +121,20 @@ impl Mount {
         segments: &[Bytes],
         thread_id: u32,
     ) {
-        let (Ok(Handle::Writable(file)), Role::Writer(directory)) =
-            (self.get_handle(number), self.get_role())
-        else {
-            return;
+        let name = match (self.get_handle(number), self.get_role()) {
+            (Ok(Handle::Writable(file)), Role::Writer(directory)) => {
+                directory.find_name(file.get_record().id)
+            }
+            (Ok(handle @ Handle::Snapshot(..)), _) => {
+                self.find_guarded_snapshot_name(&handle, thread_id)
+            }
+            _ => return,
         };
         self.header_guard.mark_validated(number);
         if segments.iter().map(Bytes::len).sum::<usize>() == HEADER_BYTES as usize
             && let content = Bytes::from(segments.concat())
             && is_database_header(&content)
-            && let Some(name) = directory.find_name(file.get_record().id)
+            && let Some(name) = name
         {
             let read_at = self.get_volume().get_time();
             let headers = &mut self.header_guard.0.lock().prefetched_headers;
@@ -132,12 +146,14 @@ impl Mount {
     /// Fails if the handle `number` relies on a prefetched header that is no longer current.
     pub(crate) async fn check_prefetched_header(&self, number: FileHandle) -> FuseResult<()> {
         let Some(header) = self.header_guard.find_header(number) else { return Ok(()) };
-        let Handle::Writable(file) = self.get_handle(number)? else { return Ok(()) };
-        if file.read_at(0, header.len()).await?.concat() != header {
+        let segments = match self.get_handle(number)? {
+            Handle::Writable(file) => file.read_at(0, header.len()).await?,
+            handle => self.read_file(handle, 0, header.len(), Client::Internal).await?,
+        };
+        if segments.concat() != header {
             return refuse_outdated_header();
         }
         self.header_guard.mark_validated(number);
-        self.header_guard.0.lock().prefetching_handles.insert(number);
         Ok(())
     }
 
@@ -169,7 +185,7 @@ impl Mount {
         }
     }
 
-    /// Fails if `last_header` completes a new database whose WAL is not in this directory.
+    /// Fails if `last_header` completes a new database of DuckDB 1.x, or one whose WAL is elsewhere.
     pub(crate) async fn check_new_database(
         &self,
         directory: &Arc<WritableDirectory>,
@@ -179,13 +195,18 @@ impl Mount {
     ) -> FuseResult<()> {
         let Some(name) = directory.find_name(file_id) else { return Ok(()) };
         let lookup = self.header_guard.0.lock().wal_lookups.remove(&thread_id);
+        let header = [&read_header(directory, file_id).await?, last_header].concat();
+        let is_old_release = is_created_before_duckdb_2(&header);
         // A file that has a checkpoint already is a copy.
-        if lookup.is_some_and(|(database, _)| database == name)
-            || has_checkpoint(&[&read_header(directory, file_id).await?, last_header].concat())
+        if lookup.is_some_and(|(database, _)| database == name) && !is_old_release
+            || has_checkpoint(&header)
         {
             return Ok(());
         }
         directory.unlink_file(&name)?;
+        if is_old_release {
+            return Err(self.refuse_old_writer());
+        }
         Err(self.refuse_use(&format!(
             "to create {name:?} through a symbolic link, because its WAL would not be in the mount"
         )))

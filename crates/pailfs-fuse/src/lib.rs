@@ -10,6 +10,7 @@
 
 mod adapter;
 mod client_process;
+mod client_release;
 mod client_supervision;
 mod database_replacement;
 mod error;
@@ -23,9 +24,13 @@ mod mountpoint;
 mod names;
 mod open_databases;
 mod recovered_snapshots;
+mod release_guard;
 mod replay_guard;
 mod session;
+mod snapshot_links;
 mod spill;
+mod startup_guard;
+mod supervisor;
 mod verification;
 mod wal_recovery;
 mod write_guard;
@@ -37,5 +42,6 @@ pub use mountpoint::{MountpointState, detach_mount, inspect_mountpoint};
 use pailfs_vfs::Role;
 pub use replay_guard::REFUSAL_TASK_NAME;
 pub use session::{Attachment, MountConfig, PendingMount};
+pub use supervisor::{SUPERVISOR_COMMAND, run_supervisor};
 pub use verification::{OpenOverlay, OverlayAction, OverlayOutcome, OverlayRequest};
 pub use wal_recovery::{RECOVERY_TASK_NAME, RecoverDatabase, RecoveryRequest};

@@ -12,6 +12,8 @@ use crate::{Mount, Role};
 
 /// The kernel reports a close after `close` has returned, so a refusal waits briefly for it.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an ending reader stays attached for an `ATTACH` that has yet to open a WAL.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Usage {
@@ -59,7 +61,7 @@ impl Mount {
         });
     }
 
-    async fn wait_for_usage(&self, condition: impl Fn(&Usage) -> bool) {
+    pub(crate) async fn wait_for_usage(&self, condition: impl Fn(&Usage) -> bool) {
         // The sender lives as long as `self`.
         drop(self.usage.subscribe().wait_for(condition).await);
     }
@@ -106,6 +108,11 @@ impl Mount {
             if let (Role::Writer(directory), true) = (self.get_role(), publish_files) {
                 let sync_result = directory.sync_all_files().await;
                 result = sync_result.map_err(|error| format!("the final sync failed: {error}"));
+            }
+            // That open now fails. In an empty mountpoint, DuckDB would take the WAL for absent.
+            if matches!(self.get_role(), Role::Reader(_)) {
+                let has_no_attach = |_: &Usage| !self.read_handles.has_unopened_wal();
+                drop(timeout(ATTACH_TIMEOUT, self.wait_for_usage(has_no_attach)).await);
             }
             self.get_role().close().await;
             self.get_volume().close_cache().await;

@@ -17,10 +17,14 @@ use crate::inodes::InodeTable;
 use crate::lifecycle::Usage;
 use crate::open_databases::ReadWriteHandles;
 use crate::recovered_snapshots::RecoveredSnapshots;
+use crate::release_guard::ReleaseGuard;
 use crate::replay_guard::ReadHandles;
+use crate::snapshot_links::SnapshotLinks;
 use crate::spill::SpillTree;
+use crate::startup_guard::StartupGuard;
+use crate::supervisor::Supervisor;
 use crate::verification::Verifications;
-use crate::wal_recovery::RecoveryLocks;
+use crate::wal_recovery::{RecoveryLocks, RestoredDatabases};
 use crate::write_guard::GuardedHandles;
 
 /// A running mount.
@@ -28,17 +32,25 @@ pub struct Mount {
     pub(crate) config: MountConfig,
     /// Random, so that it differs from that of every other mount.
     pub(crate) id: u64,
+    /// The major and the minor number of the file system.
+    pub(crate) device: Option<(u32, u32)>,
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) handles: Mutex<HashMap<u64, Handle>>,
     pub(crate) next_handle: AtomicU64,
     pub(crate) recovery_locks: RecoveryLocks,
+    pub(crate) restored_databases: RestoredDatabases,
+    pub(crate) startup_guard: StartupGuard,
     pub(crate) notifier: Notifier,
     pub(crate) read_write_handles: ReadWriteHandles,
     pub(crate) read_handles: ReadHandles,
     pub(crate) guarded_handles: GuardedHandles,
+    /// `None` once the writer has failed.
+    pub(crate) supervisor: Mutex<Option<Supervisor>>,
     pub(crate) header_guard: HeaderGuard,
+    pub(crate) release_guard: ReleaseGuard,
     pub(crate) verifications: Verifications,
     pub(crate) recovered_snapshots: RecoveredSnapshots,
+    pub(crate) snapshot_links: SnapshotLinks,
     pub(crate) spill: Mutex<SpillTree>,
     pub(crate) usage: watch::Sender<Usage>,
     /// The result of the one shutdown.
@@ -46,21 +58,32 @@ pub struct Mount {
 }
 
 impl Mount {
-    pub(crate) fn new(config: MountConfig, notifier: Notifier) -> Self {
+    pub(crate) fn new(
+        config: MountConfig,
+        notifier: Notifier,
+        supervisor: Supervisor,
+        device: Option<(u32, u32)>,
+    ) -> Self {
         Self {
             id: config.volume.get_store().get_platform().generate_random(),
             config,
+            device,
             inodes: Mutex::default(),
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
             recovery_locks: RecoveryLocks::default(),
+            restored_databases: RestoredDatabases::default(),
+            startup_guard: StartupGuard::new(),
             notifier,
             read_write_handles: ReadWriteHandles::default(),
             read_handles: ReadHandles::default(),
             guarded_handles: GuardedHandles::default(),
+            supervisor: Mutex::new(Some(supervisor)),
             header_guard: HeaderGuard::default(),
+            release_guard: ReleaseGuard::default(),
             verifications: Verifications::default(),
             recovered_snapshots: RecoveredSnapshots::default(),
+            snapshot_links: SnapshotLinks::default(),
             spill: Mutex::default(),
             usage: watch::Sender::default(),
             shutdown_result: tokio::sync::OnceCell::new(),

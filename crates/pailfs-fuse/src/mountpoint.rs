@@ -10,8 +10,9 @@ use rustix::fs::{AtFlags, CWD, Statx, StatxAttributes, StatxFlags, statfs, statx
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
-/// A mount that does not answer within this time is paused or busy, not dead.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A mount that does not answer within this time is paused or busy, not dead. A dead one answers once
+/// its supervisor has exited.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What is at a path.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,11 +35,11 @@ pub(crate) fn find_mounted_device(path: &Path) -> io::Result<Option<(u32, u32)>>
     Ok(is_mount_root.then_some(get_device(&status)))
 }
 
-fn read_cached_status(path: &Path) -> io::Result<Statx> {
+pub(crate) fn read_cached_status(path: &Path) -> io::Result<Statx> {
     Ok(statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?)
 }
 
-fn get_device(status: &Statx) -> (u32, u32) {
+pub(crate) fn get_device(status: &Statx) -> (u32, u32) {
     (status.stx_dev_major, status.stx_dev_minor)
 }
 

@@ -95,6 +95,12 @@ impl Mount {
                 Ok(Node::Control(ControlFile::Shutdown))
             }
             (Node::Root, Role::Reader(_)) if name == UNAVAILABLE_NAME => Ok(Node::Unavailable),
+            // After ENOENT, a client of an earlier mount would take its WAL for absent.
+            (Node::Root, _)
+                if name.starts_with("snapshots-") && name != self.format_snapshots_name() =>
+            {
+                Err(Errno::EIO.into())
+            }
             (Node::Container, Role::Writer(directory)) => {
                 let is_own_name = name == format_writer_name(directory);
                 Ok(is_own_name
@@ -172,19 +178,18 @@ impl Mount {
     }
 
     pub(crate) async fn read_link(&self, node: Node) -> FuseResult<String> {
-        let snapshot = match (node, self.get_role()) {
+        let version = match (node, self.get_role()) {
             (Node::LatestLink, Role::Writer(directory)) => {
                 return Ok(format!("writers/{}", format_writer_name(directory)));
             }
             (Node::SnapshotsLink, _) => return Ok(self.format_snapshots_name()),
-            (Node::LatestLink, Role::Reader(snapshots)) => snapshots.wait_for_latest().await,
-            (Node::RefreshLink, Role::Reader(snapshots)) => {
-                snapshots.wait_for_snapshot(Duration::ZERO).await
+            (Node::LatestLink | Node::RefreshLink, Role::Reader(snapshots)) => {
+                self.snapshot_links.choose_target(snapshots, node == Node::RefreshLink).await
             }
             _ => return Err(Errno::EINVAL.into()),
         };
-        Ok(match self.record_read_error(snapshot) {
-            Ok(snapshot) => format!("snapshots/{}", snapshot.version),
+        Ok(match self.record_read_error(version) {
+            Ok(version) => format!("snapshots/{version}"),
             Err(_) => UNAVAILABLE_NAME.to_owned(),
         })
     }
@@ -277,6 +282,7 @@ impl Mount {
         thread_id: u32,
     ) -> FuseResult<()> {
         self.check_change(parent, name, Change::Name, thread_id).await?;
+        self.check_wal_unlink(parent, name, thread_id)?;
         match self.find_child(parent, name, thread_id)? {
             Node::SpillDirectory(_) | Node::SpillFile(_) => {
                 self.spill.lock().remove_child(parent, name, thread_id)

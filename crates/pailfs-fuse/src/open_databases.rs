@@ -29,6 +29,8 @@ struct ReadWriteHandle {
     file_id: FileId,
     process_id: Option<u32>,
     has_written_header: bool,
+    /// Whether it has written a block since its last header, and since `take_block_write`.
+    has_block_write: bool,
     /// Whether the database had a WAL at the open, or another process has written one since.
     is_unrecovered: bool,
 }
@@ -46,15 +48,28 @@ impl ReadWriteHandles {
         is_unrecovered: bool,
     ) {
         let process_id = find_process_id(thread_id);
-        let handle =
-            ReadWriteHandle { file_id, process_id, has_written_header: false, is_unrecovered };
+        let handle = ReadWriteHandle {
+            file_id,
+            process_id,
+            has_written_header: false,
+            has_block_write: false,
+            is_unrecovered,
+        };
         self.0.lock().insert(handle_id, handle);
     }
 
     pub fn record_write(&self, handle_id: FileHandle, offset: u64) {
-        if Grid::default().find_index(offset) == 0 {
-            self.0.lock().entry(handle_id).and_modify(|handle| handle.has_written_header = true);
+        if let Some(handle) = self.0.lock().get_mut(&handle_id) {
+            handle.has_block_write = Grid::default().find_index(offset) > 0;
+            handle.has_written_header |= !handle.has_block_write;
         }
+    }
+
+    /// Returns whether a block of `file_id` has been written since its last header and the last call.
+    pub fn take_block_write(&self, file_id: FileId) -> bool {
+        let mut handles = self.0.lock();
+        let own_handles = handles.values_mut().filter(|handle| handle.file_id == file_id);
+        own_handles.fold(false, |has_any, own| has_any | std::mem::take(&mut own.has_block_write))
     }
 
     /// Records that the process of `thread_id` writes the WAL of `file_id`. Any other process with a
@@ -90,12 +105,14 @@ impl ReadWriteHandles {
         own_handles.peek().is_some() && own_handles.all(|handle| handle.is_unrecovered)
     }
 
+    pub fn has_handle(&self, file_id: FileId) -> bool {
+        self.0.lock().values().any(|handle| handle.file_id == file_id)
+    }
+
     /// Whether a handle of `file_id` forbids `change` of that file.
     fn forbids_file_change(&self, file_id: FileId, change: Change) -> bool {
+        let Change::Truncation(Some(own_id)) = change else { return self.has_handle(file_id) };
         let handles = self.0.lock();
-        let Change::Truncation(Some(own_id)) = change else {
-            return handles.values().any(|handle| handle.file_id == file_id);
-        };
         !handles.get(&own_id).is_some_and(|handle| handle.has_written_header)
             && handles.iter().any(|(&id, handle)| id != own_id && handle.file_id == file_id)
     }
@@ -138,6 +155,7 @@ impl Mount {
             return Ok(());
         };
         drop(self.recovery_locks.lock_database(name).await);
+        self.record_file_change(directory, name, None);
         let (handles, process_id) = (&self.read_write_handles, find_process_id(thread_id));
         for (database, record) in directory.list_files() {
             let is_forbidden = || match database == name {

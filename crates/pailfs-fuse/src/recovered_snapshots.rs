@@ -5,17 +5,18 @@
 //!
 //! - The first lookup of a database or of its WALs in a snapshot decides how they are shown, so a
 //!   snapshot's files never change.
-//! - If DuckDB rejects them, they are shown as they are stored, and `replay_guard` refuses the replay.
-//!   Any other error decides nothing, and fails the lookup.
+//! - If DuckDB rejects them or is not installed, they are shown as they are stored, and
+//!   `replay_guard` refuses the replay. Any other error decides nothing, and fails the lookup.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fuser::Errno;
 use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX, is_wal_of, strip_wal_suffix};
 use pailfs_duckdb::wal::Replayer;
 use pailfs_engine::{FileId, Version};
-use pailfs_vfs::{BaseFile, FileRecord, Overlay, OverlayFile, SnapshotDirectory};
+use pailfs_vfs::{BaseFile, FileRecord, Overlay, OverlayFile, SnapshotDirectory, SnapshotSet};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -87,13 +88,16 @@ impl Mount {
             return Ok(());
         };
         let Ok(snapshot) = snapshots.get_snapshot(version) else { return Ok(()) };
+        self.snapshot_links.record_shown_version(version);
         let files = &snapshot.namespace.files;
         for (database, record) in files {
             if name.is_none_or(|name| name == database || is_wal_of(name, database))
                 && files.contains_key(&format!("{database}{WAL_SUFFIX}"))
             {
                 let decision = self.recovered_snapshots.get_decision(&snapshot, record.id);
-                decision.get_or_try_init(|| self.recover_if_needed(&snapshot, database)).await?;
+                decision
+                    .get_or_try_init(|| self.recover_if_needed(snapshots, &snapshot, database))
+                    .await?;
             }
         }
         Ok(())
@@ -101,6 +105,7 @@ impl Mount {
 
     async fn recover_if_needed(
         &self,
+        snapshots: &SnapshotSet,
         snapshot: &Arc<SnapshotDirectory>,
         database: &str,
     ) -> FuseResult<Option<Arc<OverlayFile>>> {
@@ -126,11 +131,11 @@ impl Mount {
         if !is_needed {
             return Ok(None);
         }
-        let result = self.recover_snapshot(snapshot, database, writer_alias).await;
+        let recovery = self.recover_snapshot(snapshot, database, writer_alias);
+        let result = self.snapshot_links.run_recovery(snapshots, snapshot.version, recovery).await;
         result.map_err(|cause| {
-            self.refuse_use(&format!(
-                "to open {database:?}, because the mount cannot apply its WAL: {cause}"
-            ))
+            self.report_refusal(format!("the mount cannot apply the WAL of {database:?}: {cause}"));
+            Errno::EIO.into()
         })
     }
 

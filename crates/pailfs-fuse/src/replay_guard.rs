@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use fuser::{Errno, FileHandle};
-use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, is_wal_name, strip_wal_suffix};
+use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, is_wal_name, is_wal_of, strip_wal_suffix};
 use pailfs_duckdb::wal::{Hazard, Replayer, WalInspector};
 use pailfs_engine::FileId;
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ struct ReadHandle {
     file_id: FileId,
     thread_id: u32,
     has_looked_up_wal: bool,
+    /// The WALs of this file that the thread has not opened since.
+    unopened_wals: Vec<FileId>,
 }
 
 /// Ordered by the time of the open.
@@ -50,22 +52,38 @@ impl ReadHandles {
         self.0.lock().values().any(|handle| handle.file_id == file_id)
     }
 
+    /// Whether an `ATTACH` can be between the opens of a database and of its last WAL.
+    pub fn has_unopened_wal(&self) -> bool {
+        self.0.lock().values().any(|handle| !handle.unopened_wals.is_empty())
+    }
+
+    fn record_wal_open(&self, wal_id: FileId, thread_id: u32) {
+        for handle in self.0.lock().values_mut().filter(|own| own.thread_id == thread_id) {
+            handle.unopened_wals.retain(|&id| id != wal_id);
+        }
+    }
+
     /// Fails if `name` is a WAL, and `thread_id` has just opened its database in another directory.
+    /// If `is_starting`, that lasts until it has looked for its own WALs and opened them: DuckDB 2.0.1
+    /// ignores the error of its first lookup, and keeps a link that it could not resolve before the
+    /// mount's start.
     pub fn check_lookup(
         &self,
         directory: DataDirectory,
         name: &str,
         thread_id: u32,
+        is_starting: bool,
     ) -> FuseResult<()> {
         let Some(database) = strip_wal_suffix(name).filter(|_| thread_id != 0) else {
             return Ok(());
         };
         let mut handles = self.0.lock();
         let is_own = |own: &&mut ReadHandle| own.thread_id == thread_id && own.name == database;
-        if let Some(handle) = handles.values_mut().rfind(is_own)
-            && !std::mem::replace(&mut handle.has_looked_up_wal, true)
-            && handle.directory != directory
-        {
+        let Some(handle) = handles.values_mut().rfind(is_own) else { return Ok(()) };
+        let is_opening =
+            !handle.has_looked_up_wal || (is_starting && !handle.unopened_wals.is_empty());
+        handle.has_looked_up_wal |= !is_starting || handle.directory == directory;
+        if is_opening && handle.directory != directory {
             tracing::warn!(name, "refused a WAL of another snapshot than its open database has");
             return Err(Errno::EIO.into());
         }
@@ -93,7 +111,7 @@ impl Mount {
                 (DataDirectory::Writer, self.get_role().list_files(), file.get_record())
             }
             Handle::Snapshot(record, snapshot) => {
-                let files = snapshot.namespace.files.clone().into_iter().collect();
+                let files = self.recovered_snapshots.list_files(snapshot);
                 (DataDirectory::Snapshot(snapshot.version), files, *record)
             }
             _ => return Ok(()),
@@ -106,16 +124,20 @@ impl Mount {
             if !files.iter().any(|(other, _)| is_wal_name(other)) {
                 self.record_accepted_use();
             }
+            let wals = files.iter().filter(|(other, _)| is_wal_of(other, &name));
+            let unopened_wals = wals.map(|(_, wal)| wal.id).collect();
             let handle = ReadHandle {
                 directory,
                 name,
                 file_id: record.id,
                 thread_id,
                 has_looked_up_wal: false,
+                unopened_wals,
             };
             self.read_handles.0.lock().insert(number.0, handle);
             return Ok(());
         };
+        self.read_handles.record_wal_open(record.id, thread_id);
         let is_replay = || self.read_handles.has_handle(directory, database, thread_id);
         if self.config.accepts_duckdb_faults || !is_replay() {
             return Ok(());

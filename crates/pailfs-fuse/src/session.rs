@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -15,6 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::adapter::Adapter;
 use crate::mountpoint::find_mounted_device;
+use crate::supervisor::Supervisor;
 use crate::{
     Mount, MountError, MountpointState, OpenOverlay, RecoverDatabase, Role, detach_mount,
     inspect_mountpoint,
@@ -49,6 +51,7 @@ pub struct MountConfig {
 pub struct PendingMount {
     attachment: Attachment,
     session: Session<Adapter>,
+    supervisor: Supervisor,
     mount: Arc<OnceLock<Arc<Mount>>>,
 }
 
@@ -120,7 +123,9 @@ impl PendingMount {
         let path = fs::canonicalize(path).map_err(fail("resolve"))?;
         let session = Session::new(adapter, &path, &config).map_err(fail("attach FUSE to"))?;
         let device = find_mounted_device(&path).map_err(fail("inspect"))?;
-        Ok(Self { attachment: Attachment { path, device }, session, mount })
+        let supervisor =
+            Supervisor::new(session.as_fd().try_clone_to_owned().map_err(MountError::Device)?);
+        Ok(Self { attachment: Attachment { path, device }, session, supervisor, mount })
     }
 
     /// Starts to serve requests. The receiver completes when the mount is unmounted externally.
@@ -128,10 +133,9 @@ impl PendingMount {
         self,
         config: MountConfig,
     ) -> (Arc<Mount>, Attachment, oneshot::Receiver<io::Result<()>>) {
-        let mount = self
-            .mount
-            .get_or_init(|| Arc::new(Mount::new(config, self.session.notifier())))
-            .clone();
+        let (notifier, device) = (self.session.notifier(), self.attachment.device);
+        let create_mount = || Arc::new(Mount::new(config, notifier, self.supervisor, device));
+        let mount = self.mount.get_or_init(create_mount).clone();
         let (sender, receiver) = oneshot::channel();
         let served_mount = mount.clone();
         std::thread::spawn(move || {
@@ -144,9 +148,10 @@ impl PendingMount {
             tokio::spawn(async move {
                 let failure = tokio::select! {
                     failure = directory.get_writer().wait_for_failure() => failure,
-                    never = mount.hold_unconfirmed_clients(directory.get_writer()) => never,
+                    never = mount.hold_unconfirmed_clients(&directory) => never,
                 };
                 mount.guarded_handles.kill_clients(None, &failure.to_string());
+                *mount.supervisor.lock() = None;
             });
         }
         (mount, self.attachment, receiver)

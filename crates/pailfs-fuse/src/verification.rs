@@ -7,13 +7,15 @@
 //!   which the recovery's catalog lacks, are refused unless the recovery opens the resulting files.
 //! - They are not refused if it cannot open the present files either, as when a later DuckDB has
 //!   written them. Such a database must accept the change that repairs it.
+//! - A commit whose replay is exact only for some stored values is refused for the others.
+//! - A checkpoint is refused if it lacks the fields of a struct that the WAL appends behind NULLs.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use pailfs_duckdb::file_names::{CHECKPOINT_WAL_SUFFIX, is_wal_of};
-use pailfs_duckdb::wal::EntryName;
+use pailfs_duckdb::wal::{COMMIT_ENTRY, EntryName, NestedLoad, Omissions, OmittedValues};
 use pailfs_engine::FileId;
 use pailfs_vfs::{BaseFile, Overlay, WritableDirectory};
 use parking_lot::Mutex;
@@ -22,6 +24,9 @@ use tokio::sync::MutexGuard;
 
 use crate::error::FuseResult;
 use crate::{Mount, RECOVERY_TASK_NAME};
+
+/// Each error of `check_window_arguments` in recovery.py has this text.
+const WINDOW_ERROR_ADVICE: &str = "write with DuckDB 2.0.1";
 
 /// What the recovery does with an overlay.
 #[derive(Serialize)]
@@ -32,10 +37,55 @@ pub enum OverlayAction {
     Verify {
         /// Whether the checkpoint that a recovery makes must succeed too.
         needs_checkpoint: bool,
-        /// Whether to fail if a column of `old_entries` has been cast with rounding.
-        has_fractional_cast: bool,
         /// An index that these lack is also compared with rows of its table.
         old_entries: Option<Arc<HashSet<EntryName>>>,
+        /// Whether the arguments of `lag` and `lead` are compared with those in `old_entries`.
+        can_be_duckdb_2_0_0: bool,
+    },
+    /// Replays the WAL, and fails if releases cast a stored value differently.
+    CheckCasts {
+        /// The catalog after the casts.
+        new_entries: Arc<HashSet<EntryName>>,
+    },
+    /// Replays the WAL, and fails if a row is NULL.
+    CheckOmittedValues {
+        /// The rows.
+        columns: Vec<OmittedValues>,
+    },
+    /// Replays the WAL, and fails if a loaded struct has only NULL fields.
+    CheckLoadedStructs {
+        /// The tables and their rows.
+        loads: Vec<NestedLoad>,
+    },
+    /// Lists the last row id of each table that has a struct.
+    FindLastRowIds {},
+    /// Replays the WAL, and lists the first values that it appends behind NULL structs.
+    FindAppendedStructs {
+        /// The result of [`Self::FindLastRowIds`] for the checkpoint.
+        last_row_ids: Arc<HashSet<EntryName>>,
+        /// The tables of that checkpoint that the WAL drops.
+        dropped_tables: HashSet<EntryName>,
+        /// The names that the WAL gives to renamed tables.
+        renamed_tables: HashSet<String>,
+        /// Whether the WAL has an `ALTER`, or drops an index in a storage format before 2.0.
+        has_alter: bool,
+        /// Whether a failed commit or a bulk load can have left a stored row group open for appends,
+        /// even in a database without an index.
+        can_extend_row_group: bool,
+        /// Whether the client can be DuckDB 2.0.0, whose failed commits can leave no byte.
+        can_be_duckdb_2_0_0: bool,
+    },
+    /// Lists the values that the checkpoint has with other fields.
+    FindChangedStructs {
+        /// The result of [`Self::FindAppendedStructs`].
+        structs: Arc<HashSet<EntryName>>,
+    },
+    /// Replays the WAL, and returns a value that a merge of row groups can have changed.
+    FindLostStructs {
+        /// The result of [`Self::FindChangedStructs`].
+        structs: Arc<HashSet<EntryName>>,
+        /// Whether the client can have stored row groups that the replay lacks.
+        has_nested_load: bool,
     },
 }
 
@@ -96,6 +146,7 @@ pub(crate) struct PendingWrite<'a> {
     pub offset: u64,
     pub data: &'a [u8],
     pub change: CompletedChange,
+    pub omitted_values: Omissions,
 }
 
 impl Mount {
@@ -106,17 +157,24 @@ impl Mount {
         write: &PendingWrite<'_>,
     ) -> FuseResult<Option<MutexGuard<'_, ()>>> {
         let outcome = self.verifications.outcomes.lock().get(&write.database_id).cloned();
-        if outcome.is_some_and(|outcome| !write.change.needs_verification(&outcome)) {
+        if write.omitted_values == Omissions::default()
+            && outcome.is_some_and(|outcome| !write.change.needs_verification(&outcome))
+        {
             return Ok(None);
         }
         let guard = self.verifications.lock.lock().await;
         write.directory.get_writer().check_failure().map_err(pailfs_vfs::Error::from)?;
         let database = write.directory.find_name(write.database_id).unwrap_or_default();
-        let cause = match self.compare_recoveries(write, &database).await {
+        let mut result = match write.change {
+            CompletedChange::Checkpoint => self.check_appended_structs(write, &database).await,
+            _ => self.check_omitted_values(write, &database).await,
+        };
+        if result == Ok(None) {
+            result = self.compare_recoveries(write, &database).await;
+        }
+        let cause = match result {
             Ok(None) => return Ok(Some(guard)),
-            Ok(Some(error)) => format!(
-                "a recovery, which first runs PAILFS_RECOVERY_SQL, could not open the result: {error}"
-            ),
+            Ok(Some(cause)) => cause,
             Err(error) => format!("the mount cannot run the recovery that checks it: {error}"),
         };
         let noun =
@@ -124,7 +182,98 @@ impl Mount {
         Err(self.refuse_use(&format!("a {noun} {database:?}, because {cause}")))
     }
 
-    /// Returns the error that a recovery has with `write`, unless it also fails without it.
+    /// Returns the cause of a refusal, if `write` completes a checkpoint that lacks the fields of a
+    /// committed struct. See journal/bugs/checkpoint-on-a-mount-loses-struct-fields.md.
+    async fn check_appended_structs(
+        &self,
+        write: &PendingWrite<'_>,
+        database: &str,
+    ) -> Result<Option<String>, String> {
+        let wal = self.inspect_main_wal(write.directory, database).await;
+        let Some(wal) = wal.filter(|wal| wal.has_nested_insert) else { return Ok(None) };
+        let find_structs = async |is_applied, has_wal, action| {
+            let overlay = self.build_overlay(write, database, is_applied, has_wal);
+            let request = OverlayRequest {
+                overlay: Arc::new(overlay.map_err(|error| error.to_string())?),
+                database: database.into(),
+                writer_alias: wal.writer_alias.clone(),
+                action,
+            };
+            // `compare_recoveries` reports files that cannot be opened.
+            (self.config.open_overlay)(request).await.map(Result::unwrap_or_default)
+        };
+        let action = OverlayAction::FindAppendedStructs {
+            last_row_ids: find_structs(false, false, OverlayAction::FindLastRowIds {}).await?,
+            dropped_tables: wal.dropped_tables.clone(),
+            renamed_tables: wal.renamed_tables.clone(),
+            has_alter: wal.has_alter,
+            can_extend_row_group: wal.has_drop
+                || wal.has_nested_load
+                || self.guarded_handles.has_refused_commit(write.database_id),
+            can_be_duckdb_2_0_0: self.guarded_handles.can_be_duckdb_2_0_0(write.database_id).await,
+        };
+        let mut structs = find_structs(false, true, action).await?;
+        if !structs.is_empty() {
+            let action = OverlayAction::FindChangedStructs { structs };
+            structs = find_structs(true, false, action).await?;
+        }
+        if !structs.is_empty() {
+            let has_nested_load = wal.has_nested_load;
+            let action = OverlayAction::FindLostStructs { structs, has_nested_load };
+            structs = find_structs(false, true, action).await?;
+        }
+        Ok(structs.iter().next().map(|EntryName(_, path, _)| {
+            format!(
+                "it lacks the fields of a committed struct in {:?}; open the database again, which \
+                 recovers them",
+                path.join(".")
+            )
+        }))
+    }
+
+    /// Returns the cause of a refusal, if `write` completes a commit that lacks a value.
+    async fn check_omitted_values(
+        &self,
+        write: &PendingWrite<'_>,
+        database: &str,
+    ) -> Result<Option<String>, String> {
+        // With `wal_length`, the action sees a WAL that ends a commit there.
+        let run_action = async |wal_length: Option<u64>, action| {
+            let overlay = self.build_overlay(write, database, true, true).and_then(|overlay| {
+                let name = write.directory.find_name(write.file_id);
+                if let Some((wal, length)) =
+                    name.and_then(|name| overlay.find_file(&name)).zip(wal_length)
+                {
+                    wal.set_size(length)?;
+                    wal.write_at(length, COMMIT_ENTRY)?;
+                }
+                Ok(overlay)
+            });
+            (self.config.open_overlay)(OverlayRequest {
+                overlay: Arc::new(overlay.map_err(|error| error.to_string())?),
+                database: database.into(),
+                writer_alias: self.find_writer_alias(write.directory, database).await,
+                action,
+            })
+            .await
+        };
+        let Omissions { updates, loads, .. } = &write.omitted_values;
+        for (&length, columns) in updates {
+            let action = OverlayAction::CheckOmittedValues { columns: columns.clone() };
+            if let Err(cause) = run_action(Some(length), action).await? {
+                return Ok(Some(format!("{cause}; run CHECKPOINT, and repeat the transaction")));
+            }
+        }
+        if !loads.is_empty()
+            && let action = (OverlayAction::CheckLoadedStructs { loads: loads.clone() })
+            && let Err(cause) = run_action(None, action).await?
+        {
+            return Ok(Some(format!("{cause}; commit the bulk load before any other change")));
+        }
+        Ok(None)
+    }
+
+    /// Returns the cause of a refusal, if a recovery is right without `write` but not with it.
     async fn compare_recoveries(
         &self,
         write: &PendingWrite<'_>,
@@ -135,13 +284,10 @@ impl Mount {
             CompletedChange::CatalogCommit { alias, .. } if !alias.is_empty() => alias.clone(),
             _ => self.find_writer_alias(directory, database).await,
         };
-        let run_recovery = async |is_applied, needs_checkpoint, old_entries| {
-            let overlay = self.build_overlay(write, database, is_applied);
+        let run_action = async |is_applied: bool, action| {
+            let has_wal = !is_applied || *change != CompletedChange::Checkpoint;
+            let overlay = self.build_overlay(write, database, is_applied, has_wal);
             let overlay = Arc::new(overlay.map_err(|error| error.to_string())?);
-            let has_fractional_cast =
-                matches!(change, CompletedChange::CatalogCommit { has_fractional_cast: true, .. });
-            let action =
-                OverlayAction::Verify { needs_checkpoint, has_fractional_cast, old_entries };
             (self.config.open_overlay)(OverlayRequest {
                 overlay,
                 database: database.into(),
@@ -149,6 +295,11 @@ impl Mount {
                 action,
             })
             .await
+        };
+        let run_recovery = |is_applied, needs_checkpoint, old_entries| {
+            let action =
+                OverlayAction::Verify { needs_checkpoint, old_entries, can_be_duckdb_2_0_0: true };
+            run_action(is_applied, action)
         };
         let outcomes = &self.verifications.outcomes;
         let known_outcome = outcomes.lock().get(database_id).cloned();
@@ -163,11 +314,27 @@ impl Mount {
         }
         let needs_checkpoint = matches!(change, CompletedChange::CatalogCommit { .. });
         let mut outcome = run_recovery(true, needs_checkpoint, old_outcome.clone().ok()).await?;
+        if outcome.as_ref().is_err_and(|error| error.contains(WINDOW_ERROR_ADVICE))
+            && !self.guarded_handles.can_be_duckdb_2_0_0(*database_id).await
+        {
+            let (old_entries, can_be_duckdb_2_0_0) = (old_outcome.clone().ok(), false);
+            let action =
+                OverlayAction::Verify { needs_checkpoint, old_entries, can_be_duckdb_2_0_0 };
+            outcome = run_action(true, action).await?;
+        }
         if let Err(error) = &outcome
             && old_outcome.is_ok()
             && run_recovery(false, needs_checkpoint, None).await?.is_ok()
         {
-            return Ok(Some(error.clone()));
+            return Ok(Some(format!(
+                "a recovery, which first runs PAILFS_RECOVERY_SQL, could not open the result: {error}"
+            )));
+        }
+        if let CompletedChange::CatalogCommit { has_fractional_cast: true, .. } = change
+            && let (Ok(_), Ok(new_entries)) = (old_outcome, outcome.clone())
+            && let Err(cause) = run_action(false, OverlayAction::CheckCasts { new_entries }).await?
+        {
+            return Ok(Some(format!("{cause}; commit it by a checkpoint")));
         }
         // DuckDB has resolved these names, although it lists them differently.
         if let (Ok(entries), CompletedChange::RowCommit(names)) = (&mut outcome, change) {
@@ -194,15 +361,15 @@ impl Mount {
         self.verifications.outcomes.lock().insert(database_id, outcome);
     }
 
-    /// Returns the files that a recovery would find before `write`, or with `is_applied` after it.
+    /// Returns `database` before `write`, or with `is_applied` after it, and with `has_wal` its WALs.
     fn build_overlay(
         &self,
         write: &PendingWrite<'_>,
         database: &str,
         is_applied: bool,
+        has_wal: bool,
     ) -> std::io::Result<Overlay> {
         let overlay = Overlay::new(self.config.spill_directory.clone());
-        let has_wal = !is_applied || write.change != CompletedChange::Checkpoint;
         for (name, record) in write.directory.list_files() {
             if name == database || has_wal && is_wal_of(&name, database) {
                 let base = write.directory.open_file(record.id).map_err(std::io::Error::other)?;

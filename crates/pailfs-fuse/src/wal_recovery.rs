@@ -5,8 +5,10 @@
 //!
 //! - The first open of a database that has a WAL waits for a recovery, which checkpoints that WAL.
 //!   A read-only open does too: DuckDB 2.0 reads the header through one, and then reuses it.
+//! - So does a listing, since an archiver copies as many bytes as a file had before its open. It
+//!   skips files that a restore has changed, whose next step can replace or remove the other one.
 //! - No recovery runs while the database or a WAL is open. The kernel keeps the file locks, so any
-//!   handle can belong to a live client.
+//!   handle can belong to a live client. Processes that have only inherited one are killed first.
 //! - A process that has opened the database for writing without a recovery cannot open its WAL.
 //! - A thread that may have read the header before a recovery cannot open the database after it.
 
@@ -19,15 +21,17 @@ use futures::future::BoxFuture;
 use pailfs_duckdb::database_file::{is_database_header, is_encrypted};
 use pailfs_duckdb::file_names::{WAL_SUFFIX, is_wal_of, strip_wal_suffix};
 use pailfs_duckdb::wal::{Replayer, WalInspector};
+use pailfs_engine::FileId;
 use pailfs_vfs::WritableDirectory;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::timeout;
 
-use crate::Mount;
 use crate::error::FuseResult;
 use crate::handles::Handle;
-use crate::inodes::Node;
+use crate::inodes::{DataDirectory, Node};
 use crate::open_databases::read_header;
+use crate::{Mount, Role};
 
 /// The key of a recovery's error among the task errors of the status.
 pub const RECOVERY_TASK_NAME: &str = "recovery";
@@ -36,6 +40,10 @@ pub(crate) const SKIPPED_CHECKPOINT_MESSAGE: &str = "DuckDB skipped the checkpoi
 /// A thread's read-only open is taken to reuse the header of its previous one for this long. Later
 /// it starts a new attempt, which may recover the WAL. An open for writing never starts one.
 const HEADER_REUSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an open waits for killed processes to release their handles.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a listing that waits for a recovery checks the writer's confirmation.
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The mount does not learn of a thread's exit, so it forgets a header read after this long.
 pub(crate) const HEADER_READ_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -87,6 +95,27 @@ impl RecoveryLocks {
     }
 }
 
+/// The databases whose files have been changed since a client last opened their WAL for writing.
+/// One whose files were only opened for writing has their revisions at the first such open.
+#[derive(Default)]
+pub(crate) struct RestoredDatabases(Mutex<HashMap<String, Option<Revisions>>>);
+
+type Revisions = HashMap<FileId, u64>;
+
+impl RestoredDatabases {
+    fn has_change(&self, directory: &WritableDirectory, database: &str) -> bool {
+        let revisions = Some(list_revisions(directory, database));
+        self.0.lock().get(database).is_some_and(|old_revisions| *old_revisions != revisions)
+    }
+}
+
+/// Returns the revisions of `database` and its WALs.
+fn list_revisions(directory: &WritableDirectory, database: &str) -> Revisions {
+    let mut files = directory.list_files();
+    files.retain(|(name, _)| name == database || is_wal_of(name, database));
+    files.iter().map(|(_, record)| (record.id, record.revision)).collect()
+}
+
 /// DuckDB reads its other WAL files only if this one refers to them.
 fn has_wal(directory: &WritableDirectory, database: &str) -> bool {
     directory.find_file(&format!("{database}{WAL_SUFFIX}")).is_ok_and(|file| file.size > 0)
@@ -110,6 +139,14 @@ impl Mount {
         let OpenRequest { directory, file_name, access_mode, thread_id, .. } = request;
         let arrived_at = self.get_volume().get_time();
         let mut state = self.recovery_locks.lock_database(file_name).await;
+        if *access_mode != OpenAccMode::O_RDONLY {
+            let database = strip_wal_suffix(file_name).unwrap_or(file_name);
+            self.record_file_change(
+                directory,
+                file_name,
+                Some(list_revisions(directory, database)),
+            );
+        }
         if let Some(database) = strip_wal_suffix(file_name) {
             self.check_wal_open(request, database)?;
             // A copy that starts with the WAL must not pair it with the recovered database.
@@ -149,6 +186,10 @@ impl Mount {
                 let is_busy = || has_wal(directory, file_name) && self.is_database_open(request);
                 self.wait_for_release(|_| !is_busy()).await;
                 state = self.recovery_locks.lock_database(file_name).await;
+                if is_busy() && self.kill_idle_forks(directory, directory.find_file(file_name)?.id)
+                {
+                    drop(timeout(EXIT_TIMEOUT, self.wait_for_usage(|_| !is_busy())).await);
+                }
                 if has_wal(directory, file_name) && !self.is_database_open(request) {
                     self.recover_database(request, &mut state).await?;
                 }
@@ -165,6 +206,72 @@ impl Mount {
             state.0.insert(*thread_id, HeaderRead { opened_at: now, is_outdated: false });
         }
         Ok((state, is_unrecovered))
+    }
+
+    /// Records that `file_name` is opened for writing at `revisions`, or with `None` that its name
+    /// or its size changes.
+    pub(crate) fn record_file_change(
+        &self,
+        directory: &WritableDirectory,
+        file_name: &str,
+        revisions: Option<Revisions>,
+    ) {
+        let database = strip_wal_suffix(file_name).unwrap_or(file_name);
+        let has_client = directory
+            .find_file(database)
+            .is_ok_and(|own| self.read_write_handles.has_handle(own.id));
+        // This is that client's truncation, or the open of one that will not get the lock.
+        if has_client && database == file_name {
+            return;
+        }
+        let mut databases = self.restored_databases.0.lock();
+        let revisions = revisions.and_then(|own| databases.remove(database).unwrap_or(Some(own)));
+        databases.retain(|name, _| {
+            name != database && (directory.find_file(name).is_ok() || has_wal(directory, name))
+        });
+        if !has_client {
+            databases.insert(database.to_owned(), revisions);
+        }
+    }
+
+    /// Recovers each closed database that has a WAL, if `node` is the writer's directory. The
+    /// recoveries continue if the caller is killed, or if an outage of the store ends its wait.
+    pub(crate) async fn prepare_listing(self: &Arc<Self>, node: Node, thread_id: u32) {
+        let (Node::Directory(DataDirectory::Writer), Role::Writer(directory)) =
+            (node, self.get_role())
+        else {
+            return;
+        };
+        let mut task =
+            tokio::spawn(self.clone().recover_closed_databases(directory.clone(), thread_id));
+        while timeout(OUTAGE_POLL_INTERVAL, &mut task).await.is_err()
+            && !directory.get_writer().get_confirmation_validity().is_zero()
+        {}
+    }
+
+    async fn recover_closed_databases(
+        self: Arc<Self>,
+        directory: Arc<WritableDirectory>,
+        thread_id: u32,
+    ) {
+        let directory = &directory;
+        // Only an open repeats a failed recovery.
+        let errors = self.get_volume().get_task_errors();
+        if errors.get(RECOVERY_TASK_NAME).is_some_and(|error| !error.recovered) {
+            return;
+        }
+        for (file_name, _) in directory.list_files() {
+            if let Some(name) = file_name.strip_suffix(WAL_SUFFIX)
+                && let Ok(database) = directory.find_file(name)
+                && !self.is_file_open(database.id)
+                && !self.restored_databases.has_change(directory, name)
+            {
+                let access_mode = OpenAccMode::O_RDONLY;
+                let request = OpenRequest { directory, file_name, access_mode, thread_id };
+                // A database that cannot be read must still be listed.
+                drop(self.prepare_open(&request).await);
+            }
+        }
     }
 
     /// Whether the database of `request`, or one of its WALs, has a handle.
@@ -238,7 +345,7 @@ impl Mount {
     }
 
     /// Inspects the main WAL of `database`, unless it is absent or cannot be read.
-    async fn inspect_main_wal(
+    pub(crate) async fn inspect_main_wal(
         &self,
         directory: &Arc<WritableDirectory>,
         database: &str,

@@ -20,13 +20,14 @@ use fuser::{Errno, FileHandle, OpenAccMode};
 use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, is_encrypted};
 use pailfs_duckdb::file_names::strip_wal_suffix;
 use pailfs_duckdb::wal::{
-    Findings, Replayer, WalInspector, is_writable_by_duckdb_1_4, keep_database_identifier,
+    Findings, Hazard, Omissions, Replayer, WalInspector, keep_database_identifier,
 };
 use pailfs_engine::FileId;
 use pailfs_vfs::{FileRecord, WritableDirectory, WritableFile};
 use parking_lot::Mutex;
 
 use crate::client_process::{ClientProcess, find_process_id};
+use crate::client_release::runs_duckdb_2_0_1;
 use crate::error::{FuseError, FuseResult};
 use crate::handles::Handle;
 use crate::open_databases::read_header;
@@ -45,6 +46,8 @@ struct GuardedHandle {
     content: Content,
     /// The file's revision, if the last write has been published and no sync has followed.
     published_revision: Option<u64>,
+    /// Whether the mount has refused a commit to the handle's database.
+    has_refused_commit: bool,
 }
 
 enum Content {
@@ -56,12 +59,15 @@ enum Content {
     Database(FileId, Vec<ClientProcess>),
     /// A WAL's handle, with the id of its database, and its inspector with the offset that it has
     /// reached.
-    Wal(FileId, Option<(u64, WalInspector)>),
+    Wal(FileId, Option<(u64, Box<WalInspector>)>),
 }
 
 impl GuardedHandles {
     fn add_handle(&self, number: FileHandle, content: Content) {
-        self.0.lock().insert(number, GuardedHandle { content, published_revision: None });
+        self.0.lock().insert(
+            number,
+            GuardedHandle { content, published_revision: None, has_refused_commit: false },
+        );
     }
 
     fn with_content<T>(
@@ -78,6 +84,48 @@ impl GuardedHandles {
             .iter()
             .filter(|(_, own)| matches!(own.content, Content::Database(id, _) if id == file_id));
         own_handles.map(|(&number, _)| number).collect()
+    }
+
+    fn record_refused_commit(&self, database_id: FileId) {
+        for number in self.list_database_handles(database_id) {
+            self.0.lock().entry(number).and_modify(|own| own.has_refused_commit = true);
+        }
+    }
+
+    /// Whether the mount has refused a commit of the client that has `database_id` open.
+    pub fn has_refused_commit(&self, database_id: FileId) -> bool {
+        let numbers = self.list_database_handles(database_id);
+        self.0.lock().iter().any(|(number, own)| own.has_refused_commit && numbers.contains(number))
+    }
+
+    /// Whether a client of `database_id` is not known to run a later release than DuckDB 2.0.0.
+    pub async fn can_be_duckdb_2_0_0(&self, database_id: FileId) -> bool {
+        let mut clients = Vec::new();
+        for handle in self.0.lock().values() {
+            if let Content::Database(file_id, processes) = &handle.content
+                && *file_id == database_id
+            {
+                clients.extend(processes.iter().map(|own| (own.id, own.runs_duckdb_2_0_1.clone())));
+            }
+        }
+        let task = tokio::task::spawn_blocking(move || {
+            clients.is_empty()
+                || !clients.iter().all(|(process_id, cache)| {
+                    *cache.get_or_init(|| runs_duckdb_2_0_1(*process_id).unwrap_or(false))
+                })
+        });
+        task.await.unwrap_or(true)
+    }
+
+    /// Returns each database that has a handle, and whether an admitted process still has it open.
+    pub fn list_databases(&self) -> HashMap<FileId, bool> {
+        let mut databases = HashMap::new();
+        for handle in self.0.lock().values() {
+            if let Content::Database(file_id, processes) = &handle.content {
+                *databases.entry(*file_id).or_default() |= !processes.is_empty();
+            }
+        }
+        databases
     }
 
     /// Whether a write at `offset` of `number` must go through [`Mount::write_file`].
@@ -226,6 +274,12 @@ impl Mount {
         }
         let process = self.open_client_process(&name, thread_id)?;
         self.guarded_handles.add_handle(number, Content::Database(file_id, vec![process]));
+        if let Err(error) = self.send_heartbeat(directory) {
+            self.guarded_handles.record_release(number);
+            return Err(refuse(&format!(
+                "the mount cannot reach its supervising process: {error}"
+            )));
+        }
         self.record_accepted_use();
         // This check follows the insert, so that either it or `kill_clients` sees a concurrent
         // failure.
@@ -325,7 +379,7 @@ impl Mount {
         // The first headers of a new database extend the file, and describe no checkpoint.
         if is_header && offset < size {
             if offset > 0 {
-                change = Some((file_id, CompletedChange::Checkpoint));
+                change = Some((file_id, CompletedChange::Checkpoint, Default::default()));
             } else {
                 let header = read_header(directory, file_id).await?;
                 data = keep_database_identifier(&header, &data).map_or(data, Bytes::from);
@@ -335,18 +389,21 @@ impl Mount {
             self.check_new_database(directory, file_id, &data, thread_id).await?;
         }
         let (has_change, mut guard) = (change.is_some(), None);
-        if let Some((database_id, change)) = change {
-            let write =
-                PendingWrite { directory, database_id, file_id, offset, data: &data, change };
+        if let Some((database_id, change, omitted_values)) = change {
+            let write = PendingWrite {
+                directory,
+                database_id,
+                file_id,
+                offset,
+                data: &data,
+                change,
+                omitted_values,
+            };
             let result = self.verify_write(&write).await;
-            match (&result, &write.change) {
-                (Err(_), CompletedChange::Checkpoint) => {
-                    handles.kill_clients(Some(number), "its checkpoint was refused");
-                }
-                (Err(_), CompletedChange::CatalogCommit { .. }) => {
-                    self.kill_old_clients(directory, database_id).await;
-                }
-                _ => {}
+            if result.is_err() && write.change == CompletedChange::Checkpoint {
+                handles.kill_clients(Some(number), "its checkpoint was refused");
+            } else if result.is_err() {
+                handles.record_refused_commit(database_id);
             }
             guard = result?;
         }
@@ -371,7 +428,7 @@ impl Mount {
         file: &WritableFile,
         offset: u64,
         data: &[u8],
-    ) -> FuseResult<Option<(FileId, CompletedChange)>> {
+    ) -> FuseResult<Option<(FileId, CompletedChange, Omissions)>> {
         let take_state = |content: &mut Content| match content {
             Content::Wal(database_id, state) => Some((*database_id, state.take())),
             _ => None,
@@ -385,22 +442,29 @@ impl Mount {
             // DuckDB has reopened the file, or has truncated it to revert a commit.
             _ => {
                 let handle = Handle::Writable(file.clone());
-                self.inspect_wal(&handle, offset, Replayer::Extension).await?.0
+                Box::new(self.inspect_wal(&handle, offset, Replayer::Extension).await?.0)
             }
         };
+        if self.read_write_handles.take_block_write(database_id) {
+            inspector.record_block_write();
+        }
         let Findings {
             hazard,
             has_commit,
             has_blocks,
             has_catalog_change,
             has_fractional_cast,
+            has_lost_index,
             used_names,
+            omitted_values,
         } = inspector.inspect_bytes(data);
-        if let Some(hazard) = hazard {
+        let hazard = hazard.or(has_lost_index.then_some(Hazard::LostIndex));
+        if let Some(hazard) =
+            hazard.or(omitted_values.has_lost_update.then_some(Hazard::LostUpdate))
+        {
+            self.guarded_handles.record_refused_commit(database_id);
             let name = directory.find_name(database_id).unwrap_or_default();
-            let error = self.refuse_use(&format!("a commit to {name:?}, because it has {hazard}"));
-            self.kill_old_clients(directory, database_id).await;
-            return Err(error);
+            return Err(self.refuse_use(&format!("a commit to {name:?}, because it has {hazard}")));
         }
         let change = match has_catalog_change {
             true => CompletedChange::CatalogCommit {
@@ -417,20 +481,7 @@ impl Mount {
             *content = Content::Wal(database_id, Some((offset + data.len() as u64, inspector)));
             Some(())
         });
-        Ok(has_commit.then_some((database_id, change)))
-    }
-
-    /// Kills each client of `database_id` that may be DuckDB 1.4 or older. After a refused `ALTER` or
-    /// `DROP`, those releases reuse the blocks that it would have freed.
-    async fn kill_old_clients(&self, directory: &Arc<WritableDirectory>, database_id: FileId) {
-        let header = read_header(directory, database_id).await.unwrap_or_default();
-        for number in self.guarded_handles.list_database_handles(database_id) {
-            if is_writable_by_duckdb_1_4(&header) && !self.header_guard.is_prefetching(number) {
-                let cause =
-                    "its schema change was refused, and its STORAGE_VERSION is below v1.5.0";
-                self.guarded_handles.kill_clients(Some(number), cause);
-            }
-        }
+        Ok(has_commit.then_some((database_id, change, omitted_values)))
     }
 
     /// Publishes the writes of the handle `number`, unless its last write has done that.

@@ -229,8 +229,8 @@ async fn run_request(
             detect_miss(read_file(server, session, handle, file_id, offset, length as usize)).await,
         ),
         Request::Close { handle } => close_handle(session, handle).await.into(),
-        Request::Fence { predecessor, inactive_version } => {
-            writer::fence_writers(server, session, predecessor, inactive_version).await.into()
+        Request::Fence { known_writers, inactive_version } => {
+            writer::fence_writers(server, session, known_writers, inactive_version).await.into()
         }
         Request::FindInactiveVersion { may_wait } => {
             standby::find_inactive_version(server, may_wait).await.into()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pailfs_client::protocol::{BlockGroup, FileInfo, Freshness, SnapshotInfo, SnapshotSource};
 use pailfs_client::{Error, ErrorKind, Result};
-use pailfs_engine::{ReopenSource, Version};
+use pailfs_engine::{OutageEvidence, ReopenSource, Version};
 use pailfs_vfs::{FileRecord, GroupKind, GroupPart, Role, SnapshotDirectory, SnapshotSet};
 use tokio::time::timeout;
 
@@ -20,7 +20,9 @@ const CHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Adopts the newest known version within `max_staleness`, unless the store is unreachable.
 async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Result<u64> {
     snapshots.get_reader().record_activity();
-    let result = snapshots.wait_for_snapshot(max_staleness).await;
+    // The client compares `failed_poll_age` with the arrival of each of its requests.
+    let result =
+        snapshots.wait_for_snapshot_or_outage(max_staleness, OutageEvidence::RecentPolls).await;
     if let Err(pailfs_vfs::Error::Engine(pailfs_engine::Error::Store(cause))) = &result {
         let message = format!("cannot read the newest version: {cause}");
         return Err(Error::new(ErrorKind::StaleSnapshot, message));
@@ -34,20 +36,22 @@ async fn adopt_latest(snapshots: &SnapshotSet, max_staleness: Duration) -> Resul
 }
 
 fn report_freshness(server: &Server, snapshots: &SnapshotSet, arrived_at: Duration) -> Freshness {
-    let elapsed = server.config.volume.get_time() - arrived_at;
+    let failed_poll_time = snapshots.get_reader().get_failed_poll_time();
+    let now = server.config.volume.get_time();
     let (freshness, latest) = (snapshots.get_freshness(), snapshots.get_latest_snapshot());
     let staleness = freshness.staleness_seconds.iter();
     Freshness {
         volume_id: latest.get_manifest().volume_id.0,
         version: freshness.version.0,
         is_reachable: freshness.reachable,
+        failed_poll_age: failed_poll_time.map(|time| now - time),
         staleness: staleness
             .map(|(version, &seconds)| (version.0, Duration::from_secs_f64(seconds)))
             .collect(),
         lease_remaining: freshness.lease_remaining_seconds.map(Duration::from_secs_f64),
         lease_slack: latest.get_lease_slack(),
         lease_duration: latest.get_lease_duration(),
-        elapsed,
+        elapsed: now - arrived_at,
     }
 }
 
@@ -148,11 +152,15 @@ fn insert_snapshot(
     // A writer that has opened and not synced yet is not the author of these files.
     let author =
         manifest.previous_writers.iter().find(|writer| writer.last_version >= directory.version);
+    let are_all_writers_recorded = manifest.epoch.0 <= manifest.previous_writers.len() as u64 + 1;
+    let is_writer_exact = are_all_writers_recorded
+        || manifest.previous_writers.iter().any(|writer| writer.last_version < directory.version);
     let handle = session.insert_handle(Handle::Snapshot(directory.clone()));
     Ok(SnapshotInfo {
         volume_id: manifest.volume_id.0,
         version: directory.version.0,
         writer_id: author.map_or(manifest.writer_id, |writer| writer.writer_id).0,
+        is_writer_exact,
         files: directory.namespace.files.iter().map(describe_file).collect(),
         source: refresh_source(server, session, handle, 0)?,
         handle,

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_client::protocol::{FileInfo, WriterIdentity};
+use pailfs_client::protocol::{FileInfo, KnownWriters, WriterHistory, WriterIdentity};
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_engine::Version;
 use pailfs_engine::format::Manifest;
@@ -33,18 +33,29 @@ impl FileChange {
     }
 }
 
-fn identify_writer(manifest: &Manifest) -> WriterIdentity {
-    WriterIdentity { volume_id: manifest.volume_id.0, writer_id: manifest.writer_id.0 }
+fn identify_writer(manifest: &Manifest) -> WriterHistory {
+    let Manifest { volume_id, writer_id, epoch, previous_writers, .. } = manifest;
+    WriterHistory {
+        current: WriterIdentity { volume_id: volume_id.0, writer_id: writer_id.0, epoch: epoch.0 },
+        previous_ids: previous_writers.iter().map(|record| record.writer_id.0).collect(),
+    }
 }
 
-fn identify_directory(directory: &WritableDirectory) -> WriterIdentity {
+fn identify_directory(directory: &WritableDirectory) -> WriterHistory {
     identify_writer(directory.get_writer().get_snapshot().get_manifest())
 }
 
-/// Fails if another writer has opened the volume since `predecessor`, unless it is a new volume.
-fn check_predecessor(manifest: &Manifest, predecessor: WriterIdentity) -> Result<()> {
-    let current = identify_writer(manifest);
-    if current == predecessor || current.volume_id != predecessor.volume_id {
+/// Fails if the writer of `manifest` is attached, or has replaced one of `known_writers`.
+fn check_predecessor(manifest: &Manifest, known_writers: &KnownWriters) -> Result<()> {
+    let KnownWriters { predecessor, unclosed } = known_writers;
+    let history = identify_writer(manifest);
+    let current = history.current;
+    if unclosed.iter().any(|writer| writer.is_attached && writer.identity == current) {
+        return Err(KnownWriters::create_attached_error("this volume through another address"));
+    }
+    if predecessor.is_none_or(|writer| writer == current || writer.volume_id != current.volume_id)
+        && !unclosed.iter().any(|writer| history.has_replaced(writer))
+    {
         return Ok(());
     }
     let message = format!(
@@ -60,23 +71,23 @@ fn check_predecessor(manifest: &Manifest, predecessor: WriterIdentity) -> Result
 pub(crate) async fn fence_writers(
     server: &Server,
     session: &Session,
-    predecessor: Option<WriterIdentity>,
+    known_writers: KnownWriters,
     inactive_version: Option<u64>,
-) -> Result<WriterIdentity> {
+) -> Result<WriterHistory> {
     tokio::select! {
         biased;
         () = session.shutdown.cancelled() => Err(create_ended_error()),
         () = server.role_closing.cancelled() => Err(create_ended_error()),
-        result = replace_role(server, predecessor, inactive_version) => result,
+        result = replace_role(server, known_writers, inactive_version) => result,
     }
 }
 
 /// Replaces the reader that showed the files for the client's checks with the writer.
 async fn replace_role(
     server: &Server,
-    predecessor: Option<WriterIdentity>,
+    known_writers: KnownWriters,
     inactive_version: Option<u64>,
-) -> Result<WriterIdentity> {
+) -> Result<WriterHistory> {
     let _guard = server.role_change.lock().await;
     let previous_role = server.get_role();
     if let Some(Role::Writer(directory)) = &previous_role {
@@ -88,8 +99,7 @@ async fn replace_role(
     let refusal = Arc::new(OnceLock::new());
     let shared_refusal = refusal.clone();
     let check_manifest = move |manifest: &Manifest| {
-        let result = predecessor.map_or(Ok(()), |writer| check_predecessor(manifest, writer));
-        result.map_err(|error| {
+        check_predecessor(manifest, &known_writers).map_err(|error| {
             shared_refusal.get_or_init(|| error);
             pailfs_engine::Error::Fenced(manifest.epoch)
         })

@@ -192,6 +192,7 @@ mod tests {
             (Executor::new(Arc::new(SystemPlatform::default())), AtomicUsize::new(0));
         let call = Call {
             priority: &Priority::Foreground.into(),
+            reservation: None,
             policy: RetryPolicy::FAIL_FAST,
             is_policy_deferred: false,
             is_write: false,

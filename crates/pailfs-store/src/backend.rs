@@ -86,6 +86,11 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Returns the URL and the store's endpoint, which are only to be compared or hashed.
+    fn format_location(&self) -> String {
+        String::new()
+    }
+
     /// Returns the URL and a backend of each prefix that contains this one.
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         Vec::new()

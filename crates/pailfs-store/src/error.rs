@@ -45,6 +45,17 @@ impl StoreError {
         matches!(self, Self::Throttled(cause) if cause.ends_with(AMBIGUOUS_REPLY_SUFFIX))
     }
 
+    /// Whether the store has named a lack of space, or a quota, as the cause.
+    pub fn is_out_of_space(&self) -> bool {
+        let markers = ["QuotaExceeded for ", "HTTP 507 ", "(os error 28)", "(os error 122)"];
+        markers.iter().any(|marker| self.to_string().contains(marker))
+    }
+
+    /// Whether a write can have failed for lack of space.
+    pub fn may_mean_full_store(&self) -> bool {
+        self.is_out_of_space() || matches!(self, Self::Unreachable(_))
+    }
+
     /// Whether the store processed the request, so that a repeat would get the same answer.
     pub(crate) fn is_definite(&self) -> bool {
         !matches!(self, Self::Throttled(_) | Self::Unreachable(_) | Self::Rejected(_))

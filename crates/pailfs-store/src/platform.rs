@@ -17,9 +17,14 @@ pub struct HostTime {
 }
 
 impl HostTime {
+    /// Whether both times are from one boot of one machine.
+    pub fn shares_monotonic_clock(&self, other: &Self) -> bool {
+        !self.boot_id.is_empty() && self.boot_id == other.boot_id
+    }
+
     /// Returns the time since `earlier`: on the monotonic clock if they share one.
     pub fn get_duration_since(&self, earlier: &Self) -> Duration {
-        match !self.boot_id.is_empty() && self.boot_id == earlier.boot_id {
+        match self.shares_monotonic_clock(earlier) {
             true => self.monotonic.saturating_sub(earlier.monotonic),
             false => self.wall.saturating_sub(earlier.wall),
         }

@@ -107,7 +107,7 @@ impl Store {
         match store.write(&key, &body, &condition).await {
             Err(StoreError::PreconditionFailed(_) | StoreError::NotFound(_)) => {
                 // The reply to an earlier attempt may have been lost.
-                if store.get(&key).await?.is_none() {
+                if store.get_optional(&key).await?.is_none() {
                     return Ok(false);
                 }
             }

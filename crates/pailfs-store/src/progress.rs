@@ -3,7 +3,7 @@
 //! The transport reports to the [`Transfer`] of the current task. The requests of a backend that
 //! reports nothing make all their progress when they complete.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ pub(crate) struct Direction {
     pub window: Window,
     /// Rises when a call gets further than before, and when a data request completes.
     pub progress_count: AtomicU64,
+    /// Set once a reply has come from a server that locks a key for the whole of a transfer.
+    pub does_transfer_lock_key: AtomicBool,
     control_transfers: Mutex<Vec<Weak<Transfer>>>,
 }
 
@@ -80,6 +82,13 @@ impl Transfer {
     /// Runs `request` with this as the current transfer.
     pub async fn track_request<T>(self: Arc<Self>, request: impl Future<Output = T>) -> T {
         CURRENT_TRANSFER.scope(self, request).await
+    }
+
+    /// Records the `Server` header of the reply.
+    pub fn record_server(&self, name: &[u8]) {
+        if name.starts_with(b"MinIO") {
+            self.call.direction.does_transfer_lock_key.store(true, Relaxed);
+        }
     }
 
     pub fn get_offset(&self) -> u64 {

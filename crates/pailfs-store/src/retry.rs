@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep};
 
 use crate::attempt::{Attempt, Outcome};
@@ -53,10 +54,20 @@ impl RetryPolicy {
 /// Throttling says nothing about wrong settings, so even a fail-fast call waits this long for it.
 const MIN_THROTTLING_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A call that has been failing for this long holds its [`Reservation`] only during its attempts.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A caller's share of a resource for which other calls can be waiting.
+pub trait Reservation: Send + Sync {
+    /// Releases the share, and acquires it again after `backoff`.
+    fn release_for(&self, backoff: Duration) -> BoxFuture<'_, ()>;
+}
+
 /// What the retry loop must know about a call.
 #[derive(Clone, Copy)]
 pub(crate) struct Call<'a> {
     pub priority: &'a SharedPriority,
+    pub reservation: Option<&'a dyn Reservation>,
     pub policy: RetryPolicy,
     /// Whether `policy` applies only after the store has answered this call or another.
     pub is_policy_deferred: bool,
@@ -124,7 +135,8 @@ impl Executor {
         loop {
             let (started_at, max_offset) = (Instant::now(), progress.max_offset.load(Relaxed));
             let attempt = self.run_attempt(call, &progress, attempt_timeout, has_timed_out, &send);
-            let AttemptResult { result, was_paused, is_timeout } = attempt.await;
+            // Inline, this future would enlarge every caller's, and an unoptimized build's stack.
+            let AttemptResult { result, was_paused, is_timeout } = Box::pin(attempt).await;
             let error = match result {
                 Err(error) if !error.is_definite() => error,
                 answer => return answer,
@@ -156,8 +168,17 @@ impl Executor {
             }
             tracing::debug!(%error, attempt_index, "retrying a request");
             let backoff = self.choose_backoff(call.priority.get_current(), attempt_index);
-            sleep(backoff).await;
-            elapsed += backoff;
+            elapsed += match call.reservation.filter(|_| elapsed >= RESERVATION_TIMEOUT) {
+                Some(reservation) => {
+                    let released_at = Instant::now();
+                    reservation.release_for(backoff).await;
+                    released_at.elapsed().min(attempt_timeout)
+                }
+                None => {
+                    sleep(backoff).await;
+                    backoff
+                }
+            };
             attempt_index += 1;
         }
     }
@@ -319,6 +340,7 @@ mod tests {
         let policy = RetryPolicy { timeout: Duration::ZERO, ..RetryPolicy::FAIL_FAST };
         Call {
             priority,
+            reservation: None,
             policy,
             is_policy_deferred: false,
             is_write: false,

@@ -12,7 +12,7 @@ use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
     Backend, Condition, ETag, LatencyCounts, ListCursor, ListPage, Object, ObjectInfo, Platform,
-    Priority, Result, RetryPolicy, SharedPriority, StoreError, StoreMetrics,
+    Priority, Reservation, Result, RetryPolicy, SharedPriority, StoreError, StoreMetrics,
 };
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -22,6 +22,8 @@ const DELETE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(50);
 const PAGE_BYTES: u64 = 1 << 20;
 /// [`Store::run_while_uploading`] checks for progress this often during its timeout.
 const PROGRESS_CHECK_COUNT: u32 = 64;
+/// [`Store::wait_until_full`] allows this time for concurrent deletes to free space.
+const FULL_STORE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A handle on a volume's objects. Clones share connections, limits and counters.
 #[derive(Clone)]
@@ -29,6 +31,7 @@ pub struct Store {
     pub(crate) backend: Arc<dyn Backend>,
     executor: Arc<Executor>,
     priority: SharedPriority,
+    reservation: Option<Arc<dyn Reservation>>,
     policy: RetryPolicy,
     /// Whether `policy` applies only after the store has answered a request.
     is_policy_deferred: bool,
@@ -42,6 +45,7 @@ impl Store {
             backend,
             executor: Arc::new(Executor::new(platform)),
             priority: Priority::Control.into(),
+            reservation: None,
             policy: RetryPolicy::FAIL_FAST,
             is_policy_deferred: false,
             probe_deletes: Arc::default(),
@@ -53,15 +57,22 @@ impl Store {
         Self { priority: priority.into(), ..self.clone() }
     }
 
+    /// Returns a handle whose failing requests release `reservation` between their attempts.
+    pub fn with_reservation(&self, reservation: Arc<dyn Reservation>) -> Self {
+        Self { reservation: Some(reservation), ..self.clone() }
+    }
+
     /// Returns a handle whose requests follow `policy`.
     pub fn with_retry_policy(&self, policy: RetryPolicy) -> Self {
         Self { policy, is_policy_deferred: false, ..self.clone() }
     }
 
     /// Returns a handle whose requests fail fast until the store has answered one, so that a wrong
-    /// setting is reported quickly. Later requests follow `policy`.
+    /// setting is reported quickly. Later requests follow `policy`, as all do if this handle waits.
     pub fn with_deferred_retry_policy(&self, policy: RetryPolicy) -> Self {
-        Self { policy, is_policy_deferred: true, ..self.clone() }
+        let is_policy_deferred =
+            self.is_policy_deferred || self.policy.timeout <= RetryPolicy::FAIL_FAST.timeout;
+        Self { policy, is_policy_deferred, ..self.clone() }
     }
 
     /// Returns the URL and a handle of each prefix that contains this one. The handles wait through
@@ -72,6 +83,11 @@ impl Store {
             (url, Self { policy, ..Self::new(backend, self.get_platform().clone()) })
         };
         self.backend.list_ancestors().into_iter().map(create_store).collect()
+    }
+
+    /// See [`Backend::format_location`].
+    pub fn format_location(&self) -> String {
+        self.backend.format_location()
     }
 
     /// Fails if the URL is probably a mistake, so that no volume should be created under it.
@@ -100,6 +116,17 @@ impl Store {
         }
         let error = self.executor.health.get_last_write_error().or_else(|| self.get_last_error());
         Err(error.unwrap_or_else(|| "no upload made progress, and no request has failed".into()))
+    }
+
+    /// Returns the store's error once all writes keep failing for lack of space.
+    pub async fn wait_until_full(&self) -> StoreError {
+        loop {
+            tokio::time::sleep(FULL_STORE_TIMEOUT).await;
+            let error = self.find_outage(FULL_STORE_TIMEOUT).map(StoreError::Rejected);
+            if let Some(error) = error.filter(StoreError::is_out_of_space) {
+                return error;
+            }
+        }
     }
 
     /// Returns the clock, randomness and task spawner.
@@ -149,6 +176,11 @@ impl Store {
         self.executor.downloads.has_control_progress(interval)
     }
 
+    /// Returns whether a write of a key waits until the store has sent that key to all its readers.
+    pub fn do_downloads_block_writes(&self) -> bool {
+        self.executor.downloads.does_transfer_lock_key.load(Relaxed)
+    }
+
     /// Returns whether the most recent request was throttled.
     pub fn is_throttling(&self) -> bool {
         self.executor.health.is_throttling()
@@ -168,6 +200,7 @@ impl Store {
         let Self { ref priority, policy, is_policy_deferred, .. } = *self;
         Call {
             priority,
+            reservation: self.reservation.as_deref(),
             policy,
             is_policy_deferred,
             is_write,
@@ -206,6 +239,20 @@ impl Store {
         }
     }
 
+    /// Like [`Self::get`], for a key that is often missing. Under a policy that limits listings to a
+    /// prefix, some stores refuse to read such a key, so a listing decides.
+    pub async fn get_optional(&self, key: &str) -> Result<Option<Object>> {
+        let policy = RetryPolicy { retry_rejections: false, ..self.policy };
+        match (Self { policy, ..self.clone() }).get(key).await {
+            Err(StoreError::Rejected(_)) => {}
+            result => return result,
+        }
+        match self.list(key).await?.iter().any(|object| object.key == key) {
+            true => self.get(key).await,
+            false => Ok(None),
+        }
+    }
+
     /// Reads a small object whole, or returns `None` if it still has `known_etag`.
     pub async fn get_if_changed(&self, key: &str, known_etag: &ETag) -> Result<Option<Object>> {
         match self.read(key, None, Some(known_etag)).await {
@@ -231,10 +278,19 @@ impl Store {
     /// Resends the same bytes until the answer is definite. `PreconditionFailed` can therefore
     /// be the result of an earlier attempt of the same call.
     pub async fn write(&self, key: &str, body: &Bytes, condition: &Condition) -> Result<ETag> {
-        let size = body.len() as u64;
+        let send = || self.backend.put(key, body.clone(), condition);
+        self.execute_write(key, body.len() as u64, send).await
+    }
+
+    /// Repeats `send`, which is one PUT of `size` bytes, until the answer is definite.
+    pub(crate) async fn execute_write<F: Future<Output = Result<ETag>>>(
+        &self,
+        key: &str,
+        size: u64,
+        send: impl Fn() -> F,
+    ) -> Result<ETag> {
         tracing::trace!(key, size, priority = ?self.priority.get_current(), "PUT");
         let call = self.describe_call(true, size);
-        let send = || self.backend.put(key, body.clone(), condition);
         let etag = self.executor.execute(call, send).await?;
         self.executor.health.update_metrics(|metrics| metrics.uploaded_bytes += size);
         Ok(etag)

@@ -6,6 +6,7 @@
 #include "common/cancellation.hpp"
 #include "common/live_contexts.hpp"
 #include "duckdb/main/connection_manager.hpp"
+#include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "workarounds/attach_lock.hpp"
 #include "workarounds/replay_isolation.hpp"
@@ -35,6 +36,27 @@ public:
 
 ConnectionState &ConnectionState::Get(ClientContext &context) {
 	return *context.registered_state->GetOrCreate<ConnectionState>("pailfs");
+}
+
+void ConnectionState::CheckHoldIsNotReplaced(AttachedDatabase &database) {
+	lock_guard<mutex> guard(lock);
+	for (auto &[oid, entry] : holds) {
+		if (oid == database.oid) {
+			entry.database_name = database.GetName();
+		} else if (entry.hold && entry.IsReplacedBy(oid, database)) {
+			throw InvalidInputException("pailfs: this connection holds a version of an earlier attachment of %s; "
+			                            "call pailfs_release_snapshot",
+			                            database.GetName());
+		}
+	}
+}
+
+bool ConnectionState::NamedHold::IsReplacedBy(idx_t oid, AttachedDatabase &database) const {
+	if (oid == database.oid || database_name != database.GetName()) {
+		return false;
+	}
+	auto attachments = DatabaseManager::Get(database.GetDatabase()).GetDatabases();
+	return std::none_of(attachments.begin(), attachments.end(), [&](auto &other) { return other->oid == oid; });
 }
 
 void RegisterConnectionCallback(DatabaseInstance &instance) {

@@ -14,14 +14,20 @@
 #include "adapter/storage_option_checks.hpp"
 #include "adapter/verifier_pool.hpp"
 #include "adapter/writer_catalog.hpp"
+#include "common/cancellation.hpp"
 #include "duckdb/main/extension_manager.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "workarounds/attach_lock.hpp"
-#include "workarounds/guarded_writer.hpp"
+#include "workarounds/copied_triggers.hpp"
+#include "workarounds/hash_indexes.hpp"
+#include "workarounds/ignored_conflicts.hpp"
+#include "workarounds/retained_columns.hpp"
+#include "workarounds/segment_flushes.hpp"
 #include "workarounds/statement_preparation.hpp"
+#include "workarounds/string_bounds.hpp"
 
 namespace pailfs {
 namespace {
@@ -91,11 +97,12 @@ unique_ptr<Catalog> AttachWriter(ClientContext &context, AttachedDatabase &datab
 	auto instance_id = CastPointerToValue(context.db.get());
 	auto writer = CallRust([&] { return connect_writer(parsed, instance_id, trial_pool, request.name); });
 	request.name.ApplyFileName(writer->get_database());
-	if (trial_pool.has_unreliable_wal) {
+	if (trial_pool.has_unreliable_wal || trial_pool.has_unrecorded_index) {
 		trial_pool.TryCheckpoint(writer->get_directory(CreateCheckpointVerifier(database, options)));
 	}
 	auto catalog = make_uniq<WriterCatalog>(database, request.equivalent_path, string(parsed.get_url()),
 	                                        std::move(writer), options);
+	catalog->attaching_connection_id = context.GetConnectionId();
 	info.path = catalog->registration.GetPath();
 	return std::move(catalog);
 }
@@ -106,6 +113,8 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	if (!Settings::Get<EnableExternalAccessSetting>(config)) {
 		throw PermissionException("pailfs: ATTACH is disabled, because enable_external_access is false");
 	}
+	// The open of a main database runs in no query, so the thread would still follow its previous connection.
+	EnableCancellation(context);
 	auto option_count = options.options.size();
 	auto parsed = TakeOptions(*context.db, info.path, options);
 	// A snapshot's name or an age can select another version later.
@@ -135,10 +144,10 @@ unique_ptr<Catalog> AttachVolume(optional_ptr<StorageExtensionInfo>, ClientConte
 	return catalog;
 }
 
-unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExtensionInfo>, AttachedDatabase &database,
+unique_ptr<TransactionManager> CreateTransactionManager(optional_ptr<StorageExtensionInfo>, AttachedDatabase &,
                                                         Catalog &catalog) {
 	if (catalog.IsDuckCatalog()) {
-		return make_uniq<GuardedWriterManager>(database, *catalog.Cast<WriterCatalog>().writer);
+		return catalog.Cast<WriterCatalog>().CreateTransactionManager();
 	}
 	return catalog.Cast<ProxyCatalog>().CreateTransactionManager();
 }
@@ -151,7 +160,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	auto &instance = loader.GetDatabaseInstance();
 	loader.SetDescription("Keeps a DuckDB database in an S3 bucket, with one writer and many readers");
 	auto state = make_shared_ptr<ExtensionState>();
-	auto extension = make_shared_ptr<MergeLimitExtension>();
+	auto extension = make_shared_ptr<MergeLimitExtension>(CorrectStringBounds);
 	extension->attach = AttachVolume;
 	extension->create_transaction_manager = CreateTransactionManager;
 	extension->storage_info = state;
@@ -159,8 +168,13 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	ReplicaPool::RegisterStorageExtension(instance);
 	RegisterFileSystem(instance, *state);
 	RegisterConnectionCallback(instance);
+	RegisterIgnoredConflicts(instance);
 	RegisterStatementPreparation(instance);
 	RegisterStatementHooks(instance);
 	RegisterScanOptimizer(instance);
+	InterceptSegmentFlushes(instance);
+	RetainedColumns::RegisterHooks(instance);
+	EnableHashIndexes(instance);
+	RegisterTriggerCopies(instance);
 	RegisterSqlFunctions(loader);
 }

@@ -88,9 +88,10 @@ private:
 		auto &state = ConnectionState::Get(context);
 		// A statement that is only being prepared has not begun a query.
 		EnableCancellation(context);
+		state.CheckHoldIsNotReplaced(db);
 		unique_lock<mutex> guard(state.lock);
 		auto entry = state.holds.find(db.oid);
-		auto hold = entry == state.holds.end() ? nullptr : entry->second;
+		auto hold = entry == state.holds.end() ? nullptr : entry->second.hold;
 		guard.unlock();
 		return CallRust([&] { return hold ? (*hold)->pin_replica() : catalog.reader->pin_newest(0, -1); });
 	}

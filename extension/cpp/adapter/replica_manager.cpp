@@ -9,6 +9,12 @@ void ReplicaManager::OnCheckpointLoaded() {
 	ReplicaZones::LoadTables(db);
 }
 
+void ReplicaManager::PrepareReplayedTransaction() {
+	if (prefetch) {
+		prefetch->PrefetchCommits();
+	}
+}
+
 void ReplicaManager::BindIndexes(DataTableInfo &table) {
 	if (uses_delta_indexes) {
 		AttachDeltas(table, [&] { ReplayManager::BindIndexes(table); });
@@ -18,6 +24,9 @@ void ReplicaManager::BindIndexes(DataTableInfo &table) {
 }
 
 ErrorData ReplicaManager::CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction) {
+	if (prefetch) {
+		prefetch->RecordReplayedCommit();
+	}
 	std::optional<HiddenIndexes> hidden_indexes;
 	try {
 		ReplicaZones::RecordChanges(transaction);

@@ -1,6 +1,7 @@
 // A replica's transaction manager. It adds zone maps and delta indexes to the replay.
 #pragma once
 
+#include "tuning/replay_prefetch.hpp"
 #include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
@@ -11,9 +12,12 @@ public:
 
 	// Set for a reader's replica. A writer's trial must fail if the writer's recovery would. See delta_index.hpp.
 	bool uses_delta_indexes = false;
+	// Set during the replay of a read-only replica.
+	std::unique_ptr<ReplayPrefetch> prefetch;
 
 protected:
 	void OnCheckpointLoaded() override;
+	void PrepareReplayedTransaction() override;
 	void BindIndexes(DataTableInfo &table) override;
 	ErrorData CommitReplayedTransaction(ClientContext &context, DuckTransaction &transaction) override;
 };

@@ -17,6 +17,7 @@
 #include "tuning/replica_schema.hpp"
 #include "workarounds/idle_results.hpp"
 #include "workarounds/row_group_loading.hpp"
+#include "workarounds/string_bounds.hpp"
 
 #include <thread>
 
@@ -48,7 +49,7 @@ ReplicaPool::ReplicaPool(DatabaseInstance &instance, Identifier name, unordered_
 }
 
 void ReplicaPool::RegisterStorageExtension(DatabaseInstance &instance) {
-	auto extension = make_shared_ptr<MergeLimitExtension>();
+	auto extension = make_shared_ptr<MergeLimitExtension>(CorrectStringBounds);
 	extension->attach = [](optional_ptr<StorageExtensionInfo>, ClientContext &, AttachedDatabase &database,
 	                       const string &, AttachInfo &, AttachOptions &options) -> unique_ptr<Catalog> {
 		// Only a statement sets this.
@@ -69,12 +70,14 @@ bool ReplicaPool::RetainInstance() const {
 	if (retained_instance) {
 		BeginBackgroundWork(retained_instance);
 	}
-	return retained_instance != nullptr;
+	is_instance_retained = retained_instance != nullptr;
+	return is_instance_retained;
 }
 
 void ReplicaPool::ReleaseInstance() const {
 	EndBackgroundWork();
 	auto last_reference = std::move(retained_instance);
+	is_instance_retained = false;
 	if (is_close_deferred) {
 		CloseAllReplicas();
 	}
@@ -127,14 +130,20 @@ template <class FUNCTION>
 uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 	auto &manager = GetReplicaManager(*replica.database);
 	try {
+		if (replica.database->IsReadOnly()) {
+			manager.prefetch = std::make_unique<ReplayPrefetch>(*replica.database, manager.uses_delta_indexes);
+		}
 		manager.BeginReplay();
 		replay();
+		manager.prefetch.reset();
 		manager.FinishReplay();
 	} catch (std::exception &exception) {
+		manager.prefetch.reset();
 		ReplayManager::ClearReplay();
 		throw std::runtime_error(ErrorData(exception).Message());
 	}
 	has_unreliable_wal = manager.replayed_changes.risk != ReplayRisk::NONE;
+	has_unrecorded_index = manager.stored_keys.has_unrecorded_index;
 	if (auto error = FindValueError(manager.replayed_changes, is_trial); error.HasError()) {
 		throw std::runtime_error(error.RawMessage());
 	}
@@ -184,9 +193,15 @@ void ReplicaPool::TryCheckpoint(rust::Box<Directory> files) {
 	options.erase("storage_version");
 	try {
 		OpenReplica(0, std::move(files));
-		GetReplica(0).database->Close(DatabaseCloseAction::CHECKPOINT);
+		CheckpointOptions checkpoint;
+		checkpoint.action = CheckpointAction::ALWAYS_CHECKPOINT;
+		checkpoint.wal_action = CheckpointWALAction::DELETE_WAL;
+		GetReplica(0).database->GetStorageManager().CreateCheckpoint(QueryContext(), checkpoint);
 	} catch (std::exception &exception) {
 		LogWarning(ErrorData(exception).RawMessage());
+	}
+	if (auto database = FindAnyReplica()) {
+		database->Close(DatabaseCloseAction::SKIP_CHECKPOINT);
 	}
 	CloseReplica(0);
 }
@@ -220,7 +235,7 @@ void ReplicaPool::CloseReplica(uint64_t id) const {
 
 void ReplicaPool::CloseAllReplicas() const {
 	// The background thread itself has dropped the last reference to a detached database, perhaps within a replay.
-	is_close_deferred = retained_instance != nullptr;
+	is_close_deferred = is_instance_retained.load();
 	if (is_close_deferred) {
 		return;
 	}

@@ -59,6 +59,8 @@ public:
 
 	// Whether the last replay included a schema change whose values another replay might not repeat.
 	mutable bool has_unreliable_wal = false;
+	// See StoredKeys::has_unrecorded_index.
+	mutable bool has_unrecorded_index = false;
 
 protected:
 	struct Replica {
@@ -75,7 +77,9 @@ private:
 	DatabaseInstance &instance;
 	weak_ptr<DatabaseInstance> weak_instance;
 	mutable shared_ptr<DatabaseInstance> retained_instance;
-	mutable bool is_close_deferred = false;
+	// Whether `retained_instance` is set. Both flags are atomic, since ThreadSanitizer misses Rust's `host_lock`.
+	mutable atomic<bool> is_instance_retained {false};
+	mutable atomic<bool> is_close_deferred {false};
 	unordered_map<string, Value> options;
 	bool is_trial;
 	AccessMode access_mode = AccessMode::READ_ONLY;

@@ -14,9 +14,17 @@
 #include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
+#include "workarounds/asof_joins.hpp"
+#include "workarounds/interval_functions.hpp"
+#include "workarounds/local_time_bounds.hpp"
+#include "workarounds/recursive_joins.hpp"
 #include "workarounds/sampled_row_numbers.hpp"
 #include "workarounds/scan_pruning.hpp"
 #include "workarounds/scanned_tables.hpp"
+#include "workarounds/truncation_bounds.hpp"
+#include "workarounds/unplanned_subqueries.hpp"
+#include "workarounds/windowed_quantiles.hpp"
+#include "workarounds/wrong_expressions.hpp"
 #include "workarounds/wrong_statistics.hpp"
 
 namespace pailfs {
@@ -27,15 +35,18 @@ bool IsVolumeScan(LogicalOperator &plan) {
 	return table && HasPailfsStorage(table->ParentCatalog().GetAttached());
 }
 
-bool HasVolumeScan(LogicalOperator &plan) {
-	return IsVolumeScan(plan) ||
-	       std::any_of(plan.children.begin(), plan.children.end(), [](auto &child) { return HasVolumeScan(*child); });
-}
-
-// Without the optimizer, DuckDB prunes no row group and uses no index.
+// Without the optimizer, DuckDB prunes no row group and uses no index, but does not call CorrectAsOfJoins either.
 void CheckOptimizerExtensions(PlannerExtensionInput &input, BoundStatement &statement) {
-	if (DBConfig::GetConfig(input.context).IsOptimizerDisabled(OptimizerType::EXTENSION) &&
-	    Settings::Get<EnableOptimizerSetting>(input.context) && statement.plan && HasVolumeScan(*statement.plan)) {
+	if (!statement.plan) {
+		return;
+	}
+	if (!Settings::Get<EnableOptimizerSetting>(input.context)) {
+		if (ContainsOperator(*statement.plan, IsOuterAsOfJoin) && ContainsOperator(*statement.plan, IsVolumeScan)) {
+			throw InvalidInputException("pailfs: an ASOF RIGHT or FULL join can lose rows while enable_optimizer is "
+			                            "false; run SET enable_optimizer = true");
+		}
+	} else if (DBConfig::GetConfig(input.context).IsOptimizerDisabled(OptimizerType::EXTENSION) &&
+	           ContainsOperator(*statement.plan, IsVolumeScan)) {
 		throw InvalidInputException("pailfs: disabled_optimizers contains 'extension', without which DuckDB can return "
 		                            "wrong rows from a volume; remove it from that setting");
 	}
@@ -45,6 +56,8 @@ template <class FUNCTION>
 void ReplaceStatistics(FUNCTION &table_scan) {
 	table_scan.statistics_extended = GetReliableStatistics;
 	table_scan.supports_pushdown_type = HasReliableSegmentStatistics;
+	table_scan.pushdown_expression = CanFilterByStatistics;
+	table_scan.pushdown_complex_filter = AddScanBounds;
 	table_scan.get_partition_stats = [](ClientContext &context, GetPartitionStatsInput &input) {
 		auto partitions = ListPartitions(context, input);
 		MarkInfiniteBoundsInexact(partitions);
@@ -61,8 +74,8 @@ bool PrepareScans(ClientContext &context, LogicalOperator &plan) {
 		return true;
 	}
 	bool has_scan = false;
-	for (auto &child : plan.children) {
-		has_scan |= PrepareScans(context, *child);
+	for (auto subplan : ListSubplans(plan)) {
+		has_scan |= PrepareScans(context, subplan);
 	}
 	if (!has_scan) {
 		return false;
@@ -79,7 +92,13 @@ bool PrepareScans(ClientContext &context, LogicalOperator &plan) {
 // The copy of a scan, as in an inlined CTE, gets its callbacks from the system catalog.
 void ReplaceStatisticsOfCopiedScans(DatabaseInstance &instance) {
 	auto &entry = ExtensionLoader(instance, "pailfs").GetTableFunction(GetStockScan().name);
+	entry.functions.ApplyToFunctions(RecordHostScan);
 	entry.functions.ApplyToFunctions(ReplaceStatistics<TableFunction>);
+	// PreventMergesOfSelfJoins and HideWrongRowCounts do not see the copies.
+	entry.functions.ApplyToFunctions([](TableFunction &scan) {
+		scan.verify_serialization = false;
+		scan.cardinality = EstimateRowCount;
+	});
 }
 
 // Returns whether `plan` scans a table of a replica or a writer.
@@ -91,6 +110,7 @@ bool VisitScans(LogicalOperator &plan) {
 	if (has_scan) {
 		RestoreOffset(plan);
 	}
+	RemoveZeroOffset(plan);
 	// A copied scan of any database has this callback.
 	if (plan.type == LogicalOperatorType::LOGICAL_GET &&
 	    plan.Cast<LogicalGet>().function.supports_pushdown_type == HasReliableSegmentStatistics) {
@@ -108,6 +128,9 @@ void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &
 	RemoveJoinFiltersOfLookups(*plan);
 	MarkChangedColumns(*plan);
 	WrapTableScans(*plan);
+	PreventRecursiveMergeJoins(*plan);
+	CorrectWindowedQuantiles(input.context, *plan);
+	CorrectAsOfJoins(plan);
 }
 
 } // namespace
@@ -121,12 +144,21 @@ void RegisterScanOptimizer(DatabaseInstance &instance) {
 	check.post_bind_function = [](PlannerExtensionInput &input, BoundStatement &statement) {
 		CheckOptimizerExtensions(input, statement);
 		if (statement.plan) {
+			CorrectExpressions(input.context, *statement.plan);
+			PreventMergesOfSelfJoins(*statement.plan);
+			HideWrongRowCounts(*statement.plan);
 			PrepareScans(input.context, *statement.plan);
+			RecordTableCopies(input.context, *statement.plan);
+			if (!Settings::Get<EnableOptimizerSetting>(input.context)) {
+				PreventRecursiveMergeJoins(*statement.plan);
+			}
 		}
 	};
 	PlannerExtension::Register(instance.config, check);
 	ReplaceStatisticsOfCopiedScans(instance);
 	DisableVariantCastStatistics(instance);
+	RegisterIntervalFunction(instance);
+	RegisterLocalTimeFunction(instance);
 }
 
 } // namespace pailfs

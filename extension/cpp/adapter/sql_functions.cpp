@@ -34,7 +34,10 @@ struct Call {
 	void SetHold(std::shared_ptr<rust::Box<Hold>> hold) const {
 		auto &state = ConnectionState::Get(context);
 		lock_guard<mutex> guard(state.lock);
-		state.holds[database->oid] = std::move(hold);
+		for (auto entry = state.holds.begin(); entry != state.holds.end();) {
+			entry = entry->second.IsReplacedBy(entry->first, *database) ? state.holds.erase(entry) : std::next(entry);
+		}
+		state.holds[database->oid] = {database->GetName(), std::move(hold)};
 	}
 
 	ClientContext &context;
@@ -109,7 +112,10 @@ unique_ptr<FunctionData> BindSnapshot(ClientContext &context, TableFunctionBindI
 }
 
 Value ReleaseSnapshot(const Call &call) {
-	call.GetProxy();
+	// A writer can have replaced the held attachment.
+	if (!call.FindWriter()) {
+		call.GetProxy();
+	}
 	call.SetHold(nullptr);
 	return Value::BOOLEAN(true);
 }

@@ -14,7 +14,14 @@
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_attach.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "tuning/index_key.hpp"
+#include "workarounds/adbc_ingestion.hpp"
+#include "workarounds/adbc_scripts.hpp"
 #include "workarounds/attach_lock.hpp"
+#include "workarounds/catalog_functions.hpp"
+#include "workarounds/forced_checkpoint.hpp"
+#include "workarounds/replica_sequences.hpp"
+#include "workarounds/view_bindings.hpp"
 
 namespace pailfs {
 namespace {
@@ -37,6 +44,7 @@ void InspectSetting(PlannerExtensionInput &input, SQLStatement &statement) {
 }
 
 // The lookup of an unqualified function pins the default database's held version, and so fails once that has expired.
+// During a wait, that pin would also keep its replica from advancing.
 void QualifyHoldFunctions(SQLStatement &statement) {
 	if (statement.type != StatementType::SELECT_STATEMENT ||
 	    statement.Cast<SelectStatement>().node->type != QueryNodeType::SELECT_NODE) {
@@ -48,7 +56,8 @@ void QualifyHoldFunctions(SQLStatement &statement) {
 		}
 		auto &call = column->Cast<FunctionExpression>();
 		auto name = call.FunctionName();
-		if (name == "pailfs_release_snapshot" || name == "pailfs_hold_snapshot" || name == "pailfs_hold_version") {
+		if (name == "pailfs_release_snapshot" || name == "pailfs_hold_snapshot" || name == "pailfs_hold_version" ||
+		    name == "pailfs_wait_for_version") {
 			call.SetAlias(call.GetName());
 			call.SetQualifiedName(Identifier::SystemCatalog(), Identifier(DEFAULT_SCHEMA), name);
 		}
@@ -60,6 +69,8 @@ void InspectStatement(PlannerExtensionInput &input, SQLStatement &statement) {
 	EnableCancellation(input.context);
 	InspectSetting(input, statement);
 	QualifyHoldFunctions(statement);
+	CheckAdbcCommit(input.context, statement);
+	CheckAdbcRepetition(input.context, statement);
 }
 
 void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {
@@ -89,6 +100,9 @@ void InspectPlan(PlannerExtensionInput &input, BoundStatement &statement) {
 	if (statement.plan && statement.plan->type == LogicalOperatorType::LOGICAL_ATTACH) {
 		PrepareAttach(input, *statement.plan->Cast<LogicalAttach>().info);
 	}
+	if (statement.plan) {
+		MoveForcedCheckpoints(input.context, *statement.plan);
+	}
 	// DuckDB's own error for a read-only database names no remedy.
 	for (auto &entry : input.binder.GetStatementProperties().modified_databases) {
 		auto database = DatabaseManager::Get(input.context).GetDatabase(entry.first);
@@ -105,6 +119,11 @@ void RegisterStatementHooks(DatabaseInstance &instance) {
 	extension.pre_bind_function = InspectStatement;
 	extension.post_bind_function = InspectPlan;
 	PlannerExtension::Register(instance.config, extension);
+	RegisterAdbcIngestion(instance);
+	IsolateCatalogFunctions(instance);
+	RegisterViewListings(instance);
+	WrapIndexKeyBinding(instance);
+	ProtectReplicaSequences(instance);
 }
 
 Identifier DeriveDatabaseName(const string &path) {

@@ -85,6 +85,13 @@ void WrapScan(BoundTableFunction &function, bool is_drained) {
 	};
 }
 
+// In the static extension, the copy of a scan has this function of the host's DuckDB.
+atomic<table_function_t> host_scan_function;
+
+bool IsStockScan(const BoundTableFunction &scan) {
+	return scan.function && (scan.function == GetStockScan().function || scan.function == host_scan_function);
+}
+
 // `is_drained` says whether the parent reads all rows of `plan`.
 void WrapScans(LogicalOperator &plan, bool is_drained) {
 	switch (plan.type) {
@@ -102,8 +109,8 @@ void WrapScans(LogicalOperator &plan, bool is_drained) {
 		is_drained = false;
 		break;
 	case LogicalOperatorType::LOGICAL_GET:
-		if (auto &scan = plan.Cast<LogicalGet>(); scan.function.function == GetStockScan().function &&
-		                                          HasPailfsStorage(scan.GetTable()->ParentCatalog().GetAttached())) {
+		if (auto &scan = plan.Cast<LogicalGet>();
+		    IsStockScan(scan.function) && HasPailfsStorage(scan.GetTable()->ParentCatalog().GetAttached())) {
 			WrapScan(scan.function, is_drained);
 		}
 		break;
@@ -116,6 +123,10 @@ void WrapScans(LogicalOperator &plan, bool is_drained) {
 }
 
 } // namespace
+
+void RecordHostScan(const TableFunction &scan) {
+	host_scan_function = scan.function;
+}
 
 void WrapTableScans(LogicalOperator &plan) {
 	WrapScans(plan, false);

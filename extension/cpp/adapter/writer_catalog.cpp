@@ -1,19 +1,39 @@
 #include "adapter/writer_catalog.hpp"
 
+#include "adapter/connection_state.hpp"
 #include "adapter/verifier_pool.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_insert.hpp"
 #include "duckdb/planner/operator/logical_merge_into.hpp"
 #include "duckdb/planner/operator/logical_update.hpp"
 #include "private_members.hpp"
+#include "workarounds/guarded_writer.hpp"
 #include "workarounds/idle_results.hpp"
+#include "workarounds/ignored_conflicts.hpp"
 #include "workarounds/index_listing.hpp"
 #include "workarounds/outdated_rows.hpp"
 #include "workarounds/row_group_loading.hpp"
 #include "workarounds/row_writes.hpp"
-#include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
+namespace {
+
+// Refuses a connection that holds a version of the reader that this writer has replaced, unless it has done that
+// itself.
+class HoldCheckingManager : public GuardedWriterManager {
+public:
+	using GuardedWriterManager::GuardedWriterManager;
+
+	Transaction &StartTransaction(ClientContext &context) override {
+		if (!IsReplaying() && !CheckpointScope::IsActive() &&
+		    db.GetCatalog().Cast<WriterCatalog>().attaching_connection_id != context.GetConnectionId()) {
+			ConnectionState::Get(context).CheckHoldIsNotReplaced(db);
+		}
+		return GuardedWriterManager::StartTransaction(context);
+	}
+};
+
+} // namespace
 
 WriterCatalog::WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer_p,
                              const AttachOptions &options)
@@ -27,6 +47,10 @@ WriterCatalog::~WriterCatalog() {
 	if (ReplayManager::GetReplayedDatabase().get() == &GetAttached()) {
 		ReplayManager::ClearReplay();
 	}
+}
+
+unique_ptr<TransactionManager> WriterCatalog::CreateTransactionManager() {
+	return make_uniq<HoldCheckingManager>(GetAttached(), *writer);
 }
 
 void WriterCatalog::Initialize(bool load_builtin) {
@@ -63,25 +87,29 @@ PhysicalOperator &WriterCatalog::PlanUpdate(ClientContext &context, PhysicalPlan
 
 PhysicalOperator &WriterCatalog::PlanMergeInto(ClientContext &context, PhysicalPlanGenerator &planner,
                                                LogicalMergeInto &merge, PhysicalOperator &input) {
-	return AddWritePreparation(context, planner, DuckCatalog::PlanMergeInto(context, planner, merge, input),
-	                           merge.table.GetStorage());
+	auto &plan =
+	    DuckCatalog::PlanMergeInto(context, planner, merge, AddKeyDeduplication(context, planner, merge, input));
+	return AddWritePreparation(context, planner, plan, merge.table.GetStorage());
 }
 
 void WriterCatalog::ConfirmEpoch() {
 	CallRust([&] { writer->confirm_epoch(); });
 }
 
-// A lookup that finds nothing does not wait for the epoch, because DuckDB searches the default database for every
-// built-in function, such as `pailfs_status`.
+// A lookup that finds nothing waits for the epoch only if an ALTER with IF EXISTS would then succeed. DuckDB also
+// searches the default database for every built-in function, such as `pailfs_status`.
 CatalogEntryLookup WriterCatalog::TryLookupEntryInternal(CatalogTransaction transaction,
                                                          const EntryLookupInfo &lookup) {
 	auto result = ReplayCatalog::TryLookupEntryInternal(transaction, lookup);
 	if (result.schema) {
 		result.entry = FindListedTable(transaction, *result.schema, lookup.GetEntryIdentifier(), result.entry);
 	}
-	if (result.entry && !result.entry->internal && !ReplayManager::GetReplayedDatabase()) {
+	auto type = lookup.GetCatalogType();
+	auto is_alterable =
+	    type == CatalogType::TABLE_ENTRY || type == CatalogType::VIEW_ENTRY || type == CatalogType::SEQUENCE_ENTRY;
+	if ((result.entry ? !result.entry->internal : is_alterable) && !ReplayManager::GetReplayedDatabase()) {
 		ConfirmEpoch();
-		if (result.entry->type == CatalogType::TABLE_ENTRY && transaction.context) {
+		if (result.entry && result.entry->type == CatalogType::TABLE_ENTRY && transaction.context) {
 			RecordTableLookup(*transaction.context, result.entry->Cast<TableCatalogEntry>());
 		}
 	}

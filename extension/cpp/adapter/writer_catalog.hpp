@@ -11,6 +11,7 @@ public:
 	WriterCatalog(AttachedDatabase &database, string path, string url, rust::Box<Writer> writer,
 	              const AttachOptions &options);
 
+	unique_ptr<TransactionManager> CreateTransactionManager();
 	// DuckDB's recovery runs between these two calls.
 	void Initialize(bool load_builtin) override;
 	void FinalizeLoad(optional_ptr<ClientContext> context) override;
@@ -36,6 +37,8 @@ public:
 
 	rust::Box<Writer> writer;
 	DirectoryRegistration registration;
+	// The connection that has run the ATTACH.
+	connection_t attaching_connection_id = 0;
 
 private:
 	void ConfirmEpoch();

@@ -98,6 +98,7 @@ void MergeLimitExtension::OnCheckpointStart(AttachedDatabase &database, Checkpoi
 			plan = PlanMerges(table.GetStorage(), row_groups);
 			row_group_sizes.emplace_back(table.GetStorage(), plan.row_group_size);
 		}
+		prepare_table(table.GetStorage(), row_groups, plan.merges);
 		prefetch.AddTable(std::move(row_groups), plan.merges);
 	}
 	// Only now, because a read above can fail.

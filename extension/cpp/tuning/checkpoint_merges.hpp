@@ -6,14 +6,23 @@
 
 #include "common.hpp"
 #include "duckdb/storage/storage_extension.hpp"
+#include "tuning/checkpoint_prefetch.hpp"
 
 namespace pailfs {
 
 // Also starts the downloads of each checkpoint. DuckDB calls both methods for the checkpoint of a DETACH too.
 class MergeLimitExtension : public StorageExtension {
 public:
+	// Gets each table before the checkpoint, with its row groups, and the ranges of those that will be merged.
+	using TablePreparation = void (*)(DataTable &, const RowGroupList &, const rust::Vec<Merge> &);
+
+	explicit MergeLimitExtension(TablePreparation prepare_table) : prepare_table(prepare_table) {
+	}
 	void OnCheckpointStart(AttachedDatabase &database, CheckpointOptions options) override;
 	void OnCheckpointEnd(AttachedDatabase &database, CheckpointOptions options) override;
+
+private:
+	const TablePreparation prepare_table;
 };
 
 } // namespace pailfs

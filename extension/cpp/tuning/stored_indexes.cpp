@@ -4,9 +4,9 @@
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
-#include "duckdb/storage/table_io_manager.hpp"
 #include "private_members.hpp"
 #include "tuning/delta_index.hpp"
+#include "tuning/index_buffers.hpp"
 
 namespace pailfs {
 namespace {
@@ -45,27 +45,11 @@ idx_t CountBuffers(const IndexStorageInfo &info) {
 	return buffer_count;
 }
 
-// Requires the exclusive lock of `entry`. The next lookup copies a buffer again from its block, which DuckDB can evict.
+// Requires the exclusive lock of `entry`.
 void UnloadBuffers(IndexEntry &entry) {
-	auto &stored_index = GetScannedDelta(GetDeltas(entry));
-	if (!stored_index) {
-		return;
+	if (auto &stored_index = GetScannedDelta(GetDeltas(entry))) {
+		UnloadIndexBuffers(stored_index->Cast<ART>());
 	}
-	auto &block_manager = stored_index->table_io_manager.GetIndexBlockManager();
-	for (auto &allocator : *stored_index->Cast<ART>().allocators) {
-		for (auto &[id, buffer] : GetBuffers(*allocator)) {
-			// An index that was created since the checkpoint has no stored blocks.
-			if (GetPinnedBuffer(*buffer).IsValid() && GetStoredBlock(*buffer).IsValid()) {
-				auto block = block_manager.RegisterBlock(GetStoredBlock(*buffer).block_id);
-				GetPinnedBuffer(*buffer).Destroy();
-				GetSourceBlock(*buffer) = std::move(block);
-			}
-		}
-	}
-}
-
-idx_t GetIndexBytes(BufferManager &buffer_manager) {
-	return buffer_manager.GetMemoryUsageInfo()[static_cast<idx_t>(MemoryTag::ART_INDEX)].size;
 }
 
 } // namespace

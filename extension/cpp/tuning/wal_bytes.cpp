@@ -13,6 +13,8 @@ namespace {
 
 // The checksum, the length and the field headers of one WAL entry.
 constexpr idx_t ENTRY_HEADER_BYTES = 64;
+// A reader downloads this in 5 s on a link of 100 Mbit/s, which leaves time for its replay.
+constexpr idx_t MAX_THRESHOLD_BYTES = idx_t(64) << 20U;
 
 idx_t CountUpdateBytes(UpdateInfo &update) {
 	auto &type = update.segment->column_data.type;
@@ -97,6 +99,10 @@ idx_t CountAppendedValueBytes(DuckTransaction &transaction, LocalTableStorage &t
 }
 
 } // namespace
+
+idx_t GetCheckpointThreshold(AttachedDatabase &database) {
+	return MinValue(DBConfig::Get(database).options.checkpoint_wal_size, MAX_THRESHOLD_BYTES);
+}
 
 idx_t EstimateWalBytes(DuckTransaction &transaction) {
 	auto bytes = transaction.GetLocalStorage().EstimatedSize();

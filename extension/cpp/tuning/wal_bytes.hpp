@@ -7,6 +7,9 @@
 
 namespace pailfs {
 
+// Returns `checkpoint_threshold`, but at most what a reader can download and replay within the freshness bound.
+idx_t GetCheckpointThreshold(AttachedDatabase &database);
+
 // Returns about how many bytes the commit of `transaction` would write to the WAL, plus the size of its new index
 // entries, which every reader would compute.
 idx_t EstimateWalBytes(DuckTransaction &transaction);

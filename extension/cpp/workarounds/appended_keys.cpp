@@ -11,8 +11,10 @@ namespace {
 
 [[noreturn]] void ThrowKeyError(const ErrorData &error) {
 	if (error.Type() == ExceptionType::CONSTRAINT) {
-		throw ConstraintException("pailfs: conflict: PRIMARY KEY or UNIQUE constraint violation: duplicate key: %s",
-		                          error.RawMessage());
+		throw ConstraintException(
+		    "pailfs: conflict: PRIMARY KEY or UNIQUE constraint violation: duplicate key: %s "
+		    "Another transaction has committed that key, or created its index; repeat this transaction",
+		    error.RawMessage());
 	}
 	error.Throw();
 }

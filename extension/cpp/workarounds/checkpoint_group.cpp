@@ -174,6 +174,7 @@ ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_require
 	try {
 		CheckpointScope scope;
 		storage.CreateCheckpoint(context, options);
+		manager.retained_columns.ReleaseColumns();
 		// DuckDB returns silently if the instance is invalidated, or an index cannot be bound.
 		if (block_manager.GetCheckpointIteration() != iteration) {
 			has_unreliable_wal = false;

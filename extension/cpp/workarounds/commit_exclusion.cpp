@@ -8,7 +8,9 @@
 #include "duckdb/planner/operator/logical_create_index.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "workarounds/alter_functions.hpp"
 #include "workarounds/alter_preparation.hpp"
+#include "workarounds/deleted_values.hpp"
 #include "workarounds/foreign_key_ends.hpp"
 #include "workarounds/index_build_scan.hpp"
 #include "workarounds/outdated_rows.hpp"
@@ -38,15 +40,16 @@ public:
 		return *context.registered_state->GetOrCreate<ExclusionState>("pailfs_commit_exclusion");
 	}
 
-	// `alter` is null for any other statement, and `indexed_table` for a statement that builds no index.
+	// `alter` is null for any other statement, and `build` for a statement that builds no index.
 	void BeginSchemaChange(ClientContext &context, optional_ptr<const AlterInfo> alter,
-	                       optional_ptr<DuckTableEntry> indexed_table) {
+	                       optional_ptr<PhysicalCreateIndex> build) {
 		auto manager = FindModifiedWriter(context);
 		if (!manager) {
 			return;
 		}
 		auto &transaction = DuckTransaction::Get(context, manager->GetDB());
 		if (alter && !alter_wait && ShouldWaitForBlockers(transaction, *alter)) {
+			host_function_token = HasHostFunction(context, *alter) ? manager->host_function_token : nullptr;
 			alter_wait = manager->WaitBeforeAlter(transaction, IsDestructiveAlter(context, *alter));
 		}
 		LockCommits(context);
@@ -54,9 +57,10 @@ public:
 			PrepareSnapshot(context, transaction, *alter);
 			altered_table = CheckDefinitionIsNewest(context, *alter);
 		}
-		if (indexed_table) {
-			CheckTableIsNewest(*indexed_table);
-			manager->index_builds.BeginBuild(transaction, *indexed_table);
+		if (build) {
+			CheckTableIsNewest(build->table);
+			manager->index_builds.BeginBuild(transaction, build->table);
+			CheckNewCollatedIndex(transaction, *build);
 		}
 	}
 
@@ -83,9 +87,11 @@ public:
 
 	void QueryEnd() override {
 		alter_wait.reset();
+		host_function_token.reset();
 	}
 
 	std::optional<rust::Box<CheckpointWait>> alter_wait;
+	std::shared_ptr<void> host_function_token;
 
 private:
 	void LockCommits(ClientContext &context) {
@@ -113,8 +119,7 @@ struct PhysicalCommitExclusion : PhysicalOperator {
 	void BuildPipelines(Pipeline &current, MetaPipeline &meta_pipeline) override {
 		auto &context = current.GetClientContext();
 		auto &change = children[0].get();
-		auto build = FindIndexBuild(change);
-		ExclusionState::Get(context).BeginSchemaChange(context, alter.get(), build ? &build->table : nullptr);
+		ExclusionState::Get(context).BeginSchemaChange(context, alter.get(), FindIndexBuild(change));
 		change.BuildPipelines(current, meta_pipeline);
 		if (change.type == PhysicalOperatorType::CREATE_TABLE_AS ||
 		    change.type == PhysicalOperatorType::BATCH_CREATE_TABLE_AS) {
@@ -143,8 +148,8 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 		                             : change.Cast<LogicalCreateIndex>().alter_table_info.get();
 		// The child's plan takes the original.
 		auto alter_copy = alter ? alter->Copy() : nullptr;
-		auto &physical_change =
-		    ReplaceOwnershipChange(planner, ReplaceTableRename(planner, planner.CreatePlan(change)));
+		auto &physical_change = ReplaceOwnershipChange(
+		    planner, ReplaceTableRename(planner, ReplaceTypeChange(planner, planner.CreatePlan(change))));
 		if (auto build = FindIndexBuild(physical_change)) {
 			GuardIndexColumns(*build);
 		}
@@ -161,7 +166,9 @@ struct LogicalCommitExclusion : LogicalExtensionOperator {
 } // namespace
 
 std::optional<rust::Box<CheckpointWait>> TakeAlterWait(ClientContext &context) {
-	return std::exchange(ExclusionState::Get(context).alter_wait, std::nullopt);
+	auto &state = ExclusionState::Get(context);
+	// A query that has passed the pause can delay the commit, and writes must not fail against the ALTER meanwhile.
+	return state.host_function_token ? std::nullopt : std::exchange(state.alter_wait, std::nullopt);
 }
 
 void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan) {

@@ -23,7 +23,8 @@ namespace pailfs {
 // Applies these rules to `plan`, whose statement changes a writer's database.
 void ExcludeCommits(ClientContext &context, unique_ptr<LogicalOperator> &plan);
 
-// Returns the wait that has preceded an ALTER of the current query, if any. It pauses new transactions.
+// Returns the wait that has preceded an ALTER of the current query, if any. It pauses new transactions. An ALTER
+// that HasHostFunction keeps it until the query has ended.
 std::optional<rust::Box<CheckpointWait>> TakeAlterWait(ClientContext &context);
 
 } // namespace pailfs

@@ -24,6 +24,7 @@ struct PendingCommit {
 	const Writer &writer;
 	CommitPoint commit_point;
 	PendingCommit *outer;
+	optional_ptr<UnlockedSyncs> unlocked_syncs;
 	Progress progress = Progress::NOT_WRITTEN;
 };
 
@@ -59,8 +60,10 @@ void ApplyRollback(ReplayManager &manager, const Writer &writer, DuckTransaction
 	}
 }
 
-ErrorData SaveCommit(const Writer &writer, CommitPoint commit_point, const std::function<ErrorData()> &operation) {
+ErrorData SaveCommit(const Writer &writer, CommitPoint commit_point, const std::function<ErrorData()> &operation,
+                     optional_ptr<UnlockedSyncs> unlocked_syncs) {
 	PendingCommit commit(writer, commit_point);
+	commit.unlocked_syncs = unlocked_syncs;
 	auto error = operation();
 	if (commit.progress == Progress::SYNC_UNCONFIRMED) {
 		return ErrorData(Exception({{UNKNOWN_OUTCOME_KEY, "true"}}, ExceptionType::IO, error.RawMessage()));
@@ -84,6 +87,8 @@ void ObserveSync(const std::function<void()> &sync) {
 		return;
 	}
 	auto permit = pending_commit->writer.begin_sync();
+	auto unlocked_scope =
+	    pending_commit->unlocked_syncs ? make_uniq<UnlockedSyncs::Scope>(*pending_commit->unlocked_syncs) : nullptr;
 	pending_commit->progress = Progress::SYNC_UNCONFIRMED;
 	try {
 		sync();

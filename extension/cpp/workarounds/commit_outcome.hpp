@@ -12,6 +12,7 @@
 #pragma once
 
 #include "workarounds/replay_manager.hpp"
+#include "workarounds/unlocked_syncs.hpp"
 
 namespace pailfs {
 
@@ -26,8 +27,10 @@ void ApplyRollback(ReplayManager &manager, const Writer &writer, DuckTransaction
 // The write whose sync saves a commit.
 enum class CommitPoint : uint8_t { WAL_APPEND, HEADER_WRITE };
 
-// Runs `operation`, and returns its error unless the sync at `commit_point` has succeeded.
-ErrorData SaveCommit(const Writer &writer, CommitPoint commit_point, const std::function<ErrorData()> &operation);
+// Runs `operation`, and returns its error unless the sync at `commit_point` has succeeded. `unlocked_syncs` is set if
+// DuckDB holds its transaction lock during that sync.
+ErrorData SaveCommit(const Writer &writer, CommitPoint commit_point, const std::function<ErrorData()> &operation,
+                     optional_ptr<UnlockedSyncs> unlocked_syncs = nullptr);
 
 // Whether the commit for which SaveCommit has returned `error` may have been saved.
 bool HasUnknownOutcome(const ErrorData &error);

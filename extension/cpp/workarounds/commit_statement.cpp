@@ -1,8 +1,10 @@
 #include "workarounds/commit_statement.hpp"
 
+#include "common/host_calls.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/execution/operator/helper/physical_transaction.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/main/client_context_state.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/planner/operator/logical_transaction.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
@@ -11,21 +13,41 @@
 namespace pailfs {
 namespace {
 
-bool CanDeferCommit(ClientContext &context) {
-	// DuckDB expands some statements into several, and autocommits only after the last one.
-	if (context.transaction.IsAutoCommit() || GetActiveQuery(context)->HasNextStatement() ||
-	    ValidChecker::IsInvalidated(context.ActiveTransaction())) {
-		return false;
-	}
-	auto database = context.ActiveTransaction().ModifiedDatabase();
+bool HasModifiedVolume(ClientContext &context) {
+	auto database = context.transaction.IsAutoCommit() ? nullptr : context.ActiveTransaction().ModifiedDatabase();
 	return database && HasPailfsStorage(*database);
 }
+
+[[noreturn]] void ThrowAbortedCommit() {
+	throw TransactionException("pailfs: the commit is not saved, because an earlier error has aborted its "
+	                           "transaction; repeat the transaction without the failed statement");
+}
+
+// `Connection::Commit` plans no statement, and only the call stack distinguishes its rollback from a requested one.
+class AbortedCommitState : public ClientContextState {
+public:
+	void TransactionRollback(MetaTransaction &transaction, ClientContext &) override {
+		auto database = ValidChecker::IsInvalidated(transaction) ? transaction.ModifiedDatabase() : nullptr;
+		if (database && HasPailfsStorage(*database) && IsInsideFunction("_ZN6duckdb10Connection6CommitEv")) {
+			ThrowAbortedCommit();
+		}
+	}
+};
 
 struct PhysicalCommit : PhysicalTransaction {
 	using PhysicalTransaction::PhysicalTransaction;
 	SourceResultType GetDataInternal(ExecutionContext &context, DataChunk &chunk,
 	                                 OperatorSourceInput &input) const override {
-		if (!CanDeferCommit(context.client)) {
+		if (!HasModifiedVolume(context.client)) {
+			return PhysicalTransaction::GetDataInternal(context, chunk, input);
+		}
+		if (auto &transaction = context.client.ActiveTransaction(); ValidChecker::IsInvalidated(transaction)) {
+			// This rolls back.
+			PhysicalTransaction::GetDataInternal(context, chunk, input);
+			ThrowAbortedCommit();
+		}
+		// DuckDB expands some statements into several, and autocommits only after the last one.
+		if (GetActiveQuery(context.client)->HasNextStatement()) {
 			return PhysicalTransaction::GetDataInternal(context, chunk, input);
 		}
 		context.client.transaction.SetAutoCommit(true);
@@ -48,6 +70,10 @@ struct LogicalCommit : LogicalExtensionOperator {
 };
 
 } // namespace
+
+void RegisterAbortedCommitCheck(ClientContext &context) {
+	context.registered_state->GetOrCreate<AbortedCommitState>("pailfs_aborted_commit");
+}
 
 void DeferCommitStatement(unique_ptr<LogicalOperator> &plan) {
 	if (plan && plan->type == LogicalOperatorType::LOGICAL_TRANSACTION &&

@@ -137,6 +137,7 @@ void ValidateCommit(DuckTransaction &transaction) {
 	CheckForeignKeys(transaction);
 	for (auto &rows : ListAppends(transaction)) {
 		CheckAppendedKeys(transaction, *rows);
+		static_cast<WriterManager &>(transaction.manager).collated_keys.CheckAppendedRows(transaction, *rows);
 	}
 }
 

@@ -1,8 +1,10 @@
 #include "workarounds/foreign_key_ends.hpp"
 
 #include "common/tables.hpp"
+#include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/execution/operator/schema/physical_drop.hpp"
+#include "duckdb/transaction/local_storage.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "workarounds/catalog_changes.hpp"
 #include "workarounds/table_renames.hpp"
@@ -33,7 +35,10 @@ struct PhysicalCompleteDrop : PhysicalDrop {
 		auto tables = ListDroppedEntries(transaction, CatalogType::TABLE_ENTRY);
 		try {
 			for (auto index = earlier_count; index < tables.size(); index++) {
-				RemoveParentEnds(context.client, tables[index].get().Cast<TableCatalogEntry>());
+				auto &table = tables[index].get().Cast<TableCatalogEntry>();
+				// DuckDB discards the uncommitted rows only of a table that the statement names.
+				transaction.GetLocalStorage().DropTable(table.GetStorage());
+				RemoveParentEnds(context.client, table);
 			}
 		} catch (Exception &exception) {
 			// Some types of error would let the transaction commit the drop alone.
@@ -60,6 +65,11 @@ unique_ptr<ForeignKeyConstraint> CreateParentEnd(TableCatalogEntry &child, const
 	return make_uniq<ForeignKeyConstraint>(key.pk_columns, key.fk_columns, std::move(info));
 }
 
+void TagDetachedChild(TableCatalogEntry &parent, const Identifier &child_name) {
+	auto path = QualifiedName(parent.schema.GetSchemaPath(), child_name).ToString();
+	parent.ParentCatalog().GetAttached().tags["pailfs_detached_child " + path] = path;
+}
+
 // Keeps the ends of `parent` that are in `expected_ends`, at their positions, and appends the missing ones.
 // Returns whether it has changed any.
 bool SetParentEnds(TableCatalogEntry &parent, vector<unique_ptr<ForeignKeyConstraint>> expected_ends) {
@@ -77,6 +87,9 @@ bool SetParentEnds(TableCatalogEntry &parent, vector<unique_ptr<ForeignKeyConstr
 			constraints.erase(std::find_if(constraints.begin(), constraints.end(),
 			                               [&](auto &constraint) { return constraint.get() == end; }));
 		}
+	}
+	for (auto &end : expected_ends) {
+		TagDetachedChild(parent, end->info.table);
 	}
 	std::move(expected_ends.begin(), expected_ends.end(), std::back_inserter(constraints));
 	return has_removed || !expected_ends.empty();
@@ -103,6 +116,7 @@ bool RepairForeignKeys(AttachedDatabase &database) {
 		}
 		for (auto key : ListEnds(table, ForeignKeyType::FK_TYPE_SELF_REFERENCE_TABLE)) {
 			if (key->info.table != table.name) {
+				TagDetachedChild(table, table.name);
 				RenameSelfReference(table, *key);
 			}
 		}

@@ -11,11 +11,13 @@
 
 namespace pailfs {
 
-// Returns an operator that replaces `change` if that is a DROP with CASCADE, and otherwise `change`.
+// Returns an operator that replaces `change` if that is a DROP with CASCADE, and otherwise `change`. It also
+// discards the uncommitted rows of the dropped tables.
 PhysicalOperator &ReplaceDrop(PhysicalPlanGenerator &planner, PhysicalOperator &change);
 
 // Derives the parents' ends from the children in `database`, which has been loaded and is not in use yet. Returns
-// whether that has changed a parent, which no replay would repeat.
+// whether that has changed a parent, which no replay would repeat. Adds a tag `pailfs_detached_child PATH` to
+// `database` for each child that its parent has known by another name. A mount's recovery reads those.
 bool RepairForeignKeys(AttachedDatabase &database);
 
 } // namespace pailfs

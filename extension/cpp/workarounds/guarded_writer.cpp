@@ -107,10 +107,10 @@ ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transactio
 	bool is_unknown = false;
 	auto error = scope.RunOperation([&] {
 		auto result = WriterManager::CommitTransaction(context, transaction);
-		is_unknown = HasUnknownOutcome(result);
+		is_unknown = may_save && HasUnknownOutcome(result);
 		return result;
 	});
-	if (!error.HasError() || !may_save || !HasFailed(writer)) {
+	if (!error.HasError() || !has_changes || !HasFailed(writer)) {
 		return error;
 	}
 	auto outcome = is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved";

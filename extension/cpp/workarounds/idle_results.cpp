@@ -1,5 +1,6 @@
 #include "workarounds/idle_results.hpp"
 
+#include "common/cancellation.hpp"
 #include "common/live_contexts.hpp"
 #include "duckdb/execution/operator/set/physical_recursive_cte_state.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
@@ -11,6 +12,8 @@
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+#include "tuning/wal_bytes.hpp"
+#include "workarounds/drained_result.hpp"
 
 #include <thread>
 
@@ -150,6 +153,49 @@ void DestroyExecutionStates(ClientContext &context) {
 	DestroyOperatorStates(GetActiveQuery(context)->prepared->physical_plan->Root());
 }
 
+ErrorData CreateCancellationError(const string &cause) {
+	return ErrorData(TransactionException(
+	    "pailfs: this result was cancelled before it was fetched to its end, because %s; run the query again and "
+	    "fetch it without a pause, or run it between BEGIN and COMMIT",
+	    cause));
+}
+
+// Runs a part of a queued task of the query on the calling thread. Returns false if there is none.
+bool TryRunTask(ClientContext &context) {
+	auto &scheduler = TaskScheduler::GetScheduler(context);
+	auto &producer = context.GetExecutor().GetToken();
+	shared_ptr<Task> task;
+	if (!scheduler.GetTaskFromProducer(producer, task)) {
+		return false;
+	}
+	auto outcome = task->Execute(TaskExecutionMode::PROCESS_PARTIAL);
+	if (outcome == TaskExecutionResult::TASK_BLOCKED) {
+		task->Deschedule();
+	} else if (outcome == TaskExecutionResult::TASK_NOT_FINISHED) {
+		scheduler.ScheduleTask(producer, std::move(task));
+	}
+	return true;
+}
+
+// Streams a result that has had no fetch into its buffer. Fails it if that is full, or at `deadline`. The caller keeps
+// the context lock meanwhile, because a client that materializes an unfinished stream would wait for ever.
+void CompleteUnstartedResult(ClientContext &context, Clock::time_point deadline, bool should_run_tasks,
+                             const string &cause) {
+	auto &executor = context.GetExecutor();
+	auto buffer = executor.GetResultBuffer();
+	buffer->Decide(ResultLifetime::DRAINING);
+	while (!executor.ExecutionIsFinished() && !buffer->WaitsOnConsumer() && Clock::now() < deadline) {
+		if (!should_run_tasks || !TryRunTask(context)) {
+			std::this_thread::sleep_for(std::chrono::milliseconds(1));
+		}
+	}
+	if (executor.ExecutionIsFinished()) {
+		EnableLateMaterialization(context);
+	} else {
+		executor.PushError(CreateCancellationError(cause));
+	}
+}
+
 // DuckDB expects a transaction for as long as a result is open.
 void ReplaceTransaction(ClientContext &context) {
 	auto query_number = context.transaction.GetActiveQuery();
@@ -167,6 +213,24 @@ void ReplaceTransaction(ClientContext &context) {
 	});
 	context.transaction.BeginTransaction();
 	context.transaction.SetActiveQuery(query_number);
+}
+
+// Requires TryDiscardTasks, and that the query has finished or failed.
+void ReleaseSnapshot(ClientContext &context) {
+	DestroyExecutionStates(context);
+	auto buffer = context.GetExecutor().GetResultBuffer();
+	auto &reserved_bytes = BufferEnlargement::Get(context).reserved_bytes;
+	reserved_bytes = MinValue<idx_t>(reserved_bytes, buffer->PeakBufferedBytes());
+	if (context.GetExecutor().HasError()) {
+		// The interrupt has cut batches short, so the buffered rows can have gaps.
+		for (buffer->UnblockSinks(); buffer->HasObservableUnit(); buffer->UnblockSinks()) {
+			buffer->Scan();
+		}
+		// Until its next query, the connection can still bind relations.
+		context.ClearInterrupt();
+		reserved_bytes = 0;
+	}
+	ReplaceTransaction(context);
 }
 
 } // namespace
@@ -217,10 +281,7 @@ void IdleResults::ReleaseCompleteResults() {
 				TaskScheduler::GetScheduler(context).ScheduleTask(*task->token, task);
 			}
 		} else if (TryDiscardTasks(context)) {
-			auto &reserved_bytes = BufferEnlargement::Get(context).reserved_bytes;
-			reserved_bytes = MinValue<idx_t>(reserved_bytes, executor.GetResultBuffer()->PeakBufferedBytes());
-			DestroyExecutionStates(context);
-			ReplaceTransaction(context);
+			ReleaseSnapshot(context);
 		}
 	});
 }
@@ -240,13 +301,27 @@ bool IdleResults::RetainClosedConnections() {
 	return !contexts.empty();
 }
 
+void IdleResults::InterruptQueries(const string &cause) {
+	VisitResults([&](ClientContext &context) {
+		if (!context.GetExecutor().ExecutionIsFinished()) {
+			context.GetExecutor().PushError(CreateCancellationError(cause));
+		}
+	});
+}
+
+bool IdleResults::TryRunTasks() {
+	bool has_run = false;
+	VisitResults([&](ClientContext &context) { has_run |= should_run_tasks && TryRunTask(context); });
+	return has_run;
+}
+
 idx_t IdleResults::CountStalledResults(std::chrono::milliseconds timeout) const {
 	idx_t count = 0;
 	VisitResults([&](ClientContext &context) { count += IsStalled(context, timeout); });
 	return count;
 }
 
-void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout) {
+void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout, const string &cause) {
 	RetainResults([&](ClientContext &context) { return IsStalled(context, timeout); });
 	if (contexts.empty()) {
 		return;
@@ -257,6 +332,8 @@ void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout) {
 	}
 	auto limit_bytes = free_bytes / contexts.size();
 	const auto default_bytes = ClientConfig().max_streaming_buffer_size;
+	auto can_continue = should_run_tasks || HasWorkerThreads(*contexts[0]);
+	auto deadline = Clock::now() + std::chrono::seconds(get_result_completion_timeout_seconds());
 	VisitResults([&](ClientContext &context) {
 		auto &enlargement = BufferEnlargement::Get(context);
 		auto buffer = context.GetExecutor().GetResultBuffer();
@@ -267,11 +344,16 @@ void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout) {
 		if (enlargement.reserved_bytes > 0) {
 			// The time is up, so the tasks must block.
 			SetBufferLimit(*buffer, default_bytes);
-		} else if (limit_bytes > default_bytes && buffer->Lifetime() == ResultLifetime::DRAINING &&
-		           HasWorkerThreads(context)) {
+		} else if (limit_bytes > default_bytes && can_continue) {
 			enlargement.reserved_bytes = limit_bytes;
-			enlargement.deadline = Clock::now() + std::chrono::seconds(get_result_completion_timeout_seconds());
+			enlargement.deadline = deadline;
 			SetBufferLimit(*buffer, limit_bytes);
+		}
+	});
+	VisitResults([&](ClientContext &context) {
+		if (context.GetExecutor().GetResultBuffer()->Lifetime() == ResultLifetime::UNDECIDED && can_continue &&
+		    MeasureIdleDuration(context) >= timeout) {
+			CompleteUnstartedResult(context, deadline, should_run_tasks, cause);
 		}
 	});
 }
@@ -279,24 +361,10 @@ void IdleResults::EnlargeStalledBuffers(std::chrono::milliseconds timeout) {
 void IdleResults::FailStalledResults(std::chrono::milliseconds timeout, const string &cause) {
 	ReleaseCompleteResults();
 	VisitResults([&](ClientContext &context) {
-		if (!IsStalled(context, timeout) || !TryDiscardTasks(context)) {
-			return;
+		if (IsStalled(context, timeout) && TryDiscardTasks(context)) {
+			context.GetExecutor().PushError(CreateCancellationError(cause));
+			ReleaseSnapshot(context);
 		}
-		auto &executor = context.GetExecutor();
-		executor.PushError(ErrorData(TransactionException(
-		    "pailfs: this result was cancelled before it was fetched to its end, because %s; run the query again and "
-		    "fetch it without a pause, or run it between BEGIN and COMMIT",
-		    cause)));
-		DestroyExecutionStates(context);
-		// The interrupt has cut batches short, so the buffered rows can have gaps.
-		auto buffer = executor.GetResultBuffer();
-		for (buffer->UnblockSinks(); buffer->HasObservableUnit(); buffer->UnblockSinks()) {
-			buffer->Scan();
-		}
-		// Until its next query, the connection can still bind relations.
-		context.ClearInterrupt();
-		BufferEnlargement::Get(context).reserved_bytes = 0;
-		ReplaceTransaction(context);
 	});
 }
 
@@ -306,26 +374,38 @@ void EndIdleResults(AttachedDatabase &writer, ClientContext &own_context, const 
 	results.ReleaseCompleteResults();
 	results.RetainBlockers(blockers);
 	auto timeout_seconds = get_idle_result_timeout_seconds();
-	auto threshold_bytes = DBConfig::Get(writer).options.checkpoint_wal_size;
+	auto threshold_bytes = GetCheckpointThreshold(writer);
 	if (should_cancel_idle_results(is_checkpoint_required, writer.GetStorageManager().GetWALSize(), threshold_bytes)) {
-		results.EnlargeStalledBuffers(std::chrono::seconds(timeout_seconds));
-		results.FailStalledResults(std::chrono::seconds(timeout_seconds),
-		                           StringUtil::Format("it was idle for %d s and prevented a checkpoint of database %s",
-		                                              timeout_seconds, writer.GetName()));
+		auto cause = StringUtil::Format("it was idle for %d s and prevented a checkpoint of database %s",
+		                                timeout_seconds, writer.GetName());
+		results.EnlargeStalledBuffers(std::chrono::seconds(timeout_seconds), cause);
+		results.FailStalledResults(std::chrono::seconds(timeout_seconds), cause);
 	}
 }
 
 void EndResultsOfClosedConnections(AttachedDatabase &writer, ClientContext &own_context) {
-	auto deadline = Clock::now() + std::chrono::seconds(get_idle_result_timeout_seconds());
-	while (Clock::now() < deadline) {
+	auto cause = "its connection was closed and its database detached";
+	auto timeout = std::chrono::seconds(get_idle_result_timeout_seconds());
+	auto deadline = Clock::now() + timeout;
+	while (Clock::now() < deadline + timeout) {
 		IdleResults results(writer, own_context);
 		results.ReleaseCompleteResults();
 		if (!results.RetainClosedConnections()) {
 			return;
 		}
-		results.EnlargeStalledBuffers({});
-		results.FailStalledResults({}, "its connection was closed and its database detached");
-		std::this_thread::sleep_for(std::chrono::milliseconds(5));
+		if (Clock::now() >= deadline) {
+			results.InterruptQueries(cause);
+		}
+		// A DETACH can occupy the only thread of the pool.
+		results.should_run_tasks = TaskScheduler::GetScheduler(own_context).NumberOfThreads() <= 2;
+		auto has_run_task = results.TryRunTasks();
+		results.EnlargeStalledBuffers({}, cause);
+		results.FailStalledResults({}, cause);
+		if (!has_run_task) {
+			std::this_thread::sleep_for(std::chrono::milliseconds(5));
+		}
+		// A task has made this thread follow the interrupts of its own connection.
+		EnableCancellation(own_context);
 	}
 }
 

@@ -16,7 +16,8 @@
 namespace pailfs {
 
 // The open results of one instance whose transactions use a certain database. A task or a destructor of one query can
-// call another connection, so the methods lock one connection at a time, and never wait for a task.
+// call another connection, so the methods lock one connection at a time, and never wait for another thread's task
+// without a timeout.
 class IdleResults {
 public:
 	using Selector = std::function<bool(AttachedDatabase &)>;
@@ -41,11 +42,21 @@ public:
 	idx_t CountStalledResults(std::chrono::milliseconds timeout) const;
 
 	// Lets the queries of those results continue for a limited time into larger buffers, so that they can complete.
-	// Ignores all other results from now on.
-	void EnlargeStalledBuffers(std::chrono::milliseconds timeout);
+	// Waits for those that have had no fetch, and fails them with `cause` unless they complete. Ignores all other
+	// results from now on.
+	void EnlargeStalledBuffers(std::chrono::milliseconds timeout, const string &cause);
 
 	// Ends the transactions of those results. The next fetch of each fails with an error that has `cause`.
 	void FailStalledResults(std::chrono::milliseconds timeout, const string &cause);
+
+	// Fails the unfinished queries with `cause`. ReleaseCompleteResults ends each once its running tasks have stopped.
+	void InterruptQueries(const string &cause);
+
+	// Runs a part of a queued task of each result, if `should_run_tasks`. Returns whether there was one.
+	bool TryRunTasks();
+
+	// Whether the calling thread executes these queries too. It must then be outside any commit or checkpoint.
+	bool should_run_tasks = false;
 
 private:
 	// Calls `visit` with each connection that still has such a result, while it holds that connection's lock.

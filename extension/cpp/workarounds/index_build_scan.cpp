@@ -44,6 +44,7 @@ struct GlobalScan : GlobalTableFunctionState {
 	const idx_t max_threads;
 	const ScanOptions options;
 	ParallelCollectionScanState state;
+	atomic<idx_t> scanned_row_count {0};
 };
 
 struct LocalScan : LocalTableFunctionState {
@@ -72,6 +73,14 @@ void ScanRows(ClientContext &context, TableFunctionInput &input, DataChunk &outp
 	       scan.row_groups->NextParallelScan(context, scan.state, state).IsValid()) {
 		context.InterruptCheck();
 	}
+	scan.scanned_row_count += output.size();
+}
+
+// The total includes deleted rows, so the percentage can end below 100.
+double GetScanPercentage(ClientContext &, const FunctionData *, const GlobalTableFunctionState *state) {
+	auto &scan = state->Cast<GlobalScan>();
+	return 100 * static_cast<double>(scan.scanned_row_count) /
+	       static_cast<double>(MaxValue<idx_t>(scan.row_groups->GetTotalRows(), 1));
 }
 
 } // namespace
@@ -81,8 +90,8 @@ void ScanLastCommit(LogicalGet &scan) {
 	function.init_global = CreateGlobalScan;
 	function.init_local = CreateLocalScan;
 	function.function = ScanRows;
+	function.table_scan_progress = GetScanPercentage;
 	// These would receive the states above.
-	function.table_scan_progress = nullptr;
 	function.get_partition_data = nullptr;
 	function.get_metrics = nullptr;
 }

@@ -8,6 +8,7 @@
 #include "duckdb/transaction/delete_info.hpp"
 #include "private_members.hpp"
 #include "workarounds/writer_manager.hpp"
+#include "workarounds/wrong_expressions.hpp"
 
 namespace pailfs {
 namespace {
@@ -38,6 +39,16 @@ void FinishDeleteCleanups(DuckTransactionManager &manager, DataTableInfo &table)
 	}
 }
 
+// DuckDB's scan would try to bind it in the client's session, and fail.
+bool HasUnboundArt(DataTableInfo &table) {
+	for (auto entry : table.GetIndexes().IndexEntries()) {
+		if (entry->GetBindState() == IndexBindState::UNBOUND && entry->GetIndexType() == "ART") {
+			return true;
+		}
+	}
+	return false;
+}
+
 } // namespace
 
 void IndexBuilds::BeginBuild(DuckTransaction &creator, DuckTableEntry &table) {
@@ -60,6 +71,9 @@ unique_ptr<GlobalTableFunctionState> IndexBuilds::InitializeScan(ClientContext &
                                                                  TableFunctionInitInput &input) {
 	auto &bind_data = input.bind_data->Cast<TableScanBindData>();
 	auto &storage = bind_data.table.GetStorage();
+	if (HasIntersectedKeyList(input)) {
+		return DuckTableScanInitGlobal(context, input, storage, bind_data);
+	}
 	auto manager = dynamic_cast<WriterManager *>(&storage.db.GetTransactionManager());
 	if (!manager || !input.filters) {
 		return GetStockScan().init_global(context, input);
@@ -68,7 +82,8 @@ unique_ptr<GlobalTableFunctionState> IndexBuilds::InitializeScan(ClientContext &
 	auto &builds = manager->index_builds;
 	auto key = builds.lock.GetSharedLock();
 	auto commit = builds.preceding_commits.find(storage.GetDataTableInfo().get());
-	if (bind_data.table.HasParent() || (commit != builds.preceding_commits.end() && !view.Sees(commit->second))) {
+	if (bind_data.table.HasParent() || HasUnboundArt(*storage.GetDataTableInfo()) ||
+	    (commit != builds.preceding_commits.end() && !view.Sees(commit->second))) {
 		return DuckTableScanInitGlobal(context, input, storage, bind_data);
 	}
 	return GetStockScan().init_global(context, input);

@@ -9,6 +9,7 @@
 
 #include "common.hpp"
 #include "duckdb/catalog/catalog_entry/duck_index_entry.hpp"
+#include "duckdb/catalog/catalog_entry_retriever.hpp"
 #include "duckdb/planner/operator/logical_create_index.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
@@ -17,6 +18,18 @@ namespace pailfs {
 
 // Whether an index can depend on an entry of `type`, besides its table.
 bool IsMacroOrType(CatalogType type);
+
+// Returns the distinct paths of the schemas whose macros or types `index` uses.
+vector<vector<Identifier>> ListDependencySchemas(const CreateInfo &index);
+
+// A stored dependency has the alias of the writer that created it, so `LogicalDependencyList::Contains` can miss it.
+bool HasDependency(const LogicalDependencyList &list, CatalogEntry &entry);
+
+// Binds the `expressions` of an index on `table`, and adds the columns that they use to `bound_columns`.
+vector<unique_ptr<Expression>> BindIndexKeys(ClientContext &context,
+                                             const vector<unique_ptr<ParsedExpression>> &expressions,
+                                             TableCatalogEntry &table, vector<ColumnIndex> &bound_columns,
+                                             catalog_entry_callback_t on_lookup);
 
 class IndexSession {
 public:
@@ -34,11 +47,18 @@ public:
 	ErrorData RebindNewIndex(DuckTransaction &creator, LogicalCreateIndex &index);
 	// Makes the running binding see what `view` sees.
 	void SetView(const SnapshotView &view);
-	// Runs `bind` in a transaction whose search path is that of an index of `table` with `dependencies`.
-	ErrorData RunBinding(DataTableInfo &table, const LogicalDependencyList &dependencies,
-	                     const std::function<void(ClientContext &)> &bind);
+	// Runs `bind` in a transaction whose search path is that of `index`, which belongs to `table`. Without
+	// `can_reorder`, its schemas keep their default order. `view` also applies to the choice of that order.
+	ErrorData RunBinding(DataTableInfo &table, const CreateIndexInfo &index,
+	                     const std::function<void(ClientContext &)> &bind, bool can_reorder = true,
+	                     optional_ptr<const SnapshotView> view = nullptr);
+
+	// A writer's stored indexes whose dependencies do not determine the meaning of an unqualified name.
+	unordered_set<idx_t> ambiguous_oids;
 
 private:
+	void RecordAmbiguity(DataTableInfo &table, const CreateIndexInfo &index, idx_t oid);
+
 	AttachedDatabase &database;
 	mutex lock;
 	shared_ptr<ClientContext> context;

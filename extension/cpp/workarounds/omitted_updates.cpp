@@ -11,6 +11,23 @@ idx_t SelectAllUpdates(UnifiedVectorFormat &, row_t *, idx_t count, SelectionVec
 	return count;
 }
 
+atomic<UpdateSegment::statistics_update_function_t> update_string_statistics;
+
+// DuckDB copies a segment's strings only if it recognizes the address of its statistics function. With the static
+// extension, a segment that is created here has the function of the other copy of DuckDB.
+idx_t CopyUpdatedStrings(UpdateSegment *segment, SegmentStatistics &statistics, UnifiedVectorFormat &update,
+                         idx_t count, SelectionVector &selection) {
+	auto valid_count = update_string_statistics.load()(segment, statistics, update, count, selection);
+	thread_local vector<string_t> copies;
+	for (idx_t index = 0; index < valid_count; index++) {
+		auto row = update.sel->get_index(selection.get_index(index));
+		copies.resize(MaxValue<idx_t>(copies.size(), row + 1));
+		copies[row] = segment->GetStringHeap().AddBlob(UnifiedVectorFormat::GetData<string_t>(update)[row]);
+	}
+	update.data = data_ptr_cast(copies.data());
+	return valid_count;
+}
+
 // Zero is the only number with two representations.
 Value CreatePlaceholder(float) {
 	return Value::FLOAT(1);
@@ -75,6 +92,9 @@ void DisableUpdateOmission(ColumnData &column) {
 	auto &segment = GetUpdates(column);
 	if (!segment) {
 		segment = make_uniq<UpdateSegment>(column);
+		if (column.type.InternalType() == PhysicalType::VARCHAR) {
+			update_string_statistics = std::exchange(GetStatisticsUpdater(*segment), CopyUpdatedStrings);
+		}
 	}
 	GetUpdateSelector(*segment) = SelectAllUpdates;
 }

@@ -9,6 +9,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "private_members.hpp"
+#include "workarounds/verified_index.hpp"
 #include "workarounds/writer_manager.hpp"
 
 namespace pailfs {
@@ -33,11 +34,9 @@ void CheckColumns(DataChunk &, ExpressionState &state, Vector &result) {
 }
 
 // Each transaction that changes the table gets empty copies of a unique index, and keeps them after its rollback.
-class GuardedIndex : public ART {
+class GuardedIndex : public VerifiedIndex {
 public:
-	GuardedIndex(const BoundIndex &source, IndexConstraintType constraint_type)
-	    : ART(source.name, constraint_type, source.GetColumnIds(), source.table_io_manager, source.unbound_expressions,
-		      source.db) {
+	GuardedIndex(const ART &source, IndexConstraintType constraint_type) : VerifiedIndex(source, constraint_type) {
 		ScalarFunction function("pailfs_check_columns", vector<LogicalType>(), LogicalType::BOOLEAN, CheckColumns);
 		auto check = make_uniq<BoundFunctionExpression>(BoundScalarFunction(function), vector<unique_ptr<Expression>>(),
 		                                                nullptr);
@@ -59,7 +58,10 @@ protected:
 
 unique_ptr<BoundIndex> FinalizeGuardedIndex(IndexBuildFinalizeInput &input) {
 	auto built = ART::GetARTIndexType().build_finalize(input);
-	unique_ptr<BoundIndex> index = make_uniq<GuardedIndex>(*built, built->GetConstraintType());
+	if (built->GetConstraintType() == IndexConstraintType::NONE) {
+		return VerifiedIndex::TakeKeys(built->Cast<ART>());
+	}
+	unique_ptr<BoundIndex> index = make_uniq<GuardedIndex>(built->Cast<ART>(), built->GetConstraintType());
 	// An empty index takes the other's buffers, without a comparison of keys.
 	index->MergeIndexes(*built);
 	return index;
@@ -84,7 +86,7 @@ struct LookupState : ClientContextState {
 } // namespace
 
 void GuardIndexColumns(PhysicalCreateIndex &build) {
-	if (build.info->constraint_type != IndexConstraintType::NONE && build.index_type.name == ART::TYPE_NAME) {
+	if (build.index_type.name == ART::TYPE_NAME) {
 		build.index_type.build_finalize = FinalizeGuardedIndex;
 	}
 }

@@ -12,7 +12,7 @@
 
 namespace pailfs {
 
-// Makes the index of `build`, if it is unique, throw a conflict for rows that do not have its columns.
+// Makes the index of `build` a VerifiedIndex. A unique one throws a conflict for rows that do not have its columns.
 void GuardIndexColumns(PhysicalCreateIndex &build);
 
 // To be called for each `table` that a statement of `context` looks up. DuckDB fails to bind a DELETE if that version

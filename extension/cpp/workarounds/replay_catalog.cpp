@@ -21,6 +21,12 @@ SchemaCatalogEntry &GetSystemSchema(DatabaseInstance &instance) {
 	                                                     Identifier(DEFAULT_SCHEMA));
 }
 
+// The path of `lookup`, without the catalog and the entry.
+vector<Identifier> GetSchemaPath(const EntryLookupInfo &lookup) {
+	auto &name = lookup.GetQualifiedName();
+	return vector<Identifier>(name.Path().begin() + (name.Path().size() > 2 ? 1 : 0), name.Path().end() - 1);
+}
+
 bool HasUnboundIndex(AttachedDatabase &database) {
 	auto tables = ListCommittedTables(database);
 	return std::any_of(tables.begin(), tables.end(), [](DuckTableEntry &table) {
@@ -53,18 +59,47 @@ CatalogEntryLookup ReplayCatalog::TryLookupEntryInternal(CatalogTransaction tran
 	auto &path = lookup.GetQualifiedName().Path();
 	auto schema_lookup = EntryLookupInfo::SchemaLookup(lookup, vector<Identifier>(path.begin(), path.end() - 1));
 	auto schema = LookupSchema(transaction, schema_lookup, OnEntryNotFound::RETURN_NULL);
+	if (!schema && StartsWithWriterAlias(transaction, lookup)) {
+		auto schemas = GetSchemaPath(lookup);
+		schemas.erase(schemas.begin());
+		if (schemas.empty()) {
+			schemas.emplace_back(DEFAULT_SCHEMA);
+		}
+		schemas.insert(schemas.begin(), GetName());
+		schema =
+		    LookupSchema(transaction, EntryLookupInfo::SchemaLookup(lookup, schemas), OnEntryNotFound::RETURN_NULL);
+	}
 	auto entry = schema ? schema->LookupEntry(transaction, lookup) : nullptr;
 	RecordCatalogUse(entry);
+	if (entry && entry->type == CatalogType::TABLE_ENTRY && IsReplay(transaction)) {
+		replayed_names.insert(entry->name);
+		for (auto &column : entry->Cast<TableCatalogEntry>().GetColumns().Logical()) {
+			replayed_names.insert(column.Name());
+		}
+	}
 	if (schema && !entry && NeedsPlaceholder(transaction, lookup)) {
 		entry = GetPlaceholder(lookup.GetEntryIdentifier());
 	}
 	return {schema, CopyViewOutsideQuery(transaction.context, entry), ErrorData()};
 }
 
+bool ReplayCatalog::IsReplay(CatalogTransaction transaction) {
+	return transaction.context &&
+	       static_cast<ReplayManager &>(GetAttached().GetTransactionManager()).IsReplayContext(*transaction.context);
+}
+
+bool ReplayCatalog::StartsWithWriterAlias(CatalogTransaction transaction, const EntryLookupInfo &lookup) {
+	if (lookup.GetCatalogType() != CatalogType::SCALAR_FUNCTION_ENTRY || !IsReplay(transaction)) {
+		return false;
+	}
+	auto schemas = GetSchemaPath(lookup);
+	// DuckDB takes the qualifier of `column.function()` for a schema first.
+	return !schemas.empty() && replayed_names.count(schemas[0]) == 0;
+}
+
 bool ReplayCatalog::NeedsPlaceholder(CatalogTransaction transaction, const EntryLookupInfo &lookup) {
-	auto &manager = static_cast<ReplayManager &>(GetAttached().GetTransactionManager());
-	if (lookup.GetCatalogType() != CatalogType::SCALAR_FUNCTION_ENTRY || !transaction.context ||
-	    !manager.IsReplayContext(*transaction.context) || IsRecomputeRequested()) {
+	if (lookup.GetCatalogType() != CatalogType::SCALAR_FUNCTION_ENTRY || !IsReplay(transaction) ||
+	    IsRecomputeRequested()) {
 		return false;
 	}
 	auto system_transaction = CatalogTransaction::GetSystemTransaction(GetDatabase());

@@ -2,7 +2,8 @@
 //
 // A writer on a mount leaves its ALTERs in the WAL. Their replay binds the table's CHECK constraints and generated
 // columns again, and fails if one calls a temporary macro, or one from that writer's search path. It never evaluates
-// them, so a replay finds a placeholder for each absent function.
+// them, so a replay finds a placeholder for each absent function. It takes an unknown qualifier for that writer's
+// alias.
 //
 // Invariant: no value of a placeholder is kept. An ALTER whose values use a function is refused after its replay (see
 // unreplayable_alters.hpp), and there is no placeholder if that refusal is off, or if an index could be bound.
@@ -28,11 +29,15 @@ public:
 	static void RecordCatalogUse(optional_ptr<CatalogEntry> entry);
 
 private:
+	bool IsReplay(CatalogTransaction transaction);
+	bool StartsWithWriterAlias(CatalogTransaction transaction, const EntryLookupInfo &lookup);
 	bool NeedsPlaceholder(CatalogTransaction transaction, const EntryLookupInfo &lookup);
 	CatalogEntry &GetPlaceholder(const Identifier &name);
 
 	// Only the thread that replays uses these.
 	identifier_map_t<unique_ptr<CatalogEntry>> placeholders;
+	// The names of the tables that a replay has looked up, and of their columns.
+	identifier_set_t replayed_names;
 };
 
 } // namespace pailfs

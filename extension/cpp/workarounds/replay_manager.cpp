@@ -59,6 +59,9 @@ void ReplayManager::BeginReplay() {
 
 void ReplayManager::FinishReplay() {
 	PrepareTables();
+	if (!db.IsReadOnly()) {
+		stored_keys.RebuildIndexes(db, index_session.ambiguous_oids);
+	}
 	ClearReplay();
 }
 
@@ -71,7 +74,7 @@ void ReplayManager::PrepareTables() {
 		}
 	}
 	for (auto &table : std::exchange(changed_tables, {})) {
-		BindIndexes(*table);
+		stored_keys.InspectIndexes(*table, [&] { BindIndexes(*table); });
 	}
 }
 
@@ -112,6 +115,7 @@ Transaction &ReplayManager::StartTransaction(ClientContext &context) {
 			outer_context->transaction.Rollback(nullptr);
 		}
 		PrepareTables();
+		PrepareReplayedTransaction();
 	}
 	return DuckTransactionManager::StartTransaction(context);
 }

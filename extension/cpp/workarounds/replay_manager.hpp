@@ -12,6 +12,8 @@
 #include "duckdb/transaction/duck_transaction_manager.hpp"
 #include "workarounds/catalog_changes.hpp"
 #include "workarounds/index_session.hpp"
+#include "workarounds/retained_columns.hpp"
+#include "workarounds/stored_keys.hpp"
 #include "workarounds/unreplayable_alters.hpp"
 
 namespace pailfs {
@@ -40,6 +42,8 @@ public:
 	// See FindShadowedIndex. Throws its error.
 	void CheckIndexNames(DuckTransaction &committer);
 
+	RetainedColumns retained_columns;
+	StoredKeys stored_keys;
 	// The riskiest schema change that has been replayed.
 	CatalogChanges replayed_changes;
 	// Whether CatalogOids::AssignOids must run: true after the load, and after each replayed schema change.
@@ -49,6 +53,9 @@ protected:
 	bool IsReplaying() const;
 	// Runs once, after the checkpoint's tables are loaded and before the first replayed commit.
 	virtual void OnCheckpointLoaded() {
+	}
+	// Runs before each transaction of a replay starts.
+	virtual void PrepareReplayedTransaction() {
 	}
 	// Binds the indexes of `table`, which is new or has been changed by the last replayed commit.
 	virtual void BindIndexes(DataTableInfo &table);

@@ -42,7 +42,8 @@ bool IsReplaced(DuckTransaction &transaction, DuckTableEntry &table) {
 	if (CountColumnsAndFields(new_table) != CountColumnsAndFields(table)) {
 		return CountColumnsAndFields(new_table) < CountColumnsAndFields(table);
 	}
-	return new_table.GetStorage().GetTypes() != table.GetStorage().GetTypes() && HasAddedTableOrColumn(transaction);
+	return new_table.GetStorage().GetRowGroupCollection() != table.GetStorage().GetRowGroupCollection() &&
+	       (HasAddedTableOrColumn(transaction) || HasCopiedTable(*transaction.context.lock(), table.GetStorage()));
 }
 
 } // namespace

@@ -5,6 +5,7 @@
 #include "duckdb/storage/data_table.hpp"
 #include "private_members.hpp"
 #include "workarounds/append_mode.hpp"
+#include "workarounds/generated_columns.hpp"
 #include "workarounds/omitted_updates.hpp"
 #include "workarounds/updates_beside_appends.hpp"
 
@@ -51,11 +52,17 @@ struct ChunkState : OperatorState {
 
 class PhysicalWritePreparation : public PhysicalOperator {
 public:
-	PhysicalWritePreparation(PhysicalPlan &plan, PhysicalOperator &input, DataTable &table,
-	                         optional_ptr<PhysicalUpdate> update, shared_ptr<SharedMatches> matches)
-	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, input.types, input.estimated_cardinality),
-	      table(table), update(update), matches(std::move(matches)) {
-		children.push_back(input);
+	PhysicalWritePreparation(PhysicalPlan &plan, ClientContext &context, PhysicalOperator &sink, DataTable &table,
+	                         shared_ptr<SharedMatches> matches)
+	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, sink.children[0].get().types,
+		                   sink.children[0].get().estimated_cardinality),
+	      table(table), is_delete(sink.type == PhysicalOperatorType::DELETE_OPERATOR),
+	      update(sink.type == PhysicalOperatorType::UPDATE ? &sink.Cast<PhysicalUpdate>() : nullptr),
+	      matches(std::move(matches)) {
+		children.push_back(sink.children[0]);
+		if (update && !update->update_is_del_and_insert) {
+			generated_columns = make_uniq<GeneratedColumnCheck>(context, *update);
+		}
 	}
 
 	string GetName() const override {
@@ -81,10 +88,10 @@ public:
 	                           GlobalOperatorState &global_state, OperatorState &state) const override {
 		auto &statement = global_state.Cast<StatementState>();
 		auto is_in_place = update && !update->update_is_del_and_insert;
-		if (!is_in_place) {
+		if (!is_in_place && !is_delete) {
 			PrepareAppends(context.client, statement);
 		}
-		if (!update) {
+		if (!update && !is_delete) {
 			output.Reference(input);
 			return OperatorResultType::NEED_MORE_INPUT;
 		}
@@ -100,6 +107,9 @@ public:
 			output.Reference(input);
 		} else {
 			output.Slice(input, SelectionVector(chunk.selection.data() + chunk.emitted_count, row_count), row_count);
+		}
+		if (is_in_place) {
+			generated_columns->CheckRows(context.client, output);
 		}
 		chunk.emitted_count += row_count;
 		return chunk.emitted_count < chunk.selected_count ? OperatorResultType::HAVE_MORE_OUTPUT
@@ -171,17 +181,18 @@ private:
 	}
 
 	DataTable &table;
-	// The sink, unless that is an INSERT.
+	const bool is_delete;
+	// The sink, if that is an UPDATE.
 	optional_ptr<PhysicalUpdate> update;
+	unique_ptr<GeneratedColumnCheck> generated_columns;
 	const shared_ptr<SharedMatches> matches;
 };
 
-PhysicalOperator &PrepareSink(PhysicalPlanGenerator &planner, PhysicalOperator &stock_sink, DataTable &table,
-                              const shared_ptr<SharedMatches> &matches) {
+PhysicalOperator &PrepareSink(ClientContext &context, PhysicalPlanGenerator &planner, PhysicalOperator &stock_sink,
+                              DataTable &table, const shared_ptr<SharedMatches> &matches) {
 	auto is_update = stock_sink.type == PhysicalOperatorType::UPDATE;
-	auto update = is_update ? &ExcludeCommitAppends(planner, stock_sink.Cast<PhysicalUpdate>()) : nullptr;
-	auto &sink = update ? *update : stock_sink;
-	sink.children[0] = planner.Make<PhysicalWritePreparation>(sink.children[0], table, update, matches);
+	auto &sink = is_update ? ExcludeCommitAppends(planner, stock_sink.Cast<PhysicalUpdate>()) : stock_sink;
+	sink.children[0] = planner.Make<PhysicalWritePreparation>(context, sink, table, matches);
 	return sink;
 }
 
@@ -191,13 +202,13 @@ PhysicalOperator &AddWritePreparation(ClientContext &context, PhysicalPlanGenera
                                       DataTable &table) {
 	auto matches = make_shared_ptr<SharedMatches>();
 	if (sink.type != PhysicalOperatorType::MERGE_INTO) {
-		return PrepareSink(planner, sink, table, matches);
+		return PrepareSink(context, planner, sink, table, matches);
 	}
 	auto &merge = sink.Cast<PhysicalMergeInto>();
 	ExcludeLocalAppends(context, merge, table);
 	for (auto &action : merge.actions) {
-		if (action->op && action->action_type != MergeActionType::MERGE_DELETE) {
-			action->op = PrepareSink(planner, *action->op, table, matches);
+		if (action->op) {
+			action->op = PrepareSink(context, planner, *action->op, table, matches);
 		}
 	}
 	return merge;

@@ -1,11 +1,35 @@
 #include "workarounds/scan_pruning.hpp"
 
 #include "duckdb/function/table/table_scan.hpp"
+#include "duckdb/optimizer/topn_optimizer.hpp"
 #include "duckdb/planner/operator/logical_limit.hpp"
+#include "duckdb/planner/operator/logical_order.hpp"
 #include "duckdb/planner/operator/logical_top_n.hpp"
 #include "duckdb/storage/table/row_group_reorderer.hpp"
 
 namespace pailfs {
+namespace {
+
+// Moves the offset of `top_n` to a sort below it, which can spill, unless DuckDB would choose a top-N for that offset.
+void SortForLargeOffset(LogicalTopN &top_n) {
+	auto &input = top_n.children[0];
+	auto sort = make_uniq<LogicalOrder>(vector<BoundOrderByNode>());
+	for (auto &order : top_n.orders) {
+		sort->orders.push_back(order.Copy());
+	}
+	sort->SetEstimatedCardinality(input->estimated_cardinality);
+	auto limit = make_uniq<LogicalLimit>(BoundLimitNode::ConstantValue(NumericCast<int64_t>(top_n.limit)),
+	                                     BoundLimitNode::ConstantValue(NumericCast<int64_t>(top_n.offset)));
+	limit->AddChild(std::move(sort));
+	if (!TopN::CanOptimize(*limit)) {
+		limit->children[0]->AddChild(std::move(input));
+		input = std::move(limit);
+		top_n.offset = 0;
+		top_n.unpruned_offset.SetInvalid();
+	}
+}
+
+} // namespace
 
 void PreventOffsetPruning(LogicalOperator &plan) {
 	if (plan.type != LogicalOperatorType::LOGICAL_LIMIT ||
@@ -42,6 +66,7 @@ void RestoreOffset(LogicalOperator &ancestor) {
 		auto &top_n = ancestor.Cast<LogicalTopN>();
 		if (top_n.unpruned_offset.IsValid()) {
 			top_n.offset = top_n.unpruned_offset.GetIndex();
+			SortForLargeOffset(top_n);
 		}
 	}
 }

@@ -24,6 +24,7 @@ void PreventOffsetPruning(LogicalOperator &plan);
 void ClearRowGroupPruning(LogicalGet &scan);
 
 // Gives a LIMIT or a top-N the offset that the statement has, from which DuckDB has deducted the skipped rows.
+// PreventOffsetPruning misses a scan that an optimizer moves or copies below the LIMIT, so a top-N can need a sort.
 void RestoreOffset(LogicalOperator &ancestor);
 
 } // namespace pailfs

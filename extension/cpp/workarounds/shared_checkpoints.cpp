@@ -1,6 +1,7 @@
 #include "workarounds/shared_checkpoints.hpp"
 
 #include "duckdb/storage/storage_manager.hpp"
+#include "tuning/wal_bytes.hpp"
 #include "workarounds/commit_exclusion.hpp"
 #include "workarounds/idle_results.hpp"
 
@@ -28,7 +29,7 @@ void SharedCheckpoints::AddReplayedIndexBytes(idx_t bytes) {
 
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
 	return count_thresholds(database.GetStorageManager().GetWALSize() + GetReplayedIndexBytes() + added_wal_bytes,
-	                        DBConfig::Get(database).options.checkpoint_wal_size);
+	                        GetCheckpointThreshold(database));
 }
 
 std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckTransaction &transaction,
@@ -98,8 +99,11 @@ bool SharedCheckpoints::RunStatement(ClientContext &context, bool is_forced) {
 }
 
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
-	if (!database.GetStorageManager().AutomaticCheckpoint(GetReplayedIndexBytes()) ||
-	    manager.GetActiveCheckpoint().IsValid() || has_automatic_attempt.exchange(true)) {
+	auto &storage = database.GetStorageManager();
+	// DuckDB's own check adds `wal_autocheckpoint_entries`.
+	auto is_due = storage.GetWALSize() + GetReplayedIndexBytes() > GetCheckpointThreshold(database) ||
+	              storage.AutomaticCheckpoint(0);
+	if (!is_due || manager.GetActiveCheckpoint().IsValid() || has_automatic_attempt.exchange(true)) {
 		return;
 	}
 	try {

@@ -9,6 +9,7 @@
 #include "workarounds/early_commit.hpp"
 #include "workarounds/failed_deletes.hpp"
 #include "workarounds/index_listing.hpp"
+#include "workarounds/pivot_writes.hpp"
 #include "workarounds/sequence_values.hpp"
 
 namespace pailfs {
@@ -25,6 +26,8 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 		if (!database || database->IsReadOnly() || !HasPailfsStorage(*database)) {
 			continue;
 		}
+		RefuseWritesOfPivotQuery(*statement.plan);
+		RegisterAbortedCommitCheck(input.context);
 		RegisterDeleteCleanup(input.context);
 		ExcludeCommits(input.context, statement.plan);
 		if (properties.return_type == StatementReturnType::QUERY_RESULT) {

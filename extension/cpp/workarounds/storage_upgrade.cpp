@@ -25,6 +25,14 @@ struct StoredHeader {
 
 } // namespace
 
+string ReadCreatorRelease(AttachedDatabase &database) {
+	auto file =
+	    FileSystem::Get(database).OpenFile(database.GetStorageManager().GetDBPath(), FileFlags::FILE_FLAGS_READ);
+	StoredHeader main_header(*file, 0);
+	auto padded_release = MainHeader::Read(main_header.content).LibraryGitDesc();
+	return padded_release.substr(0, padded_release.find('\0'));
+}
+
 bool PrepareStorageUpgrade(AttachedDatabase &database) {
 	auto &storage = database.GetStorageManager();
 	auto requested_version = GetRequestedOptions(storage).storage_version;

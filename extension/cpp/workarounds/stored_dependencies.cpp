@@ -7,6 +7,7 @@
 #include "duckdb/execution/operator/schema/physical_alter.hpp"
 #include "duckdb/parser/parsed_data/alter_table_info.hpp"
 #include "private_members.hpp"
+#include "workarounds/index_session.hpp"
 
 namespace pailfs {
 namespace {
@@ -46,6 +47,23 @@ struct DependencyGraph {
 	CatalogTransaction view;
 };
 
+// A format before v2.0.0 stores no flags of dependencies, so an owner has a tag for each of its sequences.
+constexpr const char *OWNERSHIP_TAG_PREFIX = "pailfs_owns ";
+
+string FormatOwnershipTag(const CatalogEntryInfo &sequence) {
+	return StringUtil::Format("%s%s.%s", OWNERSHIP_TAG_PREFIX, SQLIdentifier(sequence.LegacySchema()),
+	                          SQLIdentifier(sequence.name));
+}
+
+// Removes the ownership tags of `owner` that `should_keep` rejects.
+void FilterOwnershipTags(CatalogEntry &owner, const std::function<bool(const string &)> &should_keep) {
+	for (auto &[key, value] : std::exchange(owner.tags, {})) {
+		if (!StringUtil::StartsWith(key, OWNERSHIP_TAG_PREFIX) || should_keep(key)) {
+			owner.tags[key] = value;
+		}
+	}
+}
+
 void MergeEntryDependencies(DependencyGraph &graph, StandardEntry &entry) {
 	auto enforced = graph.ListSubjects(entry);
 	LogicalDependencyList missing, merged;
@@ -59,12 +77,40 @@ void MergeEntryDependencies(DependencyGraph &graph, StandardEntry &entry) {
 	(graph.manager.*GetDependencyAddition())(graph.view, entry, missing);
 	// An older format stores no flags, and an ownership would become a plain dependency.
 	auto has_flags = StorageManager::Get(entry.ParentCatalog()).GetStorageVersion() >= StorageVersion::V2_0_0;
+	FilterOwnershipTags(entry, [](auto &) { return false; });
 	for (auto &dependency : enforced.Set()) {
+		if (!has_flags && dependency.flags.IsOwnedBy()) {
+			entry.tags[FormatOwnershipTag(dependency.entry)] = "true";
+		}
 		if (has_flags || dependency.flags.IsBlocking() || !dependency.flags.IsOwnedBy()) {
 			merged.AddDependency(dependency);
 		}
 	}
 	entry.dependencies = std::move(merged);
+}
+
+// DuckDB loads an index's dependencies without flags as non-blocking, so a DROP or a CREATE OR REPLACE of its macro
+// would silently drop the index.
+void ProtectIndexSubjects(DependencyGraph &graph, StandardEntry &index) {
+	LogicalDependencyList subjects;
+	for (auto &dependency : index.dependencies.Set()) {
+		auto subject = graph.FindEntry(dependency.entry);
+		if (subject && IsMacroOrType(subject->type) && !dependency.flags.IsAlterBlocking()) {
+			subjects.AddDependency(*subject, DependencyDependentFlags().SetBlocking().SetAlterBlocking());
+		}
+	}
+	(graph.manager.*GetDependencyAddition())(graph.view, index, subjects);
+}
+
+void RestoreIndexDependencies(AttachedDatabase &database) {
+	vector<reference<CatalogEntry>> indexes;
+	database.GetCatalog().Cast<DuckCatalog>().ScanSchemas([&](SchemaCatalogEntry &schema) {
+		schema.Scan(CatalogType::INDEX_ENTRY, [&](CatalogEntry &index) { indexes.push_back(index); });
+	});
+	DependencyGraph graph(database, SYSTEM_TRANSACTION_TIMESTAMP, VisibilityBound::AllCommitted());
+	for (CatalogEntry &index : indexes) {
+		ProtectIndexSubjects(graph, index.Cast<StandardEntry>());
+	}
 }
 
 struct PhysicalOwnershipChange : PhysicalAlter {
@@ -94,16 +140,18 @@ void MergeDependencies(DuckTransaction &transaction) {
 	vector<reference<StandardEntry>> entries;
 	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
 		auto &entry = old_entry.Parent();
-		if (!entry.HasParent() && (entry.type == CatalogType::TABLE_ENTRY || entry.type == CatalogType::VIEW_ENTRY ||
-		                           entry.type == CatalogType::SEQUENCE_ENTRY)) {
+		if (!entry.HasParent() &&
+		    (entry.type == CatalogType::TABLE_ENTRY || entry.type == CatalogType::VIEW_ENTRY ||
+		     entry.type == CatalogType::SEQUENCE_ENTRY || entry.type == CatalogType::INDEX_ENTRY)) {
 			entries.push_back(entry.Cast<StandardEntry>());
 		}
 	});
 	DependencyGraph graph(transaction.manager.GetDB(), transaction.GetTransactionId(),
 	                      transaction.view.visibility_bound);
 	graph.view.transaction = transaction;
-	for (auto &entry : entries) {
-		MergeEntryDependencies(graph, entry);
+	for (StandardEntry &entry : entries) {
+		// COPY FROM DATABASE keeps the flags of its source's index.
+		(entry.type == CatalogType::INDEX_ENTRY ? ProtectIndexSubjects : MergeEntryDependencies)(graph, entry);
 	}
 }
 
@@ -134,10 +182,26 @@ PhysicalOperator &ReplaceOwnershipChange(PhysicalPlanGenerator &planner, Physica
 }
 
 void RestoreOwnerships(AttachedDatabase &database) {
+	RestoreIndexDependencies(database);
 	vector<pair<reference<CatalogEntry>, CatalogEntryInfo>> ownerships;
-	database.GetCatalog().Cast<DuckCatalog>().ScanSchemas([&](SchemaCatalogEntry &schema) {
+	auto &catalog = database.GetCatalog().Cast<DuckCatalog>();
+	case_insensitive_map_t<CatalogEntryInfo> sequences_by_tag;
+	catalog.ScanSchemas([&](SchemaCatalogEntry &schema) {
+		schema.Scan(CatalogType::SEQUENCE_ENTRY, [&](CatalogEntry &sequence) {
+			auto info = DependencyManager::GetLookupProperties(sequence);
+			sequences_by_tag[FormatOwnershipTag(info)] = info;
+		});
+	});
+	catalog.ScanSchemas([&](SchemaCatalogEntry &schema) {
 		for (auto type : {CatalogType::TABLE_ENTRY, CatalogType::SEQUENCE_ENTRY}) {
 			schema.Scan(type, [&](CatalogEntry &owner) {
+				// Stock DuckDB can have dropped the sequence, and a later one can get its name.
+				FilterOwnershipTags(owner, [&](auto &tag) { return sequences_by_tag.count(tag) > 0; });
+				for (auto &tag : owner.tags) {
+					if (auto sequence = sequences_by_tag.find(tag.first); sequence != sequences_by_tag.end()) {
+						ownerships.emplace_back(owner, sequence->second);
+					}
+				}
 				for (auto &dependency : owner.Cast<StandardEntry>().dependencies.Set()) {
 					if (dependency.flags.IsOwnedBy()) {
 						ownerships.emplace_back(owner, dependency.entry);

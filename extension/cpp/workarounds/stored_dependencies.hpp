@@ -6,6 +6,7 @@
 //
 // Reproduction: journal/duckdb-faults/checkpoint_cannot_be_loaded.py
 // Reproduction: journal/duckdb-faults/checkpoint_forgets_sequence_owner.py
+// Reproduction: journal/duckdb-faults/replaced_macro_drops_index.py
 #pragma once
 
 #include "common.hpp"
@@ -24,7 +25,8 @@ void CheckDependencyCycles(DuckTransaction &transaction);
 // of the owner, whose list can then store the ownership.
 PhysicalOperator &ReplaceOwnershipChange(PhysicalPlanGenerator &planner, PhysicalOperator &change);
 
-// Restores the stored ownerships of `database`, which has been loaded and is not in use yet.
+// Restores the stored ownerships of `database`, which has been loaded and is not in use yet. Also makes each index
+// block the drop of its macros and types, which a format before v2.0.0 does not store.
 void RestoreOwnerships(AttachedDatabase &database);
 
 } // namespace pailfs

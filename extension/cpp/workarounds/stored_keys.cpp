@@ -1,94 +1,153 @@
 #include "workarounds/stored_keys.hpp"
 
 #include "common/tables.hpp"
-#include "duckdb/execution/index/art/art.hpp"
-#include "duckdb/execution/index/art/art_operator.hpp"
-#include "duckdb/execution/index/index_lock.hpp"
-#include "duckdb/storage/data_table.hpp"
-#include "duckdb/storage/table/data_table_info.hpp"
-#include "duckdb/storage/table/scan_state.hpp"
+#include "duckdb/logging/logger.hpp"
+#include "private_members.hpp"
+#include "tuning/delta_index.hpp"
+#include "workarounds/index_session.hpp"
+#include "workarounds/storage_upgrade.hpp"
+#include "workarounds/stored_key_scans.hpp"
+#include "workarounds/verified_index.hpp"
 
 namespace pailfs {
 namespace {
 
-constexpr idx_t SAMPLE_SIZE = 4;
+// The stored properties of an index, which its binding discards.
+struct IndexOrigin {
+	IndexOrigin(shared_ptr<IndexEntry> entry_p, AttachedDatabase &database)
+	    : entry(std::move(entry_p)), is_constraint(GetOwnedIndex(*entry)->IsBound()) {
+		auto &index = *GetOwnedIndex(*entry);
+		auto delta = DeltaIndex::FindDelta(*entry).get();
+		if (is_constraint && !(delta && delta->stored_info)) {
+			storage_version = index.Cast<ART>().storage_version;
+			return;
+		}
+		auto &info = delta && delta->stored_info ? *delta->stored_info : index.Cast<UnboundIndex>().GetStorageInfo();
+		if (auto option = info.options.find("storage_version"); option != info.options.end()) {
+			storage_version = static_cast<StorageVersion>(option->second.GetValue<uint64_t>());
+		}
+		auto has_several_schemas =
+		    !is_constraint && ListDependencySchemas(index.Cast<UnboundIndex>().GetCreateInfo()).size() > 1;
+		has_record = VerifiedIndex::HasRecord(info, database, has_several_schemas);
+	}
 
-// Returns the committed rows among SAMPLE_SIZE evenly spaced ones. Only `column_ids` have values.
-void SampleRows(DataTable &table, const vector<column_t> &column_ids, DataChunk &table_rows) {
-	auto &collection = *table.GetRowGroupCollection();
-	auto count = MinValue(SAMPLE_SIZE, collection.GetNextRowId());
-	std::array<row_t, SAMPLE_SIZE> row_ids {};
-	for (idx_t index = 0; index < count; index++) {
-		row_ids[index] = NumericCast<row_t>(collection.GetNextRowId() / count * index);
+	shared_ptr<IndexEntry> entry;
+	bool is_constraint;
+	StorageVersion storage_version = StorageVersion::INVALID;
+	bool has_record = false;
+};
+
+bool NeedsVerification(const IndexOrigin &origin, const ART &index) {
+	auto depends_on_release = !origin.is_constraint;
+	for (auto &key : index.unbound_expressions) {
+		if (key->GetExpressionClass() != ExpressionClass::BOUND_COLUMN_REF) {
+			return true;
+		}
+		auto type = key->GetReturnType().id();
+		depends_on_release |= type == LogicalTypeId::GEOMETRY || type == LogicalTypeId::TIME_TZ;
 	}
-	vector<StorageIndex> columns;
-	vector<LogicalType> types;
-	for (auto column : column_ids) {
-		columns.emplace_back(column);
-		types.push_back(collection.GetTypes()[column]);
-	}
-	DataChunk values;
-	values.Initialize(Allocator::DefaultAllocator(), types);
-	ColumnFetchState state;
-	collection.Fetch(TransactionData(MAX_TRANSACTION_ID, VisibilityBound::AllCommitted()), values, columns,
-	                 Vector(LogicalType::ROW_TYPE, data_ptr_cast(row_ids.data()), count), count, state);
-	// A fetched string can point into a block that only `state` pins.
-	DataChunk copies;
-	copies.Initialize(Allocator::DefaultAllocator(), types);
-	values.Copy(copies);
-	table_rows.InitializeEmpty(collection.GetTypes());
-	for (idx_t index = 0; index < column_ids.size(); index++) {
-		table_rows.data[column_ids[index]].Reference(copies.data[index]);
-	}
-	table_rows.SetChildCardinality(copies.size());
+	return depends_on_release &&
+	       (origin.storage_version < StorageVersion::V2_0_0 || ReadCreatorRelease(index.db) == "v2.0.0");
 }
 
-bool HasAllKeys(const ART &index, DataChunk &table_rows) {
-	const IndexLock lock(index);
-	DataChunk values;
-	values.Initialize(Allocator::DefaultAllocator(), index.logical_types);
-	index.ExecuteExpressions(table_rows, values);
-	ArenaAllocator arena(Allocator::DefaultAllocator());
-	unsafe_vector<ARTKey> keys(values.size());
-	index.GenerateKeys<>(arena, values, keys);
-	return std::all_of(keys.begin(), keys.end(),
-	                   [&](auto &key) { return key.Empty() || ARTOperator::Lookup(index, index.tree, key, 0); });
+DataTable &FindStorage(DataTableInfo &info) {
+	for (DuckTableEntry &table : ListCommittedTables(info.GetDB())) {
+		if (table.GetStorage().GetDataTableInfo().get() == &info) {
+			return table.GetStorage();
+		}
+	}
+	throw IOException("pailfs: the replayed table %s has a new index, and is not in the catalog", info.GetTableName());
+}
+
+VerifiedIndex &ReplaceIndex(IndexEntry &entry) {
+	auto &index = GetOwnedIndex(entry);
+	index = VerifiedIndex::TakeKeys(index->Cast<ART>());
+	return static_cast<VerifiedIndex &>(*index);
+}
+
+void VerifyIndex(VerifiedIndex &index, DataTableInfo &table) {
+	// DuckDB 1.5 numbers the storage versions differently, and 2.0.1 checks no constraint on legacy keys.
+	if (index.HasLegacyGeometryKeys()) {
+		index.storage_version = StorageVersion::V1_5_0;
+	}
+	if (table.GetDB().IsReadOnly() || !HasKeysOfTable(index, FindStorage(table))) {
+		index.DisableIndex();
+	}
+}
+
+// Returns the message of an error that the rows or `memory_limit` cause, and throws any other.
+string TryRebuildIndex(IndexEntry &entry, DataTable &table) {
+	auto &stored_index = GetOwnedIndex(entry)->Cast<ART>();
+	try {
+		auto index = make_uniq<VerifiedIndex>(stored_index, stored_index.GetConstraintType());
+		AppendKeysOfTable(*index, table);
+		GetOwnedIndex(entry) = std::move(index);
+	} catch (std::exception &exception) {
+		ErrorData error(exception);
+		if (error.Type() != ExceptionType::CONSTRAINT && error.Type() != ExceptionType::OUT_OF_MEMORY &&
+		    !Exception::IsExecutionError(error.Type())) {
+			throw;
+		}
+		return error.RawMessage();
+	}
+	GetDeltas(entry).Reset();
+	return {};
 }
 
 } // namespace
 
-void StoredKeys::ListIndexes(AttachedDatabase &database) {
-	auto is_column = [](auto &key) { return key->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF; };
+void StoredKeys::InspectIndexes(DataTableInfo &table, const std::function<void()> &bind_indexes) {
+	vector<IndexOrigin> origins;
+	for (auto entry : table.GetIndexes().IndexEntries()) {
+		auto is_art = entry->GetIndexType() == ART::TYPE_NAME || DeltaIndex::FindDelta(*entry);
+		if (is_art && inspected_oids.insert(entry->GetIndexOid()).second) {
+			origins.emplace_back(entry, table.GetDB());
+		}
+	}
+	bind_indexes();
+	for (auto &origin : origins) {
+		auto &entry = *origin.entry;
+		if (entry.GetBindState() != IndexBindState::BOUND || (origin.has_record && table.GetDB().IsReadOnly())) {
+			continue;
+		}
+		if (origin.has_record) {
+			ReplaceIndex(entry);
+		} else if (NeedsVerification(origin, GetOwnedIndex(entry)->Cast<ART>())) {
+			has_unrecorded_index = true;
+			VerifyIndex(ReplaceIndex(entry), table);
+		}
+	}
+}
+
+void StoredKeys::RebuildIndexes(AttachedDatabase &database, const unordered_set<idx_t> &ambiguous_oids) {
 	for (DuckTableEntry &table : ListCommittedTables(database)) {
 		for (auto entry : table.GetStorage().GetDataTableInfo()->GetIndexes().IndexEntries()) {
-			if (entry->GetBindState() != IndexBindState::BOUND || entry->GetIndexType() != ART::TYPE_NAME) {
+			auto index = dynamic_cast<VerifiedIndex *>(GetOwnedIndex(*entry).get());
+			if (!index || !index->IsDisabled()) {
 				continue;
 			}
-			auto oid = entry->GetIndexOid();
-			auto index = entry->GetReadHandle<ART>();
-			if (!std::all_of(index->unbound_expressions.begin(), index->unbound_expressions.end(), is_column)) {
-				unchecked_oids.insert(oid);
+			if (ambiguous_oids.count(entry->GetIndexOid()) > 0) {
+				build_errors[entry->GetIndexOid()] =
+				    "a macro or type that several of its schemas have is not qualified";
+				continue;
+			}
+			DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: index %s does not match table %s, and is built again",
+			                   entry->GetName(), table.name);
+			if (auto message = TryRebuildIndex(*entry, table.GetStorage()); !message.empty()) {
+				build_errors[entry->GetIndexOid()] = message;
 			}
 		}
 	}
 }
 
-void StoredKeys::CheckTable(DuckTableEntry &table) {
+void StoredKeys::CheckTable(DuckTableEntry &table) const {
 	for (auto entry : table.GetStorage().GetDataTableInfo()->GetIndexes().IndexEntries()) {
-		auto oid = entry->GetIndexOid();
-		if (unchecked_oids.count(oid) == 0) {
-			continue;
+		if (auto error = build_errors.find(entry->GetIndexOid()); error != build_errors.end()) {
+			throw TransactionException("pailfs: index %s of table %s was written with other settings, or by another "
+			                           "release of DuckDB, and could not be built again (%s); drop it in a transaction "
+			                           "of its own, remove that cause, and create it again",
+			                           entry->GetName(), table.name, error->second);
 		}
-		auto index = entry->GetReadHandle<ART>();
-		DataChunk table_rows;
-		SampleRows(table.GetStorage(), index->GetColumnIds(), table_rows);
-		if (!HasAllKeys(*index.operator->(), table_rows)) {
-			throw TransactionException("pailfs: index %s of table %s was built with other settings, or by another "
-			                           "release of DuckDB, and has other keys than its expression now gives; drop it "
-			                           "in a transaction of its own, and create it again",
-			                           index->name, table.name);
-		}
-		unchecked_oids.erase(oid);
 	}
 }
 

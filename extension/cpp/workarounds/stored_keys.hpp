@@ -1,27 +1,38 @@
-// Refuses changes of a table whose stored index has other keys than this process computes.
+// Keeps a stored index out of use until a writer has compared it with its table, if another program can have given it
+// other keys. Such an index misses rows, admits duplicates, and fails the replay of a DELETE.
 //
-// Stock DuckDB can have built an index on an expression under other settings, or with another release's functions. Such
-// an index admits duplicates, and a DELETE fails in the middle of its commit. Each lookup can wait for the store, so
-// only a few rows are compared, and an index that differs for a small part of its rows can pass.
+// - An expression can have had other settings, macros or functions.
+// - DuckDB before 2.0.1 encodes some types differently, and loses entries of a CREATE INDEX after a WAL replay.
+//
+// A replica disables the index, so its queries scan the table. A writer reads the index and its columns when it opens,
+// builds it again if they differ, and records the result in its checkpoints (see verified_index.hpp).
 //
 // Reproduction: journal/duckdb-faults/index_depends_on_session.py
 #pragma once
 
 #include "common.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
 
 namespace pailfs {
 
 class StoredKeys {
 public:
-	// Lists the indexes on expressions of `database`, which has been loaded and is not in use yet.
-	void ListIndexes(AttachedDatabase &database);
-	// Throws if a listed index of `table`, its newest version, lacks the key of a sampled row. Requires the commit
-	// permit.
-	void CheckTable(DuckTableEntry &table);
+	// Runs `bind_indexes`. Then verifies or disables the indexes of `table` that a load or a replay has added.
+	void InspectIndexes(DataTableInfo &table, const std::function<void()> &bind_indexes);
+	// Builds the disabled indexes of `database`, which is writable, has been replayed, and is not in use yet.
+	// That fails for those in `ambiguous_oids`, which could get other keys than their creator's.
+	void RebuildIndexes(AttachedDatabase &database, const unordered_set<idx_t> &ambiguous_oids);
+	// Throws if that has failed for an index of `table`.
+	void CheckTable(DuckTableEntry &table) const;
+
+	// Whether an index needed a verification, and the checkpoint had no record of one.
+	bool has_unrecorded_index = false;
 
 private:
-	unordered_set<idx_t> unchecked_oids;
+	unordered_set<idx_t> inspected_oids;
+	// By index oid.
+	unordered_map<idx_t, string> build_errors;
 };
 
 } // namespace pailfs

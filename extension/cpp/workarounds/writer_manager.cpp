@@ -5,6 +5,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
+#include "workarounds/alter_functions.hpp"
 #include "workarounds/commit_outcome.hpp"
 #include "workarounds/commit_validation.hpp"
 #include "workarounds/foreign_key_ends.hpp"
@@ -33,9 +34,11 @@ void WriterManager::FinishRecovery() {
 	FinishReplay();
 	checkpoints.AddReplayedIndexBytes(MaxValue(EstimateIndexBytes(db), checkpointed_index_bytes) -
 	                                  checkpointed_index_bytes);
-	stored_keys.ListIndexes(db);
 	RestoreOwnerships(db);
-	checkpoints.group.has_unreliable_wal = RepairForeignKeys(db) || replayed_changes.risk != ReplayRisk::NONE;
+	// An index that cannot be bound prevents checkpoints, and also the placeholders of replay_catalog.hpp. So this
+	// replay has found every function, and a commit behind it is as recoverable as the rest of the volume.
+	auto accepted_risk = db.GetStorageManager().HasBufferedIndexReplays() ? ReplayRisk::POSSIBLE : ReplayRisk::NONE;
+	checkpoints.group.has_unreliable_wal = RepairForeignKeys(db) || replayed_changes.risk > accepted_risk;
 	// Until a checkpoint, a replay would read new entries in the old storage format.
 	if (PrepareStorageUpgrade(db)) {
 		auto connection = Connection::CreateInternal(db.GetDatabase());
@@ -51,8 +54,15 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	if (IsInternal()) {
 		return ReplayManager::StartTransaction(context);
 	}
-	auto permit = CallRust([&] { return writer.enter_transaction(IsInsideTask()); });
-	auto &transaction = ReplayManager::StartTransaction(context).Cast<DuckTransaction>();
+	auto may_pass_alter = IsInsideTask() || (host_function_token.use_count() > 1 && IsAutocommitQuery(context));
+	std::optional<rust::Box<Permit>> permit;
+	optional_ptr<Transaction> started_transaction;
+	while (!started_transaction) {
+		permit.reset();
+		permit = CallRust([&] { return writer.enter_transaction(may_pass_alter); });
+		started_transaction = unlocked_syncs.TryStartTransaction(context);
+	}
+	auto &transaction = started_transaction->Cast<DuckTransaction>();
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
 	transaction.SetIsCheckpointTransaction();
 	running_transactions.AddTransaction(context, transaction);
@@ -115,8 +125,9 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	auto error =
-	    SaveCommit(writer, CommitPoint::WAL_APPEND, [&] { return ApplyCommit(*this, writer, context, transaction); });
+	auto error = SaveCommit(
+	    writer, CommitPoint::WAL_APPEND, [&] { return ApplyCommit(*this, writer, context, transaction); },
+	    unlocked_syncs);
 	if (!error.HasError()) {
 		saved_sequences.RecordCommit();
 	}
@@ -135,7 +146,7 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 	repeated_updates.RepeatUpdates(transaction, std::move(ambiguous_updates));
 	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
 	auto wal_bytes = EstimateWalBytes(transaction);
-	if (wal_bytes > DBConfig::Get(db).options.checkpoint_wal_size) {
+	if (wal_bytes > GetCheckpointThreshold(db)) {
 		return checkpoints.Commit(context, transaction, CheckpointReason::WalSize, wal_bytes);
 	}
 	return std::nullopt;
@@ -168,6 +179,7 @@ void WriterManager::Checkpoint(ClientContext &context, bool force) {
 	auto vacuum_key = SharedVacuumLock();
 	CheckpointScope scope;
 	ReplayManager::Checkpoint(context, force);
+	retained_columns.ReleaseColumns();
 }
 
 } // namespace pailfs

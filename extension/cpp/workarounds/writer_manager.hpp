@@ -10,13 +10,14 @@
 // Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
 #pragma once
 
+#include "workarounds/collated_keys.hpp"
 #include "workarounds/index_builds.hpp"
 #include "workarounds/omitted_updates.hpp"
 #include "workarounds/replay_manager.hpp"
 #include "workarounds/row_conflicts.hpp"
 #include "workarounds/sequence_values.hpp"
 #include "workarounds/shared_checkpoints.hpp"
-#include "workarounds/stored_keys.hpp"
+#include "workarounds/unlocked_syncs.hpp"
 
 namespace pailfs {
 
@@ -37,8 +38,10 @@ public:
 	}
 
 	const Writer &writer;
+	CollatedKeys collated_keys;
 	IndexBuilds index_builds;
-	StoredKeys stored_keys;
+	// Each running ALTER that HasHostFunction owns a further reference.
+	const std::shared_ptr<void> host_function_token = std::make_shared<bool>();
 
 protected:
 	void OnCheckpointLoaded() override;
@@ -60,6 +63,7 @@ private:
 	RowConflicts row_conflicts;
 	SavedSequences saved_sequences;
 	SharedCheckpoints checkpoints;
+	UnlockedSyncs unlocked_syncs {*this};
 };
 
 } // namespace pailfs

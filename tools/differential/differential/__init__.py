@@ -5,6 +5,7 @@
 | `values`, `tables` | Column types with their random expressions, and the tables that exist |
 | `data_statements`, `schema_statements`, `object_statements` | Random DML and DDL |
 | `steps`, `concurrent_steps` | The kinds of step, their series, and transactions on threads |
+| `modelled_steps`, `resource_steps`, `ledger` | Steps whose results a model predicts |
 | `probes` | The queries whose answers are compared |
 | `oracle` | The writer's answers at each version |
 | `routes` | Access through the Python API, the extension, or stock DuckDB on a mount |

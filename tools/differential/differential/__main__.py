@@ -1,6 +1,7 @@
 """Runs seeded histories on an emulator, and compares every answer with the writer's.
 
 Exits with 1 if a seed fails, after printing its statement history and the differing answer.
+Otherwise it exits with 2 if a seed of `--seeds` has lost its local file, and so has not passed.
 """
 
 import argparse
@@ -27,6 +28,8 @@ _ROW_GROUP_SIZES = (122_880, 2_048)
 # writer, whose timeout names the call.
 _PROGRESS_TIMEOUT_SECONDS = 150
 _PROGRESS_POLL_SECONDS = 1
+# glibc then overwrites freed memory, so that its use is a crash or a wrong answer.
+_ALLOCATOR_SETTINGS = {"GLIBC_TUNABLES": "glibc.malloc.perturb=165:glibc.malloc.tcache_count=0"}
 
 
 def _parse_arguments() -> argparse.Namespace:
@@ -48,6 +51,8 @@ def _parse_arguments() -> argparse.Namespace:
         metavar="ROWS",
         help="default: 122880 for even seeds, 2048 for odd ones",
     )
+    add("--encrypt", action="store_true", help="encrypt the databases")
+    add("--latency", type=int, default=0, metavar="MS", help="the store's highest latency")
     add("--jobs", type=int, default=os.cpu_count(), help="parallel seeds (default: %(default)s)")
     add("--max-failures", type=int, default=1, help="start no seed after this many (default: 1)")
     add(
@@ -99,6 +104,7 @@ class _Run:
         self.answer_count = 0
         self.passed_count = 0
         self.failed_seeds: list[int] = []
+        self.inconclusive_seeds: list[int] = []
 
     def run_job(self) -> None:
         while (seed := self._take_seed()) is not None:
@@ -119,6 +125,7 @@ class _Run:
             StorageOptions(
                 _STORAGE_VERSIONS[seed % len(_STORAGE_VERSIONS)],
                 self._arguments.row_group_size or _ROW_GROUP_SIZES[seed % len(_ROW_GROUP_SIZES)],
+                self._arguments.encrypt,
             ),
             self._arguments.steps,
             tuple(self._arguments.exclude),
@@ -128,7 +135,7 @@ class _Run:
         )
         options.log_path.touch()
         try:
-            with ChildProcess(History, options) as child:
+            with ChildProcess(History, options, environment=_ALLOCATOR_SETTINGS) as child:
                 child.start_call("run_steps")
                 wait_for_reply(child, options.log_path, _PROGRESS_TIMEOUT_SECONDS)
                 answer_count, local_error = child.receive_result(0)
@@ -139,14 +146,14 @@ class _Run:
                 print(f"seed {seed} failed: {error.__cause__ or error}", flush=True)
         else:
             with self._lock:
-                self.answer_count += answer_count
-                self.passed_count += 1
-                ending = (
-                    f", partly without the local file, which failed: {local_error}"
-                    if local_error
-                    else ""
-                )
-                print(f"seed {seed} passed: {answer_count} answers{ending}", flush=True)
+                if local_error:
+                    self.inconclusive_seeds.append(seed)
+                    result = f"is inconclusive, because its local file failed: {local_error}"
+                else:
+                    self.answer_count += answer_count
+                    self.passed_count += 1
+                    result = f"passed: {answer_count} answers"
+                print(f"seed {seed} {result}", flush=True)
         for key in self._store.list_objects(f"seed-{seed}/"):
             self._store.delete_object(key)
 
@@ -156,7 +163,7 @@ def main() -> int:
     arguments = _parse_arguments()
     started_at = time.monotonic()
     with (
-        Store(latency_ms=(0, 0), bandwidth=0) as store,
+        Store(latency_ms=(arguments.latency // 3, arguments.latency), bandwidth=0) as store,
         tempfile.TemporaryDirectory(
             prefix="differential-", ignore_cleanup_errors=True
         ) as directory,
@@ -170,9 +177,12 @@ def main() -> int:
             job.result()
     print(
         f"{run.passed_count} seeds passed with {run.answer_count} answers in "
-        f"{time.monotonic() - started_at:.0f} s; failed seeds: {sorted(run.failed_seeds)}"
+        f"{time.monotonic() - started_at:.0f} s; failed seeds: {sorted(run.failed_seeds)}; "
+        f"inconclusive seeds: {sorted(run.inconclusive_seeds)}"
     )
-    return 1 if run.failed_seeds else 0
+    if run.failed_seeds:
+        return 1
+    return 2 if arguments.seeds and run.inconclusive_seeds else 0
 
 
 if __name__ == "__main__":

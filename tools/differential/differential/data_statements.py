@@ -177,6 +177,23 @@ def build_bulk_delete(generator: Random, table: Table) -> str:
     return f"DELETE FROM {table.name} WHERE id >= {ID_LIMIT} AND {condition}"
 
 
+def _build_returning(generator: Random, table: Table) -> str:
+    build_change = generator.choice([_build_insert, _build_upsert, _build_update, _build_delete])
+    return f"{build_change(generator, table)} RETURNING id, hash({table.draw_column(generator)[0]})"
+
+
+def _build_copy(generator: Random, table: Table) -> str:
+    start = table.max_id + 1
+    ids = range(start, start + generator.choice([20, *_BULK_ROW_COUNTS]))
+    columns = ", ".join(["id", *table.column_types])
+    return f"""COPY ({build_row_query(generator, table.column_types, ids)}) TO 'rows.csv';
+        COPY {table.name} ({columns}) FROM 'rows.csv' (HEADER, AUTO_DETECT false)"""
+
+
+def _build_vacuum(generator: Random, table: Table) -> str:
+    return f"VACUUM {generator.choice(['', 'ANALYZE'])} {table.name}"
+
+
 def _build_truncate(_generator: Random, table: Table) -> str:
     return f"TRUNCATE {table.name}"
 
@@ -204,4 +221,7 @@ DATA_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "dense_delete": (0, _build_dense_delete),
     "bulk_delete": (1, build_bulk_delete),
     "truncate": (0.3, _build_truncate),
+    "returning": (6, _build_returning),
+    "copy": (2, _build_copy),
+    "vacuum": (1, _build_vacuum),
 }

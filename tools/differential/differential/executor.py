@@ -59,7 +59,7 @@ class Executor:
         # Whether every statement so far has the same result in another process.
         self.is_repeatable = True
         self.writer_answer_count = 0
-        self._route = route
+        self.route = route
         self._generator = generator
         self._has_offset_probes = has_offset_probes
         self._aliases = itertools.cycle(_WRITER_ALIASES)
@@ -99,7 +99,9 @@ class Executor:
         ):
             self._roll_back_locally([connection])
         elif is_mirrored:
-            self.local_file.compare_outcome(connection, statement, outcome, has_other_transactions)
+            self.local_file.compare_outcome(
+                connection, statement, outcome, has_other_transactions, self.is_repeatable
+            )
         elif refusal:
             raise DifferenceError(f"the writer refused the last statement: {refusal.message}")
         if isinstance(outcome, Refusal):
@@ -142,7 +144,12 @@ class Executor:
         self.open_transactions.clear()
         self._outdated_connections.clear()
 
-    def start_successor(self, answers: Answers, restored_events: list[Event] | None = None) -> None:
+    def start_successor(
+        self,
+        answers: Answers,
+        restored_events: list[Event] | None = None,
+        is_single_commit: bool = True,
+    ) -> None:
         """Open a writer that must return `answers`. `restored_events` rewinds the local file."""
         if restored_events is not None:
             self.local_file.restore_events(restored_events)
@@ -152,14 +159,14 @@ class Executor:
             raise DifferenceError(f"a new writer differs from the previous one: {difference}")
         self.writer_answer_count += len(answers)
         self.tables = self.writer.call_method("read_tables")
-        self._record_answers(answers, is_single_commit=True)
+        self._record_answers(answers, is_single_commit)
 
     def _run_on_writer(self, connection: int, statement: str) -> tuple[Outcome, list[int]]:
         """Return the outcome, and the connections that rolled back while the statement ran."""
         self.log.write(f"/* connection {connection} */ {' '.join(statement.split())};\n")
         others = sorted(self.open_transactions - {connection})
         may_roll_back = self._generator.random() < _ROLLBACK_PROBABILITY
-        has_timeout = others and may_roll_back and self._route.can_wait_for_transactions
+        has_timeout = others and may_roll_back and self.route.can_wait_for_transactions
         timeout_seconds = _BLOCKED_STATEMENT_SECONDS if has_timeout else None
         outcome = self.writer.call_method(
             "execute_statement", connection, statement, timeout_seconds
@@ -204,9 +211,9 @@ class Executor:
             self.readers.check_latest_version()
 
     def _start_writer(self) -> None:
-        mountpoint = self._route.prepare_writer(self._writer_cleanup)
+        mountpoint = self.route.prepare_writer(self._writer_cleanup)
         alias = next(self._aliases)
         self.log.write(f"-- a writer opens as {alias}\n")
         self.writer = self._writer_cleanup.enter_context(
-            ChildProcess(Writer, self._route, mountpoint, alias)
+            ChildProcess(Writer, self.route, mountpoint, alias)
         )

@@ -3,6 +3,7 @@
 The seed fixes the steps, as long as the writer accepts the same statements and blocks on the same.
 """
 
+import os
 import tempfile
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -15,7 +16,6 @@ from differential.connections import CONNECTION_COUNT
 from differential.data_statements import build_bulk_delete
 from differential.executor import Executor
 from differential.local_file import Event
-from differential.modelled_steps import MODELLED_STEPS
 from differential.oracle import Answers, DifferenceError
 from differential.readers import Readers
 from differential.routes import ROUTES, StorageOptions
@@ -27,6 +27,7 @@ from differential.schema_statements import (
 from differential.steps import (
     OFFSET_PROBES,
     STATEMENTS,
+    STEPS_WITH_MODEL,
     ZONE_SERIES,
     ZONE_TABLE_SERIES,
     draw_series,
@@ -79,6 +80,8 @@ class History:
                 tempfile.TemporaryDirectory(dir=options.log_path.parent, ignore_cleanup_errors=True)
             )
         )
+        # COPY uses a relative path, and the writer and the local file inherit this directory.
+        os.chdir(directory)
         self._route = ROUTES[options.route](options.url, directory, options.storage)
         self._executor = Executor(
             self._route,
@@ -155,8 +158,8 @@ class History:
         has_zone_table = any(table.name == table_name == ZONE_TABLE_NAME for table in tables)
         if kind in events:
             events[kind]()
-        elif kind in MODELLED_STEPS:
-            self._run_alone(MODELLED_STEPS[kind])
+        elif kind in STEPS_WITH_MODEL:
+            self._run_alone(STEPS_WITH_MODEL[kind])
         elif kind in ZONE_TABLE_SERIES:
             self._run_zone_table_series(connection, ZONE_TABLE_SERIES[kind])
         elif len(tables) < _MIN_TABLE_COUNT and not has_zone_table:

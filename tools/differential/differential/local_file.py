@@ -7,6 +7,7 @@ a process of its own, so that its other faults end only the comparisons with it.
 
 import re
 import tempfile
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,7 @@ Event = tuple[int, str] | None
 
 # Any other exception in the child is a fault of this tool, and must not end the comparisons.
 _DUCKDB_FAULTS = ("FatalException", "InternalException", "InterruptException")
+_ROW_CHANGE = re.compile("INSERT|UPDATE|DELETE|MERGE|COPY")
 _TABLE_RENAME = re.compile(r"ALTER TABLE (\w+)\.\w+ RENAME TO (\w+)")
 _FOREIGN_KEY_QUERY = """
     SELECT 1 FROM duckdb_constraints()
@@ -38,7 +40,9 @@ class LocalFile:
     def __init__(self, directory: Path, storage: StorageOptions, cleanup: ExitStack) -> None:
         self.events: list[Event] = []
         self.failure: str | None = None
-        self._process = cleanup.enter_context(ChildProcess(_Database, directory, storage))
+        # Stock DuckDB's use of freed memory is not under test.
+        child = ChildProcess(_Database, directory, storage, environment={"GLIBC_TUNABLES": ""})
+        self._process = cleanup.enter_context(child)
         # A failure to start is no fault of DuckDB, and must not disable the comparisons.
         self._process.call_method("create_file")
 
@@ -74,9 +78,17 @@ class LocalFile:
         self._call_method("replace_connections")
 
     def compare_outcome(
-        self, connection_index: int, statement: str, outcome: Outcome, has_other_transactions: bool
+        self,
+        connection_index: int,
+        statement: str,
+        outcome: Outcome,
+        has_other_transactions: bool,
+        is_repeatable: bool,
     ) -> None:
-        """Run `statement`, and raise unless it is refused exactly if the writer's `outcome` is."""
+        """Run `statement`, and raise unless it is refused exactly if the writer's `outcome` is.
+
+        If `is_repeatable`, a change of rows must also return the same rows or the same count.
+        """
         local_outcome = self.execute_statement(connection_index, statement)
         if isinstance(outcome, Refusal):
             if outcome.is_fatal or isinstance(local_outcome, list):
@@ -90,6 +102,13 @@ class LocalFile:
                     f"only the local file refused the last statement: {local_outcome.message}"
                 )
             self.failure = local_outcome.message
+        elif (
+            local_outcome is not None
+            and is_repeatable
+            and _ROW_CHANGE.match(statement)
+            and Counter(outcome) != Counter(local_outcome)
+        ):
+            raise DifferenceError(f"the writer returned {outcome}, the local file {local_outcome}")
 
     def compare_state(self, tables: list[Table], answers: Answers | None) -> None:
         """Raise unless the file has the writer's `tables`, and the checksums in its `answers`."""

@@ -1,11 +1,14 @@
 """Steps that a local file gets wrong too. A model in Python predicts their results."""
 
+from itertools import chain
 from random import Random
 
 from differential.concurrent_steps import run_sessions
 from differential.connections import CONNECTION_COUNT
 from differential.executor import Executor
+from differential.ledger import Ledger, compute_ledger_answers
 from differential.oracle import Answers, DifferenceError
+from differential.refusals import is_conflict
 from differential.tables import UNMIRRORED_SCHEMA
 
 _VALUE_TABLE = f"{UNMIRRORED_SCHEMA}.modelled_values"
@@ -97,14 +100,14 @@ def run_bulk_transactions(executor: Executor, generator: Random) -> None:
             is_insert = generator.random() < 0.3
             statements.append(model.draw_insert(1) if is_insert else model.draw_update())
         statements.append(generator.choice(["COMMIT", "COMMIT; FORCE CHECKPOINT"]))
-        _run_statements(executor, statements)
+        run_statements(executor, statements)
         _check_answers(executor, model.compute_answers())
         statements = []
 
 
 def run_overlapping_changes(executor: Executor, generator: Random) -> None:
     """Deposit into accounts while other threads empty or move them. No deposit may be lost."""
-    _run_statements(
+    run_statements(
         executor,
         [
             f"CREATE OR REPLACE TABLE {_PAYOUT_TABLE} (balance BIGINT)",
@@ -154,7 +157,7 @@ def read_beside_vacuum(executor: Executor, generator: Random) -> None:
     table = f"{UNMIRRORED_SCHEMA}.sparse_rows"
     period = generator.randrange(3, 10)
     row_count = 2 * max(_BULK_ROW_COUNTS)
-    _run_statements(
+    run_statements(
         executor,
         [
             "SET checkpoint_threshold = '1GB'",
@@ -174,7 +177,46 @@ def read_beside_vacuum(executor: Executor, generator: Random) -> None:
     executor.end_transaction(1, "COMMIT")
 
 
-def _run_statements(executor: Executor, statements: list[str]) -> None:
+def run_ledger_transactions(executor: Executor, generator: Random) -> None:
+    """Run every kind of change on a few rows, on several threads and beside schema changes."""
+    ledger = Ledger(generator)
+    run_statements(executor, ledger.build_setup_statements())
+    sessions = [
+        [ledger.draw_transaction() for _ in range(_CHANGES_PER_SESSION)]
+        for _ in range(CONNECTION_COUNT)
+    ]
+    refusals = run_sessions(executor, [[item.statements for item in items] for items in sessions])
+    outcomes = list(zip(chain(*sessions), chain(*refusals), strict=True))
+    committed = [transaction for transaction, refusal in outcomes if not refusal]
+    _check_answers(executor, compute_ledger_answers(committed))
+    if not any(transaction.amounts for transaction in committed):
+        raise DifferenceError("no change of the ledger has committed")
+    for transaction, refusal in outcomes:
+        if refusal and not (transaction.is_schema_change or is_conflict(refusal)):
+            raise DifferenceError(f"{refusal.message} is no conflict: {transaction.statements}")
+
+
+def update_from_several_matches(executor: Executor, generator: Random) -> None:
+    """Check that a row gets all its columns from one of its matches."""
+    table = f"{UNMIRRORED_SCHEMA}.matched_rows"
+    row_count = generator.randrange(100, 1_000)
+    nullable = "if(a % 7 = 0, NULL, a)"
+    matches = f"""(SELECT range % {row_count} AS id, range AS a, {nullable} AS b
+        FROM range({2 * max(_BULK_ROW_COUNTS)})) AS source"""
+    condition, assignments = "matched_rows.id = source.id", "a = source.a, b = source.b"
+    rows = f"SELECT range AS id, 0 AS a, 0 AS b FROM range({row_count})"
+    for change in (
+        f"UPDATE {table} SET {assignments} FROM {matches} WHERE {condition}",
+        f"MERGE INTO {table} USING {matches} ON {condition} "
+        f"WHEN MATCHED THEN UPDATE SET {assignments}",
+    ):
+        run_statements(executor, [f"CREATE OR REPLACE TABLE {table} AS {rows}", change])
+        query = f"SELECT count_if(b IS NOT DISTINCT FROM {nullable}) FROM {table}"
+        _check_answers(executor, {query: [(row_count,)]})
+
+
+def run_statements(executor: Executor, statements: list[str]) -> None:
+    """Run `statements` on one connection. None may be refused."""
     [[refusal]] = run_sessions(executor, [[statements]])
     if refusal:
         raise DifferenceError(f"the writer refused a modelled statement: {refusal.message}")
@@ -184,4 +226,6 @@ MODELLED_STEPS = {
     "bulk_transactions": run_bulk_transactions,
     "overlapping_changes": run_overlapping_changes,
     "read_beside_vacuum": read_beside_vacuum,
+    "ledger": run_ledger_transactions,
+    "several_matches": update_from_several_matches,
 }

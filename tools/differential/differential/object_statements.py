@@ -39,6 +39,21 @@ def _build_trigger(generator: Random, table: Table) -> str:
         DELETE FROM {generator.choice(tables.TABLE_NAMES)} WHERE {draw_filter(generator)}"""
 
 
+def _build_transition_trigger(generator: Random, table: Table) -> str:
+    name = f"trigger_{generator.randrange(_TRIGGER_NAME_COUNT)}"
+    event, state = generator.choice([("INSERT", "NEW"), ("UPDATE", "NEW"), ("DELETE", "OLD")])
+    action = f"DELETE FROM {generator.choice(tables.TABLE_NAMES)} WHERE id % 5 = 0 AND"
+    definition = generator.choice(
+        [
+            f"""AFTER {event} ON {table.name} REFERENCING {state} TABLE AS changed
+                FOR EACH STATEMENT {action} id IN (SELECT id FROM changed)""",
+            f"AFTER {event} ON {table.name} FOR EACH ROW {action} id = {state}.id",
+            f"BEFORE {event} ON {table.name} FOR EACH STATEMENT {action} {draw_filter(generator)}",
+        ]
+    )
+    return f"CREATE OR REPLACE TRIGGER {name} {definition}"
+
+
 def _build_macro(generator: Random, table: Table) -> str:
     name, definition = generator.choice(
         [
@@ -77,6 +92,7 @@ OBJECT_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "rename_view": (0.5, _build_rename_view),
     "view_comment": (0.5, _build_view_comment),
     "trigger": (1.5, _build_trigger),
+    "transition_trigger": (1, _build_transition_trigger),
     "macro": (2, _build_macro),
     "schema": (1, _build_schema),
     "type": (1.5, _build_type),

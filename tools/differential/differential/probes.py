@@ -28,7 +28,8 @@ _CATALOG_QUERIES = [
         "schema_name, table_name, column_index, column_name, data_type, is_nullable, "
         # A storage format before 2.0 stores these aliases in an expression.
         "column_default.replace('TIMESTAMP_US', 'TIMESTAMP')"
-        ".replace('TIMESTAMPTZ', 'TIMESTAMP WITH TIME ZONE'), comment",
+        ".replace('TIMESTAMPTZ', 'TIMESTAMP WITH TIME ZONE')"
+        ".replace('TIMETZ', 'TIME WITH TIME ZONE'), comment",
         "columns",
         "AND NOT starts_with(table_name, 'view_')",
     ),

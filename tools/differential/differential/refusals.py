@@ -18,7 +18,7 @@ _MISSED_SCHEMA_CONFLICT = re.compile(
 )
 _CONFLICT = re.compile(
     r"[Cc]onflict|another transaction|has been altered|[Cc]onstraint violat|outstanding updates"
-    r"|uncommitted|[Dd]epende"
+    r"|uncommitted|[Dd]epende|Violates foreign key|Duplicate key"
 )
 _STATEMENT_ERROR_TYPES = (
     duckdb.BinderException,
@@ -55,11 +55,17 @@ def is_conflict_missed_locally(
     return has_missed_commit and bool(_MISSED_ROW_CONFLICT.search(refusal.message))
 
 
+def is_conflict(refusal: Refusal) -> bool:
+    """Whether another transaction is the cause, so that a repeated transaction can succeed."""
+    error_types = (duckdb.TransactionException, duckdb.ConstraintException)
+    return refusal.error_type in error_types and bool(_CONFLICT.search(refusal.message))
+
+
 def is_possible_locally(refusal: Refusal) -> bool:
     """Whether concurrent transactions on a local file can get this kind of error.
 
     Their order is unknown, so the local file cannot repeat them.
     """
     if refusal.error_type is duckdb.TransactionException:
-        return bool(_CONFLICT.search(refusal.message))
+        return is_conflict(refusal)
     return refusal.error_type in _STATEMENT_ERROR_TYPES

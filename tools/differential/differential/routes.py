@@ -18,7 +18,8 @@ from testkit.mount import Mount, read_status
 
 _CONFIG: dict[str, Any] = {"autoinstall_known_extensions": False, "threads": 2}
 _DATABASE_FILE_NAME = "differential.duckdb"
-_READER_ALIAS = "replica"
+_ENCRYPTION_KEY = "differential"
+READER_ALIAS = "replica"
 
 # Takes a minimum version, and holds a connection on one snapshot, with that snapshot's version.
 Session = Callable[[int], AbstractContextManager[tuple[DuckDBPyConnection, int]]]
@@ -32,10 +33,17 @@ class StorageOptions:
 
     version: str
     row_group_size: int
+    is_encrypted: bool
 
     def build_config(self) -> dict[str, Any]:
         """Return the settings of a DuckDB instance that writes."""
-        return _CONFIG | {"storage_compatibility_version": self.version}
+        # Without `httpfs`, DuckDB encrypts only with its built-in library.
+        encryption = {"force_mbedtls_unsafe": True} if self.is_encrypted else {}
+        return _CONFIG | {"storage_compatibility_version": self.version} | encryption
+
+    def build_key_options(self) -> dict[str, Any]:
+        """Return the `attach_options` that every writer and reader of the Python API needs."""
+        return {"encryption_key": _ENCRYPTION_KEY} if self.is_encrypted else {}
 
 
 @dataclass(frozen=True)
@@ -44,6 +52,7 @@ class WriterHandle:
 
     open_connection: Callable[[], DuckDBPyConnection]
     read_version: Callable[[], int]
+    close_database: Callable[[], None]
 
 
 class Route(ABC):
@@ -75,9 +84,23 @@ class Route(ABC):
         `options` can have `cache_directory` and `idle_timeout`. A mount ignores them.
         """
 
+    def attach_reader(self, config: dict[str, Any]) -> DuckDBPyConnection:
+        """Return a new instance with `config`, whose default database is a reader in plain SQL."""
+        instance = self._attach_volume(_CONFIG | config, READER_ALIAS, "READ_ONLY")
+        return instance.execute(f"USE {READER_ALIAS}")
+
     def create_cache_directory(self) -> Path:
         """Return an empty directory. A reader that has it as its cache starts a separate daemon."""
         return Path(tempfile.mkdtemp(dir=self._directory))
+
+    def _attach_volume(
+        self, config: dict[str, Any], alias: str, attach_options: str, **options: str
+    ) -> DuckDBPyConnection:
+        instance = connect_with_extension(config)
+        query = urlencode({"cache_directory": self._cache_directory, **options}, safe="/")
+        if self.storage.is_encrypted:
+            attach_options += f", ENCRYPTION_KEY '{_ENCRYPTION_KEY}'"
+        return instance.execute(f"ATTACH 'pailfs:{self.url}?{query}' AS {alias} ({attach_options})")
 
 
 class PythonRoute(Route):
@@ -88,14 +111,16 @@ class PythonRoute(Route):
             self.url,
             cache_directory=self._cache_directory,
             config=self.storage.build_config(),
-            attach_options={"row_group_size": self.storage.row_group_size},
+            attach_options={"row_group_size": self.storage.row_group_size}
+            | self.storage.build_key_options(),
         )
-        return WriterHandle(writer.cursor, lambda: writer.version)
+        return WriterHandle(writer.cursor, lambda: writer.version, writer.close)
 
     def open_reader(
         self, cleanup: ExitStack, snapshot: str | None = None, **options: Any
     ) -> SessionFactory:
         options = {"cache_directory": self._cache_directory} | options
+        options["attach_options"] = self.storage.build_key_options()
         reader = cleanup.enter_context(
             pailfs.open_reader(self.url, config=_CONFIG, snapshot=snapshot, **options)
         )
@@ -118,7 +143,9 @@ class ExtensionRoute(Route):
             f"WRITER, ROW_GROUP_SIZE {self.storage.row_group_size}",
         )
         return WriterHandle(
-            lambda: _open_connection(instance, alias), lambda: _read_version(instance, alias)
+            lambda: _open_connection(instance, alias),
+            lambda: _read_version(instance, alias),
+            instance.close,
         )
 
     def open_reader(
@@ -126,34 +153,25 @@ class ExtensionRoute(Route):
     ) -> SessionFactory:
         options |= {"snapshot": snapshot} if snapshot else {}
         instance = cleanup.enter_context(
-            self._attach_volume(_CONFIG, _READER_ALIAS, "READ_ONLY", **options)
+            self._attach_volume(_CONFIG, READER_ALIAS, "READ_ONLY", **options)
         )
 
         def open_session() -> Session:
-            connection = _open_connection(instance, _READER_ALIAS)
+            connection = _open_connection(instance, READER_ALIAS)
 
             @contextmanager
             def hold_snapshot(min_version: int) -> Iterator[tuple[DuckDBPyConnection, int]]:
                 if min_version:
-                    connection.execute(
-                        f"SELECT pailfs_wait_for_version('{_READER_ALIAS}', {min_version})"
-                    ).fetchall()
+                    wait_for_version(connection, min_version)
                 connection.execute("BEGIN")
                 try:
-                    yield connection, _read_version(connection, _READER_ALIAS)
+                    yield connection, _read_version(connection, READER_ALIAS)
                 finally:
                     connection.execute("ROLLBACK")
 
             return hold_snapshot
 
         return open_session
-
-    def _attach_volume(
-        self, config: dict[str, Any], alias: str, attach_options: str, **options: str
-    ) -> DuckDBPyConnection:
-        instance = connect_with_extension(config)
-        query = urlencode({"cache_directory": self._cache_directory, **options}, safe="/")
-        return instance.execute(f"ATTACH 'pailfs:{self.url}?{query}' AS {alias} ({attach_options})")
 
 
 class StockRoute(Route):
@@ -174,6 +192,7 @@ class StockRoute(Route):
         return WriterHandle(
             lambda: _open_connection(instance, alias),
             lambda: int(read_status(mountpoint)["version"]),
+            instance.close,
         )
 
     def open_reader(
@@ -218,6 +237,11 @@ ROUTES: dict[str, type[Route]] = {
     "stock": StockRoute,
     "mixed": MixedRoute,
 }
+
+
+def wait_for_version(connection: DuckDBPyConnection, version: int) -> None:
+    """Return once the reader in plain SQL that `connection` belongs to has `version`."""
+    connection.execute(f"SELECT pailfs_wait_for_version('{READER_ALIAS}', {version})").fetchall()
 
 
 def _open_connection(instance: DuckDBPyConnection, alias: str) -> DuckDBPyConnection:

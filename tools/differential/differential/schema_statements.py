@@ -80,6 +80,24 @@ def build_zone_table_creation(generator: Random) -> str:
         SELECT id, id * 2 AS column_0, * EXCLUDE (id) FROM ({rows})"""
 
 
+def _build_special_table(generator: Random, table: Table) -> str:
+    """Replaces `table` by one with a key that is not an integer, and a forced compression."""
+    special_type = generator.choice(values.SPECIAL_TYPES)
+    compression = generator.choice(["uncompressed", "zstd", "dict_fsst", "dictionary"])
+    key_type = generator.choice(["VARCHAR", "DATE", "UUID"])
+    columns = f"""id BIGINT USING COMPRESSION {generator.choice(["rle", "bitpacking"])},
+        column_0 VARCHAR USING COMPRESSION {compression}, column_1 {special_type},
+        column_2 {key_type} DEFAULT ({_draw_constant(generator, key_type)}),
+        {generator.choice(["PRIMARY KEY", "UNIQUE"])} (column_2, id)"""
+    return f"CREATE OR REPLACE TABLE {table.name} ({columns})"
+
+
+def _build_special_column(generator: Random, table: Table) -> str:
+    column_type = generator.choice(values.SPECIAL_TYPES)
+    default = _draw_constant(generator, column_type)
+    return _build_column_addition(generator, table, f"{column_type} DEFAULT ({default})")
+
+
 def _build_drop_table(generator: Random, table: Table) -> str:
     return f"DROP TABLE {table.name} {generator.choice(['', 'CASCADE'])}"
 
@@ -233,4 +251,6 @@ SCHEMA_STATEMENTS: dict[str, tuple[float, StatementBuilder]] = {
     "index": (4, _build_index),
     "unique_index": (1, _build_unique_index),
     "comment": (3, _build_comment),
+    "special_table": (1, _build_special_table),
+    "special_column": (3, _build_special_column),
 }

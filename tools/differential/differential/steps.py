@@ -6,9 +6,11 @@ from random import Random
 from differential.data_statements import DATA_STATEMENTS
 from differential.modelled_steps import MODELLED_STEPS
 from differential.object_statements import OBJECT_STATEMENTS
+from differential.resource_steps import RESOURCE_STEPS
 from differential.schema_statements import SCHEMA_STATEMENTS
 
 STATEMENTS = DATA_STATEMENTS | SCHEMA_STATEMENTS | OBJECT_STATEMENTS
+STEPS_WITH_MODEL = MODELLED_STEPS | RESOURCE_STEPS
 _STEP_WEIGHTS = {kind: weight for kind, (weight, _) in STATEMENTS.items()} | {
     "create_table": 4,
     "begin": 6,
@@ -19,6 +21,7 @@ _STEP_WEIGHTS = {kind: weight for kind, (weight, _) in STATEMENTS.items()} | {
     "checkpoint_threshold": 0.7,
     "slow_checkpoint": 3,
     "concurrent": 3,
+    "ledger": 2,
     "sequence_owner": 0.5,
     "alias": 0.5,
     "low_memory": 0.5,
@@ -74,7 +77,7 @@ ZONE_TABLE_SERIES = {
 }
 # These are slow, or slow every probe, so they run only if they are preferred.
 _OPTIONAL_STEP_WEIGHTS = {"zone_series": 2} | dict.fromkeys(
-    [*ZONE_TABLE_SERIES, *MODELLED_STEPS], 0.5
+    [*ZONE_TABLE_SERIES, *(kind for kind in STEPS_WITH_MODEL if kind not in _STEP_WEIGHTS)], 0.5
 )
 _PREFERENCE_FACTOR = 20
 OFFSET_PROBES = "offset_probes"

@@ -42,6 +42,15 @@ _TEMPLATES = {
     "UNION(a INTEGER, b VARCHAR)": ["union_value(b := 'b' || {n} % 4)", "({n} % 9)::INTEGER"],
     ENUM_DEFINITION: ["['red', 'green', 'blue'][1 + {n} % 3]"],
 }
+# Only the steps `special_column` and `special_table` create columns of these types.
+_SPECIAL_TEMPLATES = {
+    "FLOAT": ["['nan', 'inf', '-inf', '-0.0', '1.5'][1 + {n} % 5]"],
+    "UHUGEINT": ["{n}::UHUGEINT << 90"],
+    "TIMESTAMP_NS": ["make_timestamp_ns({n} * 999)", "['infinity', '-infinity'][1 + {n} % 2]"],
+    "TIME WITH TIME ZONE": ["'12:00:00+0' || {n} % 9"],
+    "GEOMETRY": ["'POINT (' || {n} % 90 || ' 1)'", "'MULTIPOINT (1 ' || {n} % 7 || ', 3 4)'"],
+}
+SPECIAL_TYPES = (*_SPECIAL_TEMPLATES, "VARCHAR COLLATE NOCASE", "VARCHAR COLLATE NOACCENT")
 # Each of these has another value in another process, at another time or in another time zone.
 _UNREPEATABLE_EXPRESSIONS = {
     "UUID": ["uuid()", "uuidv7()"],
@@ -66,8 +75,9 @@ def draw_type(generator: Random) -> str:
 
 def draw_value(generator: Random, column_type: str, number: int | str) -> str:
     """Return a non-NULL expression of `column_type`. `number` is an integer or its expression."""
+    column_type = column_type.partition(" COLLATE ")[0]
     column_type = ENUM_DEFINITION if column_type in TYPE_NAMES else column_type
-    template = generator.choice(_TEMPLATES.get(column_type, ["NULL"]))
+    template = generator.choice((_TEMPLATES | _SPECIAL_TEMPLATES).get(column_type, ["NULL"]))
     return f"({template.format(n=f'({number})::BIGINT')})::{column_type}"
 
 

@@ -1,9 +1,13 @@
 """The writer's side of a history. It runs in a `ChildProcess`, so that SIGKILL can end it."""
 
+import itertools
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from random import Random
+from typing import Any
+
+from duckdb import DuckDBPyConnection
 
 from differential.bound_probes import BoundProbes
 from differential.connections import (
@@ -45,6 +49,27 @@ class Writer:
     def wait_for_statement(self, connection_index: int) -> Outcome:
         """Return the outcome of the connection's last statement."""
         return self._statements[connection_index].result()
+
+    def fetch_first_row(self, statement: str) -> tuple[Any, ...] | None:
+        """Return the first row on a new connection, and close that with the rest unread."""
+        with self._handle.open_connection() as connection:
+            return connection.execute(statement).fetchone()
+
+    def exhaust_memory(self, connection_index: int, timeout_seconds: float) -> None:
+        """Evict all buffers, and fill the memory. That continues after `timeout_seconds`."""
+        future = self._pool.submit(_exhaust_memory, self._connections[connection_index])
+        self._statements[connection_index] = future
+        wait([future], timeout_seconds)
+
+    def close_connection(self, connection_index: int) -> None:
+        """Close a connection after its last statement, which frees its temporary tables."""
+        self.wait_for_statement(connection_index)
+        self._connections[connection_index].close()
+
+    def close_database(self, last_statement: str) -> None:
+        """Try `last_statement`, and close the writer, which checkpoints unless it has failed."""
+        try_statement(self._connections[0], last_statement)
+        self._handle.close_database()
 
     def run_transactions(self, sessions: list[list[list[str]]]) -> list[list[Refusal | None]]:
         """Run each session's transactions on a thread and a connection of its own.
@@ -113,3 +138,15 @@ class Writer:
             if isinstance(outcome, Refusal) and outcome.is_fatal:
                 raise RuntimeError(f"CHECKPOINT failed: {outcome.message}")
             connection.execute("RESET debug_checkpoint_sleep_ms")
+
+
+def _exhaust_memory(connection: DuckDBPyConnection) -> Outcome:
+    outcome = try_statement(connection, "SELECT len(list(range)) FROM range(100_000_000)")
+    for row_count in (500_000, 20_000, 1):
+        rows = f"SELECT hash(random()) FROM range({row_count})"
+        for index in itertools.count():
+            name = f"filler_{row_count}_{index}"
+            outcome = try_statement(connection, f"CREATE TEMPORARY TABLE {name} AS {rows}")
+            if isinstance(outcome, Refusal):
+                break
+    return outcome

@@ -65,10 +65,6 @@ impl Backend {
                 if is_conditional_write(&request) {
                     // MinIO closes the connection after a 412. Reusing it would fail another request.
                     request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                    // MinIO locks the key until the body has arrived. A paused client would cause
-                    // an outage that no test has injected.
-                    let body = request.body_mut().store_all_limited(usize::MAX).await;
-                    body.map_err(|error| anyhow::anyhow!(error))?;
                 }
                 upstream.send_request(request).await
             }

@@ -16,7 +16,7 @@ from fleet.figures import (
 )
 from fleet.recording import Recording
 from fleet.resource_figures import compute_rates
-from promises.checks import FRESHNESS_SECONDS
+from promises.timeline import FRESHNESS_SECONDS
 from zinfandel.history import Record, read_histories, select_successes
 from zinfandel.summary import compute_percentile
 

@@ -85,7 +85,7 @@ class _LocalFleet:
     def _wait_for_mount_exits(self) -> None:
         records = read_histories([self._output_directory / HISTORY_FILE_NAME])
         for record in select_successes(records, "open"):
-            wait_for_mount_exit(record["mount_pid"])
+            wait_for_mount_exit(record["mount_pid"], record["ended_at"])
 
 
 def run_locally(

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from multiprocessing import get_context
 from pathlib import Path
 
-from promises.checks import FRESHNESS_SECONDS, find_violations
-from promises.timeline import Timeline
+from promises.checks import find_violations
+from promises.timeline import FRESHNESS_SECONDS, Timeline
 from zinfandel.history import Record, read_histories, select_successes
 from zinfandel.summary import list_staleness
 

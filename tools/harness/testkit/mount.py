@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -24,6 +25,15 @@ def get_pailfs_binary() -> Path:
 def get_previous_release_binary() -> Path:
     """Returns the binary that `scripts/install-previous-release` builds. It has only format 1."""
     return REPOSITORY_ROOT / ".tools/pailfs-2460cd4/pailfs"
+
+
+def has_active_thread(pid: int) -> bool:
+    """Returns whether a thread of `pid` runs, or is in a sleep that a signal interrupts."""
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if path.read_bytes().rpartition(b") ")[2].startswith((b"R", b"S")):
+                return True
+    return False
 
 
 def run_pailfs(
@@ -131,8 +141,13 @@ class Mount:
         return self.log_path.read_text(errors="replace")
 
     def pause(self) -> None:
-        """Sends SIGSTOP."""
+        """Sends SIGSTOP, and waits until no thread can read another request from the kernel."""
         self.process.send_signal(signal.SIGSTOP)
+        deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+        while has_active_thread(self.process.pid):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"process {self.process.pid} still runs after SIGSTOP")
+            time.sleep(0.001)
 
     def resume(self) -> None:
         """Sends SIGCONT."""

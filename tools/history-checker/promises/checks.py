@@ -6,12 +6,12 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
+from promises.errors import check_errors, is_read_disrupted
 from promises.streams import INGEST_STREAM, split_streams
-from promises.timeline import Commit, Takeover, Timeline
+from promises.timeline import FRESHNESS_SECONDS, Commit, Takeover, Timeline
 from zinfandel.checker import find_wrong_answers
 from zinfandel.history import Record, select_successes
 
-FRESHNESS_SECONDS = 15.0
 LEASE_SECONDS = 1800.0
 
 
@@ -75,6 +75,17 @@ def check_durability(timeline: Timeline) -> Iterator[str]:
                 break
 
 
+def check_rejections(timeline: Timeline) -> Iterator[str]:
+    """No process sees a commit that was reported as not saved."""
+    rejected = {
+        (item.writer_name, item.last_number) for item in timeline.commits if item.is_rejected
+    }
+    for record in timeline.observations:
+        author, number = record["writer_name"], record["commit_number"]
+        if (author, number) in rejected:
+            yield f"{record['process']} saw commit {number} of {author}, reported as not saved"
+
+
 def check_atomicity(timeline: Timeline) -> Iterator[str]:
     """Every answer is that of a whole transaction whose COMMIT had been sent."""
     sent_times: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
@@ -120,14 +131,14 @@ def check_monotonicity(timeline: Timeline) -> Iterator[str]:
 def check_freshness(timeline: Timeline) -> Iterator[str]:
     """A request sees every commit that was acknowledged 15 s before it started.
 
-    From the start of an outage until 15 s after its end, the bound is that of its start.
+    For a request that starts during an outage, the bound is that of the start of the outage.
     """
     acknowledged = _HighestCommit(_list_acknowledgements(timeline))
     for read in timeline.reads:
         reference_time = read["started_at"]
         faults = timeline.list_faults(read["process"])
         for fault in sorted(faults, key=lambda fault: -fault.started_at):
-            if fault.kind == "unreachable" and reference_time < fault.ended_at + FRESHNESS_SECONDS:
+            if fault.kind == "unreachable" and reference_time < fault.ended_at:
                 reference_time = min(reference_time, fault.started_at)
         expected = acknowledged.get_number(reference_time - FRESHNESS_SECONDS)
         if read["commit_number"] < expected:
@@ -183,12 +194,7 @@ def check_lease(timeline: Timeline, lease_seconds: float = LEASE_SECONDS) -> Ite
     for record in timeline.records:
         if record["type"] != "query" or not record["error"]:
             continue
-        resumed_at = record.get("resumed_at") or record["started_at"]
-        is_affected = any(
-            fault.started_at < record["ended_at"] and resumed_at < fault.ended_at
-            for fault in timeline.list_faults(record["process"])
-        )
-        if not is_affected and resumed_at - record["started_at"] <= lease_seconds:
+        if not is_read_disrupted(timeline, record, lease_seconds):
             yield f"{record['process']} failed at {record['ended_at']:.3f}: {record['error']}"
 
 
@@ -208,6 +214,7 @@ def find_violations(
 
     results = {
         "durability": check_streams(check_durability),
+        "rejections": check_streams(check_rejections),
         "atomicity": [
             *find_wrong_answers(ingest.records),
             *check_streams(check_atomicity),
@@ -218,5 +225,6 @@ def find_violations(
         "fencing": check_streams(check_fencing),
         "writer_reads": check_streams(check_writer_reads),
         "lease": list(check_lease(ingest, lease_seconds)),
+        "errors": list(check_errors(ingest, lease_seconds)),
     }
     return {name: violations for name, violations in results.items() if violations}

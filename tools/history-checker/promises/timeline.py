@@ -10,8 +10,9 @@ injects faults adds these:
 | `fault_end` | `fault_id`, `ended_at` | Without it, the fault never ends |
 | `clock` | `processes`, `offset_seconds` | Their clocks are ahead by this much |
 
-Every fault permits errors. Only the kind `unreachable` suspends the freshness bound. A `query` that
-is idle between taking its snapshot and reading it has `resumed_at`; earlier faults permit no error.
+Only the kind `unreachable` suspends the freshness bound. `errors` decides which errors are allowed.
+A `query` that is idle between taking its snapshot and reading it has `resumed_at`; earlier faults
+permit no error.
 """
 
 import math
@@ -20,6 +21,9 @@ from dataclasses import dataclass
 
 from zinfandel.history import Record, select_successes
 
+FRESHNESS_SECONDS = 15.0
+
+_UNKNOWN_OUTCOME = "the outcome of the commit is unknown"
 _TIME_FIELDS = ("arrived_at", "started_at", "commit_sent_at", "resumed_at", "ended_at")
 
 
@@ -35,7 +39,10 @@ class Fault:
 
 @dataclass(frozen=True)
 class Commit:
-    """One transaction. `acknowledged_at` is infinite if it failed or never returned."""
+    """One transaction. `acknowledged_at` is infinite if it failed or never returned.
+
+    `is_rejected` says whether its client was told that it is not saved.
+    """
 
     writer_name: str
     first_number: int
@@ -43,6 +50,7 @@ class Commit:
     started_at: float
     sent_at: float
     acknowledged_at: float
+    is_rejected: bool
 
     @property
     def is_acknowledged(self) -> bool:
@@ -77,6 +85,24 @@ class Timeline:
         """Return the faults that affected `process`."""
         return [fault for fault in self._faults if process in fault.processes]
 
+    def list_takeover_attempts(self) -> list[Record]:
+        """Return the operations that can have fenced a writer, the failed ones included."""
+        opens = [item for item in self._select_records("open") if item["role"] == "writer"]
+        return self._select_records("takeover") + [
+            item for item in opens if "://" in item["target"]
+        ]
+
+    def find_takeover_record(self, writer_name: str) -> Record:
+        """Return the item of `list_takeover_attempts` by which `writer_name` got the volume."""
+        [opened] = [item for item in self._select_records("open") if item["process"] == writer_name]
+        mounts = [
+            item
+            for item in select_successes(self.records, "takeover")
+            if opened["target"].startswith(f"{item['mountpoint']}/")
+            and item["started_at"] < opened["ended_at"]
+        ]
+        return max(mounts, key=lambda item: item["started_at"], default=opened)
+
     def _select_records(self, record_type: str) -> list[Record]:
         return [record for record in self.records if record["type"] == record_type]
 
@@ -96,9 +122,18 @@ class Timeline:
                     start["started_at"],
                     result.get("commit_sent_at") or start["started_at"],
                     result["ended_at"] if result and not result["error"] else math.inf,
+                    self._is_rejected(result),
                 )
             )
         return commits
+
+    def _is_rejected(self, result: Record) -> bool:
+        if not result.get("error"):
+            return False
+        # An errno of a mount cannot tell whether a sync was applied.
+        is_on_mount = "://" not in self.writer_opens[result["process"]]["target"]
+        is_unknown = is_on_mount or _UNKNOWN_OUTCOME in result["error"]
+        return "commit_sent_at" not in result or not is_unknown
 
     def _build_takeovers(self) -> dict[str, Takeover]:
         """Return the takeover of each writer. With the Python API, that is its own `open`."""

@@ -3,7 +3,8 @@
 //! Version 0 has one object, which a flush retires. The first writer stores that version as a
 //! restore point, and may be fenced at any step without noticing. Each of its requests, and each
 //! delete of the collector, is applied at any later time. A thinning delete can come from any
-//! earlier round, so also from a fenced writer.
+//! earlier round, so also from a fenced writer. A copy of a PUT can land at any later time, and its
+//! condition then holds for a missing key.
 
 use stateright::{Model, Property};
 
@@ -25,6 +26,10 @@ pub enum Mutation {
     FlushNotBlocked,
     /// The completing PUT has no condition.
     UnconditionalCompletion,
+    /// The collector does not record the delete of a point in the summary.
+    DeleteNotRecorded,
+    /// The reader's second check does not read the summary.
+    SummaryNotReadAgain,
     /// The collector ignores a pending point.
     PendingPointIgnored,
     /// The round that thins a point also deletes its objects.
@@ -42,6 +47,9 @@ pub enum Mutation {
 pub struct HistoryModel {
     /// How often the store may apply a delete of the point.
     pub max_delete_count: u8,
+    /// The collector is an earlier release's, and records no delete. The store then needs a strict
+    /// `If-Match`, and must apply each attempt to store the pending point at most once.
+    pub has_old_collector: bool,
     /// The broken variant, or `None` for the correct protocol.
     pub mutation: Option<Mutation>,
 }
@@ -93,12 +101,19 @@ pub struct State {
     is_retired: bool,
     is_deleted: bool,
     point: Point,
+    is_delete_recorded: bool,
     writer_step_count: usize,
     round: Round,
     is_object_delete_sent: bool,
     is_point_delete_sent: bool,
     point_delete_count: u8,
     reader: ReaderPhase,
+}
+
+impl State {
+    fn has_complete_point(&self) -> bool {
+        self.point == Point::Complete && !self.is_delete_recorded
+    }
 }
 
 /// One atomic step.
@@ -110,6 +125,10 @@ pub enum Action {
     Flush,
     /// The store applies the first writer's next request.
     AdvanceWriter,
+    /// The store applies a late copy of the PUT of the pending point.
+    RepeatPendingPut,
+    /// The store applies a late copy of the completing PUT.
+    RepeatCompletion,
     /// The collector makes its next read.
     AdvanceCollector,
     /// The collector sends its deletes, and starts a new round.
@@ -117,6 +136,8 @@ pub enum Action {
         /// Whether the point is due for thinning.
         is_thinning: bool,
     },
+    /// Another collector records the delete of the point, and sends it.
+    ThinPoint,
     /// The store applies a delete of the object.
     ApplyObjectDelete,
     /// The store applies a delete of the point.
@@ -154,14 +175,18 @@ impl HistoryModel {
         match self.get_writer_steps().get(state.writer_step_count)? {
             WriterStep::PutPending => state.point = Point::Pending,
             WriterStep::ConfirmEpoch => require(!state.is_fenced)?,
-            WriterStep::Complete => {
-                let is_unconditional = self.has_mutation(Mutation::UnconditionalCompletion);
-                require(state.point == Point::Pending || is_unconditional)?;
-                state.point = Point::Complete;
-            }
+            WriterStep::Complete => self.complete_point(state),
         }
         state.writer_step_count += 1;
         Some(())
+    }
+
+    fn complete_point(&self, state: &mut State) {
+        let is_strict =
+            self.has_old_collector && !self.has_mutation(Mutation::UnconditionalCompletion);
+        if state.point == Point::Pending || !is_strict {
+            state.point = Point::Complete;
+        }
     }
 
     fn advance_collector(&self, state: &mut State) -> Option<()> {
@@ -186,12 +211,23 @@ impl HistoryModel {
             Point::Complete => is_thinning && self.has_mutation(Mutation::ThinnedPointUnprotected),
         };
         state.is_object_delete_sent |= round.is_retired && is_unprotected && !round.has_lease;
-        state.is_point_delete_sent |= is_thinning && round.point != Point::Absent;
+        if is_thinning && round.point != Point::Absent {
+            self.send_point_delete(state);
+        }
         Some(())
     }
 
+    fn send_point_delete(&self, state: &mut State) {
+        state.is_delete_recorded =
+            !self.has_old_collector && !self.has_mutation(Mutation::DeleteNotRecorded);
+        state.is_point_delete_sent = true;
+    }
+
     fn advance_reader(&self, state: &mut State) -> Option<()> {
-        let is_complete = state.point == Point::Complete;
+        let ignores_summary =
+            state.reader == ReaderPhase::Leased && self.has_mutation(Mutation::SummaryNotReadAgain);
+        let is_complete =
+            state.has_complete_point() || ignores_summary && state.point == Point::Complete;
         state.reader = match state.reader {
             ReaderPhase::Idle if is_complete => ReaderPhase::Selected,
             ReaderPhase::Selected => ReaderPhase::Leased,
@@ -215,8 +251,24 @@ impl HistoryModel {
                 state.is_retired = true;
             }
             Action::AdvanceWriter => self.advance_writer(state)?,
+            Action::RepeatPendingPut => {
+                require(!self.has_old_collector)?;
+                let sent_steps = &self.get_writer_steps()[..state.writer_step_count];
+                require(
+                    sent_steps.contains(&WriterStep::PutPending) && state.point == Point::Absent,
+                )?;
+                state.point = Point::Pending;
+            }
+            Action::RepeatCompletion => {
+                require(state.writer_step_count == self.get_writer_steps().len())?;
+                self.complete_point(state);
+            }
             Action::AdvanceCollector => self.advance_collector(state)?,
             Action::Decide { is_thinning } => self.decide_deletes(state, is_thinning)?,
+            Action::ThinPoint => {
+                require(state.point != Point::Absent)?;
+                self.send_point_delete(state);
+            }
             Action::ApplyObjectDelete => state.is_deleted |= state.is_object_delete_sent,
             Action::ApplyPointDelete => {
                 require(
@@ -243,6 +295,7 @@ impl Model for HistoryModel {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([TakeOver, Flush, AdvanceWriter, AdvanceCollector]);
+        actions.extend([RepeatPendingPut, RepeatCompletion, ThinPoint]);
         actions.extend([false, true].map(|is_thinning| Decide { is_thinning }));
         actions.extend([ApplyObjectDelete, ApplyPointDelete, AdvanceReader, CloseReader]);
     }
@@ -256,7 +309,7 @@ impl Model for HistoryModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(COMPLETE_POINT_IS_INTACT, |_, state: &State| {
-                !(state.is_deleted && state.point == Point::Complete)
+                !(state.is_deleted && state.has_complete_point())
             }),
             Property::always(OPENED_POINT_IS_INTACT, |_, state: &State| {
                 !(state.is_deleted && state.reader == ReaderPhase::Opened)
@@ -264,6 +317,12 @@ impl Model for HistoryModel {
             Property::sometimes("a thinned point is being read", |_, state: &State| {
                 state.point == Point::Absent && state.reader == ReaderPhase::Opened
             }),
+            Property::sometimes(
+                "a late request recreates the point",
+                |model: &Self, state: &State| {
+                    model.has_old_collector || state.is_deleted && state.point == Point::Complete
+                },
+            ),
             Property::sometimes("a thinned point's object is deleted", |_, state: &State| {
                 state.is_point_delete_sent && state.is_deleted
             }),

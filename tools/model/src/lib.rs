@@ -13,7 +13,7 @@
 //! | [`standby`] | Standbys replace only the version that they found inactive | `commit` |
 //! | [`repair`] | A rebuilt manifest has the last commit | `commit`, a lease that outlasts its writer |
 //! | [`reset`] | A reset commit loses no object to a paused collector | `commit`, `flush`, `lease` |
-//! | [`owner`] | A fenced writer's commit fails even if it recreates the manifest | The owner record is not lost |
+//! | [`owner`] | A recreated manifest misleads no writer and no reader | The owner record is not lost |
 //! | [`deletion`] | A deletion harms neither a new writer nor the next volume | Atomic conditional PUT |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the

@@ -1,26 +1,30 @@
-//! Fencing on a store that accepts `If-Match` for a missing key.
+//! Fencing and reading on a store that accepts `If-Match` for a missing key.
 //!
-//! Writers open in the order of their epochs, and may pause between any two steps. The manifest may
-//! be lost at any time. A PUT of the owner record may be applied at any later time.
+//! Writers open in the order of their epochs, commit once, and may pause between any two steps. The
+//! manifest may be lost at any time. A copy of each PUT may be applied at any later time.
 
 use stateright::{Model, Property};
 
-use crate::require;
+use crate::{Mask, require, to_mask};
 
 /// No commit that was stored after a later writer had opened is acknowledged.
 pub const FENCED_COMMIT_FAILS: &str = "a fenced writer's commit fails";
+/// A manifest that a reader accepts has every acknowledged commit.
+pub const READER_MISSES_NO_COMMIT: &str = "a reader misses no commit";
 
 const WRITER_COUNT: usize = 3;
 
 /// A deliberately broken variant of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mutation {
-    /// A commit does not read the owner record.
-    RecordNotRead,
+    /// A commit does not replace the owner record.
+    RecordNotAdvanced,
     /// The PUT of the owner record has no condition.
     RecordIsUnconditional,
-    /// A writer whose condition was false repeats the PUT without confirming its epoch.
-    EpochNotConfirmed,
+    /// A writer replaces a record from which its manifest does not continue.
+    AncestryNotChecked,
+    /// A reader does not read the owner record.
+    RecordNotRead,
 }
 
 /// The variant to check.
@@ -30,36 +34,46 @@ pub struct OwnerModel {
     pub mutation: Option<Mutation>,
 }
 
+/// A manifest is the set of its changes: bit `2 * index` is a writer's open, and the next its commit.
+type Manifest = Mask;
+
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 enum Phase {
     #[default]
     New,
-    /// Has read this owner record.
-    Prepared(usize),
-    /// Has published its epoch, and sent a PUT that replaces this record.
-    Recording(usize),
-    /// That PUT has found this other record.
-    Superseded(usize),
-    Open,
-    /// The store has applied a commit.
-    Applied {
-        was_fenced: bool,
-    },
-    Acknowledged {
-        was_fenced: bool,
-    },
+    /// Has read the record, and is about to read the manifest.
+    Prepared,
+    /// Is about to publish its next change.
+    Publishing,
+    /// Has published it, and is about to replace the record.
+    Recording,
+    Acknowledged,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Put {
+    condition: Manifest,
+    content: Manifest,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Writer {
+    phase: Phase,
+    is_open: bool,
+    was_fenced: bool,
+    manifest: Manifest,
+    record: Manifest,
+    /// The PUTs of its open and of its commit.
+    sent_manifests: [Option<Put>; 2],
+    sent_records: [Option<Put>; 2],
 }
 
 /// The store and the writers, each of which is identified by its index.
-#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct State {
-    manifest_writer: Option<usize>,
-    owner: usize,
-    phases: [Phase; WRITER_COUNT],
-    /// The condition of each writer's last PUT of the record.
-    sent_records: [Option<usize>; WRITER_COUNT],
-    last_published: usize,
-    last_opened: usize,
+    manifest: Option<Manifest>,
+    owner: Manifest,
+    writers: [Writer; WRITER_COUNT],
 }
 
 /// One atomic step.
@@ -67,10 +81,22 @@ pub struct State {
 pub enum Action {
     /// The writer makes its next request.
     Advance(usize),
-    /// The store applies a late copy of the writer's PUT of the record.
-    ApplyRecord(usize),
+    /// The store applies a late copy of the writer's first or second PUT of the manifest.
+    ApplyManifest(usize, usize),
+    /// The same, for the record.
+    ApplyRecord(usize, usize),
     /// The manifest is deleted.
     LoseManifest,
+}
+
+fn is_descendant(manifest: Manifest, ancestor: Manifest) -> bool {
+    manifest & ancestor == ancestor
+}
+
+fn apply_manifest(state: &mut State, put: Put) -> Option<()> {
+    require(state.manifest.is_none_or(|manifest| manifest == put.condition))?;
+    state.manifest = Some(put.content);
+    Some(())
 }
 
 impl OwnerModel {
@@ -78,44 +104,54 @@ impl OwnerModel {
         self.mutation == Some(mutation)
     }
 
-    fn apply_record(&self, state: &mut State, index: usize) -> Option<()> {
-        let is_satisfied = state.sent_records[index]? == state.owner;
-        require(is_satisfied || self.has_mutation(Mutation::RecordIsUnconditional))?;
-        state.owner = index;
+    fn apply_record(&self, state: &mut State, put: Put) -> Option<()> {
+        require(
+            put.condition == state.owner || self.has_mutation(Mutation::RecordIsUnconditional),
+        )?;
+        state.owner = put.content;
         Some(())
     }
 
-    fn advance_writer(&self, state: &mut State, index: usize) -> Option<Phase> {
-        Some(match state.phases[index] {
-            Phase::New => Phase::Prepared(state.owner),
-            Phase::Prepared(record) => {
-                require(state.manifest_writer.is_some() && index == state.last_published + 1)?;
-                (state.manifest_writer, state.last_published) = (Some(index), index);
-                Phase::Recording(record)
+    fn advance_writer(&self, state: &mut State, index: usize) -> Option<Writer> {
+        let mut writer = state.writers[index];
+        let step = usize::from(writer.is_open);
+        writer.phase = match writer.phase {
+            Phase::New => {
+                writer.record = state.owner;
+                Phase::Prepared
             }
-            Phase::Recording(record) => {
-                state.sent_records[index] = Some(record);
-                if self.apply_record(state, index).is_none() {
-                    return Some(Phase::Superseded(state.owner));
+            Phase::Prepared => {
+                require(state.writers[index - 1].sent_manifests[0].is_some() || index == 1)?;
+                writer.manifest = state.manifest?;
+                Phase::Publishing
+            }
+            Phase::Publishing => {
+                let content = writer.manifest | to_mask((2 * index + step) as u8);
+                let put = Put { condition: writer.manifest, content };
+                apply_manifest(state, put)?;
+                (writer.manifest, writer.sent_manifests[step]) = (content, Some(put));
+                writer.was_fenced = state.writers[index + 1..].iter().any(|later| later.is_open);
+                match writer.is_open && self.has_mutation(Mutation::RecordNotAdvanced) {
+                    true => Phase::Acknowledged,
+                    false => Phase::Recording,
                 }
-                state.last_opened = state.last_opened.max(index);
-                Phase::Open
             }
-            Phase::Superseded(record) => {
-                let is_confirmed = state.manifest_writer == Some(index);
-                require(is_confirmed || self.has_mutation(Mutation::EpochNotConfirmed))?;
-                Phase::Recording(record)
+            Phase::Recording => {
+                let is_checked = !self.has_mutation(Mutation::AncestryNotChecked);
+                require(!is_checked || is_descendant(writer.manifest, writer.record))?;
+                let put = Put { condition: writer.record, content: writer.manifest };
+                writer.sent_records[step] = Some(put);
+                let is_applied = self.apply_record(state, put).is_some();
+                (writer.record, writer.is_open) = (state.owner, writer.is_open || is_applied);
+                match (is_applied, step) {
+                    (false, _) => Phase::Recording,
+                    (true, 0) => Phase::Publishing,
+                    (true, _) => Phase::Acknowledged,
+                }
             }
-            Phase::Open => {
-                require(*state.manifest_writer.get_or_insert(index) == index)?;
-                Phase::Applied { was_fenced: state.last_opened > index }
-            }
-            Phase::Applied { was_fenced } => {
-                require(state.owner == index || self.has_mutation(Mutation::RecordNotRead))?;
-                Phase::Acknowledged { was_fenced }
-            }
-            Phase::Acknowledged { .. } => return None,
-        })
+            Phase::Acknowledged => return None,
+        };
+        Some(writer)
     }
 }
 
@@ -124,19 +160,19 @@ impl Model for OwnerModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State {
-            manifest_writer: Some(0),
-            owner: 0,
-            phases: [Phase::Open, Phase::New, Phase::New],
-            sent_records: [None; WRITER_COUNT],
-            last_published: 0,
-            last_opened: 0,
-        }]
+        let mut state = State { manifest: Some(0), ..State::default() };
+        state.writers[0] = Writer { phase: Phase::Publishing, is_open: true, ..Writer::default() };
+        vec![state]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend((0..WRITER_COUNT).flat_map(|index| [Advance(index), ApplyRecord(index)]));
+        for index in 0..WRITER_COUNT {
+            actions.push(Advance(index));
+            actions.extend(
+                (0..2).flat_map(|step| [ApplyManifest(index, step), ApplyRecord(index, step)]),
+            );
+        }
         actions.push(LoseManifest);
     }
 
@@ -144,10 +180,15 @@ impl Model for OwnerModel {
         let mut state = *previous;
         match action {
             Action::Advance(index) => {
-                state.phases[index] = self.advance_writer(&mut state, index)?
+                state.writers[index] = self.advance_writer(&mut state, index)?
             }
-            Action::ApplyRecord(index) => self.apply_record(&mut state, index)?,
-            Action::LoseManifest => state.manifest_writer = None,
+            Action::ApplyManifest(index, step) => {
+                apply_manifest(&mut state, previous.writers[index].sent_manifests[step]?)?
+            }
+            Action::ApplyRecord(index, step) => {
+                self.apply_record(&mut state, previous.writers[index].sent_records[step]?)?
+            }
+            Action::LoseManifest => state.manifest = None,
         }
         (state != *previous).then_some(state)
     }
@@ -155,13 +196,24 @@ impl Model for OwnerModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(FENCED_COMMIT_FAILS, |_, state: &State| {
-                !state.phases.contains(&Phase::Acknowledged { was_fenced: true })
+                !state.writers.iter().any(|w| w.phase == Phase::Acknowledged && w.was_fenced)
+            }),
+            Property::always(READER_MISSES_NO_COMMIT, |model: &Self, state: &State| {
+                let accepted = state.manifest.filter(|&manifest| {
+                    is_descendant(manifest, state.owner)
+                        || model.has_mutation(Mutation::RecordNotRead)
+                });
+                let mut acknowledged =
+                    state.writers.iter().filter(|w| w.phase == Phase::Acknowledged);
+                accepted.is_none_or(|manifest| {
+                    acknowledged.all(|w| is_descendant(manifest, w.manifest))
+                })
             }),
             Property::sometimes("a fenced writer recreates the manifest", |_, state: &State| {
-                state.phases.contains(&Phase::Applied { was_fenced: true })
+                state.writers.iter().any(|writer| writer.is_open && writer.was_fenced)
             }),
             Property::sometimes("every writer commits", |_, state: &State| {
-                state.phases == [Phase::Acknowledged { was_fenced: false }; WRITER_COUNT]
+                state.writers.iter().all(|writer| writer.phase == Phase::Acknowledged)
             }),
         ]
     }

@@ -58,15 +58,23 @@ mod history {
 
     use super::*;
 
-    const MODEL: HistoryModel = HistoryModel { max_delete_count: 2, mutation: None };
+    const MODEL: HistoryModel =
+        HistoryModel { max_delete_count: 2, has_old_collector: false, mutation: None };
+    const OLD_COLLECTOR: HistoryModel = HistoryModel { has_old_collector: true, ..MODEL };
 
-    define_correctness_tests! { satisfies_properties: MODEL; }
+    define_correctness_tests! {
+        satisfies_properties: MODEL;
+        satisfies_properties_with_old_collector: OLD_COLLECTOR;
+    }
 
     define_mutation_tests! { HistoryModel;
+        detects_unconditional_completion:
+            OLD_COLLECTOR, UnconditionalCompletion => COMPLETE_POINT_IS_INTACT;
         detects_late_point_of_fenced_writer: MODEL, EpochNotConfirmed => COMPLETE_POINT_IS_INTACT;
         detects_early_epoch_confirmation: MODEL, EpochConfirmedFirst => COMPLETE_POINT_IS_INTACT;
         detects_concurrent_flush: MODEL, FlushNotBlocked => COMPLETE_POINT_IS_INTACT;
-        detects_late_completion: MODEL, UnconditionalCompletion => COMPLETE_POINT_IS_INTACT;
+        detects_late_completion: MODEL, DeleteNotRecorded => COMPLETE_POINT_IS_INTACT;
+        detects_opened_recreated_point: MODEL, SummaryNotReadAgain => OPENED_POINT_IS_INTACT;
         detects_ignored_pending_point: MODEL, PendingPointIgnored => COMPLETE_POINT_IS_INTACT;
         detects_late_thinning: MODEL, ThinnedPointUnprotected => OPENED_POINT_IS_INTACT;
         detects_history_before_manifest: MODEL, HistoryBeforeManifest => COMPLETE_POINT_IS_INTACT;

@@ -13,6 +13,8 @@ pub(crate) struct Bucket {
     pub objects: BTreeMap<String, Object>,
     /// The difference between the store's clock and the simulated time.
     pub clock_offset: Duration,
+    /// Whether `If-Match` holds for a missing key, as on MinIO.
+    pub accepts_missing_key: bool,
 }
 
 impl Bucket {
@@ -54,7 +56,9 @@ impl Bucket {
         let is_satisfied = match condition {
             Condition::Always => true,
             Condition::IfAbsent => current_etag.is_none(),
-            Condition::IfMatch(etag) => current_etag == Some(etag),
+            Condition::IfMatch(etag) => {
+                current_etag.map_or(self.accepts_missing_key, |e| e == etag)
+            }
         };
         if !is_satisfied {
             return Err(StoreError::PreconditionFailed(key.into()));

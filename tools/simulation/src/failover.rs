@@ -137,7 +137,6 @@ impl Cluster {
                 }
                 Fault::ClockStep if !is_standby => {
                     world.bucket.lock().clock_offset += duration * 100;
-                    world.checker.lock().restore_points.has_clock_stepped = true;
                 }
                 Fault::ClockStep | Fault::StandbyPause | Fault::StandbyPartition => {}
             }

@@ -9,6 +9,7 @@ mod checker;
 mod damage;
 mod deletion;
 mod failover;
+mod late_restore_point;
 mod model;
 mod network;
 mod random;
@@ -22,6 +23,7 @@ mod world;
 
 pub use damage::{DamageKind, RecoveryMethod, run_damage_case};
 pub use deletion::run_deletions;
+pub use late_restore_point::run_late_restore_point;
 pub use scenario::run_simulation;
 pub use script::{Step, run_script};
 pub use seeds::{Summary, run_seeds};

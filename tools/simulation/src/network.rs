@@ -25,6 +25,8 @@ pub(crate) enum Fault {
     /// HTTP 409, for a conditional write only.
     Conflict,
     LostRequest,
+    /// The request does not land, and fails at once.
+    Reset,
     LostReply,
     /// The request lands, and the reply is a server error.
     ErrorReply,
@@ -44,6 +46,8 @@ pub(crate) enum Fault {
 #[derive(Default)]
 pub(crate) struct FaultHistory {
     pub partitioned_until: Duration,
+    /// Whether requests in a partition fail at once, instead of getting no reply.
+    pub does_partition_reset: bool,
     pub throttled_until: Duration,
     /// Until this time the store refuses each PUT with a server error.
     pub writes_fail_until: Duration,
@@ -79,7 +83,11 @@ impl Connection {
         }
         let now = world.get_time();
         if now < history.partitioned_until {
-            return Some(Fault::LostRequest);
+            return Some(if history.does_partition_reset {
+                Fault::Reset
+            } else {
+                Fault::LostRequest
+            });
         }
         if now < history.throttled_until && world.get_random().generate_bool(0.8) {
             return Some(Fault::Throttling);
@@ -116,6 +124,7 @@ impl Connection {
                 Some(Fault::Throttling) => Some(Err(StoreError::Throttled("503".into()))),
                 Some(Fault::Conflict) => Some(Err(StoreError::Throttled("409".into()))),
                 Some(Fault::LostRequest) => None,
+                Some(Fault::Reset) => Some(Err(StoreError::Unreachable("reset".into()))),
                 Some(Fault::LostReply) => Some(apply(&world)).and(None),
                 Some(Fault::ErrorReply) => {
                     Some(apply(&world)).and(Some(Err(StoreError::Unreachable("500".into()))))

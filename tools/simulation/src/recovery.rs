@@ -68,7 +68,7 @@ pub(crate) async fn check_recovery(world: &Arc<World>, sessions: Vec<Session>) -
     let lease_lifetime = world.settings.options.lease_duration * 4 / 3 + Duration::from_secs(3);
     let release_delay = lease_lifetime + world.get_retention() + compute_lapse_delay(world);
     wait_for_convergence(world, release_delay, false).await;
-    if world.bucket.lock().objects.keys().any(|key| key.starts_with(PROBE_PREFIX)) {
+    if world.bucket.lock().objects.keys().any(|key| is_temporary_key(key)) {
         world.bucket.lock().clock_offset += STORE_CLOCK_JUMP;
         wait_for_convergence(world, Duration::ZERO, true).await;
     }
@@ -140,6 +140,11 @@ async fn wait_for_convergence(world: &World, release_delay: Duration, includes_p
     }
 }
 
+/// Whether the object `key` is deleted for its age.
+fn is_temporary_key(key: &str) -> bool {
+    key.starts_with(PROBE_PREFIX) || key.starts_with(crate::checker::RELEASE_PREFIX)
+}
+
 /// Describes an object or a liveness record that nothing needs.
 fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
     let (bucket, checker) = (world.bucket.lock(), world.checker.lock());
@@ -156,12 +161,13 @@ fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
         }
     };
     let is_listed = |id: ObjectId| manifest.list_tables().any(|(table_id, _)| table_id == id);
-    let lease_count = bucket.objects.keys().filter(|key| key.starts_with("leases/")).count();
+    let is_lease_key = |key: &str| key.starts_with("leases/") && !is_temporary_key(key);
+    let lease_count = bucket.objects.keys().filter(|key| is_lease_key(key)).count();
     let garbage_key = bucket.objects.keys().find(|key| match checker.parse_key(key) {
         Some(id) => !is_listed(id) && !records.get(&id).is_some_and(is_needed),
-        None if key.starts_with("leases/") => lease_count > 1,
+        None if is_lease_key(key) => lease_count > 1,
         // The current round's own probe has a recent timestamp.
-        None if key.starts_with(PROBE_PREFIX) => {
+        None if is_temporary_key(key) => {
             let age =
                 bucket.get_time(world.get_time()).duration_since(bucket.objects[*key].modified_at);
             includes_probes && age.is_ok_and(|age| age > STORE_CLOCK_JUMP / 2)

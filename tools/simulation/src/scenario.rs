@@ -125,13 +125,13 @@ impl Scenario {
 
         let lease_duration = world.settings.options.lease_duration;
         let run_duration = lease_duration * LEASE_DURATIONS_PER_RUN;
-        // The store's clock steps at most once, and in half of the runs.
-        let mut clock_step_at = Some(random.generate_duration(run_duration * 2));
+        // The store's clock steps in half of the runs, and then repeatedly.
+        let mut clock_step_at = random.generate_duration(run_duration * 2);
+        let mut max_clock_offset = world.bucket.lock().clock_offset;
         while world.get_time() < run_duration {
-            if clock_step_at.take_if(|time| *time <= world.get_time()).is_some() {
-                world.bucket.lock().clock_offset += random.generate_duration(lease_duration * 6);
-                world.checker.lock().restore_points.has_clock_stepped = true;
-                world.count_event("step of the store's clock");
+            if clock_step_at <= world.get_time() {
+                max_clock_offset = max_clock_offset.max(self.step_clock(lease_duration * 6));
+                clock_step_at += random.generate_duration(lease_duration);
             }
             self.nodes.retain(|(_, node)| !node.connection.process.is_killed());
             if self.count_nodes(Role::Writer) == 0 {
@@ -140,6 +140,8 @@ impl Scenario {
             self.apply_action(random.choose_value(&actions));
             sleep(random.generate_duration(MAX_ACTION_INTERVAL)).await;
         }
+        // A backward step can delay an expiry until the clock is corrected.
+        world.bucket.lock().clock_offset = max_clock_offset;
         world.fault_probabilities.lock().clear();
         for (_, node) in &self.nodes {
             node.connection.history.lock().requests_until_pause = None;
@@ -148,6 +150,19 @@ impl Scenario {
         let faults_end_at = *world.faults_end_at.lock();
         sleep(faults_end_at.saturating_sub(world.get_time()) + world.settings.max_latency * 2)
             .await;
+    }
+
+    /// Steps the store's clock by up to `max_step`, and returns its new offset.
+    fn step_clock(&self, max_step: Duration) -> Duration {
+        let (world, random) = (&self.world, self.world.get_random());
+        let (offset, step) = (world.bucket.lock().clock_offset, random.generate_duration(max_step));
+        let (offset, event) = match random.generate_bool(0.25) {
+            true => (offset.saturating_sub(step), "backward step of the store's clock"),
+            false => (offset + step, "step of the store's clock"),
+        };
+        world.bucket.lock().clock_offset = offset;
+        world.count_event(event);
+        offset
     }
 
     fn count_nodes(&self, role: Role) -> usize {

@@ -100,11 +100,16 @@ impl World {
         Scheduler::run_main(seed, async |scheduler| {
             let settings = Settings::generate(&scheduler.random);
             let clock_offset = scheduler.random.generate_duration(Duration::from_secs(1 << 30));
+            let accepts_missing_key = seed % 3 == 2;
             if prints_trace {
                 println!("{settings:?}");
             }
             let world = Arc::new(Self {
-                bucket: Mutex::new(Bucket { clock_offset, ..Bucket::default() }),
+                bucket: Mutex::new(Bucket {
+                    clock_offset,
+                    accepts_missing_key,
+                    ..Bucket::default()
+                }),
                 checker: Mutex::new(Checker::new(settings.options.clone())),
                 fault_probabilities: Mutex::default(),
                 faults_end_at: Mutex::default(),

@@ -1,6 +1,6 @@
 //! The quick set of seeds, and the seeds that have failed in the past.
 
-use pailfs_simulation::{run_seeds, run_simulation};
+use pailfs_simulation::{run_late_restore_point, run_seeds, run_simulation};
 
 const QUICK_SEED_COUNT: u64 = 600;
 
@@ -55,6 +55,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "failed read of an expired snapshot",
     "stale snapshot during an outage",
     "step of the store's clock",
+    "backward step of the store's clock",
+    "release of a lease with a request in flight",
     "read refused after a takeover",
     "upgrade",
     "change of the settings",
@@ -79,6 +81,13 @@ fn regression_seeds_pass() {
         println!("seed {seed}");
         run_simulation(seed, false);
     }
+}
+
+#[test]
+fn fenced_writer_completes_no_restore_point_that_lacks_objects() {
+    let reports: Vec<_> = (0..40).map(run_late_restore_point).collect();
+    let event = "restore point refused to a fenced writer";
+    assert!(reports.iter().any(|report| report.coverage.contains_key(event)));
 }
 
 #[test]

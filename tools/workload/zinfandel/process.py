@@ -1,6 +1,7 @@
 """Starts a writer or a reader as a child process, and reads its history."""
 
 import contextlib
+import math
 import os
 import signal
 import subprocess
@@ -12,11 +13,13 @@ from pathlib import Path
 from typing import Self
 
 from zinfandel.connections import Target
-from zinfandel.history import HistoryFollower, Record, select_successes
+from zinfandel.history import HistoryFollower, Record, read_clock, select_successes
 
 _POLL_SECONDS = 0.05
 _STOP_TIMEOUT_SECONDS = 10.0
 _MOUNT_EXIT_TIMEOUT_SECONDS = 30.0
+# In /proc/PID/stat, counted from the field after the command.
+_START_TIME_INDEX = 19
 
 
 class WorkloadProcess:
@@ -146,7 +149,7 @@ class ProcessGroup:
                 process.process.wait(max(deadline - time.monotonic(), 0))
         for record in self.read_records():
             if "mount_pid" in record and Target(record["target"]).is_url:
-                wait_for_mount_exit(record["mount_pid"])
+                wait_for_mount_exit(record["mount_pid"], record["ended_at"])
 
 
 def is_running(pid: int) -> bool:
@@ -171,12 +174,27 @@ def find_daemon_socket(pid: int) -> str:
     raise ProcessLookupError(f"{pid=} is not a running `pailfs serve`")
 
 
-def wait_for_mount_exit(pid: int) -> None:
-    """Wait for a mount that the Python API started, which exits soon after its last user."""
+def _read_start_time(pid: int) -> float:
+    """Return the `read_clock` time at which `pid` started, or infinity if it has exited."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return math.inf
+    boot_time = read_clock() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return boot_time + int(fields[_START_TIME_INDEX]) / os.sysconf("SC_CLK_TCK")
+
+
+def wait_for_mount_exit(pid: int, seen_at: float | None = None) -> None:
+    """Wait for a mount that the Python API started, which exits soon after its last user.
+
+    A process that started after the `read_clock` time `seen_at`, by default now, has reused `pid`.
+    """
+    seen_at = seen_at or read_clock()
     deadline = time.monotonic() + _MOUNT_EXIT_TIMEOUT_SECONDS
-    while is_running(pid):
+    while is_running(pid) and _read_start_time(pid) <= seen_at:
         if time.monotonic() > deadline:
+            command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
             raise TimeoutError(
-                f"mount {pid=} is still running {_MOUNT_EXIT_TIMEOUT_SECONDS} s later"
+                f"mount {pid=} is still running {_MOUNT_EXIT_TIMEOUT_SECONDS} s later: {command}"
             )
         time.sleep(_POLL_SECONDS)

@@ -1,6 +1,8 @@
 //! `pailfs copy`.
 
-use anyhow::{Context, Result};
+use std::cell::Cell;
+
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use pailfs_engine::Snapshot;
 use pailfs_vfs::transfer::CopySource;
@@ -9,6 +11,7 @@ use super::transfer_arguments::SourceArguments;
 use crate::connection::parse_url;
 use crate::output::{TransferBar, describe_changes, print_text, summarize_files};
 use crate::session::{WriterArguments, run_with_prepared_snapshot, run_with_writer};
+use crate::termination::TerminationSignals;
 use crate::version_arguments::VersionArguments;
 
 #[derive(Args)]
@@ -17,10 +20,13 @@ pub struct Arguments {
     source_url: String,
     /// A new or empty volume, or an unmodified earlier copy of the source
     target_url: String,
-    /// Also replace other files of the target, in one version that its readers follow. Reads the
-    /// whole target, to replace its damaged blocks too
+    /// Also replace other files of the target, in one version that its readers follow
     #[arg(long)]
     replace: bool,
+    /// Do not read the whole target to find and replace its corrupt blocks; missing and truncated
+    /// objects are still replaced
+    #[arg(long)]
+    no_verify: bool,
     /// Reach the target with the endpoint, region and credentials of this AWS profile, and without
     /// the AWS_* variables
     #[arg(long, value_name = "NAME")]
@@ -34,11 +40,20 @@ pub struct Arguments {
 }
 
 pub async fn run_copy(arguments: Arguments) -> Result<()> {
-    let Arguments { source_url, target_url, replace, target_profile, version, writer, transfer } =
-        arguments;
+    let Arguments {
+        source_url,
+        target_url,
+        replace,
+        no_verify,
+        target_profile,
+        version,
+        writer,
+        transfer,
+    } = arguments;
     let volume = transfer.connect_volume(&source_url).await.context("invalid source")?;
     // A URL that does not parse can hold credentials, and must not reach a message.
     let target_url = parse_url(&target_url).context("invalid target")?.to_string();
+    let selector = version.get_selector();
     let open_target = async |snapshot: &Snapshot| {
         // The target gets the source's hash seed, so that a later copy finds the changes by
         // comparing the two indexes.
@@ -48,19 +63,30 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
         let source = CopySource::open(snapshot.clone(), &target, replace).await;
         Ok((source.context("cannot read the target")?, target))
     };
-    let selector = version.get_selector();
     let copy = run_with_prepared_snapshot(
         &volume,
         &selector,
         open_target,
-        async |(source, target), reader| {
-            let check_target = |manifest: &_| source.check_target(manifest);
-            run_with_writer(&target, &writer, check_target, async |writer| {
-                let report =
-                    source.copy_files(reader, writer, &TransferBar::new("copying")).await?;
+        async |(mut source, target), reader| loop {
+            let is_refused = Cell::new(false);
+            let check_target =
+                |manifest: &_| source.check_target(manifest).inspect_err(|_| is_refused.set(true));
+            let result = run_with_writer(&target, &writer, check_target, async |writer| {
+                let report = source
+                    .copy_files(reader, writer, !no_verify, &TransferBar::new("copying"))
+                    .await?;
                 Ok(summarize_files(&writer.get_snapshot())? + &describe_changes(&report))
             })
-            .await
+            .await;
+            if result.is_ok() || !is_refused.get() {
+                return result;
+            }
+            let mut signals = TerminationSignals::new()?;
+            // The refused manifest can be that of a copy which has ended since the record was read.
+            tokio::select! {
+                has_changed = source.refresh_record(&target) => if !has_changed? { return result },
+                () = signals.wait_for_signal() => bail!("interrupted by a signal"),
+            }
         },
     );
     let summary =

@@ -52,6 +52,9 @@ pub struct DaemonArguments {
     /// How long a sync, a write or a read waits for the store before it fails
     #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_daemon_duration)]
     sync_timeout: Duration,
+    /// Do not wait for space in a full store; for the temporary volume of `pailfs export`
+    #[arg(long, hide = true)]
+    fail_when_full: bool,
     /// How long a snapshot stays readable after it is superseded or the store is unreachable
     #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_daemon_duration)]
     lease_duration: Duration,
@@ -109,6 +112,7 @@ impl DaemonArguments {
         Ok(Options {
             memory_limit: check_memory_limit(self.memory_limit)?,
             sync_timeout: self.sync_timeout,
+            waits_for_space: !self.fail_when_full,
             lease_duration: self.lease_duration,
             has_reader_lease: !self.no_lease,
             maintenance_interval: self.maintenance_interval,

@@ -40,15 +40,17 @@ pub async fn run_export(arguments: Arguments) -> Result<()> {
     let Arguments { url, destination, keep_wal, version, transfer } = arguments;
     let is_single_file = is_database_path(&destination);
     ensure!(!(is_single_file && keep_wal), "--keep-wal needs a directory, not {destination:?}");
-    let mut work_directory =
-        is_single_file.then(|| prepare_single_file(&destination)).transpose()?;
+    let parent = is_single_file.then(|| prepare_single_file(&destination)).transpose()?;
+    // It is created only once signals are handled, so that they cannot leave it behind.
+    let mut work_directory = None;
     let (selector, volume) = (version.get_selector(), transfer.connect_volume(&url).await?);
     let export = async {
         let download = run_with_snapshot(&volume, &selector, async |snapshot| {
             let names =
                 Vec::from_iter(Namespace::decode(snapshot.get_manifest())?.files.into_keys());
-            if is_single_file {
+            if let Some(parent) = &parent {
                 check_single_database(&names)?;
+                work_directory = Some(create_work_directory(parent)?);
             } else if !keep_wal && !list_files_with_wal(&names).is_empty() {
                 names.iter().try_for_each(|name| check_name_unused(&destination, name))?;
                 work_directory = Some(create_work_directory(&destination)?);
@@ -86,12 +88,12 @@ fn is_database_path(destination: &Path) -> bool {
     !destination.is_dir() && matches!(extension, Some("duckdb" | "ddb" | "db"))
 }
 
-/// Returns a temporary directory beside the file `destination`, which must not exist.
-fn prepare_single_file(destination: &Path) -> Result<TempDir> {
+/// Returns the directory of the file `destination`, which must not exist.
+fn prepare_single_file(destination: &Path) -> Result<PathBuf> {
     let destination = absolute(destination)?;
     let parent = destination.parent().unwrap_or(&destination);
     check_name_unused(parent, &destination.file_name().unwrap_or_default().to_string_lossy())?;
-    create_work_directory(parent)
+    Ok(parent.to_owned())
 }
 
 fn create_work_directory(parent: &Path) -> Result<TempDir> {

@@ -8,7 +8,7 @@ use pailfs_engine::{Error, RestorePoint, Version, Volume, format_time};
 use pailfs_vfs::Namespace;
 use serde::Serialize;
 
-use crate::connection::connect_for_command;
+use crate::connection::connect_for_listing;
 use crate::output::{format_json, print_text};
 
 const CONCURRENT_POINT_READS: usize = 32;
@@ -50,7 +50,7 @@ async fn describe_point(volume: &Volume, point: RestorePoint) -> Result<Option<R
 }
 
 pub async fn run_history(Arguments { url, json }: Arguments) -> Result<()> {
-    let volume = connect_for_command(&url).await?;
+    let volume = connect_for_listing(&url).await?;
     let read_rows = async {
         let points = stream::iter(volume.list_history().await?);
         let reads = points.map(|point| describe_point(&volume, point));

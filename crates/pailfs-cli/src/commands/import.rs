@@ -36,6 +36,7 @@ pub async fn run_import(arguments: Arguments) -> Result<()> {
     let url = url.to_str().context("the volume's URL is not UTF-8")?;
     let paths = operands.into_iter().map(resolve_path).collect::<Result<Vec<_>>>()?;
     let source = ImportSource::open(&paths)?;
+    source.check_names()?;
     let volume = transfer.connect_volume(url).await?;
     let check_target = |manifest: &_| match replace {
         true => Namespace::decode(manifest).map(drop),

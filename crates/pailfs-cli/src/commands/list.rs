@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use pailfs_engine::list_volumes;
 
-use crate::connection::{connect_for_command, parse_url};
+use crate::connection::{connect_for_listing, parse_url};
 use crate::output::{format_json, print_text};
 
 #[derive(Args)]
@@ -18,7 +18,7 @@ pub struct Arguments {
 
 pub async fn run_list(Arguments { url, json }: Arguments) -> Result<()> {
     let root_url = parse_url(&url)?.to_string();
-    let prefixes = list_volumes(connect_for_command(&url).await?.get_store()).await;
+    let prefixes = list_volumes(connect_for_listing(&url).await?.get_store()).await;
     let format_url = |prefix: String| {
         format!("{}/{prefix}", root_url.trim_end_matches('/')).trim_end_matches('/').to_owned()
     };

@@ -21,6 +21,7 @@ use crate::recovery::Recovery;
 use crate::standby::open_as_standby;
 use crate::startup::{Startup, open_role};
 use crate::status::MountStatus;
+use crate::termination::TerminationSignals;
 use crate::{daemon, metrics};
 
 #[derive(Args)]
@@ -76,6 +77,13 @@ pub async fn run_mount(Arguments { url, mountpoint, options }: Arguments) -> Res
         _ = &mut active.session_end => active.mount.stop_if_files_closed().await,
     };
     active.stop(publish_files).await
+}
+
+pub fn supervise_clients() -> Result<()> {
+    // A service manager signals the mount's whole control group, and this process must outlast it.
+    let _signals = TerminationSignals::new()?;
+    pailfs_fuse::run_supervisor();
+    Ok(())
 }
 
 impl MountOptions {

@@ -51,9 +51,9 @@ pub async fn run_retention(Arguments { url, duration, min_age, json }: Arguments
     let manifest = match duration.or(min_age) {
         Some(_) => volume.change_settings(change).await,
         None => volume
-            .read_manifest()
+            .read_effective_manifest()
             .await
-            .and_then(|(manifest, _)| manifest.require_format_2("history").map(|()| manifest)),
+            .and_then(|manifest| manifest.require_format_2("history").map(|()| manifest)),
     };
     let Settings { retention, min_age, .. } =
         manifest.with_context(|| format!("cannot access the retention of {url}"))?.settings;

@@ -32,6 +32,7 @@ use crate::standby::classify_failed_takeover;
 use crate::start_mode::{StartMode, find_engine_error};
 use crate::startup::{Startup, open_writer};
 use crate::status::MountStatus;
+use crate::termination::SignalError;
 
 /// How long the last client's close waits for the release of the lease, which writes no local file.
 const LEASE_RELEASE_WAIT: Duration = Duration::from_secs(1);
@@ -43,6 +44,8 @@ const ABANDONED_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[command(args_override_self = true, disable_help_flag = true)]
+#[command(mut_arg("foreground", |argument| argument.hide(true)))]
+#[command(mut_arg("allow_other", |argument| argument.hide(true)))]
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
     url: String,
@@ -89,8 +92,14 @@ struct Daemon {
 pub async fn run_serve(arguments: Arguments) -> Result<()> {
     let mut client = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     client.set_nonblocking(true)?;
+    let mode = arguments.get_start_mode();
     let (reply, daemon) = match find_or_start_daemon(arguments, &client).await {
         Ok((address, daemon)) => (Ok(address), daemon),
+        // The client starts another daemon, as it does after SIGKILL. A first open fails instead: a
+        // supervisor can be stopping its client too, and a writer's open would go on to fence.
+        Err(error) if error.is::<SignalError>() && mode != StartMode::First => {
+            (Err(Error::new(ErrorKind::Disconnected, describe_failure(&error))), None)
+        }
         Err(error) => (Err(Error::new(ErrorKind::DaemonFailed, describe_failure(&error))), None),
     };
     client.set_nonblocking(false)?;

@@ -6,7 +6,7 @@ use humantime::format_rfc3339_seconds;
 use pailfs_engine::{NamedSnapshotInfo, SnapshotName};
 use serde_json::json;
 
-use crate::connection::connect_for_command;
+use crate::connection::{connect_for_command, connect_for_listing};
 use crate::output::{format_json, print_text};
 
 #[derive(Subcommand)]
@@ -48,7 +48,7 @@ pub async fn run_snapshot(command: Command) -> Result<()> {
             print_text(format_args!("deleted snapshot {name}\n"))
         }
         Command::List { url, json } => {
-            let snapshots = connect_for_command(&url).await?.list_restorable_snapshots().await;
+            let snapshots = connect_for_listing(&url).await?.list_restorable_snapshots().await;
             let snapshots = snapshots.with_context(|| format!("cannot read {url}"))?;
             print_snapshots(&snapshots, json)
         }

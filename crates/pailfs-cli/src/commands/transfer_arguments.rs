@@ -35,6 +35,7 @@ impl TransferArguments {
     pub async fn connect_temporary_volume(&self, url: &str) -> Result<Arc<Volume>> {
         let mut options = self.build_options()?;
         options.memory_limit = options.memory_limit.min(TEMPORARY_MEMORY_BYTES);
+        options.waits_for_space = false;
         connect_with_options(url, None, options).await
     }
 }

@@ -231,17 +231,13 @@ impl Follower {
             {
                 return Ok(self.pin_replica(current));
             }
-            self.check_wait(&state, arrived_at, failure_count)?;
+            self.check_wait(&state, arrived_at, failure_count + MAX_FAILURE_COUNT)?;
             check_outage_wait(&state, requirements.min_version, arrived_at)?;
+            check_idle_reader_wait(&state, requirements, arrived_at)?;
             if read_clock() >= next_poll_at {
                 let bound =
                     if must_poll { Duration::ZERO } else { state.freshness.get_staleness_bound() };
-                let max_staleness = requirements.max_staleness.min(bound);
-                self.poll_daemon(
-                    &mut state,
-                    Requirements { max_staleness, ..requirements },
-                    arrived_at,
-                )?;
+                self.poll_daemon(&mut state, requirements, bound, arrived_at)?;
                 if std::mem::take(&mut must_poll) {
                     polled_version = state.freshness.latest_version;
                 }
@@ -252,20 +248,26 @@ impl Follower {
         }
     }
 
-    /// Makes the daemon confirm a version that meets `requirements` as of `arrived_at`.
+    /// Makes the daemon confirm a version that meets `requirements` and `staleness_bound` as of
+    /// `arrived_at`.
     fn poll_daemon(
         &self,
         state: &mut MutexGuard<'_, State>,
         requirements: Requirements,
+        staleness_bound: Duration,
         arrived_at: Duration,
     ) -> Result<()> {
         let Requirements { min_version, max_staleness } = requirements;
         // The background thread stays active, and advances while the poll is in flight.
         state.waiter_count += 1;
         self.state_changed.notify_all();
-        let max_staleness = max_staleness.saturating_add(read_clock() - arrived_at);
+        let has_timeout = max_staleness < Duration::MAX;
+        let max_staleness =
+            max_staleness.min(staleness_bound).saturating_add(read_clock() - arrived_at);
         let request = Request::Poll { min_version, max_staleness };
-        let report = MutexGuard::unlocked(state, || self.source.request_freshness(&request));
+        let report = MutexGuard::unlocked(state, || {
+            self.source.request_freshness_across_restart(&request, has_timeout)
+        });
         state.waiter_count -= 1;
         state.last_request_at = read_clock();
         state.freshness.record_report(&report?);
@@ -279,15 +281,13 @@ impl Follower {
         state.last_request_at = read_clock();
     }
 
-    /// Fails a request that is cancelled, or for which the background thread keeps failing.
-    fn check_wait(&self, state: &State, arrived_at: Duration, failure_count: u64) -> Result<()> {
+    /// Fails a request that is cancelled, or once `failure_limit` rounds have failed in total.
+    fn check_wait(&self, state: &State, arrived_at: Duration, failure_limit: u64) -> Result<()> {
         match &state.last_error {
             _ if state.is_stopped => {
                 Err(state.last_error.clone().unwrap_or_else(Error::create_detach_error))
             }
-            Some(error) if state.status.failure_count >= failure_count + MAX_FAILURE_COUNT => {
-                Err(error.clone())
-            }
+            Some(error) if state.status.failure_count >= failure_limit => Err(error.clone()),
             _ => (self.check_interrupt)(read_clock() - arrived_at),
         }
     }
@@ -323,6 +323,7 @@ fn check_outage_wait(state: &State, min_version: u64, arrived_at: Duration) -> R
     let (version, now) = (state.status.version, read_clock());
     if version >= min_version
         || !state.freshness.is_outage(now)
+        || !state.freshness.has_outage_continued(arrived_at)
         || now < arrived_at + OUTAGE_WAIT_TIMEOUT
     {
         return Ok(());
@@ -333,12 +334,36 @@ fn check_outage_wait(state: &State, min_version: u64, arrived_at: Duration) -> R
     Err(Error::new(ErrorKind::StaleSnapshot, message))
 }
 
+/// Fails a request in an outage, if the reader has released its snapshot and cannot open the daemon's
+/// latest version from the cache, or if that version is too stale.
+fn check_idle_reader_wait(
+    state: &State,
+    requirements: Requirements,
+    arrived_at: Duration,
+) -> Result<()> {
+    let (State { replicas, freshness, status, .. }, now) = (state, read_clock());
+    if replicas.current.is_some() || status.version == 0 || !freshness.is_outage(now) {
+        return Ok(());
+    }
+    let version = freshness.latest_version;
+    freshness.accepts_version(version, requirements, arrived_at)?;
+    let outage_wait = freshness.get_staleness(version, now).min(now - arrived_at);
+    if outage_wait <= FRESHNESS_BOUND || !freshness.has_outage_continued(arrived_at) {
+        return Ok(());
+    }
+    let message = format!(
+        "the bucket is unreachable, and the reader has released version {} and cannot open \
+         version {version} from its cache",
+        status.version
+    );
+    Err(Error::new(ErrorKind::StaleSnapshot, message))
+}
+
 impl Hold {
     /// Pins a replica of the held version, after waiting for its open if it has none.
     pub fn pin_replica(&self) -> Result<Pin> {
         let follower = &self.follower;
         let (arrived_at, mut state) = (read_clock(), follower.lock_state()?);
-        let failure_count = state.status.failure_count;
         if state.status.version != self.version {
             self.update_held_version(&mut state, |held| held.last_queried_at = Some(arrived_at));
         }
@@ -353,7 +378,8 @@ impl Hold {
             {
                 return Err(error.clone());
             }
-            follower.check_wait(&state, arrived_at, failure_count)?;
+            // A failed poll or advance does not concern a held version.
+            follower.check_wait(&state, arrived_at, u64::MAX)?;
             self.update_held_version(&mut state, |held| {
                 let index = held.waiter_times.partition_point(|&time| time < arrived_at);
                 held.waiter_times.insert(index, arrived_at);

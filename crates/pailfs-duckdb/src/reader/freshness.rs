@@ -7,7 +7,7 @@ use pailfs_client::{Error, ErrorKind, FreshnessReport, Result};
 
 /// The promise is 15 s. The remainder covers the time before a request reads the clock.
 pub(super) const FRESHNESS_BOUND: Duration = Duration::from_secs(14);
-/// How long a report that the bucket is unreachable exempts requests from the bound.
+/// How long a report that the bucket is unreachable is valid.
 const OUTAGE_REPORT_VALIDITY: Duration = Duration::from_secs(1);
 /// The daemon reports the bucket as unreachable after two failed requests. That counts as an
 /// outage only once no poll has succeeded for this long, so sporadic errors fail no request.
@@ -15,6 +15,9 @@ const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 /// Once no poll has succeeded for this long, the daemon's report also means that the store has
 /// neither throttled nor refused a request. Only such an outage suspends the bound.
 const MIN_CONFIRMED_OUTAGE_DURATION: Duration = Duration::from_secs(10);
+
+/// How long a request waits for the result of a later poll, before it fails for an outage.
+const LATER_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What one request demands of its snapshot, besides the promised bound.
 #[derive(Debug, Clone, Copy)]
@@ -35,6 +38,8 @@ pub(super) struct FreshnessLog {
     last_report_at: Duration,
     is_unreachable: bool,
     is_outage: bool,
+    /// A poll that was sent at this time, or later, has failed.
+    failed_poll_sent_at: Option<Duration>,
     lease_ends_at: Duration,
     lease_slack: Duration,
     lease_duration: Duration,
@@ -54,6 +59,8 @@ impl FreshnessLog {
             self.is_unreachable = !freshness.is_reachable;
             self.is_outage = !freshness.is_reachable
                 && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
+            self.failed_poll_sent_at =
+                freshness.failed_poll_age.map(|age| measured_at.saturating_sub(age));
             self.lease_slack = freshness.lease_slack;
             self.lease_duration = freshness.lease_duration;
             let lease_remaining = freshness.lease_remaining.unwrap_or(Duration::MAX);
@@ -85,6 +92,13 @@ impl FreshnessLog {
         self.is_outage && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
     }
 
+    /// Whether a request that arrived at `arrived_at` should stop waiting for the outage to end.
+    pub fn has_outage_continued(&self, arrived_at: Duration) -> bool {
+        self.is_outage(arrived_at)
+            && (self.failed_poll_sent_at >= Some(arrived_at)
+                || self.last_report_at > arrived_at + LATER_POLL_TIMEOUT)
+    }
+
     /// Returns whether `version` may serve a request that arrived at `arrived_at`. Fails if it may
     /// not, and waiting cannot help because the bucket is unreachable.
     pub fn accepts_version(
@@ -105,6 +119,9 @@ impl FreshnessLog {
                 && staleness <= requirements.max_staleness.min(self.get_staleness_bound()));
         }
         if staleness > requirements.max_staleness {
+            if !self.has_outage_continued(arrived_at) {
+                return Ok(false);
+            }
             let message = format!(
                 "the bucket is unreachable, and the staleness of version {version} is {:.1} s, \
                  above max_staleness={}",
@@ -115,7 +132,9 @@ impl FreshnessLog {
         }
         // A replica that trails the daemon reaches the bound earlier than the latest version.
         let outage_duration = self.get_staleness(self.latest_version, self.last_report_at);
-        Ok(staleness <= FRESHNESS_BOUND || outage_duration > MIN_CONFIRMED_OUTAGE_DURATION)
+        let is_exempt = outage_duration > MIN_CONFIRMED_OUTAGE_DURATION
+            && self.failed_poll_sent_at >= Some(arrived_at);
+        Ok(staleness <= FRESHNESS_BOUND || is_exempt)
     }
 
     /// Fails if a poll that was sent after `arrived_at` has shown that `min_version` is unavailable.
@@ -123,7 +142,7 @@ impl FreshnessLog {
         let version = self.latest_version;
         let cause = match version < min_version {
             true if self.get_staleness(version, arrived_at).is_zero() => "no later version exists",
-            true if self.is_outage(arrived_at) => "the bucket is unreachable",
+            true if self.has_outage_continued(arrived_at) => "the bucket is unreachable",
             _ => return Ok(()),
         };
         let message = format!("version {version} is below min_version={min_version}, and {cause}");
@@ -144,6 +163,7 @@ mod tests {
             volume_id: 1,
             version: 7,
             is_reachable,
+            failed_poll_age: (!is_reachable).then_some(Duration::ZERO),
             staleness: vec![(7, Duration::from_secs(staleness))],
             lease_remaining: Some(Duration::from_secs(100)),
             lease_slack: Duration::from_secs(300),
@@ -189,6 +209,22 @@ mod tests {
             assert_eq!(log.accepts_version(6, ANY, Duration::from_secs(1000)), Ok(expected));
             assert_eq!(log.accepts_version(7, ANY, Duration::from_secs(1000)), Ok(true));
         }
+    }
+
+    #[test]
+    fn refuses_an_old_version_until_a_poll_after_the_arrival_has_failed() {
+        let log = create_log(1000, 60, false);
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_millis(999_999)), Ok(true));
+        assert_eq!(log.accepts_version(7, ANY, Duration::from_millis(1_000_001)), Ok(false));
+    }
+
+    #[test]
+    fn max_staleness_waits_for_a_slow_poll_before_it_fails() {
+        let strict = Requirements { max_staleness: Duration::from_secs(2), ..ANY };
+        let failed_poll_sent_at = Some(Duration::from_secs(990));
+        let log = FreshnessLog { failed_poll_sent_at, ..create_log(1000, 60, false) };
+        assert_eq!(log.accepts_version(7, strict, Duration::from_secs(996)), Ok(false));
+        assert!(log.accepts_version(7, strict, Duration::from_secs(994)).is_err());
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod column_blocks;
 mod follower;
 mod freshness;
 mod lookup_usage;
+mod replay_monitor;
 mod replica_files;
 mod replica_limit;
 mod replica_set;

@@ -8,7 +8,7 @@ use pailfs_client::protocol::{FileInfo, Request};
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 use parking_lot::Mutex;
 
-use super::source::Source;
+use super::replay_monitor::ReplayMonitor;
 use crate::file_names::WAL_SUFFIX;
 use crate::files::{DatabaseFiles, File};
 use crate::wal::{CheckpointId, FileSource, Position, Tail};
@@ -17,7 +17,7 @@ use crate::wal::{CheckpointId, FileSource, Position, Tail};
 pub struct ReplicaFiles {
     database: String,
     /// `None` for a replica that is opened once, and never queried.
-    source: Option<Arc<Source>>,
+    monitor: Option<Arc<ReplayMonitor>>,
     state: Mutex<State>,
 }
 
@@ -37,21 +37,28 @@ struct State {
 impl ReplicaFiles {
     /// Stages the whole WAL of `database` in `snapshot`, for a new replica.
     pub(crate) fn stage_open(snapshot: Arc<Snapshot>, database: &str) -> Result<Self> {
-        let start = CheckpointId::read(&*snapshot, database)?.into();
-        let tail = Tail::find(snapshot.clone(), database, &start)?;
-        let state = State::stage_replay(snapshot, tail);
-        Ok(Self { database: database.to_owned(), source: None, state: Mutex::new(state) })
+        Self::stage_monitored_open(snapshot, database, None)
     }
 
-    /// Lets reads continue on a later snapshot of `source` if theirs is lost.
-    pub(super) fn with_source(self, source: Arc<Source>) -> Self {
-        Self { source: Some(source), ..self }
+    /// Like [`Self::stage_open`]. A `monitor` can cancel the replays, and lets reads continue on a
+    /// later snapshot of its source if theirs is lost.
+    pub(super) fn stage_monitored_open(
+        snapshot: Arc<Snapshot>,
+        database: &str,
+        monitor: Option<Arc<ReplayMonitor>>,
+    ) -> Result<Self> {
+        let start = CheckpointId::read(&*snapshot, database)?.into();
+        let tail =
+            Tail::find(get_wal_source(monitor.as_ref(), snapshot.clone()), database, &start)?;
+        let state = State::stage_replay(snapshot, tail);
+        Ok(Self { database: database.to_owned(), monitor, state: Mutex::new(state) })
     }
 
     /// Stages the commits up to `snapshot`. Returns false if it does not continue the replica.
     pub(super) fn stage_advance(&self, snapshot: &Arc<Snapshot>) -> Result<bool> {
         let Some(position) = self.state.lock().position.clone() else { return Ok(false) };
-        let Some(tail) = Tail::find(snapshot.clone(), &self.database, &position)? else {
+        let files = get_wal_source(self.monitor.as_ref(), snapshot.clone());
+        let Some(tail) = Tail::find(files, &self.database, &position)? else {
             return Ok(false);
         };
         self.update_state(|state| *state = State::stage_replay(snapshot.clone(), Some(tail)));
@@ -112,7 +119,10 @@ impl ReplicaFiles {
     /// This lets running queries survive the end of their lease. Returns whether it moved.
     fn recover_snapshot(&self) -> Result<bool> {
         let State { version, position, is_replaying, .. } = self.state.lock().clone();
-        let Some(source) = self.source.as_ref().filter(|_| !is_replaying) else { return Ok(false) };
+        let Some(ReplayMonitor { source, .. }) = self.monitor.as_deref().filter(|_| !is_replaying)
+        else {
+            return Ok(false);
+        };
         source
             .request_freshness(&Request::Poll { min_version: 0, max_staleness: Duration::MAX })?;
         let snapshot = source.open_snapshot()?;
@@ -125,6 +135,16 @@ impl ReplicaFiles {
             self.update_state(|state| state.snapshot = Some(snapshot));
         }
         Ok(has_same_blocks)
+    }
+}
+
+fn get_wal_source(
+    monitor: Option<&Arc<ReplayMonitor>>,
+    snapshot: Arc<Snapshot>,
+) -> Arc<dyn FileSource> {
+    match monitor {
+        Some(monitor) => monitor.monitor_snapshot(snapshot),
+        None => snapshot,
     }
 }
 
@@ -201,7 +221,10 @@ impl File for SnapshotFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let mut read = || {
             let (snapshot, file) = self.locate_file()?;
-            snapshot.read_at(&file, offset, buffer)
+            if self.suffix.is_empty() {
+                return snapshot.read_at(&file, offset, buffer);
+            }
+            get_wal_source(self.files.monitor.as_ref(), snapshot).read_at(&file, offset, buffer)
         };
         match read() {
             Err(Error { kind: ErrorKind::Disconnected | ErrorKind::SnapshotExpired, .. })

@@ -16,7 +16,8 @@ use super::follower::CHECK_INTERVAL;
 
 /// For a call whose daemon exits before it answers.
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// How long a new request waits for the next daemon. A transaction's reads wait as for the store.
+/// How long the status, or a request with `max_staleness`, waits for the next daemon. Other requests
+/// wait as for the store.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Source {
@@ -24,7 +25,8 @@ pub(super) struct Source {
     check_interrupt: InterruptCheck,
     session: Mutex<Arc<Session>>,
     /// Held while a daemon starts, which can take as long as an outage.
-    reconnection: Mutex<()>,
+    /// It has the time and the error of the last start that failed.
+    reconnection: Mutex<Option<(Duration, Error)>>,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
     snapshots: Mutex<Vec<Weak<Snapshot>>>,
@@ -78,7 +80,17 @@ impl Source {
     pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
         // The background thread's request lets a slow start complete.
         let is_background = matches!(request, Request::WaitForChange { .. });
-        let timeout = if is_background { Duration::MAX } else { RESTART_TIMEOUT };
+        self.request_freshness_across_restart(request, !is_background)
+    }
+
+    /// Like [`Self::request_freshness`]. Without `has_timeout`, waits until the next daemon has
+    /// opened the volume or failed.
+    pub fn request_freshness_across_restart(
+        &self,
+        request: &Request,
+        has_timeout: bool,
+    ) -> Result<FreshnessReport> {
+        let timeout = if has_timeout { RESTART_TIMEOUT } else { Duration::MAX };
         let report = self.call_with_timeout(timeout, |session| {
             session.request_freshness(request, read_clock())
         })?;
@@ -101,14 +113,24 @@ impl Source {
             }
             (self.check_interrupt)(waited)
         };
-        let _guard = loop {
+        let mut last_failure = loop {
             match self.reconnection.try_lock_for(CHECK_INTERVAL) {
                 Some(guard) => break guard,
                 None => check_wait(CHECK_INTERVAL)?,
             }
         };
         if self.get_session().check_failure().is_err() && !self.is_closed.load(SeqCst) {
-            let session = self.open_next_session(&check_wait)?;
+            // The callers that have waited for one start share its failure, and do not each repeat it.
+            if let Some((_, error)) =
+                last_failure.as_ref().filter(|(time, _)| *time > started_at + RESTART_TIMEOUT)
+            {
+                return Err(error.clone());
+            }
+            let session = self.open_next_session(&check_wait).inspect_err(|error| {
+                if check_wait(Duration::ZERO).is_ok() && error.kind != ErrorKind::Interrupted {
+                    *last_failure = Some((read_clock(), error.clone()));
+                }
+            })?;
             *self.session.lock() = session;
             if self.is_closed.load(SeqCst) {
                 self.close();

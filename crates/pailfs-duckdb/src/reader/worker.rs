@@ -10,6 +10,7 @@ use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 
 use super::clock::{read_clock, wait_for_notification, wait_while};
 use super::follower::State;
+use super::replay_monitor::ReplayMonitor;
 use super::replica_limit::ReplicaLimit;
 use super::replica_set::Replica;
 use super::{Follower, ReplicaFiles, ReplicaHost};
@@ -26,6 +27,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) struct Worker {
     follower: Arc<Follower>,
     host: Box<dyn ReplicaHost>,
+    monitor: Arc<ReplayMonitor>,
     next_replica_id: u64,
     last_open_duration: Duration,
     /// The checkpoint of the newest version, if replicas can advance under it.
@@ -42,6 +44,7 @@ pub(super) struct Worker {
 impl Worker {
     pub fn new(follower: Arc<Follower>, host: Box<dyn ReplicaHost>) -> Self {
         Self {
+            monitor: ReplayMonitor::new(follower.source.clone(), follower.database.clone()),
             follower,
             host,
             next_replica_id: 0,
@@ -77,6 +80,9 @@ impl Worker {
             return false;
         }
         self.host.release_complete_results();
+        if wait_result.is_err() {
+            self.open_held_version();
+        }
         let result =
             wait_result.and_then(|()| if is_idle { Ok(()) } else { self.update_replicas() });
         if !std::mem::take(&mut self.is_blocked) {
@@ -160,13 +166,13 @@ impl Worker {
                 current.version != state.freshness.latest_version && !is_outage
             });
         drop(state);
-        let result = if should_advance { self.advance_current() } else { Ok(()) };
+        let monitor = self.monitor.clone();
+        let result =
+            if should_advance { monitor.run_replay(|| self.advance_current()) } else { Ok(true) };
         self.open_held_version();
-        result?;
-        if is_outage {
+        if !result? || is_outage || !monitor.run_replay(|| self.prepare_standby())? {
             return Ok(());
         }
-        self.prepare_standby()?;
         let current_id =
             self.follower.state.lock().replicas.current.as_ref().map(|current| current.id);
         if let Some(id) = current_id {
@@ -309,8 +315,9 @@ impl Worker {
 
     fn open_replica(&mut self, snapshot: &Arc<Snapshot>) -> Result<Replica> {
         let started_at = read_clock();
-        let files = ReplicaFiles::stage_open(snapshot.clone(), &self.follower.database)?;
-        let files = Arc::new(files.with_source(self.follower.source.clone()));
+        let (database, monitor) = (&self.follower.database, Some(self.monitor.clone()));
+        let files =
+            Arc::new(ReplicaFiles::stage_monitored_open(snapshot.clone(), database, monitor)?);
         self.next_replica_id += 1;
         let id = self.next_replica_id;
         let wal_bytes = (self.host.open_replica(id, files.clone()))

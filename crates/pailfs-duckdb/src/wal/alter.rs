@@ -10,14 +10,22 @@ const ALTER_TABLE: u64 = 1;
 /// The rename of a view, the owner of a sequence, and a comment that is not on a column.
 const OTHER_ALTERS: [u64; 3] = [2, 4, 7];
 
+const RENAME_TABLE: u64 = 2;
 const ADD_COLUMN: u64 = 3;
+const DROP_COLUMN: u64 = 4;
 const CHANGE_TYPE: u64 = 5;
 const ADD_CONSTRAINT: u64 = 11;
-/// The renames, `DROP COLUMN`, `SET DEFAULT`, a foreign key's target, and `SET` or `DROP NOT NULL`.
-const VALUELESS_ALTERS: [u64; 7] = [1, 2, 4, 6, 7, 8, 9];
+/// `RENAME COLUMN`, `SET DEFAULT`, a foreign key's target, and `SET` or `DROP NOT NULL`.
+const VALUELESS_ALTERS: [u64; 5] = [1, 6, 7, 8, 9];
 
-/// `DECIMAL`, `FLOAT` and `DOUBLE`. DuckDB 1.x rounds some casts to them differently than 2.0.
+/// `DECIMAL`, `FLOAT` and `DOUBLE`. Earlier releases round some casts to them differently than 2.0.1.
 const FRACTIONAL_TYPES: [u64; 3] = [21, 22, 23];
+
+/// No user's type can have one of these names.
+const NUMBER_TYPE_NAMES: &str = "bigint bool boolean dec decimal double float float4 float8 hugeint \
+    int int1 int128 int16 int2 int32 int4 int64 int8 integer integral logical long numeric oid real \
+    short signed smallint tinyint ubigint uhugeint uint128 uint16 uint32 uint64 uint8 uinteger \
+    usmallint utinyint";
 
 /// The classes of `ParsedExpression`.
 const CAST: u64 = 3;
@@ -26,12 +34,16 @@ const CONSTANT: u64 = 7;
 const NULL_LITERAL: u64 = 1;
 
 /// A statement of the allowlist.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum Alter {
     /// It can create an index.
     Constraint,
-    /// A cast to one of [`FRACTIONAL_TYPES`], in a format that DuckDB 1.x can write.
+    /// A cast to one of [`FRACTIONAL_TYPES`].
     FractionalCast,
+    /// It gives the table this name.
+    TableRename(String),
+    /// It changes a column's index, by which an update refers to that column.
+    ColumnPathChange,
     Other,
 }
 
@@ -51,8 +63,7 @@ pub(super) fn parse_alter(bytes: &mut &[u8], alias: &mut String) -> Option<Alter
     (202..=203).try_for_each(|field_id| skip_string_field(bytes, field_id))?;
     parse_field(bytes, 204)?;
     parse_field(bytes, 205);
-    let is_format_2 = skip_field_id(bytes, 206).is_some();
-    if is_format_2 {
+    if skip_field_id(bytes, 206).is_some() {
         let part_count = parse_field(bytes, 100)?;
         *alias = parse_string(bytes)?;
         (1..part_count).try_for_each(|_| skip_string(bytes))?;
@@ -60,8 +71,13 @@ pub(super) fn parse_alter(bytes: &mut &[u8], alias: &mut String) -> Option<Alter
     }
     let is_listed = match parse_field(bytes, 300)? {
         ADD_CONSTRAINT => return Some(Alter::Constraint),
+        RENAME_TABLE => {
+            skip_field_id(bytes, 400)?;
+            return parse_string(bytes).map(Alter::TableRename);
+        }
+        DROP_COLUMN => return Some(Alter::ColumnPathChange),
         ADD_COLUMN => has_constant_default(bytes)?,
-        CHANGE_TYPE => return parse_cast_to_number(bytes, is_format_2),
+        CHANGE_TYPE => return parse_cast_to_number(bytes),
         other => VALUELESS_ALTERS.contains(&other),
     };
     is_listed.then_some(Alter::Other)
@@ -105,7 +121,7 @@ fn has_constant_default(bytes: &mut &[u8]) -> Option<bool> {
 }
 
 /// The entry lacks the column's old type, which can have a time zone. No such type casts to a number.
-fn parse_cast_to_number(bytes: &mut &[u8], is_format_2: bool) -> Option<Alter> {
+fn parse_cast_to_number(bytes: &mut &[u8]) -> Option<Alter> {
     skip_string_field(bytes, 400)?;
     skip_field_id(bytes, 401)?;
     let is_fractional = FRACTIONAL_TYPES.contains(&parse_field(&mut { *bytes }, 100)?);
@@ -115,6 +131,23 @@ fn parse_cast_to_number(bytes: &mut &[u8], is_format_2: bool) -> Option<Alter> {
         return None;
     }
     parse_field(bytes, 200)?;
-    let alter = if is_fractional && !is_format_2 { Alter::FractionalCast } else { Alter::Other };
-    (parse_expression_class(bytes)? == COLUMN_REFERENCE).then_some(alter)
+    let alter = if is_fractional { Alter::FractionalCast } else { Alter::Other };
+    (parse_expression_class(bytes)? == COLUMN_REFERENCE && has_built_in_number_type(bytes)?)
+        .then_some(alter)
+}
+
+/// Parses a cast from after the class of its column. A replay could find another type of a user's name.
+fn has_built_in_number_type(bytes: &mut &[u8]) -> Option<bool> {
+    (0..parse_field(bytes, 200)?).try_for_each(|_| skip_string(bytes))?;
+    skip_end_marker(bytes)?;
+    // Before storage format 2.0, a built-in type is resolved.
+    if skip_field_id(bytes, 201).is_some() {
+        return Some(parse_type(bytes)? == TypeClass::Number);
+    }
+    parse_field(bytes, 202); // Whether it is a `TRY_CAST`.
+    parse_field(bytes, 203)?;
+    parse_expression_class(bytes)?;
+    skip_field_id(bytes, 202)?;
+    let name = parse_string(bytes)?;
+    Some(NUMBER_TYPE_NAMES.split(' ').any(|own| own.eq_ignore_ascii_case(&name)))
 }

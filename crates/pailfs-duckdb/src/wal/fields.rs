@@ -61,7 +61,7 @@ pub(super) fn parse_field(bytes: &mut &[u8], field_id: u16) -> Option<u64> {
     parse_integer(bytes)
 }
 
-fn parse_blob<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub(super) fn parse_blob<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = parse_integer(bytes)?;
     bytes.split_off(..length as usize)
 }

@@ -7,10 +7,9 @@
 
 use std::ops::Range;
 
-use crate::database_file::{read_field, read_last_checkpoint};
+use crate::database_file::read_last_checkpoint;
 
-const VERSION_OFFSET: usize = 12;
-const VERSION_1_5: u64 = 68;
+const LIBRARY_VERSION_OFFSET: usize = 52;
 const IDENTIFIER_RANGE: Range<usize> = 124..140;
 const CHECKSUM_BYTES: usize = 8;
 const CHECKSUM_SEED: u64 = 5381;
@@ -31,9 +30,9 @@ pub fn has_checkpoint(header: &[u8]) -> bool {
     read_last_checkpoint(header).is_some_and(|(iteration, _)| iteration > 0)
 }
 
-/// Whether the format of the database with `header` may admit DuckDB 1.4 or an earlier release.
-pub fn is_writable_by_duckdb_1_4(header: &[u8]) -> bool {
-    read_field(header, VERSION_OFFSET) < Some(VERSION_1_5)
+/// Whether DuckDB 1.x or an earlier release has written the main header in `header`.
+pub fn is_created_before_duckdb_2(header: &[u8]) -> bool {
+    matches!(header.get(LIBRARY_VERSION_OFFSET..), Some([b'v', b'0' | b'1', b'.', ..]))
 }
 
 /// Returns the main header `new_header` with the identifier of `old_header`, if it is intact.

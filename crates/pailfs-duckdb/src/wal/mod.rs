@@ -15,6 +15,8 @@ mod entry_names;
 mod fields;
 mod inspector;
 mod main_header;
+mod moved_rows;
+mod omitted_values;
 mod placeholders;
 mod scan;
 #[cfg(test)]
@@ -24,9 +26,11 @@ use std::sync::Arc;
 
 pub use entry_names::{EntryName, EntryType};
 pub use inspector::{Findings, Hazard, Replayer, WalInspector};
-pub use main_header::{has_checkpoint, is_writable_by_duckdb_1_4, keep_database_identifier};
+pub use main_header::{has_checkpoint, is_created_before_duckdb_2, keep_database_identifier};
+pub use omitted_values::{NestedLoad, Omissions, OmittedValues};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
+pub use scan::COMMIT_ENTRY;
 use scan::{Entries, WalHeader, read_wal_header, scan_commits};
 
 use crate::database_file::{HEADER_BYTES, has_one_new_header, read_last_checkpoint};

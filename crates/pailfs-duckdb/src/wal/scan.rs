@@ -27,6 +27,9 @@ pub(super) const UPDATE: u64 = 28;
 const WAL_VERSION: u64 = 98;
 pub(super) const CHECKPOINT: u64 = 99;
 pub(super) const COMMIT: u64 = 100;
+/// The entry that ends a commit, with its size and its checksum.
+pub const COMMIT_ENTRY: &[u8] =
+    b"\x05\x00\x00\x00\x00\x00\x00\x00\xe7\xfe\x7d\x72\x2f\xed\x3d\x5e\x64\x00\x64\xff\xff";
 
 pub(super) struct WalHeader {
     pub bytes: Vec<u8>,

@@ -3,10 +3,10 @@
 use std::mem::take;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pailfs_client::protocol::Request;
-use pailfs_client::{ErrorKind, IfActive, Result, Session};
+use pailfs_client::{ErrorKind, IfActive, InterruptCheck, Result, Session};
 
 use super::WriterFiles;
 use super::registry::Registration;
@@ -17,17 +17,55 @@ use crate::wal::FileSource;
 
 /// The delay after a standby's takeover has met an outage or an expired lease.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// An open fails if its daemon exits again after this many restarts within [`RESTART_WINDOW`].
+const MAX_RESTART_COUNT: usize = 20;
+const RESTART_WINDOW: Duration = Duration::from_secs(60);
+
+/// Returns a session with a daemon that has become the volume's writer. Replaces a daemon that exits
+/// meanwhile, unless the next one could fence a writer that has opened after this one's fence.
+pub(super) fn open_writer_session(
+    options: &AttachOptions,
+    instance_id: usize,
+    check_interrupt: InterruptCheck,
+    check_name: impl Fn(&str) -> Result<()>,
+    open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
+) -> Result<(Arc<Session>, Registration)> {
+    let mut session = options.command.open_session(check_interrupt)?;
+    let mut restart_times = Vec::new();
+    loop {
+        let registration = Registration::register_writer(options, instance_id, session.clone())?;
+        // A standby runs this too, so that a wrong option fails now, and not when it is needed.
+        let checked_version = check_database(&session, options, None, &check_name, &open_trial);
+        let may_restart = checked_version.is_err() || options.if_active == IfActive::Wait;
+        let result = checked_version.and_then(|version| {
+            acquire_volume(&session, &registration, options, version, &check_name, &open_trial)
+        });
+        let Err(error) = result else { return Ok((session, registration)) };
+        let has_exited =
+            session.check_failure().is_err_and(|failure| failure.kind == ErrorKind::Disconnected);
+        restart_times.retain(|time: &Instant| time.elapsed() < RESTART_WINDOW);
+        if !may_restart
+            || !has_exited
+            || error.kind == ErrorKind::Interrupted
+            || restart_times.len() >= MAX_RESTART_COUNT
+        {
+            return Err(error);
+        }
+        restart_times.push(Instant::now());
+        drop(registration);
+        session = options.command.reopen_session(None, check_interrupt, &check_interrupt)?;
+    }
+}
 
 /// Replaces the volume's writer as `options.if_active` allows.
-pub(super) fn acquire_volume(
+fn acquire_volume(
     session: &Arc<Session>,
     registration: &Registration,
     options: &AttachOptions,
+    checked_version: Option<u64>,
     check_name: impl Fn(&str) -> Result<()>,
     open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
 ) -> Result<()> {
-    // A standby runs this too, so that a wrong option fails now, and not when it is needed.
-    let checked_version = check_database(session, options, None, &check_name, &open_trial)?;
     if options.if_active == IfActive::Fence {
         return registration.fence_writers(None);
     }

@@ -5,7 +5,8 @@
 //! - Nothing is fenced until the database has been chosen, and has opened read-only.
 //! - The fenced writer can have committed since that open, so every decision that depends on the
 //!   files is made after the fence.
-//! - The first failure is permanent. A writer never starts a second daemon, which would fence.
+//! - After the fence, the first failure is permanent. An open writer never starts a second daemon,
+//!   which would fence.
 
 mod acquisition;
 mod checkpoint_gate;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use pailfs_client::protocol::{FileInfo, Request, ScannedFile};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
 
-use self::acquisition::acquire_volume;
+use self::acquisition::open_writer_session;
 pub use self::checkpoint_gate::{CheckpointGate, Permit};
 pub use self::checkpoint_wait::{
     Blocker, CheckpointReason, CheckpointWait, count_thresholds, should_wait_before_alter,
@@ -69,9 +70,8 @@ impl Writer {
         check_name: impl Fn(&str) -> Result<()>,
         open_trial: impl Fn(Arc<ReplicaFiles>) -> Result<u64>,
     ) -> Result<Self> {
-        let session = options.command.open_session(check_interrupt)?;
-        let registration = Registration::register_writer(&options, instance_id, session.clone())?;
-        acquire_volume(&session, &registration, &options, check_name, open_trial)?;
+        let (session, registration) =
+            open_writer_session(&options, instance_id, check_interrupt, check_name, open_trial)?;
         let confirmation = Confirmation::new(session.clone());
         let mut writer = Self {
             session,

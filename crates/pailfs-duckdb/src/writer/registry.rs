@@ -8,35 +8,62 @@
 //!   only that writer. This also covers a takeover that the process has not noticed.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use pailfs_client::protocol::{Request, WriterIdentity};
-use pailfs_client::{Error, ErrorKind, Result, Session};
+use pailfs_client::protocol::{
+    KnownWriters, Request, UnclosedWriter, WriterHistory, WriterIdentity,
+};
+use pailfs_client::{Result, Session};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{AttachOptions, writer_log};
 
-/// The URL, and the values of the variables that select the store's endpoint.
-type VolumeKey = (String, Vec<OsString>);
+/// A writer id, or the hash of an address: the URL and the variables that select the store's endpoint.
+/// A volume can have several addresses, so each writer also has a record of its own. For a third kind
+/// of key, see [`Registration::hash_replacement`].
+type VolumeKey = u128;
+/// Set once the writer has opened.
+type SharedIdentity = Arc<OnceLock<WriterIdentity>>;
 
 static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::new());
 
 #[derive(Default)]
 struct VolumeRecord {
     /// The writers that are opening or open, each with the id of its DuckDB instance.
-    sessions: Vec<(Arc<Session>, usize)>,
+    sessions: Vec<(Arc<Session>, usize, SharedIdentity)>,
     /// The last writer that opened, until it closes as the volume's owner.
     last_writer: Option<WriterIdentity>,
+}
+
+impl VolumeRecord {
+    /// Returns the DuckDB instance of each working writer, and its identity unless it is opening.
+    fn list_working(&self) -> impl Iterator<Item = (usize, Option<WriterIdentity>)> {
+        let working = self.sessions.iter().filter(|(session, ..)| session.check_failure().is_ok());
+        working.map(|(_, instance_id, identity)| (*instance_id, identity.get().copied()))
+    }
 }
 
 /// One writer's entry in the registry. Dropping it closes the writer.
 pub(super) struct Registration {
     key: VolumeKey,
+    /// The first part of the address.
+    url: String,
     session: Arc<Session>,
+    instance_id: usize,
     is_takeover: bool,
-    identity: OnceLock<WriterIdentity>,
+    identity: SharedIdentity,
+}
+
+/// Returns the directory of a `file://` URL without symbolic links. It need not exist yet.
+fn resolve_links(url: &str) -> Option<String> {
+    let path = Path::new(url.strip_prefix("file://")?);
+    path.ancestors().find_map(|ancestor| {
+        let mut resolved = ancestor.canonicalize().ok()?;
+        resolved.extend(path.strip_prefix(ancestor).ok()?);
+        Some(format!("file://{}", resolved.display()))
+    })
 }
 
 impl Registration {
@@ -51,46 +78,91 @@ impl Registration {
         let endpoints =
             variables.filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_ENDPOINT_URL"));
         let url = &options.command.url;
-        let key = (url.clone(), endpoints.map(|(_, value)| value.clone()).collect());
+        let address = (
+            resolve_links(url).unwrap_or_else(|| url.clone()),
+            Vec::from_iter(endpoints.map(|(_, value)| value)),
+        );
+        let key = xxh3_128(format!("{address:?}").as_bytes());
         let mut volumes = VOLUMES.lock();
-        let record = volumes.entry(key.clone()).or_default();
-        let is_attached = record
-            .sessions
-            .iter()
-            .any(|(session, id)| *id == instance_id && session.check_failure().is_ok());
-        if is_attached && !options.is_takeover {
-            let message = format!(
-                "this DuckDB instance has already attached {url} as the writer: use that \
-                 attachment, detach it first, or add takeover=true to fence it"
-            );
-            return Err(Error::new(ErrorKind::InvalidArgument, message));
+        let record = volumes.entry(key).or_default();
+        if !options.is_takeover && record.list_working().any(|(id, _)| id == instance_id) {
+            return Err(KnownWriters::create_attached_error(url));
         }
-        record.sessions.push((session.clone(), instance_id));
-        Ok(Self { key, session, is_takeover: options.is_takeover, identity: OnceLock::new() })
+        let identity = Arc::<OnceLock<_>>::default();
+        record.sessions.push((session.clone(), instance_id, identity.clone()));
+        Ok(Self {
+            key,
+            url: address.0,
+            session,
+            instance_id,
+            is_takeover: options.is_takeover,
+            identity,
+        })
     }
 
     /// Fences all older writers. With `inactive_version`, replaces only the writer of that version.
     pub fn fence_writers(&self, inactive_version: Option<u64>) -> Result<()> {
-        let last_writer = VOLUMES.lock().get(&self.key).and_then(|record| record.last_writer);
-        // A forked child starts with its parent's `VOLUMES`, and an empty log.
-        let last_writer = writer_log::find_last_record(self.hash_key()).unwrap_or(last_writer);
-        let predecessor = last_writer.filter(|_| !self.is_takeover && inactive_version.is_none());
-        let identity =
-            self.session.call_daemon(&Request::Fence { predecessor, inactive_version })?;
-        let identity = *self.identity.get_or_init(|| identity);
-        VOLUMES.lock().entry(self.key.clone()).or_default().last_writer = Some(identity);
-        self.log_last_writer(Some(identity));
+        let known_writers = match self.is_takeover || inactive_version.is_some() {
+            true => KnownWriters::default(),
+            false => self.list_known_writers(&VOLUMES.lock()),
+        };
+        let history: WriterHistory =
+            self.session.call_daemon(&Request::Fence { known_writers, inactive_version })?;
+        let mut volumes = VOLUMES.lock();
+        let KnownWriters { predecessor, unclosed } = self.list_known_writers(&volumes);
+        for writer in unclosed.iter().filter(|writer| history.has_replaced(writer)) {
+            if predecessor == Some(writer.identity) {
+                volumes.remove(&writer.identity.writer_id.into());
+                log_last_writer(writer.identity.writer_id.into(), None);
+            } else {
+                let key = self.hash_replacement(writer.identity);
+                volumes.entry(key).or_default().last_writer = Some(writer.identity);
+                log_last_writer(key, Some(writer.identity));
+            }
+        }
+        let identity = *self.identity.get_or_init(|| history.current);
+        for key in self.list_keys() {
+            volumes.entry(key).or_default().last_writer = Some(identity);
+            log_last_writer(key, Some(identity));
+        }
         Ok(())
     }
 
-    fn hash_key(&self) -> u128 {
-        xxh3_128(format!("{:?}", self.key).as_bytes())
+    /// Returns the key of the record that this process has replaced `writer`, which had another
+    /// address, at this URL. It applies to no other URL, since this one can be that of a copy.
+    fn hash_replacement(&self, writer: WriterIdentity) -> VolumeKey {
+        xxh3_128(format!("{} {}", self.url, writer.writer_id).as_bytes())
     }
 
-    /// After a failure, as without `/proc`, only this copy of the extension knows `writer`.
-    fn log_last_writer(&self, writer: Option<WriterIdentity>) {
-        drop(writer_log::append_record(self.hash_key(), writer));
+    fn list_known_writers(&self, volumes: &BTreeMap<VolumeKey, VolumeRecord>) -> KnownWriters {
+        let mut last_writers =
+            BTreeMap::from_iter(volumes.iter().map(|(key, record)| (*key, record.last_writer)));
+        // A forked child starts with its parent's `VOLUMES`, and an empty log.
+        last_writers.extend(writer_log::read_last_records());
+        let working = Vec::from_iter(volumes.values().flat_map(VolumeRecord::list_working));
+        let unclosed = last_writers.iter().filter_map(|(key, last_writer)| {
+            let identity =
+                last_writer.filter(|writer| *key == VolumeKey::from(writer.writer_id))?;
+            if last_writers.contains_key(&self.hash_replacement(identity)) {
+                return None;
+            }
+            let is_working = working.iter().any(|(_, other)| *other == Some(identity));
+            let is_attached = working.contains(&(self.instance_id, Some(identity)));
+            Some(UnclosedWriter { identity, is_working, is_attached })
+        });
+        let predecessor = last_writers.get(&self.key).copied().flatten();
+        KnownWriters { predecessor, unclosed: unclosed.collect() }
     }
+
+    /// Returns the key of the address, and that of the writer once it has opened.
+    fn list_keys(&self) -> impl Iterator<Item = VolumeKey> {
+        self.identity.get().map(|writer| writer.writer_id.into()).into_iter().chain([self.key])
+    }
+}
+
+/// After a failure, as without `/proc`, only this copy of the extension knows `writer`.
+fn log_last_writer(key: VolumeKey, writer: Option<WriterIdentity>) {
+    drop(writer_log::append_record(key, writer));
 }
 
 impl Drop for Registration {
@@ -104,15 +176,22 @@ impl Drop for Registration {
             return;
         }
         let mut volumes = VOLUMES.lock();
-        let logged_writer = writer_log::find_last_record(self.hash_key()).flatten();
-        if was_owner && logged_writer.is_some_and(|writer| self.identity.get() == Some(&writer)) {
-            self.log_last_writer(None);
-        }
-        let record = volumes.entry(self.key.clone()).or_default();
-        record.sessions.retain(|(session, _)| !Arc::ptr_eq(session, &self.session));
-        record.last_writer.take_if(|writer| was_owner && self.identity.get() == Some(writer));
-        if record.sessions.is_empty() && record.last_writer.is_none() {
-            volumes.remove(&self.key);
+        let logged_writers = writer_log::read_last_records();
+        let is_released =
+            |writer: &WriterIdentity| was_owner && self.identity.get() == Some(writer);
+        for key in self.list_keys() {
+            if logged_writers
+                .get(&key)
+                .is_some_and(|logged| logged.as_ref().is_some_and(is_released))
+            {
+                log_last_writer(key, None);
+            }
+            let record = volumes.entry(key).or_default();
+            record.sessions.retain(|(session, ..)| !Arc::ptr_eq(session, &self.session));
+            record.last_writer.take_if(|writer| is_released(writer));
+            if record.sessions.is_empty() && record.last_writer.is_none() {
+                volumes.remove(&key);
+            }
         }
     }
 }

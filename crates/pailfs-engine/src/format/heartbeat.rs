@@ -35,7 +35,7 @@ impl TaggedRecord for HeartbeatRequest {
     const RECORD_MAGIC: &[u8; 8] = b"pailfsSB";
 }
 
-/// Names the newest writer, on a store that accepts `If-Match` for a missing key.
+/// Names the newest acknowledged manifest, on a store that accepts `If-Match` for a missing key.
 #[derive(Clone, prost::Message)]
 pub struct OwnerRecord {
     /// The writer.
@@ -44,6 +44,12 @@ pub struct OwnerRecord {
     /// Its epoch.
     #[prost(uint64, tag = "2")]
     pub epoch: u64,
+    /// The manifest's version.
+    #[prost(uint64, tag = "3")]
+    pub version: u64,
+    /// Its volume.
+    #[prost(fixed64, tag = "4")]
+    pub volume_id: u64,
 }
 
 impl TaggedRecord for OwnerRecord {
@@ -62,6 +68,9 @@ pub struct Heartbeat {
     /// Whether the sender will publish nothing more.
     #[prost(bool, tag = "3")]
     pub is_closed: bool,
+    /// For how long the sender's process has been paused in total, while it sent heartbeats.
+    #[prost(uint64, tag = "4")]
+    pub paused_milliseconds: u64,
 }
 
 impl TaggedRecord for Heartbeat {

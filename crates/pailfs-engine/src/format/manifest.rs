@@ -57,6 +57,10 @@ pub struct Manifest {
     /// The format, the required features and the retention.
     #[serde(skip)]
     pub settings: Settings,
+    /// Whether the writer keeps an owner record, with which readers must compare the manifest.
+    /// Unknown in format 1, and in a manifest of an earlier release.
+    #[serde(skip)]
+    pub has_owner_record: Option<bool>,
 }
 
 /// A writer that has been replaced.

@@ -46,6 +46,8 @@ struct ManifestFields {
     hash_seed: u64,
     #[prost(message, required, tag = "14")]
     settings: SettingsFields,
+    #[prost(bool, optional, tag = "15")]
+    has_owner_record: Option<bool>,
 }
 
 #[derive(Message)]
@@ -142,6 +144,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         inline_objects: inline_objects.collect(),
         hash_seed: manifest.hash_seed.0,
         settings: (&manifest.settings).into(),
+        has_owner_record: manifest.has_owner_record,
     };
     fields.encode_to_vec()
 }
@@ -172,5 +175,6 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         inline_objects: inline_objects.collect::<Result<_>>()?,
         hash_seed: HashSeed(fields.hash_seed),
         settings: fields.settings.into(),
+        has_owner_record: fields.has_owner_record,
     })
 }

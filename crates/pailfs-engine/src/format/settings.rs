@@ -132,6 +132,17 @@ impl Manifest {
         }
     }
 
+    /// Adopts `newest` if it has a higher revision, and returns whether it has. Readers can have
+    /// relied on this manifest's minimum age since, so the versions up to this one keep that.
+    pub(crate) fn restore_settings(&mut self, newest: &Settings) -> bool {
+        let is_outdated = newest.revision > self.settings.revision;
+        if is_outdated {
+            self.settings = Settings { min_age: self.settings.min_age, ..newest.clone() };
+            self.set_min_age(newest.min_age);
+        }
+        is_outdated
+    }
+
     /// Sets the minimum age. The versions up to this one keep a longer previous value.
     pub fn set_min_age(&mut self, min_age: Duration) {
         let settings = &mut self.settings;

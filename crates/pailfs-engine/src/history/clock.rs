@@ -1,12 +1,15 @@
-//! Ages on the store's clock that one forward step of that clock cannot increase.
+//! Ages that no steps of the store's clock can increase.
 //!
-//! The entries of the history divide the time since an event into intervals. A step lengthens only
-//! one of them, so the **confirmed age** is their sum without the longest. Time marks keep the
-//! intervals short while no restore point is stored.
+//! The **confirmed age** of an entry is at most the time for which collectors have listed it, on their
+//! own clocks. Unless that is one monotonic clock, it can be wrong too, and the store's clock must
+//! tolerate a step by itself: the entries divide the time since an event into intervals, of which the
+//! longest does not count. Time marks keep them short while no restore point is stored.
 
 use std::time::{Duration, SystemTime};
 
-/// A retention up to this is compared with the plain age, so that one `pailfs gc` applies it.
+use super::Entry;
+
+/// For a retention up to this the longest interval counts too, so that one `pailfs gc` applies it.
 const MAX_UNCONFIRMED_LIMIT: Duration = Duration::from_secs(60);
 
 pub(super) struct HistoryClock {
@@ -36,20 +39,31 @@ impl HistoryClock {
         self.now.duration_since(time).unwrap_or_default()
     }
 
-    /// Returns the confirmed age of the entry that was stored at `time`.
-    pub fn get_confirmed_age(&self, time: SystemTime) -> Duration {
+    /// Returns the confirmed age of `entry`.
+    pub fn get_confirmed_age(&self, entry: &Entry) -> Duration {
+        let Entry { time, listed_age, .. } = *entry;
         let later_times = &self.times[self.times.partition_point(|other| *other < time)..];
         let intervals =
             later_times.windows(2).filter_map(|pair| pair[1].duration_since(pair[0]).ok());
-        self.get_plain_age(time).saturating_sub(intervals.max().unwrap_or_default())
+        listed_age.duration.min(match listed_age.is_monotonic {
+            // The store's clock may have stepped backward.
+            true if !self.is_past(time) => Duration::MAX,
+            true => self.get_plain_age(time),
+            false => self.get_plain_age(time).saturating_sub(intervals.max().unwrap_or_default()),
+        })
     }
 
-    /// Whether the entry that was stored at `time` has reached the retention `limit`.
-    pub fn has_reached_age(&self, time: SystemTime, limit: Duration) -> bool {
-        match limit <= MAX_UNCONFIRMED_LIMIT {
-            true => self.get_plain_age(time) >= limit,
-            false => self.get_confirmed_age(time) >= limit,
-        }
+    /// Returns how much longer `entry` must be listed, if it has reached a short retention `limit` on the
+    /// store's clock.
+    pub fn find_expiry_delay(&self, entry: &Entry, limit: Duration) -> Option<Duration> {
+        let is_due = limit <= MAX_UNCONFIRMED_LIMIT.min(self.get_plain_age(entry.time));
+        is_due.then(|| limit.saturating_sub(entry.listed_age.duration))
+    }
+
+    /// Whether `entry` has reached the retention `limit`.
+    pub fn has_reached_age(&self, entry: &Entry, limit: Duration) -> bool {
+        self.get_confirmed_age(entry) >= limit
+            || self.find_expiry_delay(entry, limit) == Some(Duration::ZERO)
     }
 }
 

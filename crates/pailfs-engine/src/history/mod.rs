@@ -6,8 +6,7 @@
 //! - A restore point is stored as pending first, which already protects its objects. It is
 //!   completed only if none of them had been retired by then, so a late writer stores no restore
 //!   point that lacks objects.
-//! - Each attempt to store it as pending has another body. So late attempts cannot store it again
-//!   after its delete: the ETag that its completion requires does not come back.
+//! - Late requests can store its object again after its delete, which the [`summary`] shows.
 //! - The time of an entry is the store's, and is not earlier than the commit of its version.
 //! - A round that deletes a restore point still protects it. A reader stores its lease before it
 //!   checks that the restore point exists, so a round that misses the point finds the lease.
@@ -16,17 +15,22 @@
 
 mod clock;
 mod plan;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod thinning;
 
+use std::collections::BTreeMap;
+use std::mem::replace;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::future::try_join;
 use pailfs_store::{ObjectInfo, Store};
 pub(crate) use plan::HistoryPlan;
+use summary::{ListedAge, StoredSummary};
 
-use crate::format::{Envelope, Manifest};
+use crate::format::{Envelope, Manifest, VolumeId};
 use crate::keys::HISTORY_PREFIX;
 use crate::rollback::ManifestOrigin;
 use crate::stored_version::StoredManifest;
@@ -67,6 +71,8 @@ impl RestorePoint {
 enum EntryKind {
     RestorePoint,
     PendingRestorePoint,
+    /// The object of a restore point that the summary records as deleted.
+    DeletedRestorePoint,
     /// Only dates its version, and protects nothing.
     TimeMark,
     /// Exempts the restore point of its version from thinning.
@@ -79,6 +85,7 @@ struct Entry {
     origin: ManifestOrigin,
     kind: EntryKind,
     time: SystemTime,
+    listed_age: ListedAge,
 }
 
 /// Returns an upper bound of the time at which `object` was stored. S3 lists whole seconds. The
@@ -103,7 +110,8 @@ impl Entry {
         } else {
             (ManifestOrigin::parse_name(name)?, EntryKind::RestorePoint)
         };
-        Some(Self { origin, kind, time: get_latest_write_time(&object), key: object.key })
+        let (time, listed_age) = (get_latest_write_time(&object), ListedAge::default());
+        Some(Self { origin, kind, time, listed_age, key: object.key })
     }
 }
 
@@ -111,13 +119,29 @@ pub(crate) fn is_history_object(object: &ObjectInfo) -> bool {
     Entry::parse(object.clone()).is_some()
 }
 
-/// One listing of the history, sorted by version.
+/// One listing of the history.
 #[derive(Default)]
-pub(crate) struct History(Vec<Entry>);
+pub(crate) struct History {
+    /// Sorted by version.
+    entries: Vec<Entry>,
+    summary: StoredSummary,
+}
 
 impl History {
     fn list_entries(&self, kind: EntryKind) -> impl Iterator<Item = &Entry> {
-        self.0.iter().filter(move |entry| entry.kind == kind)
+        self.entries.iter().filter(move |entry| entry.kind == kind)
+    }
+
+    /// Returns the restore points, each with a time of its own. After a backward step of the store's
+    /// clock, points with one listed time need not be adjacent.
+    pub fn list_restore_points(&self) -> Vec<RestorePoint> {
+        let mut counts_by_time = BTreeMap::<SystemTime, u32>::new();
+        let describe = |Entry { key, origin, time, .. }: &Entry| {
+            let count = counts_by_time.entry(*time).or_default();
+            let time = *time + SAME_TIME_STEP * replace(count, *count + 1);
+            RestorePoint { key: key.clone(), version: origin.version, epoch: origin.epoch, time }
+        };
+        self.list_entries(EntryKind::RestorePoint).map(describe).collect()
     }
 
     /// Returns the origin of the newest complete restore point.
@@ -127,7 +151,7 @@ impl History {
 
     /// Returns the key and the origin of each entry, newest first.
     pub fn list_origins(&self) -> impl Iterator<Item = (&String, ManifestOrigin)> {
-        self.0.iter().rev().map(|entry| (&entry.key, entry.origin))
+        self.entries.iter().rev().map(|entry| (&entry.key, entry.origin))
     }
 }
 
@@ -139,24 +163,52 @@ impl ManifestOrigin {
 
 impl Volume {
     pub(crate) async fn read_history(&self) -> Result<History> {
-        let objects = self.store.list(HISTORY_PREFIX).await?;
+        let list_objects = async { Ok(self.store.list(HISTORY_PREFIX).await?) };
+        let (objects, mut summary) = try_join(list_objects, self.read_history_summary()).await?;
+        // Without a manifest, only a restore point shows that the summary is an earlier volume's.
+        if self.find_id().is_none() && !summary.record.deleted_ranges.is_empty() {
+            let volume_id = self.find_history_volume_id(&objects).await?;
+            if volume_id.is_some_and(|id| id.0 != summary.record.volume_id) {
+                summary = StoredSummary::default();
+            }
+        }
+        Ok(self.build_history(objects, summary))
+    }
+
+    /// Returns the volume id of the newest readable restore point among `objects`.
+    async fn find_history_volume_id(&self, objects: &[ObjectInfo]) -> Result<Option<VolumeId>> {
+        let entries = objects.iter().rev().cloned().filter_map(Entry::parse);
+        let points = Vec::from_iter(entries.filter(|entry| entry.kind == EntryKind::RestorePoint));
+        for Entry { key, .. } in points {
+            if let Some(object) = self.store.get(&key).await?
+                && let Ok(manifest) = Manifest::decode(&key, &object.body)
+            {
+                return Ok(Some(manifest.volume_id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Like [`Volume::read_history`], with a `summary` that was read before the call.
+    pub(crate) async fn read_history_after(&self, summary: StoredSummary) -> Result<History> {
+        Ok(self.build_history(self.store.list(HISTORY_PREFIX).await?, summary))
+    }
+
+    pub(crate) fn build_history(
+        &self,
+        objects: Vec<ObjectInfo>,
+        summary: StoredSummary,
+    ) -> History {
+        let now = self.store.get_platform().read_host_time();
         let mut entries: Vec<Entry> = objects.into_iter().filter_map(Entry::parse).collect();
         entries.sort_by_key(|entry| (entry.origin.version, entry.time));
-        Ok(History(entries))
+        entries.iter_mut().for_each(|entry| entry.apply_summary(&summary.record, &now));
+        History { entries, summary }
     }
 
     /// Returns the restore points, oldest version first. Reads no manifest.
     pub async fn list_restore_points(&self) -> Result<Vec<RestorePoint>> {
-        let history = self.read_history().await?;
-        let entries = Vec::from_iter(history.list_entries(EntryKind::RestorePoint));
-        let groups = entries.chunk_by(|first, second| first.time == second.time);
-        let describe = |(position, Entry { key, origin, time, .. }): (u32, &Entry)| RestorePoint {
-            key: key.clone(),
-            version: origin.version,
-            epoch: origin.epoch,
-            time: *time + SAME_TIME_STEP * position,
-        };
-        Ok(groups.flat_map(|group| (0..).zip(group.iter().copied())).map(describe).collect())
+        Ok(self.read_history().await?.list_restore_points())
     }
 
     /// Returns the manifest of `point`, or `None` if it has been thinned. Takes no lease.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use super::clock::{HistoryClock, get_interval_index};
+use super::summary::StoredSummary;
 use super::thinning::is_point_kept;
 use super::{Entry, EntryKind, History};
 use crate::Version;
@@ -28,6 +29,11 @@ pub(crate) struct HistoryPlan {
     pub lapsed_min_ages: Vec<PreviousMinAge>,
     /// The version to store a time mark for.
     pub time_mark: Option<ManifestOrigin>,
+    /// After this time, the restore points that have exceeded a short retention on the store's clock
+    /// have expired.
+    pub expiry_delay: Duration,
+    /// The summary to store, if it has changed.
+    pub summary: Option<StoredSummary>,
 }
 
 struct Planner<'a> {
@@ -49,7 +55,7 @@ impl History {
         let version = origin.version;
         let mut planner = Planner {
             history: self,
-            clock: HistoryClock::new(self.0.iter().map(|entry| entry.time), store_time),
+            clock: HistoryClock::new(self.entries.iter().map(|entry| entry.time), store_time),
             needed_mark_keys: BTreeSet::new(),
             needs_time_mark: false,
             plan: HistoryPlan { oldest_version: version, ..HistoryPlan::default() },
@@ -77,12 +83,17 @@ impl History {
 impl<'a> Planner<'a> {
     fn thin_restore_points(&mut self, retention: Duration) {
         let points: Vec<&Entry> = self.history.list_entries(EntryKind::RestorePoint).collect();
-        let times: Vec<SystemTime> = points.iter().map(|point| point.time).collect();
+        let delays =
+            points.iter().skip(1).map(|point| self.clock.find_expiry_delay(point, retention));
+        self.plan.expiry_delay = delays.flatten().max().unwrap_or_default();
+        for deleted in self.history.list_entries(EntryKind::DeletedRestorePoint) {
+            self.record_decision(deleted, false);
+        }
         let pins: Vec<&Entry> = self.history.list_entries(EntryKind::Pin).collect();
         let mut kept_times = Vec::new();
         for (index, point) in points.iter().enumerate() {
             let is_pinned = pins.iter().any(|pin| pin.origin.version == point.origin.version);
-            let is_kept = is_point_kept(&times, index, is_pinned, &self.clock, retention);
+            let is_kept = is_point_kept(&points, index, is_pinned, &self.clock, retention);
             kept_times.extend(is_kept.then_some(point.time));
             self.record_decision(point, is_kept);
         }
@@ -103,7 +114,7 @@ impl<'a> Planner<'a> {
             let marks = self.list_spaced_marks(retention);
             let later_marks = marks.into_iter().filter(|mark| mark.time > first_superseded_at);
             self.needed_mark_keys.extend(later_marks.map(|mark| &mark.key));
-            self.request_mark_after(self.history.0.iter(), retention);
+            self.request_mark_after(self.history.entries.iter(), retention);
         }
     }
 
@@ -119,8 +130,8 @@ impl<'a> Planner<'a> {
     /// Returns the newest version that is known to have been published `age` ago. Every older one
     /// has been superseded for that long.
     fn find_aged_version(&self, age: Duration) -> Version {
-        let is_aged = |entry: &&Entry| self.clock.get_confirmed_age(entry.time) >= age;
-        self.history.0.iter().rfind(is_aged).map_or(Version(0), |entry| entry.origin.version)
+        let is_aged = |entry: &&Entry| self.clock.get_confirmed_age(entry) >= age;
+        self.history.entries.iter().rfind(is_aged).map_or(Version(0), |entry| entry.origin.version)
     }
 
     fn protect_min_age(&mut self, min_age: Duration, version: Version) {
@@ -136,8 +147,7 @@ impl<'a> Planner<'a> {
     /// Keeps the newest time mark that has reached `min_age`, and the later ones.
     fn keep_min_age_marks(&mut self, min_age: Duration) {
         let marks = self.list_spaced_marks(min_age);
-        let start =
-            marks.iter().rposition(|mark| self.clock.get_confirmed_age(mark.time) >= min_age);
+        let start = marks.iter().rposition(|mark| self.clock.get_confirmed_age(mark) >= min_age);
         self.needed_mark_keys.extend(marks[start.unwrap_or(0)..].iter().map(|mark| &mark.key));
     }
 

@@ -1,3 +1,5 @@
+use pailfs_store::HostTime;
+
 use super::*;
 use crate::format::{Settings, WriterId};
 
@@ -12,6 +14,10 @@ struct Timeline {
     history: History,
     manifest: Manifest,
     now: SystemTime,
+    /// The store's time at which the collector's clocks showed zero.
+    host_started_at: SystemTime,
+    /// Empty if each round runs on another machine.
+    boot_id: &'static str,
 }
 
 impl Timeline {
@@ -20,19 +26,39 @@ impl Timeline {
         let manifest =
             Manifest { settings, ..Manifest::default() }.create_takeover(WriterId(1), "");
         let now = SystemTime::UNIX_EPOCH + Duration::from_secs(1_799_400_617);
-        Self { history: History::default(), manifest, now }
+        Self { history: History::default(), manifest, now, host_started_at: now - DAY, boot_id: "" }
+    }
+
+    fn step_store_clock(&mut self, step: Duration, is_forward: bool) {
+        for time in [&mut self.now, &mut self.host_started_at] {
+            *time = if is_forward { *time + step } else { *time - step };
+        }
     }
 
     fn add_entry(&mut self, kind: EntryKind) {
         let origin = self.manifest.get_origin();
         let key = format!("{} {kind:?} {:?}", origin.version, self.now);
-        self.history.0.push(Entry { key, origin, kind, time: self.now });
+        self.history.entries.push(Entry {
+            key,
+            origin,
+            kind,
+            time: self.now,
+            listed_age: ListedAge::default(),
+        });
     }
 
     fn run_round(&mut self) -> HistoryPlan {
-        let Self { history, manifest, now } = self;
+        let Self { history, manifest, now, host_started_at, boot_id } = self;
+        let elapsed = now.duration_since(*host_started_at).unwrap_or_default();
+        let host_time = HostTime { boot_id: (*boot_id).into(), monotonic: elapsed, wall: elapsed };
+        for entry in &mut history.entries {
+            entry.apply_summary(&history.summary.record, &host_time);
+        }
         let plan = history.plan_round(&manifest.settings, *now, manifest.get_origin());
-        history.0.retain(|entry| !plan.obsolete_keys.contains(&entry.key));
+        if let Some(summary) = history.update_summary(&plan, &host_time) {
+            history.summary = summary;
+        }
+        history.entries.retain(|entry| !plan.obsolete_keys.contains(&entry.key));
         manifest.settings.previous_min_ages.retain(|age| !plan.lapsed_min_ages.contains(age));
         if plan.time_mark.is_some() {
             self.add_entry(EntryKind::TimeMark);
@@ -107,7 +133,7 @@ fn state_of_an_idle_period_is_kept_for_the_retention_after_it_is_superseded() {
     assert_eq!(timeline.list_ages(), [DAY * 8, DAY]);
     timeline.stay_idle(HOUR * 2);
     assert_eq!(timeline.list_ages(), [DAY + HOUR * 2]);
-    assert_eq!(timeline.history.0.len(), 1, "a time mark remains");
+    assert_eq!(timeline.history.entries.len(), 1, "a time mark remains");
 }
 
 #[test]
@@ -122,7 +148,7 @@ fn pinned_point_is_kept_for_the_retention_and_then_expires_with_its_pin() {
         assert!(kept_versions.len() <= MAX_POINT_COUNT + 1, "minute {minute}");
     }
     timeline.commit_each_minute(HOUR * 4);
-    assert!(timeline.history.0.iter().all(|entry| entry.origin.version > pinned_version));
+    assert!(timeline.history.entries.iter().all(|entry| entry.origin.version > pinned_version));
 }
 
 #[test]
@@ -150,6 +176,37 @@ fn a_step_of_the_clock_keeps_the_history() {
         assert!(kept_versions.len() + 4 >= expected.len(), "{kept_versions:?}");
         timeline.commit_each_minute(HOUR);
         assert!(timeline.run_round().kept_versions.contains(expected.first().unwrap()));
+    }
+}
+
+#[test]
+fn repeated_steps_of_the_store_clock_shorten_no_age_limit() {
+    for boot_id in ["", "boot"] {
+        for directions in [[true, true, true], [false, true, true], [true, false, true]] {
+            let mut timeline = Timeline { boot_id, ..Timeline::new(DAY) };
+            timeline.manifest.set_min_age(DAY);
+            timeline.commit_each_minute(HOUR);
+            let oldest_version = timeline.run_round().kept_versions.pop_first();
+            for is_forward in directions {
+                timeline.step_store_clock(DAY * 30, is_forward);
+                timeline.commit_each_minute(MINUTE * 10);
+                let plan = timeline.run_round();
+                assert_eq!(plan.kept_versions.first(), oldest_version.as_ref(), "{directions:?}");
+                assert!(plan.kept_versions.len() > 20, "{:?}", plan.kept_versions);
+                assert_eq!(plan.oldest_version, Version(0));
+            }
+        }
+    }
+}
+
+#[test]
+fn one_machine_expires_the_history_in_its_next_round_even_after_a_backward_step() {
+    for step in [Duration::ZERO, DAY * 30] {
+        let mut timeline = Timeline { boot_id: "boot", ..Timeline::new(DAY) };
+        timeline.commit_each_minute(MINUTE * 5);
+        timeline.step_store_clock(step, false);
+        timeline.now += DAY;
+        assert_eq!(timeline.run_round().kept_versions.len(), 1);
     }
 }
 
@@ -192,7 +249,7 @@ fn lowered_minimum_age_applies_until_its_versions_have_aged() {
     timeline.commit_each_minute(MINUTE * 15);
     assert_eq!(timeline.run_round().oldest_version, timeline.manifest.version);
     assert_eq!(timeline.manifest.settings.previous_min_ages, []);
-    assert!(timeline.history.0.is_empty());
+    assert!(timeline.history.entries.is_empty());
 }
 
 #[test]
@@ -203,4 +260,16 @@ fn write_time_is_rounded_up_to_the_precision_of_the_store() {
         let expected = SystemTime::UNIX_EPOCH + Duration::from_millis(expected_millis);
         assert_eq!(get_latest_write_time(&object), expected);
     }
+}
+
+#[test]
+fn restore_points_with_one_listed_time_get_distinct_times() {
+    let mut timeline = Timeline::new(DAY);
+    timeline.commit_after(MINUTE);
+    timeline.commit_after(MINUTE);
+    timeline.step_store_clock(MINUTE * 2, false);
+    timeline.commit_after(MINUTE);
+    let points = timeline.history.list_restore_points();
+    let offsets = points.iter().map(|point| point.time.duration_since(timeline.now).ok());
+    assert_eq!(Vec::from_iter(offsets), [Duration::ZERO, MINUTE, SAME_TIME_STEP].map(Some));
 }

@@ -6,8 +6,9 @@
 //! points in the same order. The oldest point has no predecessor that could stand in for it, and
 //! is kept until it expires, as a pinned one is. See journal/history-thinning.md.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use super::Entry;
 use super::clock::{HistoryClock, get_interval_index};
 
 /// This many of the newest restore points are not thinned before they expire.
@@ -23,21 +24,21 @@ fn get_spacing(age: Duration, retention: Duration) -> Duration {
     Duration::from_secs(1 << limit.as_secs().max(MIN_SPACING_SECONDS).ilog2())
 }
 
-/// Whether the restore point at `index` is kept. `times` has all points, oldest version first.
+/// Whether the restore point at `index` is kept. `points` has all points, oldest version first.
 pub(super) fn is_point_kept(
-    times: &[SystemTime],
+    points: &[&Entry],
     index: usize,
     is_pinned: bool,
     clock: &HistoryClock,
     retention: Duration,
 ) -> bool {
-    let Some(&superseded_at) = times.get(index + 1) else { return !retention.is_zero() };
-    let spacing = get_spacing(clock.get_confirmed_age(superseded_at), retention);
-    let spans_multiple =
-        get_interval_index(times[index], spacing) != get_interval_index(superseded_at, spacing);
+    let Some(successor) = points.get(index + 1) else { return !retention.is_zero() };
+    let spacing = get_spacing(clock.get_confirmed_age(successor), retention);
+    let spans_multiple = get_interval_index(points[index].time, spacing)
+        != get_interval_index(successor.time, spacing);
     // Points with equal times are listed with an offset by their index, which thinning must not shift.
-    let first_unthinned = times.len().saturating_sub(UNTHINNED_POINT_COUNT);
-    let is_recent = index >= first_unthinned || times[index] == times[first_unthinned];
+    let first_unthinned = points.len().saturating_sub(UNTHINNED_POINT_COUNT);
+    let is_recent = index >= first_unthinned || points[index].time == points[first_unthinned].time;
     let is_exempt = is_recent || is_pinned || index == 0;
-    !clock.has_reached_age(superseded_at, retention) && (spans_multiple || is_exempt)
+    !clock.has_reached_age(successor, retention) && (spans_multiple || is_exempt)
 }

@@ -55,8 +55,15 @@ impl Maintenance {
             (liveness.catalog.list_retired(), origin, version)
         };
         let (own_lease_key, started_at) = (state.lease.get_valid_key(), volume.get_time());
-        let basis =
-            RoundBasis { store_time, started_at, origin, version, is_writer: true, own_lease_key };
+        let basis = RoundBasis {
+            store_time,
+            started_at,
+            origin,
+            version,
+            is_writer: true,
+            own_lease_key,
+            is_dry_run: false,
+        };
         let protection = volume.read_protection(&basis).await.map_err(|error| match error {
             Error::RolledBack { .. } => state.fail(error),
             _ => error,
@@ -69,6 +76,7 @@ impl Maintenance {
         let volume = &self.state.volume;
         let mut keys = Vec::from_iter(protection.list_obsolete_keys());
         keys.extend(retired.iter().map(|object_id| object_id.format_key(volume.get_id())));
+        volume.store_history_summary(&protection.history).await?;
         volume.store.delete(&keys).await?;
         if !retired.is_empty() {
             tracing::info!(object_count = retired.len(), "deleted retired objects");

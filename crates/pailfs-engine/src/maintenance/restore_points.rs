@@ -7,12 +7,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::try_join;
 use pailfs_store::{Condition, Priority, PutOutcome, StoreError};
 use tokio::time::sleep;
 
 use super::Maintenance;
 use crate::format::{Envelope, Manifest};
 use crate::history::PENDING_BYTES;
+use crate::writer::Edit;
 use crate::{Result, Version};
 
 /// The writer checks this often in each maintenance interval whether a restore point is due.
@@ -88,10 +90,17 @@ impl Maintenance {
     async fn store_head(&self, newest: &mut Option<NewestPoint>) -> Result<()> {
         let (state, volume) = (&self.state, &self.state.volume);
         let flush_guard = self.liveness.lock().await;
-        let manifest = state.get_snapshot().get_manifest().clone();
+        let mut manifest = state.get_snapshot().get_manifest().clone();
         let settings_revision = manifest.settings.revision;
         if newest.as_ref().is_none_or(|newest| newest.settings_revision != settings_revision) {
-            let version = volume.list_restore_points().await?.last().map(|point| point.version);
+            let (points, summary) =
+                try_join(volume.list_restore_points(), volume.read_history_summary()).await?;
+            if summary.record.is_point_deleted(manifest.version) {
+                // History has been off, and a deleted restore point cannot be stored again.
+                state.publish(Edit::new(|_| {})).await?;
+                manifest = state.get_snapshot().get_manifest().clone();
+            }
+            let version = points.last().map(|point| point.version);
             *newest = Some(NewestPoint { version: version.unwrap_or_default(), settings_revision });
         }
         if !self.needs_point(&manifest, newest.as_ref()) {
@@ -118,9 +127,9 @@ impl Maintenance {
             // An earlier attempt has completed without a reply.
             superseded => superseded,
         };
-        if !matches!(stored, PutOutcome::Superseded(None)) {
-            *newest = Some(NewestPoint { version: manifest.version, settings_revision });
-        }
+        let is_deleted = matches!(stored, PutOutcome::Superseded(None));
+        *newest =
+            (!is_deleted).then_some(NewestPoint { version: manifest.version, settings_revision });
         Ok(())
     }
 }

@@ -9,6 +9,8 @@
 //!   handing the head out, except while the store is unreachable: then it is handed out until the
 //!   lease ends.
 //! - A store that throttles or refuses requests, or that answers for another key, is reachable.
+//! - An outage can end at any time, so only the failure of a poll that was sent after a request
+//!   arrived exempts that request from its bound.
 //! - A reader writes nothing but its leases, and can [do without them](crate::leaseless).
 
 mod open_retries;
@@ -48,8 +50,20 @@ const REJECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const PROXY_TIMEOUT: Duration = Duration::from_secs(15);
 /// While the store is unreachable, waiting callers start a new poll this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// With this many polls in flight, as in a silent outage, the poll interval applies instead.
+const MAX_PROBING_POLLS: usize = 20;
 /// How long a caller waits for such a poll, at least, before it accepts the old head.
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Which failed polls end a wait for a head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OutageEvidence {
+    /// Recent ones, although the outage can have ended since. Before the caller serves the old
+    /// head, it must check [`Reader::get_failed_poll_time`].
+    RecentPolls,
+    /// Recent ones, of which one was sent after the wait began.
+    LaterPoll,
+}
 
 /// The newest snapshot that a reader knows.
 #[derive(Clone)]
@@ -204,6 +218,11 @@ impl Reader {
         are_polls_answered || is_behind_replying_store || volume.store.is_reachable()
     }
 
+    /// Returns the [`Volume::get_time`] at which the newest of the failed polls was sent.
+    pub fn get_failed_poll_time(&self) -> Option<Duration> {
+        self.0.state.lock().failed_poll_sent_at
+    }
+
     /// Keeps the reader polling at its full rate. Returns whether it was idle.
     pub fn record_activity(&self) -> bool {
         let was_idle = self.0.is_idle();
@@ -221,8 +240,18 @@ impl Reader {
 
     /// Returns a head that includes every sync completed `max_staleness` before this call, and
     /// that has the whole lease duration left. Waits through throttling. If the store is
-    /// unreachable, returns the old head after a short wait, or fails if its lease has ended.
+    /// unreachable, returns the old head once a poll that was sent after this call has failed, or
+    /// fails if its lease has ended.
     pub async fn wait_for_head(&self, max_staleness: Duration) -> Result<Head> {
+        self.wait_for_head_or_outage(max_staleness, OutageEvidence::LaterPoll).await
+    }
+
+    /// Like [`Reader::wait_for_head`], but returns a head beyond `max_staleness` on `evidence`.
+    pub async fn wait_for_head_or_outage(
+        &self,
+        max_staleness: Duration,
+        evidence: OutageEvidence,
+    ) -> Result<Head> {
         let Poller { volume, .. } = &*self.0;
         let arrived_at = volume.get_time();
         let required_at = arrived_at.saturating_sub(max_staleness);
@@ -254,12 +283,25 @@ impl Reader {
                 self.0.start_poll(
                     (volume.get_time() - required_at).min(volume.options.poll_interval),
                 );
-            } else if waited_unreachable
-                < PROBE_INTERVAL + MIN_PROBE_TIMEOUT.max(volume.store.get_latency() * 4)
-            {
-                self.0.start_poll(PROBE_INTERVAL);
             } else {
-                return head.snapshot.check_lease().map(|()| head);
+                let has_waited = waited_unreachable
+                    >= PROBE_INTERVAL + MIN_PROBE_TIMEOUT.max(volume.store.get_latency() * 4);
+                let silence = volume.get_time().saturating_sub(volume.store.get_last_reply_time());
+                let needs_later_poll = evidence == OutageEvidence::LaterPoll
+                    && head.confirmed_at < required_at
+                    && head.snapshot.check_lease().is_ok();
+                let is_outage = if self.get_failed_poll_time() >= Some(arrived_at) {
+                    has_waited || silence > MIN_SILENCE_DURATION
+                } else {
+                    has_waited && !needs_later_poll
+                };
+                if is_outage {
+                    return head.snapshot.check_lease().map(|()| head);
+                }
+                let may_probe = self.0.state.lock().running_count < MAX_PROBING_POLLS;
+                let interval =
+                    if may_probe { PROBE_INTERVAL } else { volume.options.poll_interval };
+                self.0.start_poll(interval);
             }
             match self.0.state.lock().store_error.clone() {
                 Some(error @ StoreError::Rejected(_)) if waited > REJECTION_TIMEOUT => {

@@ -59,6 +59,8 @@ pub(super) struct PollState {
     pub answered_count: u64,
     /// The number of polls that have failed since the last answered one.
     pub failed_count: u64,
+    /// When the newest of the failed polls was sent.
+    pub failed_poll_sent_at: Option<Duration>,
     /// When the last poll ended.
     pub last_ended_at: Duration,
     /// The store's error for the last poll, if it failed.
@@ -122,6 +124,7 @@ impl Poller {
 
     async fn run_poll(self: Arc<Self>) {
         let store = self.volume.store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
+        let sent_at = self.volume.get_time();
         let mut outcome = self.poll_with_probe(&store).await;
         if matches!(outcome, Ok(false)) && self.restore_lease().await {
             outcome = self.poll_with_probe(&store).await;
@@ -134,7 +137,10 @@ impl Poller {
             Err(Error::Store(error)) => Some(error.clone()),
             _ => None,
         };
-        state.failed_count += u64::from(state.store_error.is_some());
+        if state.store_error.is_some() {
+            state.failed_count += 1;
+            state.failed_poll_sent_at = state.failed_poll_sent_at.max(Some(sent_at));
+        }
         let is_permanent =
             state.has_diverged && matches!(state.manifest_error, Some(Error::VolumeReplaced(_)));
         if !is_permanent && !matches!(outcome, Err(Error::Store(_))) {

@@ -1,7 +1,10 @@
 //! A manifest that is missing, corrupt or rolled back, and the counters of its replacement.
 
+use std::ops::Range;
+
 use futures::future::try_join;
 use pailfs_store::Condition;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::StoredVersion;
 use crate::format::{FeatureRole, Format, Manifest, ObjectId, ObjectKind, WriterId};
@@ -24,6 +27,14 @@ pub struct LostManifest {
 }
 
 impl Manifest {
+    /// Returns the counters of the objects that a writer stores to replace a lost manifest with this
+    /// version. They hold no later commit, and no other writer counts this far.
+    pub(crate) fn compute_replacement_counters(&self) -> Range<u64> {
+        let hash = xxh3_64(self.get_origin().format_name().as_bytes());
+        let start = (1 << 62) | (hash >> 34 << 32);
+        start..start + (1 << 32)
+    }
+
     /// Fails if a lost manifest has been replaced since `basis`, which was read earlier. The
     /// replacement can refer to objects that `basis` has retired.
     pub(crate) fn check_no_reset_since(&self, basis: ManifestOrigin) -> Result<()> {
@@ -100,8 +111,12 @@ impl LostManifest {
         };
         let later_reference = manifest.find_later_reference(&leases, &snapshots, &history);
         let writer_lease = leases.iter().find(|lease| lease.may_be_writer_since(manifest.epoch));
+        let replacement_counters = manifest.compute_replacement_counters();
         let later_log = objects.iter().find(|(id, _)| {
-            id.kind == ObjectKind::Log && id.epoch >= manifest.epoch && !records.contains_key(id)
+            id.kind == ObjectKind::Log
+                && id.epoch >= manifest.epoch
+                && !records.contains_key(id)
+                && !replacement_counters.contains(&id.counter)
         });
         let other_branch = self
             .rolled_back
@@ -139,6 +154,11 @@ impl LostManifest {
         let volume = source.get_volume();
         let (leases, stored) =
             try_join(volume.read_leases(), volume.list_stored_versions()).await?;
+        let (recorded_version, history) =
+            try_join(volume.read_recorded_version(), volume.read_history()).await?;
+        let history_versions = history.list_origins().map(|(_, origin)| origin.version);
+        let recorded_versions =
+            history_versions.chain(history.get_last_deleted_version()).chain(recorded_version);
         let mut manifests = vec![source.get_manifest().clone()];
         manifests.extend(self.rolled_back.as_deref().cloned());
         for stored_version in &stored.versions {
@@ -152,6 +172,7 @@ impl LostManifest {
         let counters = (manifests.iter().map(|manifest| manifest.version.0))
             .chain(stored.versions.iter().map(|stored| stored.get_version().0))
             .chain(leases.iter().filter_map(|lease| Some(lease.record.as_ref().ok()?.version.0)))
+            .chain(recorded_versions.map(|version| version.0))
             .chain(objects.iter().map(|(id, _)| id.epoch.0));
         let counter = counters.fold(0, u64::max) + COUNTER_GAP;
         let newest = manifests.iter().max_by_key(|m| (m.get_format(), m.get_sequence_key()));

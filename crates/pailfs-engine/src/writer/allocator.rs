@@ -46,6 +46,12 @@ impl ObjectAllocator {
         ObjectPin { object_id, allocator: self.clone() }
     }
 
+    /// Makes `counter` the lowest one of later objects.
+    pub fn advance_counter(&self, counter: u64) {
+        let mut pins = self.pins.lock();
+        pins.next_counter = pins.next_counter.max(counter);
+    }
+
     pub fn get_pins(&self) -> PinSet {
         self.pins.lock().clone()
     }

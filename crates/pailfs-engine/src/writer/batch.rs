@@ -13,6 +13,10 @@ use crate::index::LayerBuilder;
 use crate::maintenance::ReferenceChanges;
 use crate::{ChunkKey, FileId, Result};
 
+/// With at most this much inline, the manifest fits a server's default send buffer of 208 KiB. Its
+/// download then releases the key's lock even if the reader is cut off.
+const MAX_BUFFERED_INLINE_BYTES: usize = 128 << 10;
+
 /// Changes that are published together or not at all. Batches must be committed one at a time.
 #[derive(Default)]
 pub struct Batch {
@@ -102,7 +106,9 @@ impl<'a> EditBuilder<'a> {
         let carried = snapshot.get_manifest().inline_objects.values();
         let inline_bytes: usize =
             carried.chain(unstored.iter().map(|(_, body)| body)).map(Bytes::len).sum();
-        if inline_bytes as u64 > state.volume.options.max_inline_bytes {
+        let could_block_commits = inline_bytes > MAX_BUFFERED_INLINE_BYTES
+            && state.volume.store.do_downloads_block_writes();
+        if inline_bytes as u64 > state.volume.options.max_inline_bytes || could_block_commits {
             for (object, _) in std::mem::take(&mut unstored) {
                 object.stored.wait().await;
             }

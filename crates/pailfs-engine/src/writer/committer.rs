@@ -135,6 +135,8 @@ pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Request
         let (snapshot, etag) = state.head.lock().clone();
         let mut manifest = snapshot.get_manifest().create_successor();
         drop(snapshot);
+        // An earlier release's change of the settings drops this field.
+        manifest.has_owner_record = Some(state.owner_etag.lock().is_some());
         for (edit, _) in &mut group {
             edit.apply.take().into_iter().for_each(|apply| apply(&mut manifest));
             for (object, body) in &edit.inline_objects {
@@ -174,7 +176,10 @@ async fn replace_manifest(
     let current = loop {
         let outcome = store.put_if(MANIFEST_KEY, manifest.encode(), Condition::IfMatch(etag)).await;
         let outcome = match outcome {
-            Ok(PutOutcome::Applied(etag)) => state.check_owner_record(&store, etag).await,
+            Ok(applied @ PutOutcome::Applied(_)) => {
+                let superseded = state.advance_owner_record(&store, &manifest).await;
+                superseded.map(|superseded| superseded.unwrap_or(applied))
+            }
             outcome => outcome.map_err(Error::from),
         };
         let current = match outcome {
@@ -193,7 +198,8 @@ async fn replace_manifest(
         let has_new_settings = current.writer_id == manifest.writer_id
             && current.settings.revision > manifest.settings.revision;
         if has_new_settings && current.version == manifest.version {
-            let failure = state.check_owner(&current).err();
+            let recorded = state.advance_owner_record(&store, &current).await;
+            let failure = recorded.and(state.check_owner(&current)).err();
             state.record_publication(current, current_etag, sent_at);
             return (Ok(true), failure);
         }
@@ -219,6 +225,8 @@ async fn replace_manifest(
     }
     let is_published = last_version == Some(manifest.version);
     if is_published {
+        // The successor can have ended before it stored its record. This writer has failed anyway.
+        drop(state.advance_owner_record(&store, &manifest).await);
         state.head.lock().0 = Snapshot::new(&state.volume, manifest, &state.version_pins);
     }
     (Ok(is_published), Some(failure))

@@ -1,27 +1,64 @@
 //! A writer's heartbeats. It sends them only on a standby's request, so that a volume without a
 //! standby costs one GET a second and no PUT. They never touch the manifest, or delay a commit.
 
+use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use pailfs_store::{Condition, Priority, PutOutcome, Store};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::WriterState;
 use crate::format::{Envelope, Heartbeat, HeartbeatRequest};
 use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY};
-use crate::{Error, Result};
+use crate::{Error, Result, Volume};
 
 /// The interval of heartbeats, and of the polls for a request.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of heartbeats that answer one request. A standby repeats its request before the last
 /// one.
 const HEARTBEATS_PER_REQUEST: usize = 60;
+/// The interval of the timer that detects pauses. A shorter delay of that timer is no pause.
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Measures the pauses of this process, so that a standby can tell them from delays of the store.
+struct PauseTimer<'a> {
+    volume: &'a Volume,
+    /// The time of the last check, and the total of the pauses until then.
+    last_check: Mutex<(Duration, Duration)>,
+}
+
+impl<'a> PauseTimer<'a> {
+    fn new(volume: &'a Volume, paused_duration: Duration) -> Self {
+        Self { volume, last_check: Mutex::new((volume.get_time(), paused_duration)) }
+    }
+
+    /// Returns the total of the pauses. Valid only while [`Self::check_periodically`] runs.
+    fn measure_pauses(&self) -> Duration {
+        let ((checked_at, total), now) = (&mut *self.last_check.lock(), self.volume.get_time());
+        let delay = now.saturating_sub(*checked_at + PAUSE_CHECK_INTERVAL);
+        if delay > PAUSE_CHECK_INTERVAL {
+            *total += delay;
+        }
+        *checked_at = now;
+        *total
+    }
+
+    async fn check_periodically(&self) -> Infallible {
+        loop {
+            sleep(PAUSE_CHECK_INTERVAL).await;
+            self.measure_pauses();
+        }
+    }
+}
 
 pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
     let (store, mut last_etag) = (state.get_store(Priority::Control), None);
-    let mut condition = Condition::IfAbsent;
+    let (mut condition, mut paused_duration) = (Condition::IfAbsent, Duration::ZERO);
     sleep(HEARTBEAT_INTERVAL).await;
     loop {
         let object = store.get(HEARTBEAT_REQUEST_KEY).await.ok().flatten();
@@ -32,24 +69,39 @@ pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
             sleep(HEARTBEAT_INTERVAL).await;
             continue;
         }
-        for _ in 0..HEARTBEATS_PER_REQUEST {
-            let outcome = state.put_heartbeat(&store, &mut condition).await;
-            state.volume.record_outcome("heartbeat", &outcome);
-            sleep(HEARTBEAT_INTERVAL).await;
-        }
+        let timer = PauseTimer::new(&state.volume, paused_duration);
+        let send_heartbeats = async {
+            for _ in 0..HEARTBEATS_PER_REQUEST {
+                let reported_duration = timer.measure_pauses();
+                let outcome = state.put_heartbeat(&store, &mut condition, reported_duration).await;
+                state.volume.record_outcome("heartbeat", &outcome);
+                // A pause during the PUT is reported at once.
+                if timer.measure_pauses() == reported_duration {
+                    sleep(HEARTBEAT_INTERVAL).await;
+                }
+            }
+        };
+        select(pin!(send_heartbeats), pin!(timer.check_periodically())).await;
+        paused_duration = timer.measure_pauses();
     }
 }
 
 impl WriterState {
-    fn encode_heartbeat(&self, is_closed: bool) -> Bytes {
+    fn encode_heartbeat(&self, is_closed: bool, paused_duration: Duration) -> Bytes {
         let (writer_id, nonce) = (self.allocator.writer_id.0, self.volume.generate_random());
-        Heartbeat { writer_id, nonce, is_closed }.encode()
+        let paused_milliseconds = paused_duration.as_millis() as u64;
+        Heartbeat { writer_id, nonce, is_closed, paused_milliseconds }.encode()
     }
 
     /// The PUT is conditional, so that a late copy cannot replace the record of the close.
-    async fn put_heartbeat(&self, store: &Store, condition: &mut Condition) -> Result<()> {
+    async fn put_heartbeat(
+        &self,
+        store: &Store,
+        condition: &mut Condition,
+        paused_duration: Duration,
+    ) -> Result<()> {
         loop {
-            let body = self.encode_heartbeat(false);
+            let body = self.encode_heartbeat(false, paused_duration);
             *condition = match store.put_if(HEARTBEAT_KEY, body, condition.clone()).await? {
                 PutOutcome::Applied(etag) => {
                     *condition = Condition::IfMatch(etag);
@@ -65,7 +117,8 @@ impl WriterState {
     pub(super) async fn announce_close(&self, failure: &Error) {
         // The key then belongs to another writer, or to no volume.
         if !matches!(failure, Error::Fenced(_) | Error::VolumeReplaced(_)) {
-            let outcome = self.volume.store.put(HEARTBEAT_KEY, self.encode_heartbeat(true)).await;
+            let body = self.encode_heartbeat(true, Duration::ZERO);
+            let outcome = self.volume.store.put(HEARTBEAT_KEY, body).await;
             self.volume.record_outcome("heartbeat", &outcome);
         }
     }

@@ -12,6 +12,10 @@ use crate::{Epoch, LeaseInfo, Result, Volume};
 /// A writer stores its first lease one round trip after its first manifest. Until the manifest has
 /// this age, a missing lease therefore proves nothing.
 pub(crate) const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// That PUT can be slow, or meet an outage. A writer is fenced for lack of a lease only once its
+/// manifest has this age, or its lease has been seen.
+const SLOW_LEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a standby reads all leases. In between, it reads only the writer's.
 const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -47,22 +51,32 @@ impl LeaseWatch {
             None => false,
         };
         if !is_held {
-            self.0 = read_live_lease(volume, manifest).await?;
+            let was_seen = self.0.as_ref().is_some_and(|lease| lease.epoch == manifest.epoch);
+            let timeout = if was_seen { Duration::ZERO } else { SLOW_LEASE_TIMEOUT };
+            self.0 = read_live_lease(volume, manifest, timeout).await?;
         }
         Ok(self.0.as_ref().map(|lease| lease.evidence.clone()))
     }
 }
 
-async fn read_live_lease(volume: &Volume, manifest: &Manifest) -> Result<Option<LiveLease>> {
+/// Waits for a missing lease until `manifest` has the age `timeout`.
+async fn read_live_lease(
+    volume: &Volume,
+    manifest: &Manifest,
+    timeout: Duration,
+) -> Result<Option<LiveLease>> {
     let published_at = volume.store.get(MANIFEST_KEY).await?.map(|object| object.modified_at);
     let store_time = volume.store.read_store_time().await?;
     let manifest_age = published_at.and_then(|time| store_time.duration_since(time).ok());
-    sleep(FIRST_LEASE_TIMEOUT.saturating_sub(manifest_age.unwrap_or_default())).await;
+    let deadline = volume.get_time() + timeout.saturating_sub(manifest_age.unwrap_or_default());
     // A damaged lease may belong to the writer.
     let is_writer_lease = |lease: &LeaseInfo| {
         !lease.has_older_epoch(manifest.epoch)
             && lease.record.as_ref().map_or(true, |record| record.writer_epoch.is_some())
     };
+    while volume.get_time() < deadline && !volume.read_leases().await?.iter().any(is_writer_lease) {
+        sleep(LEASE_POLL_INTERVAL).await;
+    }
     volume.wait_for_selected_leases(is_writer_lease).await?;
     let basis = RoundBasis::new(store_time, volume.get_time(), manifest.get_origin());
     let mut leases = volume.read_leases().await?;

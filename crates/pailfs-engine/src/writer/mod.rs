@@ -59,6 +59,11 @@ const FINAL_MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// With this many recent layers a commit waits for a flush, and fails if the flush fails. Readers
 /// download the manifest after each commit, so it must stay small even if a table is damaged.
 const MAX_UNFLUSHED_LAYERS: usize = 1024;
+/// At each multiple of this many recent layers, a commit waits for a flush and ignores its result.
+/// Otherwise the manifest would grow for as long as a large merge runs.
+const FLUSH_WAIT_LAYER_COUNT: usize = 256;
+/// Limits that wait, so that a blocked flush fails no commit before [`MAX_UNFLUSHED_LAYERS`].
+const FLUSH_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The one owner of a volume. Dropping it is like a crash: nothing further is published.
 pub struct Writer {
@@ -80,8 +85,8 @@ pub(crate) struct WriterState {
     /// Cancelled after `failure` is set.
     pub shutdown: CancellationToken,
     failure: OnceLock<Error>,
-    /// Whether each commit must read the [owner record](owner_record).
-    has_owner_record: bool,
+    /// The ETag of this writer's [owner record](owner_record), if the store needs one.
+    owner_etag: Mutex<Option<ETag>>,
     /// The last manifest that this writer has published.
     head: Mutex<(Snapshot, ETag)>,
     /// No newer writer had opened at this [`Volume::get_time`].
@@ -98,7 +103,7 @@ impl WriterState {
         volume: &Arc<Volume>,
         manifest: Manifest,
         etag: ETag,
-        has_owner_record: bool,
+        owner_etag: Option<ETag>,
     ) -> (Arc<Self>, committer::Requests) {
         let (version_pins, (edits, requests)) = (Arc::default(), mpsc::unbounded_channel());
         let state = Arc::new(Self {
@@ -110,7 +115,7 @@ impl WriterState {
             flush_needed: Notify::new(),
             shutdown: CancellationToken::new(),
             failure: OnceLock::new(),
-            has_owner_record,
+            owner_etag: Mutex::new(owner_etag),
             confirmed_at: Mutex::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             edits,
@@ -161,7 +166,14 @@ impl WriterState {
     async fn run_with_timeout<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
         self.check_failure()?;
         let timeout = self.volume.options.sync_timeout;
-        let result = self.volume.store.run_while_uploading(timeout, operation).await;
+        let store = &self.volume.store;
+        let result = tokio::select! {
+            biased;
+            result = store.run_while_uploading(timeout, operation) => result,
+            error = store.wait_until_full(), if !self.volume.options.waits_for_space => {
+                Ok(Err(error.into()))
+            }
+        };
         let result = result.unwrap_or_else(|cause| Err(Error::WriteTimeout { timeout, cause }));
         result.map_err(|error| self.fail(error))
     }
@@ -203,9 +215,9 @@ impl Writer {
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
         let started_at = volume.get_time();
-        let (manifest, etag, has_owner_record) =
+        let (manifest, etag, owner_etag) =
             takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
-        let (state, requests) = WriterState::new(volume, manifest, etag, has_owner_record);
+        let (state, requests) = WriterState::new(volume, manifest, etag, owner_etag);
         state.record_confirmation(started_at);
         Ok(Self::start(state, requests))
     }
@@ -294,6 +306,11 @@ impl Writer {
         let state = &self.state;
         if self.is_flush_overdue() {
             state.run_until_failure(Box::pin(self.maintenance.run_flush())).await?;
+        } else if self.is_flush_lagging() {
+            let timeout = FLUSH_WAIT_TIMEOUT.min(state.volume.options.sync_timeout / 2);
+            let flush = state.run_until_failure(Box::pin(self.maintenance.run_flush()));
+            // The flush records its own errors.
+            drop(tokio::time::timeout(timeout, flush).await);
         }
         let edit = state.run_until_failure(prepare).await?;
         // The lease can be the only evidence of the commit; see `crate::recovery`.
@@ -310,6 +327,12 @@ impl Writer {
         let manifest = snapshot.get_manifest();
         manifest.sync_version > self.opened_version
             && manifest.chunks.get_recent_layers().len() >= MAX_UNFLUSHED_LAYERS
+    }
+
+    fn is_flush_lagging(&self) -> bool {
+        let layer_count = self.get_snapshot().get_manifest().chunks.get_recent_layers().len();
+        (1..MAX_UNFLUSHED_LAYERS).contains(&layer_count)
+            && layer_count.is_multiple_of(FLUSH_WAIT_LAYER_COUNT)
     }
 
     /// Waits until this writer's lease is stored, so that an early [`Writer::close`] releases it.

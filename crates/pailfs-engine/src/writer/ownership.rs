@@ -36,7 +36,8 @@ impl WriterState {
     pub(crate) async fn check_ownership(&self) -> Result<()> {
         let published = self.get_snapshot().get_manifest().get_origin();
         let (poll_sent_at, etag) = (self.volume.get_time(), self.head.lock().1.clone());
-        let reply = self.volume.poll_manifest(&self.get_store(Priority::Control), &etag).await?;
+        let reply =
+            self.volume.poll_unchecked_manifest(&self.get_store(Priority::Control), &etag).await?;
         if let Some((manifest, etag)) = reply {
             self.volume.record_rollback(&manifest, published).await;
             self.check_owner(&manifest)?;
@@ -73,6 +74,16 @@ pub(super) async fn watch_ownership(state: Arc<WriterState>) {
 }
 
 impl Writer {
+    /// Stores and adopts the newest settings, if a manifest with older ones has been put back.
+    pub async fn restore_newest_settings(&self) -> Result<()> {
+        let (state, mut manifest) = (&self.state, self.get_snapshot().get_manifest().clone());
+        if state.volume.apply_newest_settings(&mut manifest).await? {
+            Box::pin(state.volume.change_settings(|_| Ok(()))).await?;
+            state.poll_ownership().await?;
+        }
+        Ok(())
+    }
+
     /// Returns how much longer this writer may answer reads without another confirmation.
     pub fn get_confirmation_validity(&self) -> Duration {
         self.state.get_validity_at(self.state.volume.get_time())

@@ -189,16 +189,15 @@ impl Writer {
     ) -> Result<(Self, u64)> {
         let volume = snapshot.get_volume();
         volume.store.probe_conditional_writes().await?;
-        let (objects, owner_condition) =
+        let (objects, replaced_record) =
             try_join(volume.list_stored_objects(), prepare_owner_record(&volume.store)).await?;
         let mut manifest =
             volume.accept_manifest(lost.create_replacement(snapshot, &objects).await?)?;
-        let (state, requests) = WriterState::new(
-            volume,
-            manifest.clone(),
-            ETag(String::new()),
-            owner_condition.is_some(),
-        );
+        manifest.has_owner_record = Some(replaced_record.is_some());
+        let (state, requests) =
+            WriterState::new(volume, manifest.clone(), ETag(String::new()), None);
+        let counters = snapshot.get_manifest().compute_replacement_counters();
+        state.allocator.advance_counter(counters.start);
         let cancel_uploads = state.shutdown.clone().drop_guard();
         let (format, buffer_bytes) =
             (manifest.get_format(), volume.options.get_upload_buffer_bytes());
@@ -213,6 +212,7 @@ impl Writer {
             copied_bytes: 0,
         };
         let reset = builder.prepare_reset().await?;
+        state.allocator.advance_counter(counters.end);
         (reset.apply)(&mut manifest);
         snapshot.check_lease()?;
         let (store, sent_at) = (volume.get_persistent_store(Priority::Control), volume.get_time());
@@ -226,7 +226,8 @@ impl Writer {
                     )));
                 }
             };
-        store_owner_record(volume, &manifest, owner_condition).await?;
+        let owner_etag = store_owner_record(volume, &manifest, replaced_record).await?;
+        *state.owner_etag.lock() = owner_etag;
         *state.head.lock() = (Snapshot::new(volume, manifest, &state.version_pins), etag);
         state.record_confirmation(sent_at);
         cancel_uploads.disarm();

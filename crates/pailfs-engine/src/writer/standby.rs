@@ -149,6 +149,9 @@ impl<'a> WriterWatch<'a> {
             let heartbeat = Heartbeat::decode(HEARTBEAT_KEY, &object.body).ok()?;
             (heartbeat.writer_id == manifest.writer_id.0).then_some(heartbeat)
         });
+        if let Some(heartbeat) = &heartbeat {
+            self.detector.record_heartbeat(heartbeat);
+        }
         let is_closed = heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_closed);
         let is_alive = previous_version.is_some_and(|version| {
             version != manifest.version || has_changed && heartbeat.is_some()

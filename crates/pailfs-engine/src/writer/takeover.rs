@@ -13,8 +13,8 @@ use super::owner_record::{prepare_owner_record, store_owner_record};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{
-    HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, MANIFEST_KEY, OWNER_KEY, is_random_key,
-    parse_settings_key,
+    HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, MANIFEST_KEY, OWNER_KEY,
+    RELEASE_PREFIX, is_fixed_key, is_random_key, parse_settings_key,
 };
 use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, Result, Volume};
@@ -30,14 +30,13 @@ pub(super) struct Predecessor {
     tombstone: Option<Manifest>,
 }
 
-/// Publishes a manifest that has a new epoch and a new writer id, and returns it, with whether the
-/// writer has an [owner record](super::owner_record). The first attempt replaces
-/// a result of [`read_predecessor`].
+/// Publishes a manifest that has a new epoch and a new writer id, and returns it, with the ETag of
+/// any [owner record](super::owner_record). The first attempt replaces a result of [`read_predecessor`].
 pub(super) async fn acquire_epoch(
     volume: &Arc<Volume>,
     Predecessor { manifest: mut current, mut condition, mut tombstone }: Predecessor,
     check_manifest: impl Fn(&Manifest) -> Result<()>,
-) -> Result<(Manifest, ETag, bool)> {
+) -> Result<(Manifest, ETag, Option<ETag>)> {
     let check_manifest = |manifest: &Manifest| {
         manifest.check_features(FeatureRole::Writer)?;
         check_manifest(manifest)
@@ -54,11 +53,11 @@ pub(super) async fn acquire_epoch(
         }
     };
     let probe = volume.store.probe_conditional_writes();
-    let (probed, checked, owner_condition) =
+    let (probed, checked, replaced_record) =
         join3(probe, check_prefix, prepare_owner_record(&volume.store)).await;
     probed?;
     let checked_leases = checked?;
-    let owner_condition = owner_condition?;
+    let replaced_record = replaced_record?;
 
     let store = volume.get_persistent_store(Priority::Control);
     let writer_id = WriterId::with_heartbeats(volume.generate_random());
@@ -66,6 +65,7 @@ pub(super) async fn acquire_epoch(
     let (manifest, etag) = loop {
         let sent_at = volume.get_time();
         let mut manifest = current.create_takeover(writer_id, &volume.host);
+        manifest.has_owner_record = Some(replaced_record.is_some());
         if let Some(tombstone) = tombstone.take() {
             let Manifest { version, epoch, .. } = tombstone.create_takeover(writer_id, "");
             manifest = Manifest { version, sync_version: version, epoch, ..manifest };
@@ -96,12 +96,10 @@ pub(super) async fn acquire_epoch(
         notices.request_pause(competing.epoch, sent_at)?;
         (current, condition) = (competing, Condition::IfMatch(etag));
     };
-    let has_owner_record = owner_condition.is_some();
-    let store_record = store_owner_record(volume, &manifest, owner_condition);
+    let store_record = store_owner_record(volume, &manifest, replaced_record);
     let (stored, checked) =
         join(store_record, repeat_rollback_check(volume, &manifest, &checked_leases)).await;
-    stored.and(checked)?;
-    Ok((manifest, etag, has_owner_record))
+    Ok((manifest, etag, checked.and(stored)?))
 }
 
 /// A manifest that is put back has its old ETag, so the PUT of `manifest` can have replaced one that
@@ -184,9 +182,10 @@ async fn clear_prefix(volume: &Volume, tombstone_etag: Option<&ETag>) -> Result<
     let Some(etag) = tombstone_etag else { return find_foreign_key(volume).await };
     let objects = volume.list_own_objects().await?;
     volume.delete_remnants(&objects, etag).await?;
-    volume
-        .skip_deleted_volumes(objects.foreign.into_iter().map(|object| object.key).collect())
-        .await
+    // A damaged object of the deleted volume looks foreign.
+    let keys =
+        objects.foreign.into_iter().map(|object| object.key).filter(|key| !is_fixed_key(key));
+    volume.skip_deleted_volumes(keys.collect()).await
 }
 
 async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
@@ -201,6 +200,8 @@ async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
                 && key != HEARTBEAT_REQUEST_KEY
                 // The `delete` of an earlier release keeps these.
                 && key != OWNER_KEY
+                && key != HISTORY_SUMMARY_KEY
+                && !is_random_key(key, RELEASE_PREFIX)
                 && parse_settings_key(key).is_none()
         });
         let foreign_key = volume.skip_deleted_volumes(keys.collect()).await?;

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_client::protocol::{FileInfo, PROTOCOL_VERSION, Request, ScannedFile, WriterIdentity};
+use pailfs_client::protocol::{
+    FileInfo, PROTOCOL_VERSION, Request, ScannedFile, WriterHistory, WriterIdentity,
+};
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_vfs::{Client, Overlay, OverlayFile};
 use parking_lot::Mutex;
@@ -105,7 +107,8 @@ impl OverlayServer {
         Ok(match request {
             Request::OpenSnapshot => Ok(None::<()>).into(),
             Request::Fence { .. } => {
-                Ok(WriterIdentity { volume_id: self.session_id, writer_id: 0 }).into()
+                let current = WriterIdentity { volume_id: self.session_id, writer_id: 0, epoch: 0 };
+                Ok(WriterHistory { current, previous_ids: Vec::new() }).into()
             }
             Request::ConfirmEpoch { .. } => Ok(CONFIRMATION_VALIDITY).into(),
             Request::GetVersion => Ok(0_u64).into(),

@@ -199,6 +199,10 @@ impl Backend for DirectoryBackend {
         self.url.check_new_volume()
     }
 
+    fn format_location(&self) -> String {
+        self.url.to_string()
+    }
+
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         self.url
             .list_ancestors()

@@ -16,6 +16,8 @@ use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::{Mode, OFlags, fchmod, open};
+use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The subdirectory of a volume that holds changes in progress, and no key.
@@ -32,9 +34,10 @@ pub(super) fn write_file(
 ) -> io::Result<bool> {
     let path = root.join(key);
     let directory = path.parent().unwrap_or(root);
-    create_durable_directory(directory)?;
+    create_durable_directory(root, directory)?;
     let is_written = run_change(root, key, |change| {
         let mut file = File::create(change.get_body_path())?;
+        assign_volume_owner(root, &change.get_body_path())?;
         file.write_all(body)?;
         file.sync_all()?;
         // A change that has been removed, or whose condition is false, must not restart the others.
@@ -61,16 +64,48 @@ pub(super) fn delete_file(root: &Path, key: &str) -> io::Result<()> {
     if !path.is_file() {
         return Ok(());
     }
-    run_change(root, key, |change| {
+    let result = run_change(root, key, |change| {
         change.remove_other_changes()?;
         if path.is_file() { fs::rename(&path, change.get_body_path()) } else { Ok(()) }
-    })?;
+    });
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            // Without room for a directory, no other change can start either.
+            super::ignore_missing(Change::new(root, key).remove_other_changes())?;
+            super::ignore_missing(fs::remove_file(&path))?;
+        }
+        result => result?,
+    }
     File::open(path.parent().unwrap_or(root))?.sync_all()
 }
 
-fn create_durable_directory(path: &Path) -> io::Result<()> {
+/// Gives `path` to the owner of `root`, and a directory also its mode, if this process is root. The
+/// volume's users must be able to use or remove what a `sudo` command has created.
+fn assign_volume_owner(root: &Path, path: &Path) -> io::Result<()> {
+    if !geteuid().is_root() {
+        return Ok(());
+    }
+    let owner = fs::metadata(root)?;
+    // Some file systems and user namespaces refuse these calls.
+    lchown(path, Some(owner.uid()), Some(owner.gid())).ok();
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let mode = Mode::from_raw_mode(owner.mode());
+    open(path, flags, Mode::empty()).and_then(|directory| fchmod(directory, mode)).ok();
+    Ok(())
+}
+
+/// Creates `path` and its missing ancestors, and returns their count. Existing ones keep their mode.
+fn create_owned_directory(root: &Path, path: &Path) -> io::Result<usize> {
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     fs::create_dir_all(path)?;
+    for created in path.ancestors().take(missing_count) {
+        assign_volume_owner(root, created)?;
+    }
+    Ok(missing_count)
+}
+
+fn create_durable_directory(root: &Path, path: &Path) -> io::Result<()> {
+    let missing_count = create_owned_directory(root, path)?;
     let mut parents = path.ancestors().skip(1).take(missing_count);
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
@@ -99,19 +134,18 @@ struct Change {
 }
 
 impl Change {
-    fn create(root: &Path, key: &str) -> io::Result<Self> {
+    fn new(root: &Path, key: &str) -> Self {
         let staging_directory = root.join(STAGING_NAME);
         let key_prefix = format!("{:016x}-", xxh3_64(key.as_bytes()));
         let directory =
             staging_directory.join(format!("{key_prefix}{:016x}", rand::random::<u64>()));
-        fs::create_dir_all(&directory)?;
-        // The volume's owner must be able to remove the change of a killed `sudo` command. Only root
-        // may change the owner.
-        let owner = fs::metadata(root)?;
-        for path in [&staging_directory, &directory] {
-            lchown(path, Some(owner.uid()), Some(owner.gid())).ok();
-        }
-        Ok(Self { staging_directory, key_prefix, directory, target: root.join(key) })
+        Self { staging_directory, key_prefix, directory, target: root.join(key) }
+    }
+
+    fn create(root: &Path, key: &str) -> io::Result<Self> {
+        let change = Self::new(root, key);
+        create_owned_directory(root, &change.directory)?;
+        Ok(change)
     }
 
     fn get_body_path(&self) -> PathBuf {

@@ -64,6 +64,7 @@ pub(super) fn build_connector(
     ca_bundle: Option<&CaBundle>,
 ) -> io::Result<(Connector, Option<HeaderValue>)> {
     let Some(proxy) = Matcher::from_env().intercept(endpoint) else {
+        check_proxy_variables(endpoint)?;
         return Ok((add_tls(build_tcp_connector(), endpoint, ca_bundle)?, None));
     };
     let (proxy_uri, authorization) = (proxy.uri().clone(), proxy.basic_auth().cloned());
@@ -79,6 +80,26 @@ pub(super) fn build_connector(
         .map_request(move |_| proxy_uri.clone())
         .map_response(|stream| Stream { is_forward_proxy: true, ..stream });
     Ok((Connector::new(forwarder), authorization))
+}
+
+/// Fails if a proxy variable that applies to `endpoint` is malformed, which [`Matcher`] ignores.
+fn check_proxy_variables(endpoint: &Uri) -> io::Result<()> {
+    let read_variable = |name: &str| {
+        std::env::var(name).or_else(|_| std::env::var(name.to_lowercase())).unwrap_or_default()
+    };
+    let is_used = |proxy: &str| {
+        let matcher = Matcher::builder().all(proxy).no(read_variable("NO_PROXY")).build_lossy();
+        matcher.intercept(endpoint).is_some()
+    };
+    let is_exempt = !is_used("http://proxy.invalid");
+    for name in [if is_https(endpoint) { "HTTPS_PROXY" } else { "HTTP_PROXY" }, "ALL_PROXY"] {
+        let value = read_variable(name);
+        if !is_exempt && !value.trim().is_empty() && !is_used(&value) {
+            // The value can contain a password.
+            return Err(io::Error::other(format!("{name} is not a URL such as http://HOST:PORT")));
+        }
+    }
+    Ok(())
 }
 
 /// Returns what decides which server a request to `endpoint` reaches. It has no credentials.

@@ -171,6 +171,10 @@ impl Backend for RemoteBackend {
         self.url.check_new_volume()
     }
 
+    fn format_location(&self) -> String {
+        format!("{} {}", self.url, self.client.get_endpoint())
+    }
+
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         let create_backend =
             |url: VolumeUrl| (url.to_string(), Arc::new(Self::new(self.client.clone(), &url)) as _);

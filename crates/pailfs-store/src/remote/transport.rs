@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use http::header::{PROXY_AUTHORIZATION, USER_AGENT};
+use http::header::{PROXY_AUTHORIZATION, SERVER, USER_AGENT};
 use http::uri::Authority;
 use http::{HeaderValue, Uri};
 use http_body_util::BodyExt;
@@ -120,6 +120,9 @@ impl HttpService for Transport {
         let response = response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         if is_pooled {
             route.pool.lock().unanswered_since = None;
+        }
+        if let Some((transfer, server)) = transfer.as_ref().zip(response.headers().get(SERVER)) {
+            transfer.record_server(server.as_bytes());
         }
         let download = transfer.filter(|_| response.status().is_success());
         let report_received =

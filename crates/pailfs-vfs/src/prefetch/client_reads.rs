@@ -6,6 +6,7 @@ use std::task::Poll;
 
 use futures::poll;
 use pailfs_engine::{Admission, Priority, ReadClass, Result, Snapshot};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::download::find_candidates;
 use super::read_ahead::Read;
@@ -42,10 +43,11 @@ impl Prefetcher {
         let lookup = matches!(client, Client::Session(_))
             .then(|| self.shared.state.lock().lookup_chunks.record_read(file.id, indexes.clone()))
             .flatten();
-        let (class, is_announced) = match lookup {
-            Some(_) => (ReadClass::AFTER_PREFETCH, true),
+        let (class, scan_cancellation) = match lookup {
+            Some(_) => (ReadClass::AFTER_PREFETCH, None),
             None => self.classify_read(snapshot, file, indexes.clone(), client),
         };
+        let is_announced = lookup.is_some() || scan_cancellation.is_some();
         let mut read = pin!(start_read(class));
         let first_poll = poll!(&mut read);
         let (waiting_count, time) = (self.volume.count_waiting_reads(), self.volume.get_time());
@@ -62,35 +64,41 @@ impl Prefetcher {
         }
         match first_poll {
             Poll::Ready(result) => result,
-            Poll::Pending => read.await,
+            Poll::Pending => {
+                // A client that cancels its query disconnects, which drops this future.
+                let guard = scan_cancellation.map(CancellationToken::drop_guard);
+                let result = read.await;
+                guard.map(DropGuard::disarm);
+                result
+            }
         }
     }
 
-    /// Also returns whether a scan has announced the read.
+    /// Also returns the token that ends the downloads of the scan that has announced the read.
     fn classify_read(
         &self,
         snapshot: &Snapshot,
         file: &FileRecord,
         indexes: Range<u64>,
         client: Client,
-    ) -> (ReadClass, bool) {
+    ) -> (ReadClass, Option<CancellationToken>) {
         let default_class = Priority::Foreground.into();
         match client {
             Client::Session(id) => {
-                let class = self.update_scan(snapshot, *file, |scans, now| {
+                let scan = self.update_scan(snapshot, *file, |scans, now| {
                     let (chunk, min_count) =
                         ((file.id, indexes.start), count_window_chunks(&self.volume));
                     (scans.record_read(id, file.id, indexes, now))
                         .or_else(|| scans.record_reread(id, chunk, min_count, now))
                 });
-                (class.unwrap_or(default_class), class.is_some())
+                scan.map_or((default_class, None), |(class, token)| (class, Some(token)))
             }
             Client::MountHandle(handle) => {
                 let now = self.volume.get_time();
                 let count = self.shared.state.lock().miss_rates.count_scanned_chunks(handle, now);
-                (classify_scan(&self.volume, count), false)
+                (classify_scan(&self.volume, count), None)
             }
-            Client::Internal => (default_class, false),
+            Client::Internal => (default_class, None),
         }
     }
 

@@ -11,6 +11,7 @@ use pailfs_engine::format::MAX_CHUNK_BYTES;
 use pailfs_engine::{
     Admission, FileId, Priority, ReadClass, Snapshot, TRANSIENT_SHARE_DIVISOR, Volume,
 };
+use tokio_util::sync::CancellationToken;
 
 use super::Prefetcher;
 use super::download::{BATCH_CHUNK_COUNT, list_keys};
@@ -65,6 +66,8 @@ struct Scan {
     /// The position of the last read, if it was the chunk's second, until the window moves.
     reread_position: Option<u64>,
     used_at: Duration,
+    /// Ends the downloads that have started. It is replaced after a cancellation.
+    cancellation: CancellationToken,
 }
 
 impl Scan {
@@ -94,6 +97,7 @@ impl Scan {
 pub(super) struct ScanProgress {
     pub announced_count: u64,
     pub download_indexes: Vec<u64>,
+    pub cancellation: CancellationToken,
 }
 
 #[derive(Default)]
@@ -118,6 +122,7 @@ impl Scans {
             rereads: Rereads::default(),
             reread_position: None,
             used_at: now,
+            cancellation: CancellationToken::new(),
         });
         if scan.unread.len().max(scan.queue.len()) > MAX_UNREAD_COUNT {
             scan.unread.clear();
@@ -186,7 +191,11 @@ impl Scans {
         let window_count = (total_count / sharing_count as u64).min(MAX_WINDOW_CHUNK_COUNT);
         let scan = self.0.get_mut(&id).expect("the caller has just used the scan");
         let download_indexes = scan.advance_window(window_count);
-        ScanProgress { announced_count: scan.announced_count, download_indexes }
+        if scan.cancellation.is_cancelled() {
+            scan.cancellation = CancellationToken::new();
+        }
+        let cancellation = scan.cancellation.clone();
+        ScanProgress { announced_count: scan.announced_count, download_indexes, cancellation }
     }
 }
 
@@ -205,13 +214,14 @@ impl Prefetcher {
         });
     }
 
-    /// Starts the downloads of the scan that `update` returns, and returns the class of its reads.
+    /// Starts the downloads of the scan that `update` returns. Returns the class of its reads, and
+    /// the token that ends its downloads.
     pub(super) fn update_scan(
         &self,
         snapshot: &Snapshot,
         file: FileRecord,
         update: impl FnOnce(&mut Scans, Duration) -> Option<ScanId>,
-    ) -> Option<ReadClass> {
+    ) -> Option<(ReadClass, CancellationToken)> {
         let (mut state, now) = (self.shared.state.lock(), self.volume.get_time());
         let id = update(&mut state.scans, now)?;
         let progress = state.scans.advance_scan(id, count_window_chunks(&self.volume), now);
@@ -219,14 +229,17 @@ impl Prefetcher {
         let class = classify_scan(&self.volume, progress.announced_count);
         let keys = list_keys(&file, &progress.download_indexes);
         if !keys.is_empty() {
+            let cancellation = progress.cancellation.clone();
             self.start_task(snapshot, |_, snapshot| async move {
                 // A batch holds its contents until it is complete.
                 let batches = keys.chunks(BATCH_CHUNK_COUNT);
-                try_join_all(batches.map(|keys| snapshot.prefetch_chunks(keys, class))).await?;
+                let downloads =
+                    try_join_all(batches.map(|keys| snapshot.prefetch_chunks(keys, class)));
+                cancellation.run_until_cancelled(downloads).await.transpose()?;
                 Ok(())
             });
         }
-        Some(class)
+        Some((class, progress.cancellation))
     }
 }
 

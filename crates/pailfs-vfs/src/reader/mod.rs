@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use directory::SnapshotDirectory;
-use pailfs_engine::{Reader, Snapshot, Version, VersionSelector, Volume};
+use pailfs_engine::{OutageEvidence, Reader, Snapshot, Version, VersionSelector, Volume};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -253,7 +253,16 @@ impl SnapshotSet {
         &self,
         max_staleness: Duration,
     ) -> Result<Arc<SnapshotDirectory>> {
-        let head = self.reader.wait_for_head(max_staleness).await?;
+        self.wait_for_snapshot_or_outage(max_staleness, OutageEvidence::LaterPoll).await
+    }
+
+    /// Like [`SnapshotSet::wait_for_snapshot`], but returns the old snapshot on `evidence`.
+    pub async fn wait_for_snapshot_or_outage(
+        &self,
+        max_staleness: Duration,
+        evidence: OutageEvidence,
+    ) -> Result<Arc<SnapshotDirectory>> {
+        let head = self.reader.wait_for_head_or_outage(max_staleness, evidence).await?;
         self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
         let latest = self.get_latest();
         latest.start_prefetch();

@@ -4,6 +4,9 @@
 //!
 //! - Without `may_replace`, a copy replaces only an empty volume, or files that a copy from the same
 //!   source has published. That check is atomic with the takeover of the target.
+//! - Nor does it replace a commit that the source has never had, whichever version is selected. A
+//!   volume keeps its id through a rollback of its manifest, and shares it with a copy of its objects.
+//!   A source that no longer shows whether it had that commit must be at the last copy's location.
 //! - The target's [`CopyRecord`] is stored before the commit, and names the files both before and
 //!   after it. A copy that is interrupted at any step can therefore be repeated.
 //! - A record that is lost, damaged or outdated causes a refusal, never an overwrite. Its PUT is
@@ -35,10 +38,56 @@ pub struct CopyRecord {
     /// Gives each record its own ETag.
     #[prost(fixed64, tag = "3")]
     pub nonce: u64,
+    /// The copy has renamed no database, so a repeat without `may_replace` renames none either.
+    #[prost(bool, tag = "4")]
+    pub has_source_names: bool,
+    /// [`Manifest::format_origin`] of the version that was copied. Earlier releases store none.
+    #[prost(string, optional, tag = "5")]
+    pub source_origin: Option<String>,
+    /// The digest of the source's URL and endpoint.
+    #[prost(bytes = "vec", tag = "6")]
+    pub location_digest: Vec<u8>,
 }
 
 impl TaggedRecord for CopyRecord {
     const RECORD_MAGIC: &[u8; 8] = b"pailfsCP";
+}
+
+impl CopyRecord {
+    /// Returns the record of `target`, which is empty if it is absent or damaged, and the condition
+    /// for replacing it.
+    async fn read_record(target: &Volume) -> Result<(Self, Condition)> {
+        let object = target.get_store().get(COPY_RECORD_KEY).await?;
+        let decode_record = |object: &Object| Envelope::decode(COPY_RECORD_KEY, &object.body).ok();
+        let record = object.as_ref().and_then(decode_record).unwrap_or_default();
+        Ok((record, Condition::from_object(object)))
+    }
+
+    fn has_digest_of(&self, manifest: &Manifest) -> bool {
+        self.digests.contains(&compute_digest(&manifest.metadata, self.source_id))
+    }
+
+    /// If `original` is an unmodified copy, records that `rebuilt`, which has the same content under
+    /// other revisions, is one too. The record of a concurrent copy is kept.
+    pub(super) async fn add_rebuilt_version(original: &Snapshot, rebuilt: &Manifest) -> Result<()> {
+        let volume = original.get_volume();
+        let (mut record, condition) = Self::read_record(volume).await?;
+        if record.has_digest_of(original.get_manifest()) {
+            record.digests.push(compute_digest(&rebuilt.metadata, record.source_id));
+            record.nonce = volume.get_store().get_platform().generate_random();
+            volume.get_store().put_if(COPY_RECORD_KEY, record.encode(), condition).await?;
+        }
+        Ok(())
+    }
+}
+
+fn compute_digest(metadata: &[u8], source_id: u64) -> Vec<u8> {
+    xxh3_128_with_seed(metadata, source_id).to_le_bytes().into()
+}
+
+fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
+    let location = source.get_volume().get_store().format_location();
+    compute_digest(location.as_bytes(), source.get_manifest().volume_id.0)
 }
 
 /// A version of one volume, and what is known about the volume that receives it.
@@ -48,32 +97,39 @@ pub struct CopySource {
     /// Holds while the target has the record `last_copy`.
     record_condition: Condition,
     may_replace: bool,
+    /// Whether the source has had the commit that `last_copy` names. `None` if that is unknown.
+    has_copied_commit: Option<bool>,
 }
 
 impl CopySource {
     /// Reads the record of the last copy into `target`. Fences no one.
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
-        let object = target.get_store().get(COPY_RECORD_KEY).await?;
-        let decode_record = |object: &Object| Envelope::decode(COPY_RECORD_KEY, &object.body).ok();
-        let last_copy = object.as_ref().and_then(decode_record).unwrap_or_default();
-        Ok(Self {
-            snapshot,
-            last_copy,
-            record_condition: Condition::from_object(object),
-            may_replace,
-        })
+        let (last_copy, record_condition) = CopyRecord::read_record(target).await?;
+        let manifest = snapshot.get_manifest();
+        let has_copied_commit = match &last_copy.source_origin {
+            Some(origin) if !may_replace && last_copy.source_id == manifest.volume_id.0 => {
+                let is_same_location =
+                    last_copy.location_digest == compute_location_digest(&snapshot);
+                let has_ancestor = snapshot.get_volume().has_ancestor(manifest, origin).await?;
+                has_ancestor.or(is_same_location.then_some(true))
+            }
+            _ => Some(true),
+        };
+        Ok(Self { snapshot, last_copy, record_condition, may_replace, has_copied_commit })
+    }
+
+    /// Reads the record of the last copy again, and returns whether it has changed.
+    pub async fn refresh_record(&mut self, target: &Volume) -> Result<bool> {
+        let current = Self::open(self.snapshot.clone(), target, self.may_replace).await?;
+        Ok(std::mem::replace(self, current).record_condition != self.record_condition)
     }
 
     fn get_source_id(&self) -> u64 {
         self.snapshot.get_manifest().volume_id.0
     }
 
-    fn compute_digest(&self, metadata: &[u8]) -> Vec<u8> {
-        xxh3_128_with_seed(metadata, self.get_source_id()).to_le_bytes().into()
-    }
-
     fn is_unmodified_copy(&self, target: &Manifest) -> bool {
-        self.last_copy.digests.contains(&self.compute_digest(&target.metadata))
+        self.last_copy.source_id == self.get_source_id() && self.last_copy.has_digest_of(target)
     }
 
     /// Accepts a manifest whose files this copy may replace. For [`Writer::open_if`].
@@ -86,7 +142,20 @@ impl CopySource {
                     .to_owned()
             }
             None => return Ok(()),
-            Some(_) if self.may_replace || self.is_unmodified_copy(target) => return Ok(()),
+            Some(_) if self.may_replace => return Ok(()),
+            Some(_) if self.has_copied_commit.is_none() => {
+                "the last copy read another URL or endpoint, and this source no longer shows whether \
+                 it continues from that version; use that URL and endpoint, or a new target, or \
+                 pass --replace to discard any commits that only the target has"
+                    .to_owned()
+            }
+            Some(_) if self.has_copied_commit == Some(false) => {
+                "the source does not continue from the version that was last copied, or no longer \
+                 shows it: its manifest was lost or rolled back, or it is a byte copy of that volume; \
+                 use a new target, or pass --replace to discard any commits that only the target has"
+                    .to_owned()
+            }
+            Some(_) if self.is_unmodified_copy(target) => return Ok(()),
             Some(_) if self.last_copy.source_id == self.get_source_id() => {
                 "the target has been changed since the last copy; pass --replace to discard its changes"
                     .to_owned()
@@ -113,12 +182,25 @@ impl CopySource {
         }
     }
 
-    async fn store_record(&self, writer: &Writer, digests: Vec<Vec<u8>>) -> Result<()> {
+    async fn store_record(
+        &self,
+        writer: &Writer,
+        digests: Vec<Vec<u8>>,
+        has_source_names: bool,
+        source_origin: Option<String>,
+    ) -> Result<()> {
         let volume = writer.get_snapshot().get_volume().clone();
         let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
         let store = volume.get_store().with_retry_policy(policy);
         let nonce = store.get_platform().generate_random();
-        let record = CopyRecord { source_id: self.get_source_id(), digests, nonce };
+        let record = CopyRecord {
+            source_id: self.get_source_id(),
+            digests,
+            nonce,
+            has_source_names,
+            source_origin,
+            location_digest: compute_location_digest(&self.snapshot),
+        };
         let mut condition = self.record_condition.clone();
         while let PutOutcome::Superseded(other) =
             store.put_if(COPY_RECORD_KEY, record.encode(), condition).await?
@@ -131,29 +213,34 @@ impl CopySource {
     }
 
     /// Publishes the files of `reader`, which has opened the source, as one version of the volume of
-    /// `writer`.
+    /// `writer`. Without `verifies_target`, a corrupt object of the right size stays in use.
     pub async fn copy_files(
         &self,
         reader: &Reader,
         writer: &Writer,
+        verifies_target: bool,
         progress: &impl Progress,
     ) -> Result<ReplacementReport> {
         writer.limit_compaction(0);
         writer.store_restore_point().await?;
         let snapshot = self.refresh_source(reader).await?;
-        // A plain repeat transfers only the changes, so it does not download the target.
-        let current = ReplacedVersion::find_damage(writer.get_snapshot(), self.may_replace).await?;
+        let current = ReplacedVersion::find_damage(writer.get_snapshot(), verifies_target).await?;
         let target = current.snapshot.get_manifest();
         let mut files = Namespace::decode(snapshot.get_manifest())?;
-        let kept_name = keep_database_name(&mut files, &Namespace::decode(target)?);
+        let kept_name = match self.last_copy.has_source_names && !self.may_replace {
+            true => None,
+            false => keep_database_name(&mut files, &Namespace::decode(target)?),
+        };
+        let source_origin = snapshot.get_manifest().format_origin();
         let source = RestoreSource::new(snapshot)?;
         let replacement =
             Replacement::upload_changes(&source, &files, writer, &current, progress).await?;
 
         let previous = self.is_unmodified_copy(target).then_some(&target.metadata);
         let states = previous.into_iter().chain([&replacement.metadata]);
-        let digests = states.map(|metadata| self.compute_digest(metadata)).collect();
-        self.store_record(writer, digests).await?;
+        let digests =
+            states.map(|metadata| compute_digest(metadata, self.get_source_id())).collect();
+        self.store_record(writer, digests, kept_name.is_none(), Some(source_origin)).await?;
         let copied_bytes = replacement.commit().await?;
         writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
         Ok(ReplacementReport { copied_bytes, kept_name })

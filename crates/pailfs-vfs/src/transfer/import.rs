@@ -41,6 +41,11 @@ impl ImportSource {
         Ok(Self { files })
     }
 
+    /// Fails if a database has the name of a write-ahead log.
+    pub fn check_names(&self) -> TransferResult<()> {
+        self.files.iter().try_for_each(SourceFile::check_name)
+    }
+
     /// Accepts only a manifest that has no files. For [`pailfs_engine::Writer::open_if`].
     pub fn check_target(manifest: &Manifest) -> pailfs_engine::Result<()> {
         match Namespace::decode(manifest)?.files.keys().next() {

@@ -81,6 +81,7 @@ impl Recovery {
             }
             self.check_source(&source).await?;
             let writer = self.sessions.open_writer(fences_writer).await?;
+            writer.restore_newest_settings().await?;
             previous_point = self.store_previous_point(&writer).await?;
             let copied_bytes = self.replace_files(&writer, &source, progress).await?;
             Ok((writer, copied_bytes))

@@ -7,6 +7,7 @@ use pailfs_engine::{
     ChunkKey, Error, LostManifest, Priority, Reader, Snapshot, StoredVersion, Verification,
 };
 
+use super::copy::CopyRecord;
 use super::repair_plan::{RepairPlan, ignore_damage};
 use super::verify::verify_snapshot;
 use super::{Progress, Recovery, VerifyReport};
@@ -97,7 +98,15 @@ impl Recovery {
                 Err(error @ Error::Corrupt { .. }) => {
                     Ok(Some(format!("{stored} is damaged: {error}")))
                 }
-                result => Ok(result.map(|_| None)?),
+                result => {
+                    let rebuilt = result?.0.get_snapshot();
+                    if let Err(error) =
+                        CopyRecord::add_rebuilt_version(&newest, rebuilt.get_manifest()).await
+                    {
+                        tracing::warn!(%error, "the next `pailfs copy` into this volume may need --replace");
+                    }
+                    Ok(None)
+                }
             };
         }
         let first_page = self.sessions.volume.get_store().list_page("", None).await;

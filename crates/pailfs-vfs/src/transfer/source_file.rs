@@ -12,7 +12,7 @@ use futures::executor::block_on;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pailfs_duckdb::database_file::{HEADER_BYTES, is_database_header, read_block_lists};
 use pailfs_duckdb::database_size::is_truncated_database;
-use pailfs_duckdb::file_names::WAL_SUFFIXES;
+use pailfs_duckdb::file_names::{WAL_SUFFIXES, is_wal_name};
 use pailfs_engine::ChunkKey;
 use pailfs_engine::format::MAX_CHUNK_BYTES;
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -91,6 +91,17 @@ impl SourceFile {
     fn read_header(&self) -> TransferResult<Bytes> {
         let length = self.metadata.len().min(HEADER_BYTES.into());
         read_range(&self.file, 0..length).map_err(describe_io_error("read", &self.path))
+    }
+
+    /// Fails for a database that readers and writers would take for a write-ahead log.
+    pub fn check_name(&self) -> TransferResult<()> {
+        if is_wal_name(&self.name) && is_database_header(&self.read_header()?) {
+            return refuse_path(
+                Path::new(&self.name),
+                "is a database with the name of a write-ahead log; rename it, and its own WAL if it has one",
+            );
+        }
+        Ok(())
     }
 
     /// Detects a program that has written to the file without taking the lock.

@@ -12,10 +12,10 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use pailfs_duckdb::database_file::{BlockLists, read_block_lists};
 use pailfs_engine::format::{
-    ChunkRef, ContentHash, Envelope, Format, HashSeed, Heartbeat, HeartbeatRequest, Index, Key,
-    LeaseRecord, LogIndex, MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord, NamedSnapshotState,
-    ObjectId, ObjectRecord, SnapshotSummary, Table, TakeoverNotice, Value, VolumeId, WriterId,
-    decode_chunk,
+    ChunkRef, ContentHash, Envelope, Format, HashSeed, Heartbeat, HeartbeatRequest, HistorySummary,
+    Index, Key, LeaseRecord, LogIndex, MAX_CHUNK_BYTES, Manifest, NamedSnapshotRecord,
+    NamedSnapshotState, ObjectId, ObjectRecord, SnapshotSummary, Table, TakeoverNotice, Value,
+    VolumeId, WriterId, decode_chunk,
 };
 use pailfs_engine::{ChunkKey, Epoch, LeaseInfo};
 use pailfs_vfs::Namespace;
@@ -169,7 +169,12 @@ pub fn check_chunk(payload: &[u8]) -> bool {
 
 pub fn check_lease(payload: &[u8]) -> bool {
     let Some(record) = decode_payload::<LeaseRecord>(payload) else { return false };
-    let lease = LeaseInfo { key: KEY.into(), record: Ok(record), renewed_at: UNIX_EPOCH };
+    let lease = LeaseInfo {
+        key: KEY.into(),
+        record: Ok(record),
+        renewed_at: UNIX_EPOCH,
+        is_released: false,
+    };
     assert!(!lease.summarize(UNIX_EPOCH, Epoch(0)).expired);
     let much_later = UNIX_EPOCH + 2 * pailfs_engine::Options::MAX_LEASE_DURATION;
     assert!(
@@ -181,6 +186,7 @@ pub fn check_lease(payload: &[u8]) -> bool {
 
 pub fn check_snapshot_summary(payload: &[u8]) -> bool {
     decode_payload::<SnapshotSummary>(payload).is_some()
+        | decode_payload::<HistorySummary>(payload).is_some()
 }
 
 pub fn check_heartbeat(payload: &[u8]) -> bool {

@@ -82,13 +82,11 @@ pub(crate) async fn read_restore_point(node: &Node) {
         check_snapshot(world, &snapshots.get_latest(), list_written_ranges).await
     }
     .await;
-    let has_recreated_point = world.checker.lock().restore_points.has_recreated_point;
     match outcome {
         Ok(()) => world.count_event("restore point read"),
         // No restore point is that old, or each selected one was thinned before the lease.
         Err(Error::Engine(InvalidArgument(_) | RestorePointDeleted(_))) => {}
         Err(Error::Engine(LeaseExpired)) if node.had_faults() => {}
-        Err(Error::Engine(Corrupt { .. })) if has_recreated_point => {}
         Err(error) => check_open_error(node, "reading a restore point", volume_existed, &error),
     }
 }

@@ -71,6 +71,7 @@ pub(crate) async fn check_reader_in_outage(
 ) -> pailfs_vfs::Result<()> {
     let (world, snapshots) = (node.get_world(), SnapshotSet::open(&node.volume).await?);
     node.connection.history.lock().partitioned_until = Duration::MAX;
+    node.connection.history.lock().does_partition_reset = world.get_random().generate_bool(0.5);
     commit.await?;
     sleep(MAX_STALENESS + Duration::from_secs(1)).await;
     let arrived_at = world.get_time();
@@ -92,7 +93,7 @@ pub(super) fn check_freshness(node: &Node, version: Version, arrived_at: Duratio
     // Pauses and throttling are no excuse; only requests without a timely reply are.
     let unreachable_until = node.connection.history.lock().unreachable_until;
     assert!(
-        unreachable_until.is_some_and(|time| time >= required_at),
+        unreachable_until.is_some_and(|time| time >= arrived_at),
         "freshness: process {} got version {version} at {arrived_at:?}, expected {expected}",
         node.get_id()
     );

@@ -27,6 +27,8 @@ use crate::bucket::Bucket;
 use crate::model::Files;
 use crate::world::Coverage;
 
+pub(crate) const RELEASE_PREFIX: &str = "leases/released-";
+
 #[derive(Default)]
 pub(crate) struct Checker {
     pub coverage: Coverage,
@@ -84,6 +86,10 @@ impl Checker {
         } else if key == "manifest" {
             self.check_manifest(bucket, process_id);
             self.epoch_start_times.entry(self.head.manifest.epoch).or_insert(now);
+        } else if key == "history-summary" {
+            self.check_history_summary(bucket, key, now);
+        } else if key.starts_with(RELEASE_PREFIX) {
+            self.count_event("release of a lease with a request in flight");
         } else if key.starts_with("leases/") {
             self.record_lease_write(process_id, key, now);
         } else if key.starts_with("snapshots/") {

@@ -1,10 +1,10 @@
 //! Restore points: a complete one has all its objects, and is not deleted early.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pailfs_engine::Version;
-use pailfs_engine::format::{Envelope, Manifest};
+use pailfs_engine::format::{Envelope, HistorySummary, Manifest};
 
 use super::Checker;
 use crate::bucket::Bucket;
@@ -16,22 +16,17 @@ const UNTHINNED_POINT_COUNT: usize = 16;
 pub(crate) struct RestorePoints {
     /// The version of each complete restore point, by object key.
     pub versions: BTreeMap<String, Version>,
-    pub has_clock_stepped: bool,
-    /// Whether both requests of a restore point have landed after its delete. Such a point can
-    /// lack objects.
-    pub has_recreated_point: bool,
     /// When each version was first stored as a complete restore point.
     completed_at: BTreeMap<Version, Duration>,
-    deleted_keys: BTreeSet<String>,
+    summary: HistorySummary,
 }
 
 impl Checker {
     pub(super) fn record_history_write(&mut self, bucket: &Bucket, key: &str, now: Duration) {
         // A pending restore point and a time mark are no manifests.
         let Ok(manifest) = Manifest::decode(key, &bucket.objects[key].body) else { return };
-        if self.restore_points.deleted_keys.contains(key) {
-            self.restore_points.has_recreated_point = true;
-            return self.count_event("restore point recreated by two late requests");
+        if self.restore_points.summary.is_point_deleted(manifest.version) {
+            return self.count_event("late request for a deleted restore point");
         }
         self.check_objects_exist(bucket, manifest.version, key);
         self.restore_points.versions.insert(key.to_owned(), manifest.version);
@@ -42,9 +37,19 @@ impl Checker {
         });
     }
 
+    /// The summary deletes restore points before their objects are deleted.
+    pub(super) fn check_history_summary(&mut self, bucket: &Bucket, key: &str, now: Duration) {
+        let summary = HistorySummary::decode(key, &bucket.objects[key].body);
+        self.restore_points.summary = summary.expect("a stored summary decodes");
+        for (key, version) in self.restore_points.versions.clone() {
+            if self.restore_points.summary.is_point_deleted(version) {
+                self.check_history_delete(&key, now);
+            }
+        }
+    }
+
     pub(super) fn check_history_delete(&mut self, key: &str, now: Duration) {
         let points = &mut self.restore_points;
-        points.deleted_keys.insert(key.to_owned());
         let Some(version) = points.versions.remove(key) else { return };
         let retention = self.head.manifest.settings.retention;
         let later_times = points.completed_at.range(Version(version.0 + 1)..).map(|(_, time)| time);
@@ -54,10 +59,9 @@ impl Checker {
             points.completed_at[&version] >= time
                 || now - time >= retention
                 || later_times.count() >= UNTHINNED_POINT_COUNT
-                || points.has_clock_stepped
         });
         assert!(
-            may_be_deleted || retention.is_zero() || points.has_recreated_point,
+            may_be_deleted || retention.is_zero(),
             "early delete: the restore point {key} was superseded at {superseded_at:?}"
         );
         self.count_event("delete of a restore point");

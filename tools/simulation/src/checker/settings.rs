@@ -4,7 +4,7 @@ use std::sync::Weak;
 
 use pailfs_engine::format::{Envelope, Format, Manifest, ObjectId, Settings};
 
-use super::Checker;
+use super::{Checker, RELEASE_PREFIX};
 use crate::bucket::Bucket;
 
 impl Checker {
@@ -44,7 +44,9 @@ impl Checker {
         );
         let is_format_1 = bucket.objects[key].body.get(8) == Some(&(Format::V1 as u8));
         let prefixes = ["manifest", "leases/", "snapshots/", "history/", "tables/", "takeover"];
-        let is_checked = prefixes.iter().any(|prefix| key.starts_with(prefix));
+        // No process reads the object that marks a lease as released.
+        let is_checked = prefixes.iter().any(|prefix| key.starts_with(prefix))
+            && !key.starts_with(RELEASE_PREFIX);
         assert!(
             self.head.manifest.get_format() == Format::V2 || is_format_1 || !is_checked,
             "wrong format: {key} was written to a volume of format 1"

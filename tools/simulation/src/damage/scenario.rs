@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::format::{Format, Manifest};
+use pailfs_engine::{Error, Reader};
 use pailfs_store::Platform;
 use pailfs_vfs::{Result, SnapshotSet};
 use tokio::time::sleep;
@@ -41,7 +42,16 @@ pub(crate) async fn run_damage_scenario(world: &Arc<World>) -> Result<()> {
     sleep(world.settings.max_latency * 2 * MAX_REQUESTS_UNTIL_PAUSE as u32).await;
 
     let (damage, is_permanent_for_readers) = match random.generate_index(8) {
-        0 => (replace_object(world, "manifest", Some(first_manifest)), true),
+        0 => {
+            let damage = replace_object(world, "manifest", Some(first_manifest));
+            if format == Format::V2 && world.bucket.lock().accepts_missing_key {
+                // A late request has the same effect there, once the manifest is lost.
+                let error = Reader::open(&world.start_node(0.0).volume).await.err();
+                assert!(matches!(error, Some(Error::RolledBack { .. })), "freshness: {error:?}");
+                world.count_event("reader that refuses a recreated manifest");
+            }
+            (damage, true)
+        }
         1 => (damage_object(world, "manifest", Delete), true),
         2 => (damage_object(world, "manifest", Corrupt), false),
         _ => match choose_referenced_key(world) {

@@ -94,6 +94,7 @@ impl Daemon {
             volume_id: 1,
             version,
             is_reachable: true,
+            failed_poll_age: None,
             staleness: vec![(version, self.now - self.polled_at)],
             lease_remaining: None,
             lease_slack: Duration::from_secs(300),
@@ -119,6 +120,7 @@ impl Daemon {
             volume_id: 1,
             version,
             writer_id: 1,
+            is_writer_exact: true,
             files: vec![FileInfo { name: DATABASE.into(), id: 1, size: HEADER_BYTES.into() }],
             source: SnapshotSource::default(),
         }

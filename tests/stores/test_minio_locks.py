@@ -8,18 +8,15 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from e2e.support import FRESHNESS_BOUND_SECONDS, wait_until
+from e2e.support import FRESHNESS_BOUND_SECONDS
 from extension.attachments import attach_volume, fetch_row
-from known_issues.symptoms import KNOWN_ISSUE, check_completion
 from stores.test_blocked_manifest import MANIFEST, URL, s3  # noqa: F401
 from testkit.programs import get_minio_binary
 
-pytestmark = [KNOWN_ISSUE, pytest.mark.requires("minio")]
+pytestmark = pytest.mark.requires("minio")
 
 DEFAULT_WMEM_MAX = 212_992
 ETHERNET_SEGMENT_BYTES = 1460
-# This commit of 780 KB is stored inside the manifest.
-INSERT_BATCH = "INSERT INTO items SELECT range, uuid() FROM range(35_000)"
 
 
 @pytest.fixture(autouse=True)
@@ -33,7 +30,7 @@ def limit_send_buffer(monkeypatch, tmp_path):
 
 
 def start_stalled_download(stack, presigned_url):
-    """Reads only the headers of a GET, like a reader that is cut off. Returns the body's size."""
+    """Reads only the headers of a GET, like a reader that is cut off."""
     url, connection = urlsplit(presigned_url), stack.enter_context(socket.socket())
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, ETHERNET_SEGMENT_BYTES)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
@@ -43,21 +40,15 @@ def start_stalled_download(stack, presigned_url):
     response = stack.enter_context(HTTPResponse(connection))
     response.begin()
     assert response.status == 200
-    return response.length
 
 
 def test_stalled_download_of_the_manifest_blocks_no_commit(s3, tmp_path):  # noqa: F811
     writer = attach_volume(URL, tmp_path / "writer", writer=True)
     with writer, ThreadPoolExecutor() as pool, ExitStack() as downloads:
-
-        def stall_on_large_manifest():
-            writer.execute(INSERT_BATCH)
-            presigned_url = s3.generate_presigned_url("get_object", MANIFEST)
-            return start_stalled_download(downloads, presigned_url) > 3 * DEFAULT_WMEM_MAX
-
         writer.execute("CREATE TABLE items (id INT, payload TEXT)")
-        # The writer's maintenance can publish a small manifest before the download starts.
-        wait_until(stall_on_large_manifest)
-        commit = pool.submit(fetch_row, writer, "INSERT INTO items VALUES (0, '')")
-        check_completion(commit, FRESHNESS_BOUND_SECONDS)
-        assert commit.result() == (1,)
+        # The commits have 22 to 780 KB.
+        for row_count in (1_000, 3_000, 5_000, 5_500, 9_000, 20_000, 35_000, 35_000, 1):
+            insert = f"INSERT INTO items SELECT range, uuid() FROM range({row_count})"
+            commit = pool.submit(fetch_row, writer, insert)
+            assert commit.result(FRESHNESS_BOUND_SECONDS) == (row_count,)
+            start_stalled_download(downloads, s3.generate_presigned_url("get_object", MANIFEST))

@@ -1,0 +1,126 @@
+#include "common/host_calls.hpp"
+
+#include <array>
+#include <dlfcn.h>
+#include <execinfo.h>
+#include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+// NOLINTBEGIN(performance-no-int-to-ptr)
+namespace pailfs {
+namespace {
+
+constexpr int MAX_FRAME_COUNT = 32;
+
+struct Library {
+	// Returns the segment of `type` that contains `address`, or the first one of `type` if `address` is 0.
+	const Elf64_Phdr *FindSegment(Elf64_Word type, Elf64_Addr address = 0) const {
+		auto segment = std::find_if(segments.begin(), segments.end(), [&](const Elf64_Phdr &header) {
+			return header.p_type == type && (address == 0 || address - base - header.p_vaddr < header.p_memsz);
+		});
+		return segment == segments.end() ? nullptr : &*segment;
+	}
+
+	// Returns 0 if `tag` is absent. glibc has already added `base` to an address.
+	Elf64_Xword GetDynamicValue(Elf64_Sxword tag) const {
+		auto entry = reinterpret_cast<const Elf64_Dyn *>(base + FindSegment(PT_DYNAMIC)->p_vaddr);
+		while (entry->d_tag != tag && entry->d_tag != DT_NULL) {
+			entry++;
+		}
+		return entry->d_tag == tag ? entry->d_un.d_val : 0;
+	}
+
+	Elf64_Addr base;
+	vector<Elf64_Phdr> segments;
+};
+
+struct CallSlot {
+	Elf64_Addr address;
+	void *function;
+};
+
+vector<Library> ListLibraries() {
+	vector<Library> libraries;
+	auto add_library = [](dl_phdr_info *info, size_t, void *output) {
+		static_cast<vector<Library> *>(output)->push_back(
+		    {info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phdr + info->dlpi_phnum}});
+		return 0;
+	};
+	dl_iterate_phdr(add_library, &libraries);
+	return libraries;
+}
+
+// Returns the slots of those `redirections` whose function `library` both defines and calls through a slot.
+vector<CallSlot> FindCallSlots(const Library &library, const vector<CallRedirection> &redirections) {
+	auto symbols = reinterpret_cast<const Elf64_Sym *>(library.GetDynamicValue(DT_SYMTAB));
+	auto names = reinterpret_cast<const char *>(library.GetDynamicValue(DT_STRTAB));
+	auto first = reinterpret_cast<const Elf64_Rela *>(library.GetDynamicValue(DT_JMPREL));
+	auto end = first + library.GetDynamicValue(DT_PLTRELSZ) / sizeof(Elf64_Rela);
+	vector<CallSlot> slots;
+	for (auto &redirection : redirections) {
+		for (auto relocation = first; relocation != end; relocation++) {
+			auto &symbol = symbols[ELF64_R_SYM(relocation->r_info)];
+			if (symbol.st_shndx != SHN_UNDEF && strcmp(names + symbol.st_name, redirection.symbol_name) == 0) {
+				slots.push_back(
+				    {library.base + relocation->r_offset, reinterpret_cast<void *>(library.base + symbol.st_value)});
+				break;
+			}
+		}
+	}
+	return slots;
+}
+
+void WriteCallSlot(const Library &library, Elf64_Addr address, void *function) {
+	auto page_size = static_cast<Elf64_Addr>(sysconf(_SC_PAGESIZE));
+	auto page_start = address - address % page_size;
+	auto page = reinterpret_cast<void *>(page_start);
+	// The dynamic linker leaves an incomplete last page of that segment writable.
+	auto is_read_only = library.FindSegment(PT_GNU_RELRO, page_start + page_size - 1) != nullptr;
+	if (is_read_only && mprotect(page, page_size, PROT_READ | PROT_WRITE) != 0) {
+		throw IOException("pailfs: cannot write the global offset table of DuckDB's library: %s", strerror(errno));
+	}
+	__atomic_store_n(reinterpret_cast<void **>(address), function, __ATOMIC_RELEASE);
+	if (is_read_only) {
+		mprotect(page, page_size, PROT_READ);
+	}
+}
+
+} // namespace
+
+void RedirectHostCalls(DatabaseInstance &instance, const vector<CallRedirection> &redirections) {
+	static mutex lock;
+	lock_guard<mutex> guard(lock);
+	// The static build has its own copy of each symbol, but the host has constructed this object.
+	auto host_address = reinterpret_cast<Elf64_Addr>(&typeid(instance.GetFileSystem()));
+	for (auto &library : ListLibraries()) {
+		if (!library.FindSegment(PT_LOAD, host_address) || !library.FindSegment(PT_DYNAMIC)) {
+			continue;
+		}
+		auto slots = FindCallSlots(library, redirections);
+		for (idx_t index = 0; slots.size() == redirections.size() && index < slots.size(); index++) {
+			redirections[index].original = slots[index].function;
+			WriteCallSlot(library, slots[index].address, redirections[index].replacement);
+		}
+	}
+}
+
+bool IsAddressInFunction(void *address, const char *symbol_prefix) {
+	// `dladdr` searches all of a library's symbols.
+	thread_local unordered_map<void *, string> symbols_by_address;
+	auto [entry, is_new] = symbols_by_address.try_emplace(address);
+	if (Dl_info symbol {}; is_new && dladdr(address, &symbol) && symbol.dli_sname) {
+		entry->second = symbol.dli_sname;
+	}
+	return StringUtil::StartsWith(entry->second, symbol_prefix);
+}
+
+bool IsInsideFunction(const char *symbol_prefix) {
+	std::array<void *, MAX_FRAME_COUNT> addresses {};
+	auto frame_count = backtrace(addresses.data(), MAX_FRAME_COUNT);
+	return std::any_of(addresses.begin(), addresses.begin() + frame_count,
+	                   [&](void *address) { return IsAddressInFunction(address, symbol_prefix); });
+}
+
+} // namespace pailfs
+// NOLINTEND(performance-no-int-to-ptr)

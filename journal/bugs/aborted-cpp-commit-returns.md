@@ -1,0 +1,18 @@
+# `Connection::Commit` returned for an aborted transaction
+
+**Finder:** the author (a model), from DuckDB's source, and then with a C++ client of the Python package's library.
+
+**Symptom:** after a failed statement, `Connection::Commit` of DuckDB's C++ API returned, and the earlier statements were lost. The C API
+has no commit function, and Python and ADBC send `COMMIT`, which [already failed](aborted-commit-returns.md).
+
+**Cause:** that method plans no statement, and rolls an aborted transaction back.
+
+**Fix:** the rollback of an aborted transaction that has written to a volume throws `not saved` if `Connection::Commit` is on the call
+stack. DuckDB first completes the rollback, and notifies its other observers. No attempt failed.
+
+**Cost:** each such rollback reads the call stack.
+
+**Open:** a program that links DuckDB statically and exports no symbols still gets no error, since DuckDB passes the same arguments for
+`Connection::Rollback`. It must send `COMMIT`. This is from the source, and has no test.
+
+**Test:** `test_only_the_commit_of_aborted_changes_of_a_volume_fails`.

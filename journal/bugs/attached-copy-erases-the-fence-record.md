@@ -1,0 +1,21 @@
+# A process that had attached a copy of its volume fenced its successor
+
+**Finder:** an independent tester (a model).
+
+**Symptom:** a writer's process attached a copy of the volume's objects as a writer. After a takeover of the original, it fenced its
+successor through another name of the endpoint, without `takeover=true`.
+
+**Cause:** the copy's manifest recorded the original's writer as replaced, so the process erased
+[its record of that writer](other-endpoint-name-took-a-volume-back.md).
+
+**Fix:** only a replacement at the writer's own address erases that record. One at another address, which can be a copy's, counts only
+for that address's URL.
+
+**Failed attempt:** if it counted only for that address, a process that had replaced its own writer through a second name of the
+endpoint was refused through a third.
+
+**Cost:** each such replacement keeps one small record until the process ends.
+
+**What remains:** a copy with the same bucket name and prefix in another store still hides the record. `tests/known_issues/test_fencing.py` shows it.
+
+**Test:** `test_fenced_process_fences_no_successor_after_it_opens_a_clone` in `tests/extension/test_standby_restarts.py`.

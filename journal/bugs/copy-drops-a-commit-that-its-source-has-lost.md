@@ -1,0 +1,28 @@
+# A copy dropped a commit that its source had lost
+
+**Found by** an independent tester (a model), on the commands.
+
+**Symptom.** A source lost its manifest before any restore point had the last copied commit. After the `restore` that `repair` advises, a
+repeated `copy` exited with 0, and removed that commit from the only volume that had it.
+
+**Cause.** A lease or the owner record still showed the commit's version, so the new manifest's epoch
+[did not reveal the loss](copy-from-an-unproven-source-reverts-the-backup.md).
+
+**Fix.** After a lost manifest, the copy is refused unless a readable restore point or a named snapshot has that commit. If a stored version
+had it, the user has chosen to restore another, and the copy follows.
+
+**Failed attempt.** The first version refused only if two of the newest 16 restore points skipped that commit. Another tester (a model) emptied
+the backup of a source without history, and of one whose point was corrupt. A third found that the second version refused a source whose
+oldest point was over 16 writers after the commit; any point between the commit and the loss now counts.
+
+**Cost.** One read of the named snapshots before that refusal. A `repair` that has lost nothing needs one `--replace` too, if the history is
+off or has expired. So does the restore of a snapshot that is deleted before the next copy, and a repair after 16 writers that
+have committed nothing. Storing the rebuilt version in the manifest
+would avoid these, and was not attempted.
+
+**Still open.** If the source loses a log object instead, its `restore` is an ordinary commit, which the copy follows like any other.
+The target's own history keeps the dropped commit for its retention.
+
+**Tests.** `test_backup_keeps_a_commit_that_its_source_has_lost` and `test_backup_keeps_a_lost_commit_without_the_evidence_of_history`. The
+second changed five accepted cases of `test_repeat_accepts_a_source_that_has_had_the_copied_commit` into that refusal. The expected failure is
+`test_backup_keeps_the_commit_of_a_lost_log_object`.
