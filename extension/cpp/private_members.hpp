@@ -73,7 +73,7 @@ PAILFS_EXPOSE_MEMBER(InitialDatabaseFlag, AttachedDatabase, is_initial_database,
 PAILFS_EXPOSE_MEMBER(UndoBuffer, DuckTransaction, undo_buffer, UndoBuffer)
 PAILFS_EXPOSE_MEMBER(UndoAllocator, UndoBuffer, allocator, UndoBufferAllocator)
 
-// workarounds/adbc_ingestion.cpp, which also uses ContextLock, and writes the target and `bound_stream`: the first
+// patches/adbc_ingestion.cpp, which also uses ContextLock, and writes the target and `bound_stream`: the first
 // members of DuckDBAdbcStatementWrapper, which only adbc.cpp declares. The compiler cannot check this layout.
 struct AdbcStatementLayout {
 	void *connection;
@@ -88,22 +88,22 @@ PAILFS_EXPOSE_MEMBER(AdbcStatementLock, DuckDBAdbcConnectionWrapper, statement_m
 PAILFS_EXPOSE_MEMBER(AdbcStatements, DuckDBAdbcConnectionWrapper, statements,
                      vector<duckdb_adbc::DuckDBAdbcStatementWrapper *>)
 
-// workarounds/append_mode.cpp, which writes the second, row_conflicts.cpp, row_writes.cpp, and
+// replay/append_mode.cpp, which writes the second, row_conflicts.cpp, row_writes.cpp, and
 // tuning/replayed_indexes.cpp and wal_bytes.cpp
 PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
-// workarounds/catalog_changes.cpp, and workarounds/sequence_values.cpp, which writes `sequence_usage`
+// replay/catalog_changes.cpp, and writer/sequence_values.cpp, which writes `sequence_usage`
 PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
                      reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)
 PAILFS_EXPOSE_METHOD(DependencyCheck, DependencyManager::VerifyCommitDrop,
                      void (DependencyManager::*)(CatalogTransaction, VisibilityBound, CatalogEntry &))
 
-// workarounds/commit_validation.cpp, which also uses DependencyCheck
+// writer/commit_validation.cpp, which also uses DependencyCheck
 PAILFS_EXPOSE_METHOD(SubjectCheck, DependencyManager::VerifyExistence,
                      void (DependencyManager::*)(CatalogTransaction, DependencyEntry &))
 
-// workarounds/stored_dependencies.cpp
+// writer/stored_dependencies.cpp
 PAILFS_EXPOSE_METHOD(SubjectScan, DependencyManager::ScanSubjects,
                      void (DependencyManager::*)(CatalogTransaction, const CatalogEntryInfo &,
                                                  const std::function<void(DependencyEntry &)> &))
@@ -112,35 +112,35 @@ PAILFS_EXPOSE_METHOD(SubjectLookup, DependencyManager::LookupEntry,
 PAILFS_EXPOSE_METHOD(DependencyAddition, DependencyManager::AddObject,
                      void (DependencyManager::*)(CatalogTransaction, CatalogEntry &, const LogicalDependencyList &))
 
-// workarounds/copied_triggers.cpp, which writes `trigger_expanded_tables`
+// patches/copied_triggers.cpp, which writes `trigger_expanded_tables`
 PAILFS_EXPOSE_MEMBER(BinderState, Binder, global_binder_state, shared_ptr<GlobalBinderState>)
 
-// workarounds/failed_deletes.cpp
+// patches/failed_deletes.cpp
 PAILFS_EXPOSE_MEMBER(LoadedVersions, RowGroup, version_info, atomic<optional_ptr<RowVersionManager>>)
 PAILFS_EXPOSE_METHOD(VersionOwner, RowGroup::GetOrCreateVersionInfoPtr, shared_ptr<RowVersionManager> (RowGroup::*)())
 
-// workarounds/index_builds.cpp, which also uses TransactionLock, FinishedTransactions, EntryLock and Deltas, and writes
+// writer/index_builds.cpp, which also uses TransactionLock, FinishedTransactions, EntryLock and Deltas, and writes
 // ScannedDelta
 PAILFS_EXPOSE_METHOD(QueuedCleanup, DuckTransactionManager::CleanupTransactions, void (DuckTransactionManager::*)())
 
-// workarounds/index_checksum.cpp, which also uses Buffers and PinnedBuffer
+// replay/index_checksum.cpp, which also uses Buffers and PinnedBuffer
 using LeafRowIdArray = row_t[Leaf::LEAF_SIZE];
 PAILFS_EXPOSE_MEMBER(LeafCount, Leaf, count, uint8_t)
 PAILFS_EXPOSE_MEMBER(LeafRowIds, Leaf, row_ids, LeafRowIdArray)
 PAILFS_EXPOSE_MEMBER(NextLeaf, Leaf, next_leaf, NodePtr)
 
-// workarounds/outdated_rows.cpp, which writes both
+// writer/outdated_rows.cpp, which writes both
 PAILFS_EXPOSE_MEMBER(BoundKeys, BoundIndex, bound_expressions, vector<unique_ptr<Expression>>)
 PAILFS_EXPOSE_MEMBER(KeyExecutor, BoundIndex, executor, ExpressionExecutor)
 
-// common/revocation.cpp, and workarounds/idle_results.cpp, which writes `task`
+// common/revocation.cpp, and writer/idle_results.cpp, which writes `task`
 PAILFS_EXPOSE_MEMBER(ContextLock, ClientContext, context_lock, mutex)
 PAILFS_EXPOSE_MEMBER(ActiveQuery, ClientContext, active_query, unique_ptr<ActiveQueryContext>)
 PAILFS_EXPOSE_MEMBER(PartialTask, Executor, task, shared_ptr<Task>)
 PAILFS_EXPOSE_MEMBER(MetaTransactionLock, MetaTransaction, lock, mutex)
 PAILFS_EXPOSE_MEMBER(BufferedBytes, SimpleBufferedData, buffered_count, atomic<idx_t>)
 
-// workarounds/idle_results.cpp, which writes `cancelled`, both sizes and the pool. adapter/attach_names.cpp uses
+// writer/idle_results.cpp, which writes `cancelled`, both sizes and the pool. adapter/attach_names.cpp uses
 // ActiveQuery.
 PAILFS_EXPOSE_MEMBER(ExecutorLock, Executor, executor_lock, mutex)
 PAILFS_EXPOSE_MEMBER(TaskCount, Executor, executor_tasks, atomic<idx_t>)
@@ -151,13 +151,13 @@ PAILFS_EXPOSE_MEMBER(BufferLimit, BufferedData, total_buffer_size, const idx_t)
 PAILFS_EXPOSE_MEMBER(SimpleBufferLimit, SimpleBufferedData, buffer_size, const idx_t)
 PAILFS_EXPOSE_MEMBER(ExecutorPool, PhysicalRecursiveCTE, shared_executor_pool, shared_ptr<RecursiveExecutorPool>)
 
-// workarounds/drained_result.cpp, which writes it
+// writer/drained_result.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(RootOperator, Executor, physical_plan, optional_ptr<PhysicalOperator>)
 
-// workarounds/alter_functions.cpp
+// writer/alter_functions.cpp
 PAILFS_EXPOSE_MEMBER(ExpandedStatements, ActiveQueryContext, statements, vector<unique_ptr<SQLStatement>>)
 
-// workarounds/catalog_functions.cpp: DuckDBConstraintsData, which only duckdb_constraints.cpp declares. The compiler
+// patches/catalog_functions.cpp: DuckDBConstraintsData, which only duckdb_constraints.cpp declares. The compiler
 // cannot check this layout.
 struct ConstraintListingLayout : GlobalTableFunctionState {
 	struct Entry {
@@ -172,17 +172,17 @@ struct ConstraintListingLayout : GlobalTableFunctionState {
 	identifier_set_t constraint_names;
 };
 
-// workarounds/view_bindings.cpp, which writes it: the first member of DuckDBColumnsData and of DuckDBViewsData, which
+// replay/view_bindings.cpp, which writes it: the first member of DuckDBColumnsData and of DuckDBViewsData, which
 // no header declares. The compiler cannot check this layout.
 struct EntryListingLayout : GlobalTableFunctionState {
 	vector<reference<CatalogEntry>> entries;
 };
 
-// workarounds/replay_isolation.cpp, which writes `is_invalidated`
+// replay/replay_isolation.cpp, which writes `is_invalidated`
 PAILFS_EXPOSE_MEMBER(InvalidationFlag, ValidChecker, is_invalidated, atomic<bool>)
 PAILFS_EXPOSE_MEMBER(InvalidationMessage, ValidChecker, invalidated_msg, string)
 
-// workarounds/replay_isolation.cpp, which writes it: the reference `db`, the last member of a ValidChecker. No member
+// replay/replay_isolation.cpp, which writes it: the reference `db`, the last member of a ValidChecker. No member
 // pointer can name a reference, so the compiler checks only the size. Overwriting a reference is undefined behaviour;
 // journal/commit-failures.md explains why it works, and why no alternative does.
 static inline DatabaseInstance **LocateSettingsSource(ValidChecker &checker) {
@@ -190,43 +190,43 @@ static inline DatabaseInstance **LocateSettingsSource(ValidChecker &checker) {
 	return reinterpret_cast<DatabaseInstance **>(&GetInvalidationMessage(checker) + 1);
 }
 
-// workarounds/index_session.cpp, alter_preparation.cpp and checkpoint_group.cpp
+// replay/index_session.cpp, alter_preparation.cpp and checkpoint_group.cpp
 PAILFS_EXPOSE_MEMBER(TransactionLock, DuckTransactionManager, transaction_lock, mutex)
 
-// workarounds/omitted_updates.cpp, which writes the last two, and also uses StructFields
+// replay/omitted_updates.cpp, which writes the last two, and also uses StructFields
 PAILFS_EXPOSE_MEMBER(UpdateLock, ColumnData, update_lock, mutex)
 PAILFS_EXPOSE_MEMBER(Updates, ColumnData, updates, unique_ptr<UpdateSegment>)
 PAILFS_EXPOSE_MEMBER(UpdateSelector, UpdateSegment, get_effective_updates, UpdateSegment::get_effective_updates_t)
 PAILFS_EXPOSE_MEMBER(StatisticsUpdater, UpdateSegment, statistics_update_function,
                      UpdateSegment::statistics_update_function_t)
 
-// workarounds/updates_beside_appends.cpp and omitted_updates.cpp
+// patches/updates_beside_appends.cpp and omitted_updates.cpp
 PAILFS_EXPOSE_MEMBER(AppendLock, DataTable, append_lock, mutex)
 
-// workarounds/string_bounds.cpp, which writes `stats`, and also uses StructFields, ListChild and ArrayChild
+// patches/string_bounds.cpp, which writes `stats`, and also uses StructFields, ListChild and ArrayChild
 PAILFS_EXPOSE_MEMBER(StatisticsLock, ColumnData, stats_lock, mutex)
 PAILFS_EXPOSE_MEMBER(RootStatistics, ColumnData, stats, unique_ptr<SegmentStatistics>)
 
-// workarounds/wrong_statistics.cpp, which writes it
+// patches/wrong_statistics.cpp, which writes it
 PAILFS_EXPOSE_MEMBER(CastBinders, CastFunctionSet, registered_bind_functions, vector<BindCastFunction>)
 
-// workarounds/row_group_loading.cpp, which writes `reader`
+// replay/row_group_loading.cpp, which writes `reader`
 PAILFS_EXPOSE_MEMBER(Stream, RowGroupSegmentTree, reader, unique_ptr<MetadataReader>)
 PAILFS_EXPOSE_MEMBER(LoadedCount, RowGroupSegmentTree, current_row_group, idx_t)
 PAILFS_EXPOSE_MEMBER(ReadPointers, MetadataReader, read_pointers, optional_ptr<vector<MetaBlockPointer>>)
 
-// workarounds/storage_upgrade.cpp, which writes `options`
+// replay/storage_upgrade.cpp, which writes `options`
 PAILFS_EXPOSE_MEMBER(RequestedOptions, StorageManager, storage_options, StorageOptions)
 PAILFS_EXPOSE_MEMBER(FileOptions, SingleFileBlockManager, options, StorageManagerOptions)
 PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_t)
 
-// workarounds/checkpoint_group.cpp, which writes `recovery_mode` and `checkpoint_lock`, and running_transactions.cpp
+// writer/checkpoint_group.cpp, which writes `recovery_mode` and `checkpoint_lock`, and running_transactions.cpp
 PAILFS_EXPOSE_MEMBER(CheckpointKey, DuckTransaction, checkpoint_lock, unique_ptr<StorageLockKey>)
 PAILFS_EXPOSE_MEMBER(FinishedTransactions, DuckTransactionManager, recently_committed_transactions,
                      vector<unique_ptr<DuckTransaction>>)
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
 
-// workarounds/running_transactions.cpp, which reads both atomically while another thread can write them
+// writer/running_transactions.cpp, which reads both atomically while another thread can write them
 PAILFS_EXPOSE_MEMBER(ReadOnlyFlag, Transaction, is_read_only, bool)
 static inline StorageLockKey *const &GetCheckpointKeyPointer(DuckTransaction &transaction) {
 	static_assert(sizeof(unique_ptr<StorageLockKey>) == sizeof(void *));
@@ -301,7 +301,7 @@ namespace duckdb {
 // tuning/index_descent.cpp: table_scan.cpp defines this function, and no header declares it.
 vector<unique_ptr<Expression>> ExtractFilterExpressions(const ColumnDefinition &col, const TableFilter &filter,
                                                         idx_t storage_idx);
-// workarounds/index_builds.cpp: no header declares this function either. It initializes a scan that uses no index.
+// writer/index_builds.cpp: no header declares this function either. It initializes a scan that uses no index.
 struct TableScanBindData;
 unique_ptr<GlobalTableFunctionState> DuckTableScanInitGlobal(ClientContext &context, TableFunctionInitInput &input,
                                                              DataTable &storage, const TableScanBindData &bind_data);

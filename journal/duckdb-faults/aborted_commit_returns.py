@@ -5,7 +5,7 @@
 # Expected: saved or failed
 # Actual:   returned with 0 rows
 #
-# Workaround: extension/cpp/workarounds/commit_statement.hpp
+# Workaround: extension/cpp/patches/commit_statement.hpp
 
 from contextlib import suppress
 

@@ -5,7 +5,7 @@
 # Expected: [(1,)]
 # Actual:   [(1,), (2,)]
 #
-# Workaround: extension/cpp/workarounds/adbc_ingestion.hpp
+# Workaround: extension/cpp/patches/adbc_ingestion.hpp
 
 import subprocess
 from pathlib import Path

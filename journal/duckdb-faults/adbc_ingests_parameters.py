@@ -6,7 +6,7 @@
 # Expected: 100
 # Actual:   1
 #
-# Workaround: extension/cpp/workarounds/adbc_ingestion.hpp
+# Workaround: extension/cpp/patches/adbc_ingestion.hpp
 
 import subprocess
 from pathlib import Path

@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(1,), (1,)]
 #
-# Workaround: extension/cpp/workarounds/adbc_scripts.hpp
+# Workaround: extension/cpp/patches/adbc_scripts.hpp
 
 import subprocess
 from pathlib import Path

@@ -3,7 +3,7 @@
 # Expected: ConstraintException
 # Actual:   InternalException
 #
-# Workaround: extension/cpp/workarounds/shadowed_names.hpp
+# Workaround: extension/cpp/replay/shadowed_names.hpp
 
 import tempfile
 

@@ -6,8 +6,8 @@
 # Expected: [], which are the rows without a value
 # Actual:   [(2,)]
 #
-# Workaround: extension/cpp/workarounds/alter_functions.hpp
-# Workaround: extension/cpp/workarounds/alter_preparation.hpp
+# Workaround: extension/cpp/writer/alter_functions.hpp
+# Workaround: extension/cpp/writer/alter_preparation.hpp
 
 import duckdb
 

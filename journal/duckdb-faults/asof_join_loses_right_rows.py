@@ -5,7 +5,7 @@
 # Expected: True
 # Actual:   False
 #
-# Workaround: extension/cpp/workarounds/asof_joins.hpp
+# Workaround: extension/cpp/patches/asof_joins.hpp
 
 import duckdb
 

@@ -3,7 +3,7 @@
 # Expected: [(0,)]
 # Actual:   [(2,)]
 #
-# Workaround: extension/cpp/workarounds/segment_flushes.hpp
+# Workaround: extension/cpp/patches/segment_flushes.hpp
 
 import tempfile
 

@@ -3,7 +3,7 @@
 # Expected: [[(0,)], [(1,)]]
 # Actual:   [[(1,)], 'CatalogException']
 #
-# Workaround: extension/cpp/workarounds/catalog_functions.hpp
+# Workaround: extension/cpp/patches/catalog_functions.hpp
 
 import duckdb
 

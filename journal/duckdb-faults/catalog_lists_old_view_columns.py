@@ -3,7 +3,7 @@
 # Expected: 2
 # Actual:   1
 #
-# Workaround: extension/cpp/workarounds/view_bindings.hpp
+# Workaround: extension/cpp/replay/view_bindings.hpp
 
 import duckdb
 

@@ -6,8 +6,8 @@
 # Expected: [(1,)]
 # Actual:   INTERNAL Error: Couldn't locate entry: 'staging.is_valid(Macro Function)'
 #
-# Workaround: extension/cpp/workarounds/checkpoint_verifier.hpp
-# Workaround: extension/cpp/workarounds/stored_dependencies.hpp
+# Workaround: extension/cpp/writer/checkpoint_verifier.hpp
+# Workaround: extension/cpp/writer/stored_dependencies.hpp
 
 import tempfile
 from typing import Any

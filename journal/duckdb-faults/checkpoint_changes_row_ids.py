@@ -6,7 +6,7 @@
 # Expected: [(1000,)]
 # Actual:   [(2000,)]
 #
-# Workaround: extension/cpp/workarounds/shared_checkpoints.hpp
+# Workaround: extension/cpp/writer/shared_checkpoints.hpp
 
 import tempfile
 

@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(0,)]
 #
-# Workaround: extension/cpp/workarounds/segment_flushes.hpp
+# Workaround: extension/cpp/patches/segment_flushes.hpp
 
 import tempfile
 

@@ -3,7 +3,7 @@
 # Expected: []
 # Actual:   [('ids',)]
 #
-# Workaround: extension/cpp/workarounds/stored_dependencies.hpp
+# Workaround: extension/cpp/writer/stored_dependencies.hpp
 
 import tempfile
 from typing import Any

@@ -6,7 +6,7 @@
 # Expected: committed
 # Actual:   Failed to delete all rows from index
 #
-# Workaround: extension/cpp/workarounds/index_builds.hpp
+# Workaround: extension/cpp/writer/index_builds.hpp
 
 import duckdb
 

@@ -8,7 +8,7 @@
 # Actual:   the UPDATE returns [(3000000,)], and 0 rows are updated after a reopen.
 #
 # Workaround: crates/pailfs-fuse/src/write_guard.rs
-# Workaround: extension/cpp/workarounds/writer_manager.hpp
+# Workaround: extension/cpp/writer/writer_manager.hpp
 
 import ctypes
 import errno

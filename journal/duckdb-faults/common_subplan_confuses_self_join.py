@@ -5,7 +5,7 @@
 # Expected: [(1, 200), (2, 300)]
 # Actual:   [(2, 100), (3, 200)]
 #
-# Workaround: extension/cpp/workarounds/wrong_expressions.hpp
+# Workaround: extension/cpp/patches/wrong_expressions.hpp
 
 import duckdb
 

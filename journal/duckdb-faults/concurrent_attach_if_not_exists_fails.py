@@ -6,7 +6,7 @@
 # Expected: no error
 # Actual:   Binder Error: Failed to attach database: database with name "shared" already exists
 #
-# Workaround: extension/cpp/workarounds/attach_lock.hpp
+# Workaround: extension/cpp/patches/attach_lock.hpp
 
 import threading
 from concurrent.futures import ThreadPoolExecutor

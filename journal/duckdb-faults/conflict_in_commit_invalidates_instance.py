@@ -6,9 +6,9 @@
 # Expected: [(1,)]
 # Actual:   FatalException
 #
-# Workaround: extension/cpp/workarounds/appended_keys.hpp
-# Workaround: extension/cpp/workarounds/commit_outcome.hpp
-# Workaround: extension/cpp/workarounds/commit_validation.hpp
+# Workaround: extension/cpp/writer/appended_keys.hpp
+# Workaround: extension/cpp/writer/commit_outcome.hpp
+# Workaround: extension/cpp/writer/commit_validation.hpp
 
 import contextlib
 

@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [('01',)]
 #
-# Workaround: extension/cpp/workarounds/deleted_values.hpp
+# Workaround: extension/cpp/patches/deleted_values.hpp
 
 import tempfile
 from contextlib import suppress

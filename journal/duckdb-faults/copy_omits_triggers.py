@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(0,)]
 #
-# Workaround: extension/cpp/workarounds/copied_triggers.hpp
+# Workaround: extension/cpp/patches/copied_triggers.hpp
 
 import tempfile
 

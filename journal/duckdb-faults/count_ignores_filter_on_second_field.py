@@ -3,7 +3,7 @@
 # Expected: [(100,)]
 # Actual:   [(1000,)]
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import tempfile
 

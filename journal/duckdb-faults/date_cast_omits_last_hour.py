@@ -5,7 +5,7 @@
 # Expected: 50
 # Actual:   0
 #
-# Workaround: extension/cpp/workarounds/truncation_bounds.hpp
+# Workaround: extension/cpp/patches/truncation_bounds.hpp
 
 import duckdb
 

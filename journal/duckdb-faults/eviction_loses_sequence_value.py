@@ -5,8 +5,8 @@
 # Expected: 2000000
 # Actual:   a lower value, or no value if the child has crashed
 #
-# Workaround: extension/cpp/workarounds/sequence_values.hpp
-# Workaround: extension/cpp/workarounds/statement_preparation.hpp
+# Workaround: extension/cpp/writer/sequence_values.hpp
+# Workaround: extension/cpp/writer/statement_preparation.hpp
 
 import multiprocessing
 import os

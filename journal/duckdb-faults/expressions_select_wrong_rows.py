@@ -5,9 +5,9 @@
 # Expected: [1, 1, 1, 1]
 # Actual:   [0, 0, 2, 0]
 #
-# Workaround: extension/cpp/workarounds/truncation_bounds.hpp
-# Workaround: extension/cpp/workarounds/unplanned_subqueries.hpp
-# Workaround: extension/cpp/workarounds/wrong_expressions.hpp
+# Workaround: extension/cpp/patches/truncation_bounds.hpp
+# Workaround: extension/cpp/patches/unplanned_subqueries.hpp
+# Workaround: extension/cpp/patches/wrong_expressions.hpp
 
 import duckdb
 

@@ -7,7 +7,7 @@
 # Actual:   TransactionContext Error: Transaction conflict: attempting to insert into table "items"
 #           but it has been altered by a different transaction
 #
-# Workaround: extension/cpp/workarounds/table_definitions.hpp
+# Workaround: extension/cpp/patches/table_definitions.hpp
 
 import contextlib
 

@@ -3,7 +3,7 @@
 # Expected: each process gets an error
 # Actual:   one crashes. MALLOC_PERTURB_ overwrites freed memory, which makes that likely.
 #
-# Workaround: extension/cpp/workarounds/retained_columns.hpp
+# Workaround: extension/cpp/replay/retained_columns.hpp
 
 import os
 import subprocess

@@ -3,7 +3,7 @@
 # Expected: [(19800000,)]
 # Actual:   TransactionContext Error: Conflict on tuple deletion!
 #
-# Workaround: extension/cpp/workarounds/failed_deletes.hpp
+# Workaround: extension/cpp/patches/failed_deletes.hpp
 
 import contextlib
 import tempfile

@@ -6,7 +6,7 @@
 # Expected: one IOException, and 99 times [(4096000,)]
 # Actual:   one IOException, and 99 times SerializationException
 #
-# Workaround: extension/cpp/workarounds/row_group_loading.hpp
+# Workaround: extension/cpp/replay/row_group_loading.hpp
 
 import tempfile
 from collections import Counter

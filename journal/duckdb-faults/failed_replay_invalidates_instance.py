@@ -5,7 +5,7 @@
 # Expected: [(1,)]
 # Actual:   FATAL Error: Failed: database has been invalidated because of a previous fatal error.
 #
-# Workaround: extension/cpp/workarounds/replay_isolation.hpp
+# Workaround: extension/cpp/replay/replay_isolation.hpp
 
 import contextlib
 import shutil

@@ -6,8 +6,8 @@
 # Expected: (1,)
 # Actual:   None
 #
-# Workaround: extension/cpp/workarounds/early_commit.hpp
-# Workaround: extension/cpp/workarounds/sequence_values.hpp
+# Workaround: extension/cpp/patches/early_commit.hpp
+# Workaround: extension/cpp/writer/sequence_values.hpp
 
 import duckdb
 

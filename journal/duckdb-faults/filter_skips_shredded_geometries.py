@@ -3,7 +3,7 @@
 # Expected: [(100000,)]
 # Actual:   [(1696,)]
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import tempfile
 

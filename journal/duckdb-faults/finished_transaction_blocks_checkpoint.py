@@ -6,9 +6,9 @@
 # Expected: 0 bytes
 # Actual:   about 80 KiB of WAL
 #
-# Workaround: extension/cpp/workarounds/running_transactions.hpp
-# Workaround: extension/cpp/workarounds/checkpoint_group.hpp
-# Workaround: extension/cpp/workarounds/shared_checkpoints.hpp
+# Workaround: extension/cpp/writer/running_transactions.hpp
+# Workaround: extension/cpp/writer/checkpoint_group.hpp
+# Workaround: extension/cpp/writer/shared_checkpoints.hpp
 
 import tempfile
 from typing import Any

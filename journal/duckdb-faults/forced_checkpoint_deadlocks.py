@@ -6,7 +6,7 @@
 # Expected: no deadlock
 # Actual:   deadlock
 #
-# Workaround: extension/cpp/workarounds/forced_checkpoint.hpp
+# Workaround: extension/cpp/patches/forced_checkpoint.hpp
 
 import tempfile
 import time

@@ -6,7 +6,7 @@
 # Expected: True, every child has a parent
 # Actual:   False
 #
-# Workaround: extension/cpp/workarounds/foreign_key_checks.hpp
+# Workaround: extension/cpp/writer/foreign_key_checks.hpp
 
 import contextlib
 import tempfile

@@ -6,7 +6,7 @@
 # Expected: None, no error
 # Actual:   INTERNAL Error: Non-inlined leaf?
 #
-# Workaround: extension/cpp/workarounds/shared_checkpoints.hpp
+# Workaround: extension/cpp/writer/shared_checkpoints.hpp
 
 import tempfile
 import time

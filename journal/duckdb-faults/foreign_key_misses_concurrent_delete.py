@@ -6,7 +6,7 @@
 # Expected: [], no child without a parent
 # Actual:   [(1,)]
 #
-# Workaround: extension/cpp/workarounds/foreign_key_checks.hpp
+# Workaround: extension/cpp/writer/foreign_key_checks.hpp
 
 import contextlib
 import tempfile

@@ -5,7 +5,7 @@
 # Expected: ('30:00:00', 2, 1)
 # Actual:   ('1 day', 3, 0)
 #
-# Workaround: extension/cpp/workarounds/interval_functions.hpp
+# Workaround: extension/cpp/patches/interval_functions.hpp
 
 import duckdb
 

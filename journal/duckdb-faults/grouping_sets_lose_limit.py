@@ -5,7 +5,7 @@
 # Expected: 10
 # Actual:   13
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import duckdb
 

@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(0,)]
 #
-# Workaround: extension/cpp/workarounds/hash_indexes.hpp
+# Workaround: extension/cpp/patches/hash_indexes.hpp
 
 import tempfile
 from contextlib import suppress

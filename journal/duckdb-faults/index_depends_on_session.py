@@ -5,11 +5,11 @@
 # Expected: 1 row
 # Actual:   2 rows
 #
-# Workaround: extension/cpp/workarounds/index_checksum.hpp
-# Workaround: extension/cpp/workarounds/index_session.hpp
-# Workaround: extension/cpp/workarounds/stored_keys.hpp
-# Workaround: extension/cpp/workarounds/stored_key_scans.hpp
-# Workaround: extension/cpp/workarounds/verified_index.hpp
+# Workaround: extension/cpp/replay/index_checksum.hpp
+# Workaround: extension/cpp/replay/index_session.hpp
+# Workaround: extension/cpp/replay/stored_keys.hpp
+# Workaround: extension/cpp/replay/stored_key_scans.hpp
+# Workaround: extension/cpp/replay/verified_index.hpp
 
 import contextlib
 import tempfile

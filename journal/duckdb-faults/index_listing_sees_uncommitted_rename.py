@@ -3,7 +3,7 @@
 # Expected: [('items',)]
 # Actual:   CatalogException
 #
-# Workaround: extension/cpp/workarounds/index_listing.hpp
+# Workaround: extension/cpp/patches/index_listing.hpp
 
 import duckdb
 

@@ -6,8 +6,8 @@
 # Expected: [(1,)]
 # Actual:   Binder Error: Table "items" does not have a column named "label"
 #
-# Workaround: extension/cpp/workarounds/table_definitions.hpp
-# Workaround: extension/cpp/workarounds/checkpoint_verifier.hpp
+# Workaround: extension/cpp/patches/table_definitions.hpp
+# Workaround: extension/cpp/writer/checkpoint_verifier.hpp
 
 import tempfile
 from pathlib import Path

@@ -3,7 +3,7 @@
 # Expected: []
 # Actual:   [(3,)]
 #
-# Workaround: extension/cpp/workarounds/wrong_expressions.hpp
+# Workaround: extension/cpp/patches/wrong_expressions.hpp
 
 import duckdb
 

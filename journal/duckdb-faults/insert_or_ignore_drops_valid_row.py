@@ -3,7 +3,7 @@
 # Expected: [(200,)]
 # Actual:   fewer
 #
-# Workaround: extension/cpp/workarounds/ignored_conflicts.hpp
+# Workaround: extension/cpp/patches/ignored_conflicts.hpp
 
 import tempfile
 

@@ -5,9 +5,9 @@
 # Expected: no commit raises and is saved
 # Actual:   one does
 #
-# Workaround: extension/cpp/workarounds/commit_statement.hpp
-# Workaround: extension/cpp/workarounds/guarded_writer.hpp
-# Workaround: extension/cpp/workarounds/statement_preparation.hpp
+# Workaround: extension/cpp/patches/commit_statement.hpp
+# Workaround: extension/cpp/writer/guarded_writer.hpp
+# Workaround: extension/cpp/writer/statement_preparation.hpp
 
 import tempfile
 import threading

@@ -3,7 +3,7 @@
 # Expected: [(4249999,)]
 # Actual:   a later row
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import tempfile
 

@@ -5,7 +5,7 @@
 # Expected: Constraint Error
 # Actual:   [('ab',), ('ab',)]
 #
-# Workaround: extension/cpp/workarounds/shadowed_names.hpp
+# Workaround: extension/cpp/replay/shadowed_names.hpp
 
 import tempfile
 from pathlib import Path

@@ -5,7 +5,7 @@
 # Expected: 1
 # Actual:   0
 #
-# Workaround: extension/cpp/workarounds/local_time_bounds.hpp
+# Workaround: extension/cpp/patches/local_time_bounds.hpp
 
 import duckdb
 

@@ -3,7 +3,7 @@
 # Expected: [('infinity',)]
 # Actual:   [('5881580-07-10',)]
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import tempfile
 

@@ -7,8 +7,8 @@
 # Expected: [(1,)] [(1,)]
 # Actual:   ConstraintException []
 #
-# Workaround: extension/cpp/workarounds/index_builds.hpp
-# Workaround: extension/cpp/workarounds/index_build_scan.hpp
+# Workaround: extension/cpp/writer/index_builds.hpp
+# Workaround: extension/cpp/writer/index_build_scan.hpp
 
 import duckdb
 

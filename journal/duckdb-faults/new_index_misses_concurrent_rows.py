@@ -6,8 +6,8 @@
 # Expected: True, a lookup finds every inserted row
 # Actual:   False
 #
-# Workaround: extension/cpp/workarounds/commit_exclusion.hpp
-# Workaround: extension/cpp/workarounds/statement_preparation.hpp
+# Workaround: extension/cpp/writer/commit_exclusion.hpp
+# Workaround: extension/cpp/writer/statement_preparation.hpp
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -6,7 +6,7 @@
 # Expected: TransactionException
 # Actual:   InternalException
 #
-# Workaround: extension/cpp/workarounds/outdated_rows.hpp
+# Workaround: extension/cpp/writer/outdated_rows.hpp
 
 import duckdb
 

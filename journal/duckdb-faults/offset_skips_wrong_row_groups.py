@@ -7,7 +7,7 @@
 # Expected: [(169999,)]
 # Actual:   [(292879,)]
 #
-# Workaround: extension/cpp/workarounds/scan_pruning.hpp
+# Workaround: extension/cpp/patches/scan_pruning.hpp
 
 import tempfile
 

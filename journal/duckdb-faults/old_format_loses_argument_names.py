@@ -3,7 +3,7 @@
 # Expected: [(7,)]
 # Actual:   [(-7,)]
 #
-# Workaround: extension/cpp/workarounds/stored_definitions.hpp
+# Workaround: extension/cpp/writer/stored_definitions.hpp
 
 import tempfile
 

@@ -5,7 +5,7 @@
 # Expected: [(1,)]
 # Actual:   [(0,)]
 #
-# Workaround: extension/cpp/workarounds/string_bounds.hpp
+# Workaround: extension/cpp/patches/string_bounds.hpp
 
 import os
 import subprocess

@@ -3,7 +3,7 @@
 # Expected: [(21,)]
 # Actual:   []
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import duckdb
 

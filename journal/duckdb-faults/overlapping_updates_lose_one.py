@@ -6,7 +6,7 @@
 # Expected: [(1, [1])], or a conflict for the second transaction
 # Actual:   [(0, [1])]
 #
-# Workaround: extension/cpp/workarounds/row_conflicts.hpp
+# Workaround: extension/cpp/writer/row_conflicts.hpp
 
 import duckdb
 

@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(2,)]
 #
-# Workaround: extension/cpp/workarounds/pivot_writes.hpp
+# Workaround: extension/cpp/patches/pivot_writes.hpp
 
 import tempfile
 

@@ -5,7 +5,7 @@
 # Expected: [(1,)]
 # Actual:   INTERNAL Error: Attempted to dereference shared_ptr that is NULL!
 #
-# Workaround: extension/cpp/workarounds/replay_manager.hpp
+# Workaround: extension/cpp/replay/replay_manager.hpp
 
 import shutil
 import tempfile

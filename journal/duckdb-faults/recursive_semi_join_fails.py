@@ -3,7 +3,7 @@
 # Expected: 108
 # Actual:   InternalException
 #
-# Workaround: extension/cpp/workarounds/recursive_joins.hpp
+# Workaround: extension/cpp/patches/recursive_joins.hpp
 
 import duckdb
 

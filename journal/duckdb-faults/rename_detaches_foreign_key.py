@@ -6,8 +6,8 @@
 # Expected: [], no child without a parent
 # Actual:   [(1,)]
 #
-# Workaround: extension/cpp/workarounds/table_renames.hpp
-# Workaround: extension/cpp/workarounds/foreign_key_ends.hpp
+# Workaround: extension/cpp/patches/table_renames.hpp
+# Workaround: extension/cpp/patches/foreign_key_ends.hpp
 
 import contextlib
 

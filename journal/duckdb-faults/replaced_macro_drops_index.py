@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(0,)]
 #
-# Workaround: extension/cpp/workarounds/stored_dependencies.hpp
+# Workaround: extension/cpp/writer/stored_dependencies.hpp
 
 import tempfile
 from contextlib import suppress

@@ -5,8 +5,8 @@
 # Expected: both lines show the same values.
 # Actual:   all three values differ.
 #
-# Workaround: extension/cpp/workarounds/catalog_changes.hpp
-# Workaround: extension/cpp/workarounds/unreplayable_alters.hpp
+# Workaround: extension/cpp/replay/catalog_changes.hpp
+# Workaround: extension/cpp/replay/unreplayable_alters.hpp
 
 import shutil
 import tempfile

@@ -6,7 +6,7 @@
 # Actual:   Dependency Error: Failure while replaying WAL file '...':
 #           Cannot alter entry "items" because there are entries that depend on it.
 #
-# Workaround: extension/cpp/workarounds/table_definitions.hpp
+# Workaround: extension/cpp/patches/table_definitions.hpp
 
 import shutil
 import tempfile

@@ -6,7 +6,7 @@
 # Actual:   Catalog Error: Failure while replaying WAL file '...':
 #           Sequence with name item_ids does not exist!
 #
-# Workaround: extension/cpp/workarounds/catalog_changes.hpp
+# Workaround: extension/cpp/replay/catalog_changes.hpp
 
 import shutil
 import tempfile

@@ -4,7 +4,7 @@
 # Actual:   Dependency Error: Failure while replaying WAL file '...':
 #           Cannot drop entry "item_ids" because there are entries that depend on it.
 #
-# Workaround: extension/cpp/workarounds/catalog_changes.hpp
+# Workaround: extension/cpp/replay/catalog_changes.hpp
 
 import shutil
 import tempfile

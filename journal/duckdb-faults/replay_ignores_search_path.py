@@ -6,8 +6,8 @@
 # Actual:   Catalog Error: Failure while replaying WAL file '...':
 #           Type with name color does not exist!
 #
-# Workaround: extension/cpp/workarounds/catalog_changes.hpp
-# Workaround: extension/cpp/workarounds/replay_catalog.hpp
+# Workaround: extension/cpp/replay/catalog_changes.hpp
+# Workaround: extension/cpp/replay/replay_catalog.hpp
 
 import shutil
 import tempfile

@@ -5,8 +5,8 @@
 # Expected: [(1704132000.0,)]
 # Actual:   [(1704110400.0,)], which is 6 hours earlier
 #
-# Workaround: extension/cpp/workarounds/catalog_changes.hpp
-# Workaround: extension/cpp/workarounds/unreplayable_alters.hpp
+# Workaround: extension/cpp/replay/catalog_changes.hpp
+# Workaround: extension/cpp/replay/unreplayable_alters.hpp
 
 import shutil
 import tempfile

@@ -6,7 +6,7 @@
 # Expected: [('updated',)]
 # Actual:   [(None,)]
 #
-# Workaround: extension/cpp/workarounds/append_mode.hpp
+# Workaround: extension/cpp/replay/append_mode.hpp
 
 import shutil
 import tempfile

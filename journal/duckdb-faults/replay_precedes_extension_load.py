@@ -6,7 +6,7 @@
 # Actual:   Conversion Error: Failure while replaying WAL file '...':
 #           Unimplemented type for cast (TIMESTAMP WITH TIME ZONE -> DATE)
 #
-# Workaround: extension/cpp/workarounds/catalog_changes.hpp
+# Workaround: extension/cpp/replay/catalog_changes.hpp
 
 import shutil
 import tempfile

@@ -3,7 +3,7 @@
 # Expected: the highest number is the sample's row count, 241664
 # Actual:   886784
 #
-# Workaround: extension/cpp/workarounds/sampled_row_numbers.hpp
+# Workaround: extension/cpp/patches/sampled_row_numbers.hpp
 
 import duckdb
 

@@ -5,7 +5,7 @@
 # Expected: (2500, {'a': 12})
 # Actual:   (2500, {'a': None})
 #
-# Workaround: extension/cpp/workarounds/append_mode.hpp
+# Workaround: extension/cpp/replay/append_mode.hpp
 
 import tempfile
 

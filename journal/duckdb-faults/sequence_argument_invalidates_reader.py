@@ -3,7 +3,7 @@
 # Expected: InvalidInputException
 # Actual:   InternalException
 #
-# Workaround: extension/cpp/workarounds/replica_sequences.hpp
+# Workaround: extension/cpp/patches/replica_sequences.hpp
 
 import tempfile
 

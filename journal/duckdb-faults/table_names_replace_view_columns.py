@@ -6,7 +6,7 @@
 # Expected: [('id', 'INTEGER'), ('name', 'VARCHAR')]
 # Actual:   [('__dummy_col0', '"NULL"')]
 #
-# Workaround: extension/cpp/workarounds/view_bindings.hpp
+# Workaround: extension/cpp/replay/view_bindings.hpp
 
 import duckdb
 

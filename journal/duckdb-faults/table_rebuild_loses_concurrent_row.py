@@ -3,8 +3,8 @@
 # Expected: [(1,), (2,)], or a conflict
 # Actual:   [(1,)]
 #
-# Workaround: extension/cpp/workarounds/row_conflicts.hpp
-# Workaround: extension/cpp/workarounds/scanned_tables.hpp
+# Workaround: extension/cpp/writer/row_conflicts.hpp
+# Workaround: extension/cpp/writer/scanned_tables.hpp
 
 import duckdb
 

@@ -5,7 +5,7 @@
 # Expected: [(999,)]
 # Actual:   [(5,)]
 #
-# Workaround: extension/cpp/workarounds/scan_pruning.hpp
+# Workaround: extension/cpp/patches/scan_pruning.hpp
 
 import tempfile
 

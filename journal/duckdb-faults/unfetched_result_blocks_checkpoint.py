@@ -5,8 +5,8 @@
 # Expected: []
 # Actual:   TransactionContext Error: Cannot CHECKPOINT: there are other write transactions active
 #
-# Workaround: extension/cpp/workarounds/drained_result.hpp
-# Workaround: extension/cpp/workarounds/idle_results.hpp
+# Workaround: extension/cpp/writer/drained_result.hpp
+# Workaround: extension/cpp/writer/idle_results.hpp
 
 import tempfile
 

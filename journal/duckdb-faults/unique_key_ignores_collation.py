@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(2,)]
 #
-# Workaround: extension/cpp/workarounds/collated_keys.hpp
+# Workaround: extension/cpp/patches/collated_keys.hpp
 
 from contextlib import suppress
 

@@ -3,7 +3,7 @@
 # Expected: [('1',)]
 # Actual:   [('x',)]
 #
-# Workaround: extension/cpp/workarounds/generated_columns.hpp
+# Workaround: extension/cpp/patches/generated_columns.hpp
 
 import tempfile
 from contextlib import suppress

@@ -3,7 +3,7 @@
 # Expected: [(0,)] rows that equal none of their matches
 # Actual:   [(69,)]
 #
-# Workaround: extension/cpp/workarounds/row_writes.hpp
+# Workaround: extension/cpp/patches/row_writes.hpp
 
 import tempfile
 

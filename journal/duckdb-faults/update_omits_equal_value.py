@@ -3,7 +3,7 @@
 # Expected: [('30 days',)]
 # Actual:   [('1 month',)]
 #
-# Workaround: extension/cpp/workarounds/omitted_updates.hpp
+# Workaround: extension/cpp/replay/omitted_updates.hpp
 
 import tempfile
 

@@ -3,7 +3,7 @@
 # Expected: 188235
 # Actual:   186789
 #
-# Workaround: extension/cpp/workarounds/row_writes.hpp
+# Workaround: extension/cpp/patches/row_writes.hpp
 
 import tempfile
 

@@ -6,7 +6,7 @@
 # Expected: no error
 # Actual:   an error "Corrupted ... segment", or a signal
 #
-# Workaround: extension/cpp/workarounds/updates_beside_appends.hpp
+# Workaround: extension/cpp/patches/updates_beside_appends.hpp
 
 import subprocess
 import sys

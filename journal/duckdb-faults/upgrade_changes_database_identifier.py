@@ -5,7 +5,7 @@
 # Expected: [(2,)]
 # Actual:   IO Error: Failure while replaying WAL file '...': WAL does not match database file.
 #
-# Workaround: extension/cpp/workarounds/storage_upgrade.hpp
+# Workaround: extension/cpp/replay/storage_upgrade.hpp
 # Workaround: crates/pailfs-duckdb/src/wal/main_header.rs
 
 import shutil

@@ -3,7 +3,7 @@
 # Expected: [('A', 0), ('a', 1)]
 # Actual:   [('A', 1), ('a', 1)]
 #
-# Workaround: extension/cpp/workarounds/ignored_conflicts.hpp
+# Workaround: extension/cpp/patches/ignored_conflicts.hpp
 
 import duckdb
 

@@ -3,7 +3,7 @@
 # Expected: [(1,), (3,)]
 # Actual:   [(3,), (3,)]
 #
-# Workaround: extension/cpp/workarounds/null_keys.hpp
+# Workaround: extension/cpp/patches/null_keys.hpp
 
 import duckdb
 

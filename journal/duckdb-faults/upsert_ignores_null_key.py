@@ -3,7 +3,7 @@
 # Expected: [('ann',), ('bob',)]
 # Actual:   [('bob',)]
 #
-# Workaround: extension/cpp/workarounds/null_keys.hpp
+# Workaround: extension/cpp/patches/null_keys.hpp
 
 import duckdb
 

@@ -3,7 +3,7 @@
 # Expected: [(1,)]
 # Actual:   [(0,)]
 #
-# Workaround: extension/cpp/workarounds/wrong_statistics.hpp
+# Workaround: extension/cpp/patches/wrong_statistics.hpp
 
 import tempfile
 

@@ -5,7 +5,7 @@
 # Expected: ('30:00:00', 199)
 # Actual:   ('40:00:00', 99)
 #
-# Workaround: extension/cpp/workarounds/windowed_quantiles.hpp
+# Workaround: extension/cpp/patches/windowed_quantiles.hpp
 
 import duckdb
 

@@ -24,7 +24,8 @@ SCRIPTS = [
 WORKAROUNDS = sorted(
     {
         path.relative_to(REPOSITORY_ROOT).with_suffix("")
-        for path in REPOSITORY_ROOT.glob("extension/cpp/workarounds/*")
+        for directory in ("writer", "patches", "replay")
+        for path in REPOSITORY_ROOT.glob(f"extension/cpp/{directory}/*")
     }
 )
 

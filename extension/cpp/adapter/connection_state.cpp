@@ -8,8 +8,8 @@
 #include "duckdb/main/connection_manager.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/planner/extension_callback.hpp"
-#include "workarounds/attach_lock.hpp"
-#include "workarounds/replay_isolation.hpp"
+#include "patches/attach_lock.hpp"
+#include "replay/replay_isolation.hpp"
 
 namespace pailfs {
 namespace {

@@ -5,7 +5,7 @@
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/main/database_manager.hpp"
-#include "workarounds/replay_manager.hpp"
+#include "replay/replay_manager.hpp"
 
 namespace pailfs {
 namespace {

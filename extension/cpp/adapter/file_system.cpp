@@ -3,9 +3,9 @@
 #include "common/volume_files.hpp"
 #include "duckdb/common/file_opener.hpp"
 #include "duckdb/common/file_system.hpp"
-#include "workarounds/commit_outcome.hpp"
-#include "workarounds/guarded_writer.hpp"
-#include "workarounds/replay_manager.hpp"
+#include "replay/replay_manager.hpp"
+#include "writer/commit_outcome.hpp"
+#include "writer/guarded_writer.hpp"
 
 namespace pailfs {
 namespace {

@@ -8,8 +8,8 @@
 #include "duckdb/storage/database_size.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "duckdb/transaction/transaction.hpp"
-#include "workarounds/replay_manager.hpp"
-#include "workarounds/view_bindings.hpp"
+#include "replay/replay_manager.hpp"
+#include "replay/view_bindings.hpp"
 
 #include <optional>
 

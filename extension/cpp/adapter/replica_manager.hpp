@@ -1,8 +1,8 @@
 // A replica's transaction manager. It adds zone maps and delta indexes to the replay.
 #pragma once
 
+#include "replay/replay_manager.hpp"
 #include "tuning/replay_prefetch.hpp"
-#include "workarounds/replay_manager.hpp"
 
 namespace pailfs {
 

@@ -12,12 +12,12 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/storage/write_ahead_log.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "patches/string_bounds.hpp"
+#include "replay/row_group_loading.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/metadata_blocks.hpp"
 #include "tuning/replica_schema.hpp"
-#include "workarounds/idle_results.hpp"
-#include "workarounds/row_group_loading.hpp"
-#include "workarounds/string_bounds.hpp"
+#include "writer/idle_results.hpp"
 
 #include <thread>
 

@@ -4,8 +4,8 @@
 #include "adapter/catalog_oids.hpp"
 #include "common/revocation.hpp"
 #include "common/volume_files.hpp"
+#include "replay/replay_catalog.hpp"
 #include "tuning/tuned_catalog.hpp"
-#include "workarounds/replay_catalog.hpp"
 
 #include <map>
 

@@ -14,14 +14,14 @@
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_attach.hpp"
 #include "duckdb/planner/planner_extension.hpp"
+#include "patches/adbc_ingestion.hpp"
+#include "patches/adbc_scripts.hpp"
+#include "patches/attach_lock.hpp"
+#include "patches/catalog_functions.hpp"
+#include "patches/forced_checkpoint.hpp"
+#include "patches/replica_sequences.hpp"
+#include "replay/view_bindings.hpp"
 #include "tuning/index_key.hpp"
-#include "workarounds/adbc_ingestion.hpp"
-#include "workarounds/adbc_scripts.hpp"
-#include "workarounds/attach_lock.hpp"
-#include "workarounds/catalog_functions.hpp"
-#include "workarounds/forced_checkpoint.hpp"
-#include "workarounds/replica_sequences.hpp"
-#include "workarounds/view_bindings.hpp"
 
 namespace pailfs {
 namespace {

@@ -8,8 +8,8 @@
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/scan_prefetch.hpp"
-#include "workarounds/index_builds.hpp"
-#include "workarounds/scanned_tables.hpp"
+#include "writer/index_builds.hpp"
+#include "writer/scanned_tables.hpp"
 
 namespace pailfs {
 namespace {

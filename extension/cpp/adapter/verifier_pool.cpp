@@ -1,7 +1,7 @@
 #include "adapter/verifier_pool.hpp"
 
 #include "adapter/replica_pool.hpp"
-#include "workarounds/checkpoint_verifier.hpp"
+#include "writer/checkpoint_verifier.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,4 +1,4 @@
-// The replicas in which a writer opens its own checkpoints. See workarounds/checkpoint_verifier.hpp.
+// The replicas in which a writer opens its own checkpoints. See writer/checkpoint_verifier.hpp.
 #pragma once
 
 #include "common.hpp"

@@ -6,14 +6,14 @@
 #include "duckdb/planner/operator/logical_insert.hpp"
 #include "duckdb/planner/operator/logical_merge_into.hpp"
 #include "duckdb/planner/operator/logical_update.hpp"
+#include "patches/ignored_conflicts.hpp"
+#include "patches/index_listing.hpp"
+#include "patches/row_writes.hpp"
 #include "private_members.hpp"
-#include "workarounds/guarded_writer.hpp"
-#include "workarounds/idle_results.hpp"
-#include "workarounds/ignored_conflicts.hpp"
-#include "workarounds/index_listing.hpp"
-#include "workarounds/outdated_rows.hpp"
-#include "workarounds/row_group_loading.hpp"
-#include "workarounds/row_writes.hpp"
+#include "replay/row_group_loading.hpp"
+#include "writer/guarded_writer.hpp"
+#include "writer/idle_results.hpp"
+#include "writer/outdated_rows.hpp"
 
 namespace pailfs {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/volume_files.hpp"
-#include "workarounds/replay_catalog.hpp"
+#include "replay/replay_catalog.hpp"
 
 namespace pailfs {
 

@@ -1,0 +1,148 @@
+#include "writer/guarded_writer.hpp"
+
+#include "common/cancellation.hpp"
+#include "replay/replay_isolation.hpp"
+#include "writer/commit_outcome.hpp"
+#include "writer/sequence_values.hpp"
+
+#include <cstdio>
+#include <optional>
+#include <unistd.h>
+
+namespace pailfs {
+namespace {
+
+struct WriteScope;
+thread_local WriteScope *current_scope = nullptr;
+
+// A commit, a rollback or a checkpoint of this thread. One that runs inside another is a part of the outer one.
+struct WriteScope {
+	WriteScope(DatabaseInstance &instance, const Writer &writer) : instance(instance), writer(writer) {
+		current_scope = current_scope ? current_scope : this;
+	}
+	WriteScope(const WriteScope &) = delete;
+	~WriteScope() {
+		if (mask) {
+			mask->WithdrawInvalidation();
+		}
+		current_scope = current_scope == this ? nullptr : current_scope;
+	}
+
+	// Returns the error of `operation`. A fatal one concerns only this database, so it fails the writer instead.
+	template <class OPERATION>
+	ErrorData RunOperation(OPERATION operation) {
+		ErrorData error;
+		try {
+			error = operation();
+		} catch (std::exception &exception) {
+			error = ErrorData(exception);
+		}
+		if (error.HasError() && !file_error.empty()) {
+			return ErrorData(ExceptionType::IO, file_error);
+		}
+		if (error.HasError() && error.Type() == ExceptionType::FATAL) {
+			writer.record_failure("the writer must be opened again after this error: " + error.RawMessage());
+			return ErrorData(ExceptionType::IO, error.RawMessage());
+		}
+		return error;
+	}
+
+	DatabaseInstance &instance;
+	const Writer &writer;
+	// `max_execution_time` is suspended, because a read that times out would fail the writer.
+	const TimeoutExemption timeout_exemption;
+	std::optional<InvalidationMask> mask;
+	// The message of the first I/O error in this scope.
+	string file_error;
+};
+
+bool HasFailed(const Writer &writer) {
+	try {
+		writer.check_failure();
+		return false;
+	} catch (rust::Error &) {
+		return true;
+	}
+}
+
+} // namespace
+
+void RecordFileError(const string &message) {
+	auto scope = current_scope;
+	if (scope && !scope->mask) {
+		scope->writer.record_failure(
+		    "an I/O error inside a commit, a rollback or a checkpoint has ended the writer, which must "
+		    "be opened again: " +
+		    message);
+		scope->mask.emplace(scope->instance);
+		scope->file_error = message;
+	}
+}
+
+ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transaction &transaction) {
+	auto &duck_transaction = transaction.Cast<DuckTransaction>();
+	if (IsReplaying() || current_scope) {
+		return WriterManager::CommitTransaction(context, transaction);
+	}
+	std::optional<rust::Box<SigintDeferral>> sigint_deferral;
+	try {
+		SaveSequenceValues(context, duck_transaction);
+		if (duck_transaction.ChangesMade()) {
+			EnableCancellation(context);
+			sigint_deferral = defer_sigints();
+			if (IsQueryInterrupted()) {
+				throw InterruptException();
+			}
+		}
+	} catch (std::exception &exception) {
+		RollbackTransaction(transaction);
+		return ErrorData(exception);
+	}
+	return CommitGuarded(context, transaction, sigint_deferral.has_value());
+}
+
+ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes) {
+	auto may_save = has_changes && !HasFailed(writer);
+	WriteScope scope(db.GetDatabase(), writer);
+	bool is_unknown = false;
+	auto error = scope.RunOperation([&] {
+		auto result = WriterManager::CommitTransaction(context, transaction);
+		is_unknown = may_save && HasUnknownOutcome(result);
+		return result;
+	});
+	if (!error.HasError() || !has_changes || !HasFailed(writer)) {
+		return error;
+	}
+	auto outcome = is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved";
+	// DuckDB's CLI prints no error of a statement that Ctrl-C has interrupted.
+	if (context.IsInterrupted() && isatty(STDERR_FILENO)) {
+		std::ignore = fprintf(stderr, "pailfs: %s, and the writer has ended\n", outcome);
+	}
+	return ErrorData(ExceptionType::TRANSACTION,
+	                 StringUtil::Format("%s; %s, and the writer has ended", error.RawMessage(), outcome));
+}
+
+void GuardedWriterManager::RollbackTransaction(Transaction &transaction) {
+	WriteScope scope(db.GetDatabase(), writer);
+	auto error = scope.RunOperation([&] {
+		WriterManager::RollbackTransaction(transaction);
+		return ErrorData();
+	});
+	// A failed writer saves nothing more, which is all that a rollback promises.
+	if (error.HasError() && !HasFailed(writer)) {
+		error.Throw();
+	}
+}
+
+void GuardedWriterManager::Checkpoint(ClientContext &context, bool force) {
+	WriteScope scope(db.GetDatabase(), writer);
+	auto error = scope.RunOperation([&] {
+		WriterManager::Checkpoint(context, force);
+		return ErrorData();
+	});
+	if (error.HasError()) {
+		error.Throw();
+	}
+}
+
+} // namespace pailfs

@@ -1,0 +1,34 @@
+// Makes a writer's commits, rollbacks and checkpoints safe against I/O errors and interrupts.
+//
+// DuckDB reads index blocks inside these operations. After a read error it keeps a half-changed index, or invalidates
+// the whole instance.
+//
+// Invariants:
+// - The first I/O error inside one of them fails the writer, before DuckDB can release a lock. So nothing that it has
+//   half applied is ever saved, and the instance's other databases stay usable.
+// - A cancellation either precedes a commit, which then rolls back, or takes effect only if a call stays blocked. The
+//   error then says whether the transaction may have been saved.
+//
+// Reproduction: journal/duckdb-faults/interrupt_hides_saved_commit.py
+#pragma once
+
+#include "writer/writer_manager.hpp"
+
+namespace pailfs {
+
+class GuardedWriterManager : public WriterManager {
+public:
+	using WriterManager::WriterManager;
+
+	ErrorData CommitTransaction(ClientContext &context, Transaction &transaction) override;
+	void RollbackTransaction(Transaction &transaction) override;
+	void Checkpoint(ClientContext &context, bool force) override;
+
+private:
+	ErrorData CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes);
+};
+
+// The file system calls this after an I/O error of the calling thread.
+void RecordFileError(const string &message);
+
+} // namespace pailfs

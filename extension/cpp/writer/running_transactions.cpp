@@ -1,0 +1,138 @@
+#include "writer/running_transactions.hpp"
+
+#include "duckdb/common/types/timestamp.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+
+using Clock = std::chrono::steady_clock;
+
+// When a connection was last seen inside a statement.
+class ActivityState : public ClientContextState {
+public:
+	void QueryEnd() override {
+		active_at = Clock::now();
+	}
+	atomic<Clock::time_point> active_at {Clock::now()};
+	atomic<RunningTransactions *> awaited_transactions {nullptr};
+};
+
+namespace {
+
+uint64_t CountMicrosecondsSince(Clock::time_point time) {
+	return NumericCast<uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - time).count());
+}
+
+// The transaction's own thread changes its fields without a lock that another thread could wait for. An atomic load
+// returns the old or the new value. Both are acceptable, since DuckDB's checkpoint lock makes the final decision.
+template <class VALUE>
+VALUE LoadRelaxed(const VALUE &field) {
+	VALUE value;
+	__atomic_load(&field, &value, __ATOMIC_RELAXED);
+	return value;
+}
+
+shared_ptr<ActivityState> GetActivity(ClientContext &context) {
+	return context.registered_state->GetOrCreate<ActivityState>("pailfs_activity");
+}
+
+} // namespace
+
+RunningTransactions::Waiting::Waiting(RunningTransactions &transactions, ClientContext &context)
+    : activity(GetActivity(context)) {
+	activity->awaited_transactions = &transactions;
+}
+
+RunningTransactions::Waiting::~Waiting() {
+	activity->awaited_transactions = nullptr;
+}
+
+void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction &transaction) {
+	auto activity = GetActivity(context);
+	auto now = Clock::now();
+	activity->active_at = now;
+	lock_guard<mutex> guard(lock);
+	records.emplace(transaction.GetTransactionId(), Record {context, std::move(activity), now, &transaction});
+}
+
+idx_t RunningTransactions::CountTransactions() {
+	lock_guard<mutex> guard(lock);
+	return records.size();
+}
+
+RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTransaction &transaction)
+    : transactions(transactions) {
+	lock_guard<mutex> guard(transactions.lock);
+	auto entry = transactions.records.find(transaction.GetTransactionId());
+	// An index session's transaction has the id of the one that creates the index.
+	if (entry != transactions.records.end() && entry->second.transaction == &transaction) {
+		entry->second.CopyTransactionState();
+		entry->second.transaction = nullptr;
+		id = entry->first;
+	}
+}
+
+RunningTransactions::Ending::~Ending() {
+	if (id) {
+		unique_lock<mutex> guard(transactions.lock);
+		transactions.records.erase(*id);
+		guard.unlock();
+		transactions.writer.record_transaction_end();
+	}
+}
+
+void RunningTransactions::Record::CopyTransactionState() {
+	if (transaction) {
+		bound = LoadRelaxed(transaction->view.visibility_bound);
+		has_checkpoint_key = LoadRelaxed(GetCheckpointKeyPointer(*transaction)) != nullptr;
+		is_read_only = LoadRelaxed(GetReadOnlyFlag(*transaction));
+	}
+}
+
+rust::Vec<Blocker> RunningTransactions::FindBlockers(const std::set<transaction_t> &ignored_ids,
+                                                     transaction_t destructive_commit) {
+	rust::Vec<Blocker> blockers;
+	lock_guard<mutex> guard(lock);
+	for (auto &[id, record] : records) {
+		record.CopyTransactionState();
+		if (ignored_ids.count(id) == 0 && (record.has_checkpoint_key || destructive_commit >= record.bound)) {
+			blockers.push_back(DescribeBlocker(record));
+		}
+	}
+	return blockers;
+}
+
+std::set<transaction_t> RunningTransactions::RecordAlterWait(DuckTransaction &transaction) {
+	std::set<transaction_t> ids;
+	lock_guard<mutex> guard(lock);
+	for (auto &[id, record] : records) {
+		record.has_alter_wait |= record.transaction == &transaction;
+		if (record.has_alter_wait) {
+			ids.insert(id);
+		}
+	}
+	return ids;
+}
+
+Blocker RunningTransactions::DescribeBlocker(const Record &record) const {
+	Blocker blocker {};
+	blocker.is_read_only = record.is_read_only;
+	blocker.is_ending = !record.transaction;
+	if (blocker.is_ending) {
+		return blocker;
+	}
+	// A thread holds this lock while it executes a statement, or fetches a result.
+	auto awaited = record.activity->awaited_transactions.load();
+	if ((!awaited || awaited == this) && !unique_lock<mutex>(GetContextLock(record.context), std::try_to_lock)) {
+		record.activity->active_at = Clock::now();
+	}
+	blocker.connection_id = record.context.GetConnectionId();
+	blocker.age_microseconds = CountMicrosecondsSince(record.started_at);
+	blocker.idle_microseconds = CountMicrosecondsSince(record.activity->active_at);
+	auto idle_since = Timestamp::GetCurrentTimestamp().value - NumericCast<int64_t>(blocker.idle_microseconds);
+	blocker.idle_since = Timestamp::ToString(timestamp_t(idle_since - idle_since % Interval::MICROS_PER_SEC));
+	return blocker;
+}
+
+} // namespace pailfs
