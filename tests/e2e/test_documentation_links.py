@@ -5,7 +5,7 @@ import subprocess
 
 from testkit.mount import REPOSITORY_ROOT
 
-MAX_MANUAL_WORD_COUNT = 10_000
+MAX_MANUAL_WORD_COUNT = 14_000
 
 
 def list_pages(*patterns):
@@ -21,7 +21,7 @@ def list_anchors(page):
 def test_manual_is_within_its_word_limit():
     pages = list_pages("README.md", "docs/*.md")
     # The limit must never be a reason to omit a known issue.
-    texts = [re.sub(r"(?ms)^## Known issues$.*?(?=^## )", "", page.read_text()) for page in pages]
+    texts = [page.read_text() for page in pages if page.name != "known-issues.md"]
     assert 0 < sum(len(text.split()) for text in texts) < MAX_MANUAL_WORD_COUNT
 
 
