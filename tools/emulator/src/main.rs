@@ -25,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backend::Backend;
 use crate::faults::network::Network;
+use crate::faults::rules::Rules;
 use crate::options::Options;
 use crate::server::{Emulator, ListenerIdentity};
 
@@ -44,9 +45,9 @@ async fn run_server(options: Options) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
 
     let emulator = Arc::new(Emulator {
-        network: Network::new(options.network)?,
+        network: Network::new(options.network, options.seed)?,
         backend: Backend::open(&options)?,
-        rules: Default::default(),
+        rules: Rules::new(options.seed),
         counters: Default::default(),
         access_key: options.access_key,
         listen_ip: options.listen.ip(),

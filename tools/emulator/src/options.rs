@@ -65,6 +65,10 @@ pub struct Options {
     #[arg(long = "rule", value_name = "JSON", value_parser = parse_rule)]
     pub rules: Vec<RuleSpec>,
 
+    /// Seed of the latencies and of the rules that have a probability.
+    #[arg(long, env = "PAILFS_EMULATOR_SEED", default_value_t = 0)]
+    pub seed: u64,
+
     /// Exit when standard input closes. With a pipe, the server does not outlive its parent.
     #[arg(long)]
     pub exit_on_stdin_eof: bool,

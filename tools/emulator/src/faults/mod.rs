@@ -5,6 +5,7 @@
 
 mod body;
 pub mod network;
+mod random;
 pub mod rules;
 
 use std::pin::pin;

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use serde::Deserialize;
 
+use super::random::create_generator;
 use crate::request::RequestSummary;
 
 /// A partial set of network parameters. An unset field keeps its previous value.
@@ -79,13 +82,19 @@ pub struct Link {
     pub is_throttled: bool,
 }
 
-/// Profiles by client name. The key `None` is the profile of all clients.
-pub struct Network(Mutex<HashMap<Option<String>, Profile>>);
+/// The network between the clients and the store.
+pub struct Network {
+    /// Profiles by client name. The key `None` is the profile of all clients.
+    profiles: Mutex<HashMap<Option<String>, Profile>>,
+    /// Latency generators by client name.
+    generators: Mutex<HashMap<String, SmallRng>>,
+    seed: u64,
+}
 
 impl Network {
     /// Creates a network in which `settings` apply to all clients.
-    pub fn new(settings: NetworkSettings) -> anyhow::Result<Self> {
-        let network = Self(Mutex::default());
+    pub fn new(settings: NetworkSettings, seed: u64) -> anyhow::Result<Self> {
+        let network = Self { profiles: Mutex::default(), generators: Mutex::default(), seed };
         network.update_settings(None, settings)?;
         Ok(network)
     }
@@ -99,7 +108,7 @@ impl Network {
         if let Some((minimum, maximum)) = settings.latency_ms {
             ensure!(minimum <= maximum, "latency minimum {minimum} exceeds maximum {maximum}");
         }
-        let mut profiles = self.0.lock();
+        let mut profiles = self.profiles.lock();
         let profile = profiles.entry(client).or_default();
         profile.latency_ms = settings.latency_ms.or(profile.latency_ms);
         profile.bandwidth = settings.bandwidth.or(profile.bandwidth);
@@ -116,7 +125,7 @@ impl Network {
     /// all clients; its rate limits apply in addition to the shared ones.
     pub fn draw_link(&self, summary: &RequestSummary) -> Link {
         let (mut latency_ms, mut bandwidth, mut is_throttled) = (None, None, false);
-        let mut profiles = self.0.lock();
+        let mut profiles = self.profiles.lock();
         for name in [Some(summary.client.clone()), None] {
             let Some(profile) = profiles.get_mut(&name) else { continue };
             latency_ms = latency_ms.or(profile.latency_ms);
@@ -128,7 +137,11 @@ impl Network {
                 is_throttled || limiter.as_mut().is_some_and(|limiter| !limiter.acquire_token());
         }
         let (minimum, maximum) = latency_ms.unwrap_or_default();
-        let latency = Duration::from_millis(rand::random_range(minimum..=maximum).into());
+        let mut generators = self.generators.lock();
+        let generator = generators
+            .entry(summary.client.clone())
+            .or_insert_with_key(|client| create_generator(self.seed, client));
+        let latency = Duration::from_millis(generator.random_range(minimum..=maximum).into());
         Link { one_way_delay: latency / 2, bandwidth: bandwidth.unwrap_or(0), is_throttled }
     }
 }

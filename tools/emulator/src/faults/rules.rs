@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::RwLock;
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use s3s::S3ErrorCode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::random::create_generator;
 use crate::request::{Operation, RequestSummary};
 
 /// What happens to a request that a rule selects. A hold lasts until the rule is released, or
@@ -100,10 +103,10 @@ pub struct RuleStatus {
     completed_count: u64,
 }
 
-#[derive(Default)]
 struct RuleState {
     status: RuleStatus,
     selected_count: u64,
+    generator: SmallRng,
 }
 
 /// An installed rule.
@@ -123,7 +126,10 @@ impl Rule {
             state.status.matched_count += 1;
             is_selected = state.status.matched_count > self.spec.skip
                 && self.spec.count.is_none_or(|count| state.selected_count < count)
-                && self.spec.probability.is_none_or(rand::random_bool);
+                && self
+                    .spec
+                    .probability
+                    .is_none_or(|probability| state.generator.random_bool(probability));
             state.selected_count += u64::from(is_selected);
         });
         is_selected
@@ -170,20 +176,29 @@ impl Rule {
 }
 
 /// All rules in order of creation. A rule's id is its index.
-#[derive(Default)]
-pub struct Rules(RwLock<Vec<Arc<Rule>>>);
+pub struct Rules {
+    rules: RwLock<Vec<Arc<Rule>>>,
+    seed: u64,
+}
 
 impl Rules {
+    /// Creates an empty list. `seed` determines which matches a rule with a probability selects.
+    pub fn new(seed: u64) -> Self {
+        Self { rules: RwLock::default(), seed }
+    }
+
     /// Installs a rule and returns its id.
     pub fn add_rule(&self, spec: RuleSpec) -> anyhow::Result<usize> {
         if let Some(probability) = spec.probability {
             let is_valid = (0.0..=1.0).contains(&probability);
             ensure!(is_valid, "probability must be between 0 and 1, got {probability}");
         }
-        let mut rules = self.0.write();
+        let mut rules = self.rules.write();
+        let generator = create_generator(self.seed, rules.len());
+        let state = RuleState { status: RuleStatus::default(), selected_count: 0, generator };
         rules.push(Arc::new(Rule {
             spec,
-            state: Default::default(),
+            state: watch::Sender::new(state),
             is_released: Default::default(),
         }));
         Ok(rules.len() - 1)
@@ -191,16 +206,16 @@ impl Rules {
 
     /// Returns the rule with `id`, also after its release.
     pub fn get_rule(&self, id: usize) -> anyhow::Result<Arc<Rule>> {
-        self.0.read().get(id).cloned().with_context(|| format!("no rule has id {id}"))
+        self.rules.read().get(id).cloned().with_context(|| format!("no rule has id {id}"))
     }
 
     /// Returns the oldest rule that selects the request. Newer rules do not count that request.
     pub fn select_rule(&self, summary: &RequestSummary) -> Option<Arc<Rule>> {
-        self.0.read().iter().find(|rule| rule.select_request(summary)).cloned()
+        self.rules.read().iter().find(|rule| rule.select_request(summary)).cloned()
     }
 
     /// Releases every rule.
     pub fn release_all_rules(&self) {
-        self.0.read().iter().for_each(|rule| rule.release_requests());
+        self.rules.read().iter().for_each(|rule| rule.release_requests());
     }
 }

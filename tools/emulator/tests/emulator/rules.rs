@@ -121,3 +121,20 @@ async fn invalid_commands_name_the_cause() {
         assert_error_contains(proxy.try_command(command).await, expected);
     }
 }
+
+#[tokio::test]
+async fn seed_determines_the_requests_that_a_probability_selects() {
+    let list_failures = async |seed| {
+        let server = Server::start_with_arguments(&["--latency-ms=0", seed]);
+        server.add_rule(json!({"action": "error", "probability": 0.5})).await;
+        let client = server.create_client("writer");
+        let mut failures = Vec::new();
+        for _ in 0..64 {
+            failures.push(put_object(&client, "key", "body", PutMode::Overwrite).await.is_err());
+        }
+        failures
+    };
+    let failures = list_failures("--seed=1").await;
+    assert_eq!(list_failures("--seed=1").await, failures);
+    assert_ne!(list_failures("--seed=2").await, failures);
+}
