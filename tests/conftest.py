@@ -2,6 +2,9 @@
 
 import os
 import sys
+import zlib
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +14,18 @@ from testkit.programs import is_installed
 # A failed assertion in a support module shows its operands, as one in a test does.
 pytest.register_assert_rewrite("faults")
 
+# DuckDB, and OpenBLAS and Arrow, size their thread pools by these instead of the core count.
+os.environ.update(SLURM_CPUS_ON_NODE="4", OMP_NUM_THREADS="4")
+
+LOG_SUFFIXES = (".log", ".jsonl")
+# `--all-passes` repeats these tests on MinIO.
+PATHS_REPEATED_ON_MINIO = ("tests/e2e/", "tests/faults/", "tests/reports/")
+
+# Each of these tests needs 5 to 8 GB of disk. `--dist loadgroup` runs them in two serial queues.
+PATHS_WITH_LARGE_DATA = (
+    "tests/extension/test_memory_limit.py::test_load_and_scans",
+    "tests/faults/test_crashes.py::test_sigkill_at_each_step[checkpoint",
+)
 # These tests expect objects to be collected, show that a lease or a named snapshot protects them,
 # or count requests. History would keep the objects, so their volumes have a retention of 0s.
 PATHS_WITHOUT_HISTORY = (
@@ -28,7 +43,7 @@ PATHS_WITHOUT_HISTORY = (
     "tests/reports/test_idle_writer.py",
     "tests/reports/test_opening.py::test_readers_and_writer_do_not_exclude_each_other",
 )
-# `--with-history` deselects these tests of tests/faults, which wait until objects are collected.
+# The pass with history omits these tests of tests/faults, which wait until objects are collected.
 PATHS_AWAITING_COLLECTION = (
     "tests/faults/test_clocks.py",
     "tests/faults/test_commands_under_load.py::test_stalled_commands",
@@ -63,8 +78,27 @@ PATHS_ACCEPTING_DUCKDB_FAULTS = (
 )
 
 
+@pytest.fixture
+def delete_temporary_data(tmp_path):
+    """Leaves only the logs in `tmp_path`, which pytest keeps after a failure, even if expected."""
+    yield
+    for directory, subdirectories, names in os.walk(tmp_path):
+        subdirectories[:] = [
+            name for name in subdirectories if not os.path.ismount(Path(directory, name))
+        ]
+        for name in names:
+            if not name.endswith(LOG_SUFFIXES):
+                with suppress(OSError):
+                    Path(directory, name).unlink()
+
+
 @pytest.fixture(autouse=True)
-def isolate_environment(request, monkeypatch, tmp_path):
+def repeated_pass():
+    """The parameter that `--all-passes` adds."""
+
+
+@pytest.fixture(autouse=True)
+def isolate_environment(request, delete_temporary_data, monkeypatch, tmp_path):
     """Replaces the user's AWS configuration and cache directory, so traffic stays on loopback."""
     for name in list(os.environ):
         if name.startswith(("AWS_", "AZURE_")):
@@ -79,18 +113,34 @@ def isolate_environment(request, monkeypatch, tmp_path):
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
         "XDG_CACHE_HOME": str(tmp_path / "default-cache"),
         "PAILFS_PYTHON": sys.executable,
+        "PAILFS_TEST_STORE": get_store_kind(request.node),
         "PAILFS_INITIAL_RETENTION": "0s" if is_history_off(request.node) else "",
     }
     if request.node.nodeid.startswith(PATHS_ACCEPTING_DUCKDB_FAULTS):
         environment[ACCEPT_FAULTS_VARIABLE] = "true"
-    if request.node.get_closest_marker("emulator_only"):
-        environment["PAILFS_TEST_STORE"] = "emulator"
     for name, value in environment.items():
         monkeypatch.setenv(name, value)
 
 
+def get_repeated_pass(item):
+    """Returns "minio", "history", or None for the first pass."""
+    return item.callspec.params.get("repeated_pass") if hasattr(item, "callspec") else None
+
+
+def get_store_kind(item):
+    if item.get_closest_marker("emulator_only"):
+        return "emulator"
+    if item.config.getoption("all_passes"):
+        return "minio" if get_repeated_pass(item) == "minio" else "emulator"
+    return os.environ.get("PAILFS_TEST_STORE", "emulator")
+
+
+def is_history_pass(item):
+    return item.config.getoption("with_history") or get_repeated_pass(item) == "history"
+
+
 def is_history_off(item):
-    if item.get_closest_marker("with_history") or item.config.getoption("with_history"):
+    if item.get_closest_marker("with_history") or is_history_pass(item):
         return False
     is_listed = item.nodeid.startswith(PATHS_WITHOUT_HISTORY)
     return is_listed or item.get_closest_marker("without_history") is not None
@@ -99,6 +149,12 @@ def is_history_off(item):
 def pytest_addoption(parser):
     parser.addoption(
         "--with-history", action="store_true", help="run tests/faults with the default retention"
+    )
+    parser.addoption(
+        "--all-passes",
+        action="store_true",
+        help="run on the emulator, repeat tests/faults with the default retention, and with "
+        "PAILFS_TEST_STORE=minio also repeat the tests that use a store on MinIO",
     )
 
 
@@ -110,25 +166,51 @@ def pytest_configure(config):
 
 
 @pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    """Moves each test with its own timeout, which takes minutes, to the start of a worker's range.
+def pytest_generate_tests(metafunc):
+    if not metafunc.config.getoption("all_passes"):
+        return
+    node_id, passes = metafunc.definition.nodeid, [pytest.param(None, id=pytest.HIDDEN_PARAM)]
+    if node_id.startswith("tests/faults/"):
+        passes.append("history")
+    if os.environ.get("PAILFS_TEST_STORE") == "minio" and node_id.startswith(
+        PATHS_REPEATED_ON_MINIO
+    ):
+        passes.append("minio")
+    metafunc.parametrize("repeated_pass", passes, indirect=True)
 
-    `--dist worksteal` gives each worker a contiguous range, and never steals its last two tests.
+
+def is_omitted_from_its_pass(item):
+    if is_history_pass(item):
+        return item.nodeid.startswith(PATHS_AWAITING_COLLECTION)
+    return get_repeated_pass(item) == "minio" and get_store_kind(item) != "minio"
+
+
+def get_schedule_position(item):
+    """Returns a sort key. A test with its own timeout takes minutes, and starts first.
+
+    The hash separates neighboring tests, which have similar peaks of CPU and disk use. The fault
+    tests are longer than the others, so they all start in the first 70% of the schedule.
     """
-    if config.getoption("with_history"):
-        items[:] = [item for item in items if not item.nodeid.startswith(PATHS_AWAITING_COLLECTION)]
-    worker_count = getattr(config, "workerinput", {}).get("workercount", 1)
-    long_tests = [item for item in items if item.get_closest_marker("timeout")]
-    test_count = len(items)
-    items[:] = [item for item in items if item not in long_tests]
-    for worker_index in range(worker_count):
-        start = worker_index * test_count // worker_count
-        items[start:start] = long_tests[worker_index::worker_count]
+    fraction = zlib.crc32(item.nodeid.encode()) / 2**32
+    if item.get_closest_marker("timeout"):
+        fraction -= 1
+    elif item.nodeid.startswith("tests/faults/"):
+        fraction *= 0.7
+    return fraction, item.nodeid
+
+
+def pytest_collection_modifyitems(config, items):
+    items[:] = [item for item in items if not is_omitted_from_its_pass(item)]
+    if hasattr(config, "workerinput"):
+        large_items = [item for item in items if item.nodeid.startswith(PATHS_WITH_LARGE_DATA)]
+        for index, item in enumerate(large_items):
+            item.add_marker(pytest.mark.xdist_group(f"large-data-{index % 2}"))
+        items[:] = large_items + sorted(set(items) - set(large_items), key=get_schedule_position)
 
 
 def pytest_runtest_setup(item):
     programs = [program for marker in item.iter_markers("requires") for program in marker.args]
-    if os.environ.get("PAILFS_TEST_STORE") == "minio":
+    if get_store_kind(item) == "minio":
         programs.append("minio")
     for program in programs:
         if not is_installed(program):

@@ -4,7 +4,6 @@ import json
 import os
 import re
 import shlex
-import shutil
 import subprocess
 import sysconfig
 from pathlib import Path
@@ -47,8 +46,6 @@ def read_recipe(heading):
 @pytest.fixture(autouse=True)
 def install_extension(store, tmp_path, monkeypatch):  # noqa: F811
     store.s3.create_bucket(Bucket="bucket")
-    # npm still needs the user's registry settings.
-    monkeypatch.setenv("NPM_CONFIG_USERCONFIG", str(Path.home() / ".npmrc"))
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.setenv("DO_NOT_TRACK", "1")
     monkeypatch.chdir(tmp_path)
@@ -91,11 +88,9 @@ def test_python_client_advances(check_client_advances, heading):
     check_client_advances([CLIENT_PROGRAMS / "python", "-c", source])
 
 
-@pytest.mark.packaging
-@pytest.mark.requires("npm")
+@pytest.mark.requires("node", "duckdb-node")
 def test_node_client_advances(check_client_advances, tmp_path):
-    shutil.copy(REPOSITORY_ROOT / "examples/node/package.json", tmp_path)
-    run_program("npm", "install", "--no-audit", "--no-fund", "--no-update-notifier")
+    (tmp_path / "node_modules").symlink_to(REPOSITORY_ROOT / "examples/node/node_modules")
     (tmp_path / "client.mjs").write_text(read_recipe("Node.js") + NODE_LOOP)
     check_client_advances(["node", "client.mjs"])
 

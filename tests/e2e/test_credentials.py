@@ -22,13 +22,8 @@ from testkit.store_processes import ACCESS_KEY, SECRET_KEY
 
 STATIC_KEYS = f"aws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {SECRET_KEY}\n"
 
-
-@pytest.fixture(autouse=True, scope="module")
-def select_emulator():
-    """MinIO accepts only the session tokens that it issued."""
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PAILFS_TEST_STORE", "emulator")
-        yield
+# MinIO accepts only the session tokens that it issued.
+pytestmark = pytest.mark.emulator_only
 
 
 class AwsEnvironment(AwsHome):

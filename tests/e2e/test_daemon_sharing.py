@@ -11,11 +11,14 @@ import pytest
 
 from e2e.commands import run_successfully
 from e2e.support import count_rows, wait_until
-from e2e.test_credentials import STATIC_KEYS, aws, select_emulator  # noqa: F401
+from e2e.test_credentials import STATIC_KEYS, aws  # noqa: F401
 from extension.attachments import attach_volume, get_status, pause_daemon
 from testkit.aws_home import configure_assumed_role, configure_process, configure_web_identity
 from testkit.store import Store
 from zinfandel.process import is_running
+
+# MinIO accepts only the session tokens that it issued.
+pytestmark = pytest.mark.emulator_only
 
 OTHER_UID = 54321
 CLIENT_SOURCE = """

@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import socket
 import subprocess
 import sys
@@ -42,13 +41,10 @@ def test_dataframes(url):
     ]
 
 
-@pytest.mark.packaging
-@pytest.mark.requires("npm")
-def test_node_reader_follows_the_writer(shipments_writer, start_mount, cleanup, tmp_path):
-    directory = shutil.copytree(EXAMPLES / "node", tmp_path / "node")
-    run_program("npm", "install", "--no-audit", "--no-fund", cwd=directory)
+@pytest.mark.requires("node", "duckdb-node")
+def test_node_reader_follows_the_writer(shipments_writer, start_mount, cleanup):
     database_path = start_mount("reader's").latest / "shipments.duckdb"
-    process = start_program(cleanup, "node", directory / "reader.mjs", database_path)
+    process = start_program(cleanup, "node", EXAMPLES / "node/reader.mjs", database_path)
     assert process.stdout.readline() == "1 shipments\n"
     shipments_writer.execute(INSERT)
     wait_until(lambda: process.stdout.readline() == "2 shipments\n")

@@ -9,11 +9,14 @@ import pytest
 
 from e2e.commands import run_expecting_error
 from e2e.support import count_rows, get_daemon_pid
-from e2e.test_credentials import aws, select_emulator  # noqa: F401
+from e2e.test_credentials import aws  # noqa: F401
 from extension.attachments import attach_volume, wait_for_writer
 from testkit.aws_home import configure_process, configure_web_identity
 from testkit.aws_mocks import IDENTITY_TOKEN, MockServer, build_s3_error
 from testkit.store_processes import ACCESS_KEY, SECRET_KEY
+
+# MinIO accepts only the session tokens that it issued.
+pytestmark = pytest.mark.emulator_only
 
 
 @pytest.fixture

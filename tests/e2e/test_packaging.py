@@ -13,7 +13,7 @@ from e2e.test_documentation import INTERPRETERS, run_examples
 from testkit.mount import REPOSITORY_ROOT, run_pailfs
 
 
-@pytest.mark.packaging
+@pytest.mark.release
 @pytest.mark.timeout(1200)
 def test_readme_example_runs_after_pip_install(store, open_reader, tmp_path):
     environment = {

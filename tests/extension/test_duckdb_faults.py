@@ -39,6 +39,7 @@ def list_reproductions(*paths):
     return re.findall(r"journal/duckdb-faults/\w+\.py", text)
 
 
+@pytest.mark.stock_duckdb
 @pytest.mark.parametrize("script", SCRIPTS, ids=os.path.basename)
 def test_stock_duckdb_still_has_the_fault(script):
     """Not an `xfail`, which would also accept a script that fails for another reason."""

@@ -8,6 +8,8 @@ import pytest
 
 from testkit.mount import REPOSITORY_ROOT
 
+pytestmark = pytest.mark.release
+
 
 def run_benchmark(tmp_path, name, metric):
     command = [sys.executable, "-m", "benchmarks", name, "--no-peers", "--repeats=1"]

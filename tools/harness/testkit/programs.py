@@ -29,6 +29,8 @@ def is_installed(program: str) -> bool:
     """Returns whether the tests can run `program`."""
     if program == "faketime":
         return _find_faketime_library() is not None
+    if program == "duckdb-node":
+        return (REPOSITORY_ROOT / "examples/node/node_modules/@duckdb/node-api").is_dir()
     if program == "previous-release":
         return get_previous_release_binary().exists() and get_first_format_2_binary().exists()
     path = get_minio_binary() if program == "minio" else get_tool_path(program)

@@ -82,6 +82,7 @@ def start_minio(directory: Path) -> tuple[subprocess.Popen[bytes], str]:
         address = f"{host}:{probe.getsockname()[1]}"
     environment = {
         "HOME": str(directory),
+        "GOMAXPROCS": "4",
         "MINIO_ROOT_USER": ACCESS_KEY,
         "MINIO_ROOT_PASSWORD": SECRET_KEY,
         "MINIO_BROWSER": "off",
