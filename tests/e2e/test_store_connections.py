@@ -1,12 +1,15 @@
 """Dead connections, and what a pause of the mount or an old outage says about the store."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+import pailfs
 from e2e.commands import generate_database_bytes
-from e2e.support import FRESHNESS_BOUND_SECONDS, wait_until, write_file
+from e2e.support import FRESHNESS_BOUND_SECONDS, count_rows, wait_until, write_file
+from testkit.aws_mocks import MockServer, forward_request
 
 PAUSE_SECONDS = FRESHNESS_BOUND_SECONDS + 5
 
@@ -77,6 +80,25 @@ def test_silent_connections_are_replaced_before_any_request_times_out(store, mou
         store.silence_connections(client)
     transfer_file(2)
     assert [count_timeouts(mount) for mount in mounts] == [0, 0]
+
+
+def test_reader_leaves_a_retired_gateway(store, url, writer, cleanup, monkeypatch):
+    """As after a change in DNS, the open connections get 502, and new ones reach the store."""
+    # The server has one thread for each connection.
+    connections, retired_connections = [], []
+
+    def handle_request(request):
+        connections.append(threading.current_thread())
+        if threading.current_thread() in retired_connections:
+            return 502, {}, "<html>Bad Gateway</html>"
+        return forward_request(request, store.get_endpoint())
+
+    gateway = cleanup.enter_context(MockServer(handle_request))
+    monkeypatch.setenv("AWS_ENDPOINT_URL", gateway.endpoint)
+    reader = cleanup.enter_context(pailfs.open_reader(url))
+    retired_connections.extend(connections)
+    writer.execute("INSERT INTO items VALUES (1)")
+    wait_until(lambda: count_rows(reader) == 2)
 
 
 def test_sync_timeout_names_the_error_of_the_write_and_not_of_a_poll(store, start_mount):

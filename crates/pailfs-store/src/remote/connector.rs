@@ -1,6 +1,7 @@
 //! Opens connections to the store: directly, or through the proxy that the environment names.
 
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -19,6 +20,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use socket2::SockRef;
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
@@ -28,6 +30,13 @@ use crate::StoreError;
 /// The kernel otherwise accepts megabytes of an upload at once, which hides its progress.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// Covers the lookup, the TCP and TLS handshakes and a proxy's tunnel. It allows three lost SYNs.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// If an address has not accepted a connection after this time, the next is tried in parallel.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+/// A busy connection is never idle, and would otherwise keep its address after a change in DNS.
+/// The age is random, so that the connections of one burst do not expire together.
+const CONNECTION_LIFETIME: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(60);
 /// One host name can mean a different server in each container of a network namespace.
 const RESOLVER_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
 
@@ -58,17 +67,36 @@ impl CaBundle {
 
 pub(super) type Connector = BoxCloneSyncService<Uri, Stream, BoxError>;
 
+/// An extension of each response: when its connection must stop taking requests.
+#[derive(Clone, Copy)]
+pub(super) struct ConnectionExpiry(pub Instant);
+
 /// Returns the connector for `endpoint`, and the `Proxy-Authorization` that each request needs.
 pub(super) fn build_connector(
+    endpoint: &Uri,
+    ca_bundle: Option<&CaBundle>,
+    resolver: Resolver,
+) -> io::Result<(Connector, Option<HeaderValue>)> {
+    let (connector, authorization) = add_route(build_tcp_connector(resolver), endpoint, ca_bundle)?;
+    let limit_duration = |connecting| async {
+        let describe_timeout = |_| format!("no connection within {CONNECT_TIMEOUT:?}");
+        timeout(CONNECT_TIMEOUT, connecting).await.map_err(describe_timeout)?
+    };
+    Ok((Connector::new(connector.map_future(limit_duration)), authorization))
+}
+
+/// Adds the proxy and the TLS layers that `endpoint` needs to `tcp_connector`.
+fn add_route(
+    tcp_connector: Connector,
     endpoint: &Uri,
     ca_bundle: Option<&CaBundle>,
 ) -> io::Result<(Connector, Option<HeaderValue>)> {
     let Some(proxy) = Matcher::from_env().intercept(endpoint) else {
         check_proxy_variables(endpoint)?;
-        return Ok((add_tls(build_tcp_connector(), endpoint, ca_bundle)?, None));
+        return Ok((add_tls(tcp_connector, endpoint, ca_bundle)?, None));
     };
     let (proxy_uri, authorization) = (proxy.uri().clone(), proxy.basic_auth().cloned());
-    let proxy_connector = add_tls(build_tcp_connector(), &proxy_uri, ca_bundle)?;
+    let proxy_connector = add_tls(tcp_connector, &proxy_uri, ca_bundle)?;
     if is_https(endpoint) {
         let mut tunnel = Tunnel::new(proxy_uri, proxy_connector);
         if let Some(authorization) = authorization {
@@ -113,11 +141,11 @@ fn is_https(uri: &Uri) -> bool {
     uri.scheme_str() == Some("https")
 }
 
-fn build_tcp_connector() -> Connector {
-    let resolver = Resolver::default();
+fn build_tcp_connector(resolver: Resolver) -> Connector {
     let resolve_host = move |name: Name| resolver.clone().resolve_host(name.as_str().to_owned());
     let mut connector = HttpConnector::new_with_resolver(service_fn(resolve_host));
     connector.enforce_http(false);
+    connector.set_connection_attempt_delay(Some(NEXT_ADDRESS_DELAY));
     connector.set_nodelay(true);
     connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
     connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
@@ -159,9 +187,9 @@ where
     Connector::new(connector.map_response(wrap_stream).map_err(Into::into))
 }
 
-trait Io: Read + Write + Send + Unpin {}
+trait Io: Connection + Read + Write + Send + Unpin {}
 
-impl<T: Read + Write + Send + Unpin> Io for T {}
+impl<T: Connection + Read + Write + Send + Unpin> Io for T {}
 
 pub(super) struct Stream {
     io: Box<dyn Io>,
@@ -171,7 +199,8 @@ pub(super) struct Stream {
 
 impl Connection for Stream {
     fn connected(&self) -> Connected {
-        Connected::new().proxy(self.is_forward_proxy)
+        let expiry = ConnectionExpiry(Instant::now() + rand::random_range(CONNECTION_LIFETIME));
+        self.io.connected().proxy(self.is_forward_proxy).extra(expiry)
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! A NAT or a firewall that loses its state makes all pooled connections silent at once, with no
 //! error. So a duplicate request uses a new connection, and a pool that stops answering is replaced.
+//! A server that a name no longer points to can keep its connections open, so a connection ends at
+//! a maximum age and after a failure, and its address is then tried last.
 //! Redirects are not followed: a signature is valid for one host and path only.
 
 use std::collections::HashMap;
@@ -10,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use http::header::{PROXY_AUTHORIZATION, SERVER, USER_AGENT};
+use http::header::{CONTENT_TYPE, PROXY_AUTHORIZATION, SERVER, USER_AGENT};
 use http::uri::Authority;
-use http::{HeaderValue, Uri};
+use http::{Extensions, HeaderValue, Response, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::{Connected, HttpInfo, capture_connection};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::client::{
     HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
@@ -24,13 +27,15 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::body::MeteredBody;
-use super::connector::{CaBundle, Connector, build_connector};
+use super::connector::{CaBundle, ConnectionExpiry, Connector, build_connector};
+use super::resolver::Resolver;
+use crate::StoreError;
 use crate::progress::Transfer;
-use crate::{Result, StoreError};
 
 /// S3 closes idle connections after about 20 s; reusing one at that moment fails a request.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A pool is replaced when it has answered no request for this long after one was sent.
+/// A pool is replaced when it has answered no request for this long after one was sent. A failure of
+/// the server is no answer.
 const POOL_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The HTTP client buffers 16 frames, so this size also bounds the bytes that it buffers.
 const UPLOAD_FRAME_BYTES: usize = 16 << 10;
@@ -47,13 +52,14 @@ pub(crate) struct Transport {
 /// The connections to one host.
 struct Route {
     connector: Connector,
+    resolver: Resolver,
     proxy_authorization: Option<HeaderValue>,
     pool: Mutex<Pool>,
 }
 
 struct Pool {
     client: PooledClient,
-    /// When the first request since the pool's last response was sent.
+    /// When the first request since the pool's last answer was sent.
     unanswered_since: Option<Instant>,
 }
 
@@ -66,7 +72,7 @@ fn create_client(connector: &Connector) -> PooledClient {
 
 impl Transport {
     /// Fails if the settings allow no connection to `endpoint`.
-    pub fn new(endpoint: &str, ca_bundle: Option<CaBundle>) -> Result<Self> {
+    pub fn new(endpoint: &str, ca_bundle: Option<CaBundle>) -> crate::Result<Self> {
         let convert_error = |error: &dyn fmt::Display| {
             StoreError::InvalidConfiguration(format!("cannot connect to {endpoint}: {error}"))
         };
@@ -81,9 +87,11 @@ impl Transport {
         if let Some(route) = routes.get(&host) {
             return Ok(route.clone());
         }
-        let (connector, proxy_authorization) = build_connector(uri, self.ca_bundle.as_ref())?;
+        let resolver = Resolver::default();
+        let (connector, proxy_authorization) =
+            build_connector(uri, self.ca_bundle.as_ref(), resolver.clone())?;
         let pool = Mutex::new(Pool { client: create_client(&connector), unanswered_since: None });
-        let route = Arc::new(Route { connector, proxy_authorization, pool });
+        let route = Arc::new(Route { connector, resolver, proxy_authorization, pool });
         routes.insert(host, route.clone());
         Ok(route)
     }
@@ -99,11 +107,33 @@ impl Route {
         pool.unanswered_since.get_or_insert_with(Instant::now);
         pool.client.clone()
     }
+
+    /// Excludes `connection` from its pool if it has expired, or if its last request `has_failed`.
+    fn check_connection(&self, connection: &Connected, has_failed: bool) {
+        let mut extensions = Extensions::new();
+        connection.get_extras(&mut extensions);
+        if let Some(info) = extensions.get::<HttpInfo>().filter(|_| has_failed) {
+            self.resolver.record_failure(info.remote_addr().ip());
+        }
+        let expiry = extensions.get::<ConnectionExpiry>();
+        if has_failed || expiry.is_some_and(|expiry| expiry.0 <= Instant::now()) {
+            connection.poison();
+        }
+    }
+}
+
+/// Whether another server may answer differently. A 503 in XML is the store's own throttling, under
+/// which new connections would only add handshakes.
+fn is_server_failure<B>(response: &Response<B>) -> bool {
+    let content_type = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let is_throttling = response.status() == StatusCode::SERVICE_UNAVAILABLE
+        && content_type.is_some_and(|name| name.contains("/xml"));
+    response.status().is_server_error() && !is_throttling
 }
 
 #[async_trait]
 impl HttpService for Transport {
-    async fn call(&self, mut request: HttpRequest) -> std::result::Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let route = self.get_route(request.uri());
         let route = route.map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
         let headers = request.headers_mut();
@@ -115,10 +145,16 @@ impl HttpService for Transport {
             if is_pooled { route.get_pooled_client() } else { create_client(&route.connector) };
         let upload = transfer.clone();
         let report_sent = move |offset| upload.iter().for_each(|item| item.record_sent(offset));
-        let request = request.map(|body| MeteredBody::new(body, UPLOAD_FRAME_BYTES, report_sent));
+        let mut request =
+            request.map(|body| MeteredBody::new(body, UPLOAD_FRAME_BYTES, report_sent));
+        let capture = capture_connection(&mut request);
         let response = client.request(request).await;
+        let has_failed = response.as_ref().map_or(true, is_server_failure);
+        if let Some(connection) = &*capture.connection_metadata() {
+            route.check_connection(connection, has_failed);
+        }
         let response = response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
-        if is_pooled {
+        if is_pooled && !has_failed {
             route.pool.lock().unanswered_since = None;
         }
         if let Some((transfer, server)) = transfer.as_ref().zip(response.headers().get(SERVER)) {
@@ -139,5 +175,60 @@ impl HttpService for Transport {
 impl fmt::Debug for Transport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Transport").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::thread;
+
+    use super::*;
+
+    /// Starts a server that answers with `status`, and with the index of the connection as the body.
+    fn start_server(status: u16) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for (index, stream) in listener.incoming().map(Result::unwrap).enumerate() {
+                let reply = format!("HTTP/1.1 {status} X\r\ncontent-length: 4\r\n\r\n{index:04}");
+                thread::spawn(move || {
+                    let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                    for _ in lines.filter(String::is_empty) {
+                        (&stream).write_all(reply.as_bytes()).unwrap();
+                    }
+                });
+            }
+        });
+        endpoint
+    }
+
+    /// Sends requests `interval` apart, and returns the largest number that one connection served.
+    async fn measure_connection_reuse(status: u16, interval: Duration) -> usize {
+        let endpoint = start_server(status);
+        let (transport, mut bodies) = (Transport::new(&endpoint, None).unwrap(), Vec::new());
+        for _ in 0..30 {
+            let request = http::Request::get(&endpoint).body(HttpRequestBody::empty()).unwrap();
+            bodies.push(transport.call(request).await.unwrap().into_body().bytes().await.unwrap());
+            tokio::time::pause();
+            tokio::time::sleep(interval).await;
+            tokio::time::resume();
+        }
+        bodies.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_busy_connection_ends_at_its_maximum_age() {
+        let request_count = measure_connection_reuse(404, Duration::from_secs(5)).await;
+        assert!((2..=13).contains(&request_count), "request_count={request_count}");
+    }
+
+    #[tokio::test]
+    async fn a_connection_ends_after_a_failure_of_its_server() {
+        for status in [500, 502, 503, 504] {
+            let request_count = measure_connection_reuse(status, Duration::from_millis(1)).await;
+            assert_eq!(request_count, 1, "status={status}");
+        }
     }
 }
