@@ -143,6 +143,8 @@ class Target:
     @contextmanager
     def attach_database(self, alias: str) -> Iterator[duckdb.DuckDBPyConnection]:
         options = f"WRITER, DATABASE {quote_literal(self.database)}, "
+        # In the path alone, a `?` of the volume's name would start the query.
+        options += f"URL {quote_literal(self.url)}, "
         options += f"ROW_GROUP_SIZE {ROW_GROUP_SIZE}, "
         if self.socket:
             options += f"SOCKET {quote_literal(self.socket)}"

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pailfs_client::{DaemonCommand, DaemonRole, Error, ErrorKind, IfActive, Result};
 use pailfs_duration::parse_duration;
+use pailfs_url::VolumeUrl;
 use percent_encoding::percent_decode_str;
 
 use crate::MemoryBudget;
@@ -85,19 +86,6 @@ fn parse_query(query: &str) -> Result<Vec<(String, String)>> {
     query.split('&').filter(|parameter| !parameter.is_empty()).map(parse_parameter).collect()
 }
 
-/// Returns `url` in the spelling that lets readers share a daemon. The daemon validates it.
-fn normalize_url(url: &str) -> Result<String> {
-    let (scheme, location) = url.trim().split_once("://").unwrap_or_default();
-    // A URL with credentials must not reach the daemon's command line, which all users can read.
-    if scheme.is_empty() || location.split('/').next().is_some_and(|host| host.contains([':', '@']))
-    {
-        let message = "the volume URL must have the form s3://bucket/prefix or file:///directory, with no \
-             credentials or port";
-        return reject_option(message.into());
-    }
-    Ok(format!("{}://{}", scheme.to_lowercase(), location.trim_end_matches('/')))
-}
-
 /// Fails if an option that selects the role, the fence or the database has two different values.
 fn check_repeated_options(options: &[(String, String)]) -> Result<()> {
     let mut first_values = BTreeMap::new();
@@ -159,7 +147,9 @@ impl AttachOptions {
         options: Vec<(String, String)>,
         extension_path: &Path,
     ) -> Result<Self> {
-        let (url, query) = split_path(path);
+        // The option `url` is literal text, and so is a path that only repeats it.
+        let is_literal = options.iter().any(|(name, url)| name == "url" && url.starts_with(path));
+        let (url, query) = if is_literal { (path, "") } else { split_path(path) };
         let mut parsed = Self {
             command: DaemonCommand {
                 binary: extension_path.with_file_name("pailfs"),
@@ -266,7 +256,10 @@ impl AttachOptions {
     /// Fixes everything that depends on this process now, so that a restarted daemon is the same.
     fn complete_command(&mut self, cache_directory: Option<PathBuf>) -> Result<()> {
         let command = &mut self.command;
-        command.url = normalize_url(&command.url)?;
+        // One spelling lets readers share a daemon. A URL with credentials must not reach the daemon's
+        // command line, which all users can read.
+        let url = command.url.parse::<VolumeUrl>();
+        command.url = url.or_else(|error| reject_option(error.to_string()))?.to_string();
         if command.environment.is_empty() {
             command.environment = std::env::vars_os().collect();
         }

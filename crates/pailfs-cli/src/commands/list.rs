@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use pailfs_engine::list_volumes;
+use pailfs_store::VolumeUrl;
 
 use crate::connection::{connect_for_listing, parse_url};
 use crate::output::{format_json, print_text};
@@ -17,10 +18,10 @@ pub struct Arguments {
 }
 
 pub async fn run_list(Arguments { url, json }: Arguments) -> Result<()> {
-    let root_url = parse_url(&url)?.to_string();
+    let root_url = parse_url(&url)?;
     let prefixes = list_volumes(connect_for_listing(&url).await?.get_store()).await;
     let format_url = |prefix: String| {
-        format!("{}/{prefix}", root_url.trim_end_matches('/')).trim_end_matches('/').to_owned()
+        VolumeUrl { prefix: format!("{}{prefix}", root_url.prefix), ..root_url.clone() }.to_string()
     };
     let prefixes = prefixes.with_context(|| format!("cannot list {url}"))?;
     let urls: Vec<_> = prefixes.into_iter().map(format_url).collect();

@@ -3,18 +3,15 @@
 mod staging;
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use percent_encoding::percent_decode_str;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::url::parse_key;
@@ -45,8 +42,7 @@ impl DirectoryBackend {
         operation: impl FnOnce(&Path, &str) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         parse_key(key)?;
-        let relative_root = OsString::from_vec(percent_decode_str(&self.url.prefix).collect());
-        let (root, owned_key) = (Path::new("/").join(relative_root), key.to_owned());
+        let (root, owned_key) = (self.url.decode_directory(), key.to_owned());
         let result = tokio::task::spawn_blocking(move || operation(&root, &owned_key)).await;
         result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
             let message = format!("cannot access {}/{key}: {error}", self.url);
@@ -196,7 +192,7 @@ impl Backend for DirectoryBackend {
     }
 
     fn check_new_volume_url(&self) -> Result<()> {
-        self.url.check_new_volume()
+        Ok(self.url.check_new_volume()?)
     }
 
     fn format_location(&self) -> String {

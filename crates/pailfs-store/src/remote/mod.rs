@@ -168,7 +168,7 @@ impl Backend for RemoteBackend {
     }
 
     fn check_new_volume_url(&self) -> Result<()> {
-        self.url.check_new_volume()
+        Ok(self.url.check_new_volume()?)
     }
 
     fn format_location(&self) -> String {

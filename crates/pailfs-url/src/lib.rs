@@ -1,0 +1,217 @@
+//! The one parser of volume URLs, for the commands, the daemon and the extension.
+//!
+//! Invariant: the text of a [`VolumeUrl`] parses to the same URL, so one process can pass it to another.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use percent_encoding::percent_decode_str;
+
+/// S3 allows 1,024 bytes in a key; the rest is reserved for the keys inside a volume.
+const MAX_PREFIX_BYTES: usize = 768;
+
+/// A last segment with one of these extensions names a database file, and not a volume.
+const FILE_EXTENSIONS: [&str; 4] = ["duckdb", "ddb", "db", "wal"];
+
+const SCHEMES: [(&str, Scheme); 3] =
+    [("s3", Scheme::S3), ("az", Scheme::Azure), ("file", Scheme::File)];
+
+/// Why a text is no volume URL, or no URL of a new volume. It never quotes credentials.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UrlError(String);
+
+/// The kind of store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Scheme {
+    /// `s3://`.
+    S3,
+    /// `az://`.
+    Azure,
+    /// `file://`.
+    File,
+}
+
+/// `s3://bucket/prefix`, `az://container/prefix` or `file:///directory`. A prefix is literal text,
+/// as in the AWS CLI. Only a directory is percent-decoded.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VolumeUrl {
+    /// The kind of store.
+    pub scheme: Scheme,
+    /// Empty for a directory.
+    pub bucket: String,
+    /// Empty, or ends with a slash.
+    pub prefix: String,
+}
+
+/// Whether `character` has no width and no meaning in a name. Text that is pasted from a web page or a
+/// document can contain it. The joiners U+200C and U+200D are part of some scripts' spelling.
+fn is_invisible(character: char) -> bool {
+    matches!(
+        character,
+        '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}'
+            | '\u{2060}'..='\u{2069}' | '\u{feff}'
+    )
+}
+
+fn is_valid_segment(segment: &str) -> bool {
+    !matches!(segment, "" | "." | "..") && !segment.contains(|c: char| c.is_ascii_control())
+}
+
+impl VolumeUrl {
+    /// Returns the prefixes that contain this one, the longest first.
+    pub fn list_ancestors(&self) -> impl Iterator<Item = Self> {
+        std::iter::successors(self.get_parent(), Self::get_parent)
+    }
+
+    /// Returns the prefix as an absolute path, which is the directory of a `file://` URL.
+    pub fn decode_directory(&self) -> PathBuf {
+        Path::new("/").join(OsString::from_vec(percent_decode_str(&self.prefix).collect()))
+    }
+
+    fn get_parent(&self) -> Option<Self> {
+        let length = self.prefix.strip_suffix('/')?.rfind('/').map_or(0, |index| index + 1);
+        Some(Self { prefix: self.prefix[..length].to_owned(), ..self.clone() })
+    }
+
+    /// Fails if the prefix looks like a query or a file name, or has an invisible character.
+    /// Parsing accepts those, because a volume with such a name may exist.
+    pub fn check_new_volume(&self) -> Result<(), UrlError> {
+        let extension = self.prefix.trim_end_matches('/').rsplit_once('.').map(|parts| parts.1);
+        // A query can hold credentials, so it is not quoted.
+        let cause = if self.prefix.contains(['?', '#']) {
+            "its URL contains '?' or '#', but a volume URL has no query or fragment; set options \
+             with variables such as AWS_REGION and AWS_ENDPOINT_URL"
+                .to_owned()
+        } else if let Some(character) = self.prefix.chars().find(|c| is_invisible(*c)) {
+            let code_point = u32::from(character);
+            format!("its URL contains the invisible character U+{code_point:04X}; remove it")
+        } else if let Some(extension) = extension
+            && FILE_EXTENSIONS.iter().any(|known| known.eq_ignore_ascii_case(extension))
+        {
+            let url = self.to_string();
+            let suggestion = &url[..url.len() - extension.len() - 1];
+            format!(
+                "{url} looks like a database file, but a URL names the prefix that holds the \
+                 files; use a URL such as {suggestion}"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(UrlError(format!("cannot create a volume: {cause}")))
+    }
+}
+
+impl FromStr for VolumeUrl {
+    type Err = UrlError;
+
+    fn from_str(text: &str) -> Result<Self, UrlError> {
+        let invalid = |cause: &str| {
+            UrlError(format!(
+                "invalid volume URL: {cause}; expected s3://bucket/prefix, az://container/prefix \
+                 or file:///directory"
+            ))
+        };
+        let text = text.trim_start_matches(|c: char| c.is_whitespace() || is_invisible(c));
+        if text.starts_with(['"', '\'', '`', '“', '‘', '„']) {
+            return Err(invalid("it starts with a quotation mark"));
+        }
+        let (scheme, location) = text.trim_end().split_once("://").unwrap_or_default();
+        if scheme.to_ascii_lowercase().starts_with("pailfs:") {
+            return Err(invalid("'pailfs:' precedes a URL only in a DuckDB path, and only once"));
+        }
+        let scheme = SCHEMES.iter().find(|(name, _)| name.eq_ignore_ascii_case(scheme));
+        let &(_, scheme) = scheme.ok_or_else(|| invalid("the scheme is not supported"))?;
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let is_bucket_character = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+        if scheme == Scheme::File {
+            if !bucket.is_empty() || prefix.is_empty() {
+                return Err(invalid("the directory is not an absolute path below /"));
+            }
+        } else if bucket.is_empty() || !bucket.chars().all(is_bucket_character) {
+            return Err(invalid(
+                "a bucket name consists of letters, digits, '-', '.' and '_', with no credentials \
+                 or port",
+            ));
+        }
+        let prefix = prefix.trim_end_matches('/');
+        if !prefix.is_empty() && !prefix.split('/').all(is_valid_segment) {
+            return Err(invalid(
+                "the prefix has a control character, or an empty, '.' or '..' segment",
+            ));
+        }
+        if prefix.len() > MAX_PREFIX_BYTES {
+            return Err(invalid(&format!("the prefix is longer than {MAX_PREFIX_BYTES} bytes")));
+        }
+        let prefix = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        Ok(Self { scheme, bucket: bucket.to_owned(), prefix })
+    }
+}
+
+impl fmt::Display for VolumeUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let scheme = SCHEMES.iter().find(|(_, scheme)| *scheme == self.scheme).ok_or(fmt::Error)?.0;
+        // Parsing removes trailing whitespace, unless a slash follows it.
+        let prefix = self.prefix.strip_suffix('/').filter(|name| *name == name.trim_end());
+        write!(formatter, "{scheme}://{}/{}", self.bucket, prefix.unwrap_or(&self.prefix))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn normalizes_equivalent_spellings() {
+        for text in ["s3://b/día 1/x", "s3://b/día 1/x/", "\u{feff} S3://b/día 1/x//\n"] {
+            assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), "s3://b/día 1/x");
+        }
+        assert_eq!("s3://b".parse::<VolumeUrl>().unwrap().prefix, "");
+        for (text, expected) in [("AZ://c/v/", "az://c/v"), ("file:///d/v/", "file:///d/v")] {
+            assert_eq!(text.parse::<VolumeUrl>().unwrap().to_string(), expected);
+        }
+    }
+
+    #[test]
+    fn the_text_of_a_url_and_of_its_ancestors_parses_to_the_same_url() {
+        for text in ["s3://b", "s3://b/v /", "s3://b/ /", "az://c/ v\u{a0}/ //", "file:///d /v%20"]
+        {
+            let url: VolumeUrl = text.parse().unwrap();
+            let is_root_directory =
+                |url: &VolumeUrl| url.bucket.is_empty() && url.prefix.is_empty();
+            for url in url.list_ancestors().chain([url.clone()]).filter(|u| !is_root_directory(u)) {
+                assert_eq!(url.to_string().parse::<VolumeUrl>().unwrap(), url);
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_volume_has_no_query_and_no_file_extension() {
+        let check = |text: &str| text.parse::<VolumeUrl>().unwrap().check_new_volume();
+        for text in [
+            "s3://b/x.duckdb",
+            "s3://b/v/x.DB/",
+            "s3://b/v?region=x",
+            "s3://b/v#x/y",
+            "s3://b/v\u{200b}",
+        ] {
+            assert!(check(text).is_err(), "{text}");
+        }
+        for text in ["s3://b.db", "s3://b/duckdb", "s3://b/sales.db/v", "s3://b/v1.2"] {
+            assert!(check(text).is_ok(), "{text}");
+        }
+    }
+
+    #[test]
+    fn rejects_malformed_urls() {
+        for text in ["", "b/x", "gs://b/x", "s3://", "s3:///x", "s3://k:s@b/x", "s3://b//x"] {
+            assert!(text.parse::<VolumeUrl>().is_err(), "{text}");
+        }
+        for text in ["s3://b/a/../x", "file://d/v", "file:///", "file:///d/../v", "az:///v"] {
+            assert!(text.parse::<VolumeUrl>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+"""Every interface gives a volume URL the same meaning."""
+
+import json
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.commands import get_status, run_expecting_error, run_successfully
+from extension.attachments import attach_volume, fetch_row
+
+
+def import_name(url, path):
+    """Creates a volume whose table `names` has `url`."""
+    with duckdb.connect(path) as connection:
+        connection.execute("CREATE TABLE names AS SELECT ? AS name", [url])
+    run_successfully("import", path, url)
+
+
+@pytest.mark.parametrize("suffix", [" /", "\N{NO-BREAK SPACE}/"], ids=["space", "no-break-space"])
+def test_slash_keeps_trailing_whitespace(store, url, suffix, open_reader, open_writer, tmp_path):
+    spaced_url = url + suffix
+    import_name(url, tmp_path / "plain.duckdb")
+    import_name(spaced_url, tmp_path / "spaced.duckdb")
+    plain_epoch = get_status(url)["epoch"]
+
+    assert open_reader(spaced_url).execute("FROM names").fetchall() == [(spaced_url,)]
+    assert open_writer(spaced_url).execute("FROM names").fetchall() == [(spaced_url,)]
+    with attach_volume(spaced_url, tmp_path / "cache") as connection:
+        assert fetch_row(connection, "FROM names") == (spaced_url,)
+    assert get_status(spaced_url)["url"] == spaced_url
+    assert get_status(url)["epoch"] == plain_epoch
+
+    target_url = store.get_url("copy") + suffix
+    run_successfully("copy", spaced_url, target_url)
+    listed_urls = json.loads(run_successfully("list", f"s3://{store.bucket}", "--json"))
+    assert sorted(listed_urls) == sorted([url, spaced_url, target_url])
+
+
+def test_pasted_url_selects_the_same_volume(url, open_reader, tmp_path):
+    import_name(url, tmp_path / "plain.duckdb")
+    for pasted_url in (f" {url}/ \r\n", "\ufeff" + url.replace("s3", "S3", 1) + "//"):
+        assert get_status(pasted_url)["url"] == url
+        assert open_reader(pasted_url).execute("FROM names").fetchall() == [(url,)]
+
+
+def test_command_and_writer_name_the_same_cause(store, url, open_writer, tmp_path):
+    path = tmp_path / "source.duckdb"
+    duckdb.connect(path).close()
+    for mistyped_url, cause in [
+        (f"\N{LEFT DOUBLE QUOTATION MARK}{url}", "quotation mark"),
+        (f"pailfs:{url}", "only in a DuckDB path"),
+        (f"{url}\N{ZERO WIDTH SPACE}", "invisible character"),
+        (f"s3://{store.bucket} /", "a bucket name consists of"),
+    ]:
+        assert cause in run_expecting_error("import", path, mistyped_url)
+        with pytest.raises(pailfs.MountError, match=cause):
+            open_writer(mistyped_url)
+
+
+def test_reader_takes_no_option_from_the_name_of_its_volume(url, open_reader, tmp_path):
+    """In the path of an ATTACH, `%3F` before an option starts the query."""
+    literal_url = f"{url}%3Fwriter=true"
+    import_name(literal_url, tmp_path / "source.duckdb")
+    epoch = get_status(literal_url)["epoch"]
+    assert open_reader(literal_url).execute("FROM names").fetchall() == [(literal_url,)]
+    assert get_status(literal_url)["epoch"] == epoch
