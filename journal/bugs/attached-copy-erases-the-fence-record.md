@@ -16,6 +16,13 @@ endpoint was refused through a third.
 
 **Cost:** each such replacement keeps one small record until the process ends.
 
-**What remains:** a copy with the same bucket name and prefix in another store still hides the record. `tests/known_issues/test_fencing.py` shows it.
+**Second trigger:** a copy with the same bucket name and prefix in another store still hid the record, because the exemption was keyed by URL.
 
-**Test:** `test_fenced_process_fences_no_successor_after_it_opens_a_clone` in `tests/extension/test_standby_restarts.py`.
+**Second fix:** the record of a replacement now holds the id of the writer that made it. The daemon exempts the replaced writer only in a
+manifest that records that id, which the original never does. Each later open at the URL renews the id. The socket protocol has a new version.
+
+**Rejected:** a key by endpoint is the failed attempt above. Exempting a writer once its successor has left the manifest's 16 records would
+keep the bug for 16 takeovers, so such an attach needs `takeover=true`.
+
+**Test:** `test_fenced_process_fences_no_successor_after_it_opens_a_clone`, `..._a_copy_in_another_store` and
+`test_own_takeover_through_another_endpoint_name_outlasts_its_record` in `tests/extension/test_standby_restarts.py`.

@@ -10,7 +10,8 @@ import pytest
 
 from e2e.commands import get_status
 from e2e.support import count_rows, find_daemons, wait_until
-from extension.attachments import create_attach_function, kill_process  # noqa: F401
+from extension.attachments import attach_volume, create_attach_function, kill_process  # noqa: F401
+from testkit.store import Store
 
 INSERT_ITEM = "INSERT INTO items SELECT max(id) + 1 FROM items"
 MANIFEST_PUT = {"method": "PUT", "key_contains": "manifest"}
@@ -154,6 +155,43 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_clone(
         attach("other", writer=True)
     successor.send_line()
     assert successor.read_line() == "committed"
+
+
+def test_fenced_process_fences_no_successor_after_it_opens_a_copy_in_another_store(
+    store, url, attach, start_python, monkeypatch, tmp_path
+):
+    """The copy has the source's URL and writer id, and records that writer as replaced."""
+    attach("writer", writer=True).execute("CREATE TABLE items AS SELECT 0 AS id").close()
+    with attach("writer", writer=True), Store(latency_ms=(0, 0)) as other_store:
+        for key in store.list_objects():
+            other_store.put_object(key, store.get_object(key))
+        with monkeypatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", other_store.get_endpoint("writer"))
+            attach_volume(url, tmp_path / "copy", writer=True).close()
+        successor = start_python("""
+            writer = pailfs.open_writer(url)
+            print("open")
+            input()
+            try:
+                writer.execute("INSERT INTO items VALUES (1)")
+                print("committed")
+            except pailfs.FencedError:
+                print("fenced")
+        """)
+        assert successor.read_line() == "open"
+    # The client `other` has another endpoint for the same store.
+    with pytest.raises(duckdb.IOException, match="takeover=true"):
+        attach("other", writer=True)
+    successor.send_line()
+    assert successor.read_line() == "committed"
+
+
+def test_own_takeover_through_another_endpoint_name_outlasts_its_record(attach):
+    """A manifest records only 16 replaced writers."""
+    with attach("old", writer=True):
+        attach("other", writer=True, takeover=True).execute("CREATE TABLE items (id INT)").close()
+    for _ in range(18):
+        attach("other", writer=True).close()
 
 
 def test_service_that_is_stopped_in_its_trial_open_fences_no_writer(

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -295,7 +295,8 @@ pub struct KnownWriters {
     pub unclosed: Vec<UnclosedWriter>,
 }
 
-/// A writer at any address that has not closed as the owner, and that its own process has not replaced.
+/// A writer at any address that has not closed as the owner, and that its own process has not replaced
+/// at that address.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct UnclosedWriter {
     /// The writer.
@@ -304,6 +305,9 @@ pub struct UnclosedWriter {
     pub is_working: bool,
     /// Whether it is working in the DuckDB instance that sends the request.
     pub is_attached: bool,
+    /// The last writer that its process has opened after it, at another address. That can have been in a
+    /// copy of the volume, so it counts only for a manifest that records it.
+    pub successor_id: Option<u64>,
 }
 
 /// The writers that a manifest records.
@@ -316,6 +320,12 @@ pub struct WriterHistory {
 }
 
 impl WriterHistory {
+    /// Whether `writer` was replaced, and its process has opened no writer of this volume since.
+    pub fn has_fenced(&self, writer: &UnclosedWriter) -> bool {
+        let is_recorded = |id| id == self.current.writer_id || self.previous_ids.contains(&id);
+        self.has_replaced(writer) && !writer.successor_id.is_some_and(is_recorded)
+    }
+
     /// Whether `writer` is recorded as replaced, or has ended in an epoch that is no longer recorded.
     /// The volume id alone is not enough, since a copy of the bucket's objects keeps it.
     pub fn has_replaced(&self, writer: &UnclosedWriter) -> bool {

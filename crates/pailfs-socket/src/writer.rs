@@ -54,7 +54,7 @@ fn check_predecessor(manifest: &Manifest, known_writers: &KnownWriters) -> Resul
         return Err(KnownWriters::create_attached_error("this volume through another address"));
     }
     if predecessor.is_none_or(|writer| writer == current || writer.volume_id != current.volume_id)
-        && !unclosed.iter().any(|writer| history.has_replaced(writer))
+        && !unclosed.iter().any(|writer| history.has_fenced(writer))
     {
         return Ok(());
     }

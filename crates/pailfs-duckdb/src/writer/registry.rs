@@ -8,13 +8,13 @@
 //!   only that writer. This also covers a takeover that the process has not noticed.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use pailfs_client::protocol::{
     KnownWriters, Request, UnclosedWriter, WriterHistory, WriterIdentity,
 };
 use pailfs_client::{Result, Session};
+use pailfs_url::{Scheme, VolumeUrl};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -58,7 +58,8 @@ pub(super) struct Registration {
 
 /// Returns the directory of a `file://` URL without symbolic links. It need not exist yet.
 fn resolve_links(url: &str) -> Option<String> {
-    let path = Path::new(url.strip_prefix("file://")?);
+    let url = url.parse::<VolumeUrl>().ok().filter(|url| url.scheme == Scheme::File)?;
+    let path = url.decode_directory();
     path.ancestors().find_map(|ancestor| {
         let mut resolved = ancestor.canonicalize().ok()?;
         resolved.extend(path.strip_prefix(ancestor).ok()?);
@@ -116,8 +117,8 @@ impl Registration {
                 log_last_writer(writer.identity.writer_id.into(), None);
             } else {
                 let key = self.hash_replacement(writer.identity);
-                volumes.entry(key).or_default().last_writer = Some(writer.identity);
-                log_last_writer(key, Some(writer.identity));
+                volumes.entry(key).or_default().last_writer = Some(history.current);
+                log_last_writer(key, Some(history.current));
             }
         }
         let identity = *self.identity.get_or_init(|| history.current);
@@ -128,8 +129,8 @@ impl Registration {
         Ok(())
     }
 
-    /// Returns the key of the record that this process has replaced `writer`, which had another
-    /// address, at this URL. It applies to no other URL, since this one can be that of a copy.
+    /// Returns the key of the last writer that this process has opened at this URL after `writer`,
+    /// which had another address. See [`UnclosedWriter::successor_id`].
     fn hash_replacement(&self, writer: WriterIdentity) -> VolumeKey {
         xxh3_128(format!("{} {}", self.url, writer.writer_id).as_bytes())
     }
@@ -143,12 +144,11 @@ impl Registration {
         let unclosed = last_writers.iter().filter_map(|(key, last_writer)| {
             let identity =
                 last_writer.filter(|writer| *key == VolumeKey::from(writer.writer_id))?;
-            if last_writers.contains_key(&self.hash_replacement(identity)) {
-                return None;
-            }
+            let successor = last_writers.get(&self.hash_replacement(identity)).copied().flatten();
+            let successor_id = successor.map(|writer| writer.writer_id);
             let is_working = working.iter().any(|(_, other)| *other == Some(identity));
             let is_attached = working.contains(&(self.instance_id, Some(identity)));
-            Some(UnclosedWriter { identity, is_working, is_attached })
+            Some(UnclosedWriter { identity, is_working, is_attached, successor_id })
         });
         let predecessor = last_writers.get(&self.key).copied().flatten();
         KnownWriters { predecessor, unclosed: unclosed.collect() }
