@@ -32,7 +32,7 @@ def measure_recovery(context: Context, report: Report) -> None:
         built_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         run_driver(context, "loader", "measure", url, chunk_count)
 
-        arguments = ["restore", url, "--at", built_at]
+        arguments = ["restore", url, "--at", built_at, "--allow-earlier"]
         for _ in range(context.options.repeat_count):
             output = _run_command(context, report, subject, "restore", *arguments, "--no-verify")
             _check_copied_size(output)

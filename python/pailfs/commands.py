@@ -33,6 +33,7 @@ def restore(
     *,
     at: datetime | timedelta | str | None = None,
     fence_writer: bool = False,
+    allow_earlier: bool = False,
 ) -> None:
     """Publishes an earlier state of the volume at `url` as its newest version.
 
@@ -41,10 +42,13 @@ def restore(
         name: The named snapshot to restore.
         at: Instead of `name`, restores the newest restore point at or before this time or age.
         fence_writer: Whether to fence a live writer, instead of raising `MountError`.
+        allow_earlier: Whether to accept a restore point that can lack commits from before `at`,
+            instead of raising `MountError`.
     """
     if (name is None) == (at is None):
         raise ValueError(f"restore needs exactly one of name and at, but got {name=} and {at=}")
     options = ["--fence-writer"] if fence_writer else []
+    options += ["--allow-earlier"] if allow_earlier else []
     options += [] if at is None else [f"--at={format_time(at)}"]
     _run_command("restore", *options, operands=[url] if name is None else [url, name])
 

@@ -74,6 +74,7 @@ pub use recovery::{LostManifest, StoredVersion, StoredVersions};
 pub use retained_chunks::CachePriority;
 pub use snapshot::Snapshot;
 pub use snapshot_listing::NamedSnapshotInfo;
+pub use stored_version::HistoryGap;
 pub use tasks::TaskError;
 pub use verify::{Damage, Verification};
 pub use version_selector::{TimeSelector, VersionSelector, format_time};

@@ -1,5 +1,6 @@
 //! Opening a named snapshot or a restore point. Neither needs a readable manifest.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,7 +11,7 @@ use crate::format::Manifest;
 use crate::history::{SAME_TIME_STEP, get_latest_write_time};
 use crate::lease::{Lease, LeaseHolder};
 use crate::{
-    Error, NamedSnapshotInfo, Reader, RestorePoint, Result, SnapshotName, TimeSelector,
+    Error, NamedSnapshotInfo, Reader, RestorePoint, Result, SnapshotName, TimeSelector, Version,
     VersionSelector, Volume, format_time,
 };
 
@@ -25,6 +26,34 @@ pub(crate) struct StoredManifest {
     pub etag: ETag,
 }
 
+/// The time between a restore point and the later time that has selected it. Commits have no time of
+/// their own, so any commit after the point can lie in it.
+#[derive(Debug, Clone)]
+pub struct HistoryGap {
+    /// The selected restore point.
+    pub point: RestorePoint,
+    /// The version of its last sync.
+    pub sync_version: Version,
+    /// The selecting time, or `None` for `now`.
+    pub end_time: Option<SystemTime>,
+    /// The restore point that follows.
+    pub next_point: Option<RestorePoint>,
+    /// Whether the manifest has no later sync. Unless it was rolled back, the gap then has no commit.
+    pub is_volume_idle: bool,
+}
+
+impl fmt::Display for HistoryGap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "the selected restore point has version {}, and lacks any commit between {} and {}",
+            self.sync_version,
+            format_time(self.point.time),
+            self.end_time.map_or("now".into(), format_time)
+        )
+    }
+}
+
 impl Reader {
     /// Opens the version that `selector` chooses, under a lease. A named snapshot or a restore
     /// point stays readable while the lease is renewed, even if it is deleted.
@@ -32,7 +61,13 @@ impl Reader {
         match selector {
             VersionSelector::Latest => Self::open(volume).await,
             VersionSelector::Named(name) => Self::open_named(volume, name).await,
-            VersionSelector::At(time) => Self::open_at(volume, *time).await,
+            VersionSelector::At(time) => {
+                let (reader, gap) = Self::open_at(volume, *time).await?;
+                if let Some(gap) = gap.filter(|gap| !gap.is_volume_idle) {
+                    tracing::warn!("{gap}");
+                }
+                Ok(reader)
+            }
         }
     }
 
@@ -62,15 +97,36 @@ impl Reader {
         Ok(reader)
     }
 
-    async fn open_at(volume: &Arc<Volume>, selector: TimeSelector) -> Result<Self> {
+    /// Opens the newest restore point at or before `selector`, as [`Reader::open_version`] does. There
+    /// is no gap if `selector` is the time of that point.
+    pub async fn open_at(
+        volume: &Arc<Volume>,
+        selector: TimeSelector,
+    ) -> Result<(Self, Option<HistoryGap>)> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let point = volume.select_restore_point(selector).await?;
-            match Self::open_restore_point(volume, &point).await {
-                Err(Error::RestorePointDeleted(_)) if attempt_count < MAX_SELECTION_ATTEMPTS => {}
-                result => return result,
-            }
+            let (points, current_version) = volume.read_points_and_sync_version().await?;
+            let (index, end_time) = volume.select_restore_point(&points, selector).await?;
+            let point = points[index].clone();
+            let reader = match Self::open_restore_point(volume, &point).await {
+                Err(Error::RestorePointDeleted(_)) if attempt_count < MAX_SELECTION_ATTEMPTS => {
+                    continue;
+                }
+                result => result?,
+            };
+            let is_time_of_point = [point.time, point.get_latest_time()]
+                .map(TimeSelector::Absolute)
+                .contains(&selector);
+            let sync_version = reader.get_head().snapshot.get_manifest().sync_version;
+            let gap = HistoryGap {
+                point,
+                sync_version,
+                end_time,
+                next_point: points.get(index + 1).cloned(),
+                is_volume_idle: current_version == Some(sync_version),
+            };
+            return Ok((reader, (!is_time_of_point).then_some(gap)));
         }
     }
 }
@@ -99,20 +155,27 @@ impl Volume {
     /// Returns the restore points, oldest version first. If there is none, it fails for a volume
     /// that is absent, has a damaged manifest, or has format 1.
     pub async fn list_history(&self) -> Result<Vec<RestorePoint>> {
+        Ok(self.read_points_and_sync_version().await?.0)
+    }
+
+    /// Returns the result of [`Self::list_history`], and the manifest's last sync unless it is lost.
+    async fn read_points_and_sync_version(&self) -> Result<(Vec<RestorePoint>, Option<Version>)> {
         // The manifest comes first, because its volume id selects the summary.
         let current = self.read_manifest_or_loss().await?;
+        let sync_version = current.as_ref().ok().map(|manifest| manifest.sync_version);
         let points = self.list_restore_points().await;
         if !points.as_ref().is_ok_and(|points| !points.is_empty()) {
             current?.require_format_2("history")?;
         }
-        points
+        Ok((points?, sync_version))
     }
 
+    /// Returns an index of `points`, and the time that `selector` stands for unless it is `now`.
     async fn select_restore_point(
         self: &Arc<Self>,
+        points: &[RestorePoint],
         selector: TimeSelector,
-    ) -> Result<RestorePoint> {
-        let points = self.list_history().await?;
+    ) -> Result<(usize, Option<SystemTime>)> {
         let Some(oldest_time) = points.iter().map(|point| point.time).min() else {
             return Err(Error::InvalidArgument(
                 "the volume has no restore point: a writer stores them unless its retention is 0s \
@@ -122,7 +185,7 @@ impl Volume {
         };
         let time = match selector {
             // Every listed point precedes the present, whatever the store's clock shows now.
-            TimeSelector::Age(Duration::ZERO) => return Ok(points[points.len() - 1].clone()),
+            TimeSelector::Age(Duration::ZERO) => return Ok((points.len() - 1, None)),
             TimeSelector::Absolute(time) => Some(time),
             // An age selects the last of the restore points that the store lists with one time.
             TimeSelector::Age(age) => {
@@ -131,14 +194,14 @@ impl Volume {
         };
         let is_absolute = matches!(selector, TimeSelector::Absolute(_));
         // After a backward step of the store's clock, a newer point can have an earlier time.
-        let listed = points.iter().find(|point| Some(point.time) == time);
+        let listed = points.iter().position(|point| Some(point.time) == time);
         let listed = listed.or_else(|| {
             points
                 .iter()
-                .rfind(|point| Some(point.get_latest_time()) == time.filter(|_| is_absolute))
+                .rposition(|point| Some(point.get_latest_time()) == time.filter(|_| is_absolute))
         });
-        let point = listed.or_else(|| points.iter().rfind(|point| Some(point.time) <= time));
-        point.cloned().ok_or_else(|| {
+        let index = listed.or_else(|| points.iter().rposition(|point| Some(point.time) <= time));
+        index.map(|index| (index, time)).ok_or_else(|| {
             Error::InvalidArgument(format!(
                 "there is no restore point at or before {selector}; the oldest is at {}",
                 format_time(oldest_time)

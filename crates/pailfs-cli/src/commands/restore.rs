@@ -3,7 +3,9 @@
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{ArgGroup, Args};
-use pailfs_engine::{SnapshotName, StoredVersion, TimeSelector, VersionSelector};
+use pailfs_engine::{
+    Error, HistoryGap, SnapshotName, StoredVersion, TimeSelector, VersionSelector,
+};
 use pailfs_vfs::transfer::RestoreReport;
 
 use super::repair::{format_restore_command, repair_volume};
@@ -22,6 +24,9 @@ pub struct Arguments {
     /// Restore the newest restore point at or before TIME: 2027-01-08T09:30:00Z, or an age such as 20m
     #[arg(long, value_name = "TIME")]
     at: Option<TimeSelector>,
+    /// Accept a restore point that can lack commits from before TIME, instead of refusing
+    #[arg(long)]
+    allow_earlier: bool,
     /// End once the files are published, without reading all of them to find and repair damage,
     /// unless an object is missing or truncated
     #[arg(long)]
@@ -32,14 +37,37 @@ pub struct Arguments {
     transfer: TransferArguments,
 }
 
+fn create_gap_error(url: &str, gap: HistoryGap) -> Error {
+    let format_command = |point| format_restore_command(url, &StoredVersion::Point(point));
+    let mut message = format!(
+        "{gap}\nnothing was changed; to drop such commits, pass --allow-earlier (in Python, \
+         allow_earlier=True), or run:\n  {}",
+        format_command(gap.point.clone())
+    );
+    if let Some(point) = gap.next_point {
+        message +=
+            "\nthe next restore point can also have commits after that time; to restore it, run:";
+        message += &format!("\n  {}", format_command(point));
+    }
+    Error::InvalidArgument(message)
+}
+
 pub async fn run_restore(arguments: Arguments) -> Result<()> {
-    let Arguments { url, name, at, no_verify, writer, transfer } = arguments;
+    let Arguments { url, name, at, allow_earlier, no_verify, writer, transfer } = arguments;
     let selector = name.map(VersionSelector::Named).or(at.map(VersionSelector::At));
     let selector = selector.expect("the argument group is required");
     let volume = transfer.connect_volume(&url).await?;
+    let check_gap = |gap: HistoryGap| {
+        // `now` names the newest restore point, as its own time does.
+        if !allow_earlier && gap.end_time.is_some() {
+            return Err(create_gap_error(&url, gap));
+        }
+        tracing::warn!("{gap}");
+        Ok(())
+    };
     let restore = run_with_recovery(&volume, async |recovery| {
         let progress = TransferBar::new("restoring");
-        Ok(recovery.restore_version(&selector, writer.fence_writer, &progress).await?)
+        Ok(recovery.restore_version(&selector, writer.fence_writer, check_gap, &progress).await?)
     });
     let RestoreReport { snapshot, source_version, copied_bytes, previous_point } =
         restore.await.with_context(|| format!("cannot restore {url}"))?;

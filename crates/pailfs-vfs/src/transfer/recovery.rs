@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join;
 use pailfs_engine::format::{Format, TableRef};
 use pailfs_engine::{
-    ChunkKey, Error, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot,
+    ChunkKey, Error, HistoryGap, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot,
     VersionSelector, Volume, Writer,
 };
 
@@ -66,17 +66,27 @@ impl Recovery {
 
     /// Publishes the files of the version that `selector` chooses. It checks the chunks that it
     /// copies, and no others. A running writer is refused unless `fences_writer`.
+    ///
+    /// If that version can lack commits from before the selected time, an error of `check_gap` ends the
+    /// restore before it fences anyone.
     pub async fn restore_version(
         &self,
         selector: &VersionSelector,
         fences_writer: bool,
+        check_gap: impl FnOnce(HistoryGap) -> Result<()>,
         progress: &impl Progress,
     ) -> Result<RestoreReport> {
-        let source =
-            self.sessions.add_reader(Reader::open_version(&self.sessions.volume, selector).await?);
+        let volume = &self.sessions.volume;
+        let (reader, gap) = match selector {
+            VersionSelector::At(time) => Reader::open_at(volume, *time).await?,
+            _ => (Reader::open_version(volume, selector).await?, None),
+        };
+        let source = self.sessions.add_reader(reader);
         let mut previous_point = None;
         let publish = async {
-            if let Some(lost) = self.sessions.volume.find_lost_manifest().await? {
+            let lost = volume.find_lost_manifest().await?;
+            gap.filter(|gap| !gap.is_volume_idle || lost.is_some()).map(check_gap).transpose()?;
+            if let Some(lost) = lost {
                 return self.replace_lost_manifest(&lost, &source).await;
             }
             self.check_source(&source).await?;

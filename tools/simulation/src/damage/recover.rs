@@ -116,7 +116,9 @@ async fn run_commands(
         StoredVersion::Point(point) => VersionSelector::At(TimeSelector::Absolute(point.time)),
     };
     world.checker.lock().expect_restore(source.get_version());
-    if recovery.restore_version(&selector, true, &NoProgress).await?.previous_point.is_some() {
+    let check_gap = |gap| panic!("recovery: the time of {source} has a gap: {gap}");
+    let restored = recovery.restore_version(&selector, true, check_gap, &NoProgress).await?;
+    if restored.previous_point.is_some() {
         world.count_event("pinned restore point");
     }
     let report = recovery.repair_volume(true, &NoProgress).await?;

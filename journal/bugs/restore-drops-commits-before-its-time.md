@@ -1,0 +1,22 @@
+# `restore --at` dropped commits from before its time
+
+**Trigger.** Ten commits follow the newest restore point, and precede the time. `restore` exited with 0, and they were gone.
+
+**Cause.** `--at` selects the newest restore point at or before the time, and did not say what that omits.
+
+**Fix.** `restore` refuses before it fences anyone, unless the time is the point's own, or the manifest has no later sync and is neither lost nor
+rolled back. `--allow-earlier` and `now` accept the gap. Readers of `--at` destroy nothing, so they only warn.
+
+**Rejected.** These would accept an idle period that a later commit has ended, but none is a lower bound of that commit's time:
+
+| Evidence | Why it is unsound |
+|---|---|
+| A later restore point or time mark with the same sync | It is stored off the commit path, so any number of commits can precede its time |
+| The time of the next log object | A small commit returns before its log is stored, and the log can have been collected |
+| The owner record, or the writer's lease | Each is overwritten |
+
+Such a restore is therefore refused, with the command that selects the point by its own time. Accepting it needs a stored time for each commit.
+
+**Cost.** No request: the selection had read the manifest already.
+
+**Test.** `tests/e2e/test_history_gaps.py`. The simulation of damage checks that a listed time has no gap.
