@@ -29,6 +29,12 @@ def wait_until(condition, timeout=60.0):
         time.sleep(0.05)
 
 
+def wait_for_requests(store, request_count, **filters):
+    """Waits until `store` has ended `request_count` further requests that match `filters`."""
+    expected_count = store.count_requests(**filters) + request_count
+    wait_until(lambda: store.count_requests(**filters) >= expected_count)
+
+
 def count_rows(connection, table="items", **requirements):
     return connection.execute(f"SELECT count(*) FROM {table}", **requirements).fetchone()[0]
 

@@ -12,6 +12,7 @@ import pytest
 from e2e.commands import run_expecting_error, run_successfully
 from e2e.daemons import create_unique_url  # noqa: F401
 from e2e.support import wait_until
+from testkit.mount import pause_process
 
 
 def list_daemons(url):
@@ -63,7 +64,7 @@ def test_status_lists_each_daemon_by_its_socket(url, writer, open_reader):
 
 def test_status_of_a_paused_daemon_times_out(url, writer):
     name, status = find_daemon(url, "writer")
-    os.kill(status["pid"], signal.SIGSTOP)
+    pause_process(status["pid"])
     try:
         assert "did not answer" in run_expecting_error("status", name)
     finally:

@@ -18,7 +18,7 @@ from e2e.commands import (
     start_program,
 )
 from e2e.support import read_bucket, wait_until, write_file
-from testkit.mount import get_pailfs_binary
+from testkit.mount import get_pailfs_binary, pause_process
 from testkit.programs import get_first_format_2_binary
 
 NEW_FILES = {"data": b"of the next volume"}
@@ -91,7 +91,7 @@ def test_paused_delete_spares_the_next_volume(
     with store.add_rule("delay_response", client="slow", method="PUT", key_contains="manifest"):
         process = start_slow_command("delete", url, "--yes")
         wait_until(lambda: store.get_object("volume/manifest") != manifest)
-        process.send_signal(signal.SIGSTOP)
+        pause_process(process.pid)
     for arguments in (["repair", url], ["restore", url, "nightly"], ["verify", url, "--at=0s"]):
         assert "does not exist" in run_expecting_error(*arguments)
     if is_repeated:
@@ -117,7 +117,7 @@ def test_delete_loses_against_a_writer_that_opens_after_its_check(
 
 def test_delete_refuses_a_writer_that_resumes_during_the_prompt(url, start_mount):
     mount = start_mount("paused", writer=True, options=["--maintenance-interval=24h"])
-    os.kill(mount.pid, signal.SIGSTOP)
+    pause_process(mount.pid)
     command = [get_pailfs_binary(), "delete", url]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         prompt = process.stderr.read(len("Delete"))

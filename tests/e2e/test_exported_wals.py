@@ -21,7 +21,7 @@ from e2e.commands import (
     start_command,
     start_program,
 )
-from testkit.mount import get_pailfs_binary
+from testkit.mount import get_pailfs_binary, pause_process
 
 # Stock DuckDB's replay loses this update of a NULL string.
 LOST_UPDATE = """
@@ -121,7 +121,7 @@ def test_checkpoint_that_doubles_the_database_stays_within_the_bounds(
     peak_disk_bytes = peak_memory_kib = 0
     while process.poll() is None:
         # Otherwise `du` could count the same data in the temporary volume and in the result.
-        os.kill(process.pid, signal.SIGSTOP)
+        pause_process(process.pid)
         usage = subprocess.run(["du", "-sB1", directory], capture_output=True).stdout
         os.kill(process.pid, signal.SIGCONT)
         time.sleep(0.01)

@@ -17,6 +17,7 @@ from e2e.support import (
     get_extension_status,
     wait_until,
 )
+from testkit.mount import pause_process
 
 # An outage is reported once no poll has succeeded for this long.
 OUTAGE_MIN_DURATION_SECONDS = 3
@@ -109,7 +110,7 @@ def test_request_does_not_access_the_mount(writer, open_reader):
     pid = get_daemon_pid(reader)
     assert count_rows(reader) == 1
     with ThreadPoolExecutor(1) as executor:
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
         try:
             assert executor.submit(count_rows, reader).result(timeout=10) == 1
         finally:
@@ -121,7 +122,7 @@ def test_request_waits_for_a_paused_mount(writer, open_reader):
     pid = get_daemon_pid(reader)
     assert count_rows(reader) == 1
     with ThreadPoolExecutor(1) as executor:
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
         try:
             writer.execute("INSERT INTO items VALUES (1)")
             time.sleep(FRESHNESS_BOUND_SECONDS)
@@ -140,7 +141,7 @@ def test_first_request_after_a_process_pause_is_fresh(writer, start_python):
     """)
     process.send_line()
     assert process.read_line() == "1"
-    process.send_signal(signal.SIGSTOP)
+    pause_process(process.pid)
     writer.execute("INSERT INTO items VALUES (1)")
     time.sleep(FRESHNESS_BOUND_SECONDS)
     process.send_line()

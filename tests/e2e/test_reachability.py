@@ -30,12 +30,16 @@ FAULTS = {
 def test_request_waits_or_fails_while_the_store_replies(
     store, url, writer, cleanup, monkeypatch, tmp_path
 ):
-    active_faults, readers, mounts = {}, {}, {}
+    active_faults, readers, mounts, reply_events = {}, {}, {}, []
 
     def handle_request(name, request):
-        if name in active_faults and FAULTS[name][1] in request.path:
-            return random.choice(FAULTS[name][0])
-        return forward_request(request, store.get_endpoint())
+        reply_events.append(has_reply := threading.Event())
+        try:
+            if name in active_faults and FAULTS[name][1] in request.path:
+                return random.choice(FAULTS[name][0])
+            return forward_request(request, store.get_endpoint())
+        finally:
+            has_reply.set()
 
     for name in FAULTS:
         proxy = cleanup.enter_context(MockServer(partial(handle_request, name)))
@@ -47,6 +51,7 @@ def test_request_waits_or_fails_while_the_store_replies(
         active_faults.update(FAULTS)
         try:
             # A poll that is in flight must not return the next commit.
+            assert all(event.wait(60) for event in reply_events.copy())
             time.sleep(1)
             writer.execute("INSERT INTO items VALUES (1)")
             time.sleep(FRESHNESS_BOUND_SECONDS)

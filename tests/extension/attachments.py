@@ -11,6 +11,7 @@ import pytest
 from e2e.support import wait_until
 from extension.clients import BASE_CONFIG
 from testkit.instances import connect_with_extension
+from testkit.mount import pause_process
 from zinfandel.process import is_running
 
 # A column of this many rows spans so many blocks that readahead does not download all of them.
@@ -66,7 +67,7 @@ def kill_process(pid, signal_number=signal.SIGKILL):
 @contextmanager
 def pause_daemon(connection):
     pid = get_status(connection)["daemon"]["pid"]
-    os.kill(pid, signal.SIGSTOP)
+    pause_process(pid)
     try:
         yield
     finally:

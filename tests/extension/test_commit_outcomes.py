@@ -9,6 +9,7 @@ import pytest
 
 from e2e.support import wait_until
 from extension.attachments import create_attach_function, fetch_row, get_status  # noqa: F401
+from testkit.mount import pause_process
 
 MANIFEST = {"client": "writer", "key_contains": "manifest"}
 SCHEMA = "CREATE TABLE items (id INT PRIMARY KEY, weight INT); INSERT INTO items VALUES (1, 0)"
@@ -92,7 +93,7 @@ def test_paused_client_reads_the_reply_that_preceded_the_fence(
     with store.add_rule("pause", method="PUT", key_contains="manifest") as rule:
         process.send_line()
         rule.wait_until_triggered()
-        process.send_signal(signal.SIGSTOP)
+        pause_process(process.pid)
     reader = attach("reader")
     wait_until(lambda: fetch_row(reader, WEIGHT) == (1,))
     attach("successor", writer=True)

@@ -15,6 +15,7 @@ from e2e.support import (
     count_rows,
     find_daemons,
     get_daemon_pid,
+    wait_for_requests,
     wait_until,
 )
 from extension.attachments import (
@@ -27,6 +28,7 @@ from extension.attachments import (
     wait_for_writer,
 )
 from extension.test_reader_health import fetch_page
+from testkit.mount import pause_process
 
 ROW_COUNT = 400_000
 CHECK_ROWS = "SELECT count_if(payload = hash(rowid)) FROM db.large"
@@ -67,9 +69,7 @@ def check_rows_through_fault(rule, transactions, seconds=FAULT_SECONDS):
 
 
 def wait_for_renewals(store, client):
-    filters = {"client": client, "operation": "PutObject", "key_contains": "leases"}
-    expected_count = store.count_requests(**filters) + 3
-    wait_until(lambda: store.count_requests(**filters) >= expected_count)
+    wait_for_requests(store, 3, client=client, operation="PutObject", key_contains="leases")
 
 
 def test_restart_waits_for_the_store(store, attach, sql_writer):
@@ -199,7 +199,7 @@ def test_lease_covers_the_manifest_of_a_paused_client(store, attach, sql_writer,
         print(*cursor.execute({CHECK_ROWS.replace("db.", "")!r}).fetchone())
     """)
     pid = int(process.read_line())
-    process.send_signal(signal.SIGSTOP)
+    pause_process(process.pid)
     # Its first manifest has the same files, so the daemon moves the client's snapshot to it.
     successor = attach("successor", writer=True)
     wait_for_renewals(store, "default")
@@ -300,7 +300,7 @@ def test_max_staleness_polls_as_soon_as_an_outage_ends(store, attach, sql_writer
 
 @pytest.mark.parametrize("is_superseded", [False, True], ids=["latest", "superseded"])
 def test_transaction_continues_after_many_writers_without_a_commit(
-    attach, sql_writer, is_superseded
+    store, attach, sql_writer, is_superseded
 ):
     """The manifest records only the last 16 writers."""
     sql_writer.close()
@@ -309,6 +309,7 @@ def test_transaction_continues_after_many_writers_without_a_commit(
     for _ in range(17):
         attach("writer", writer=True).close()
     # Each poll refreshes the manifest from which the next daemon reopens the snapshot.
+    wait_for_requests(store, 2, client="reader", key_contains="manifest")
     time.sleep(2)
     if is_superseded:
         drop_table(attach("writer", writer=True), reader)

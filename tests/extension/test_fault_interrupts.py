@@ -92,7 +92,8 @@ def test_sigint_between_statements_cancels_no_later_one(store, writer, start_pyt
         print(client.sql({SUM_QUERY!r}).fetchall())
     """)
     assert process.read_line() == "attached"
-    with store.add_rule("pause", method="GET"):
+    with store.add_rule("pause", method="GET") as rule:
         process.send_line()
+        rule.wait_until_triggered()
         time.sleep(BLOCKED_SECONDS)
     assert process.read_line() == str([(ROW_COUNT,)])

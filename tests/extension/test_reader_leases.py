@@ -7,7 +7,7 @@ import duckdb
 import pytest
 
 from e2e.commands import backdate_lease_markers, run_successfully
-from e2e.support import wait_until
+from e2e.support import wait_for_requests, wait_until
 from extension.attachments import (
     create_attach_function,  # noqa: F401
     fetch_row,
@@ -81,6 +81,7 @@ def test_reader_that_cannot_write_its_lease_gives_no_old_answer(store, attach):
         # The lease has its whole duration left for at most 2 s after the last renewal.
         time.sleep(2)
         writer.execute("UPDATE db.items SET id = 1")
+        wait_for_requests(store, 2, client="reader", key_contains="manifest")
         time.sleep(2)
         for _ in range(3):
             with pytest.raises(duckdb.IOException, match="the lease cannot be renewed"):

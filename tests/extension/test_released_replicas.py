@@ -5,7 +5,7 @@ import time
 import pytest
 
 import pailfs
-from e2e.support import count_rows
+from e2e.support import count_open_snapshots, count_rows, get_daemon_pid, wait_until
 from extension.test_reader_waits import TIMEOUT_SECONDS, pool  # noqa: F401
 
 # ruff: noqa: F811
@@ -33,6 +33,8 @@ def test_idle_reader_fails_in_an_outage_and_then_advances(
     """The daemon has adopted a version whose WAL it has not downloaded."""
     writer.execute("CREATE TABLE texts (text TEXT)")
     reader = open_reader(idle_timeout=1)
+    daemon_pid = get_daemon_pid(reader)
+    wait_until(lambda: count_open_snapshots(daemon_pid) == 0)
     time.sleep(4)
     with store.add_rule("reset", client="reader", key_contains="logs/") as rule:
         writer.execute("INSERT INTO texts SELECT sha256(range::TEXT) FROM range(100_000)")

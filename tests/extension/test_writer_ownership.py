@@ -16,6 +16,7 @@ from extension.attachments import (  # noqa: F401
     kill_process,
     pause_daemon,
 )
+from testkit.mount import pause_process
 
 CONFIRMATION_BOUND_SECONDS = 15
 CREATE_ITEMS = "CREATE OR REPLACE TABLE db.items AS SELECT '{}' AS label"
@@ -101,7 +102,7 @@ def test_frozen_writer_answers_nothing_after_a_takeover(store, start_python, ope
     pids = [process.pid, int(process.read_line())]
     try:
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            pause_process(pid)
         open_writer()
         time.sleep(CONFIRMATION_BOUND_SECONDS)
         # The statement then arrives before the daemon's next poll is answered.

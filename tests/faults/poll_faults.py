@@ -5,6 +5,7 @@ import signal
 from contextlib import contextmanager
 
 from e2e.support import get_daemon_pid
+from testkit.mount import pause_process
 
 FAULT_SECONDS = 6
 MAX_STALENESS_SECONDS = 2
@@ -14,7 +15,7 @@ MAX_STALENESS_SECONDS = 2
 def pause_mount(reader):
     with reader.cursor() as cursor:
         pid = get_daemon_pid(cursor)
-    os.kill(pid, signal.SIGSTOP)
+    pause_process(pid)
     try:
         yield
     finally:

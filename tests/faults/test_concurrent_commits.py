@@ -8,18 +8,19 @@ from dataclasses import dataclass
 
 import pytest
 
-from e2e.support import wait_until
 from faults.cluster import (
     CONCURRENT_WORKLOAD,
     MOUNT_WRITER_RECIPE,
     SMALL_WORKLOAD,
     STEADY_INGEST,
+    TESTS_DIRECTORY,
     Cluster,
+    build_import_environment,
 )
+from faults.gated_writer import BULK_DEPOT, SMALL_DEPOT, CommitGate
 from promises.checks import find_violations
 from zinfandel.history import read_clock, select_successes
 
-BULK_DEPOT = 1
 # Only the two depots that never update, so that nothing prevents a checkpoint.
 INSERTS_ONLY = ("--depots=2", "--commit-interval=3600")
 OUTAGE_SECONDS = 20
@@ -33,11 +34,13 @@ class Writers:
     route: str
     arguments: tuple
 
-    def start_writer(self, name):
+    def start_writer(self, name, **process_options):
         """Returns the process once each of its depots has committed."""
         mount = self.cluster.start_mount(name, writer=True) if self.route == "sql" else None
         arguments = ["--audit", *SMALL_WORKLOAD, *STEADY_INGEST, *CONCURRENT_WORKLOAD]
-        writer = self.cluster.start_process(name, "write", mount, [*arguments, *self.arguments])
+        writer = self.cluster.start_process(
+            name, "write", mount, [*arguments, *self.arguments], **process_options
+        )
         wait_for_depots(writer)
         return writer
 
@@ -64,16 +67,23 @@ def kill_mount(cluster, writer):
     os.kill(writer.wait_for_record("open")["mount_pid"], signal.SIGKILL)
 
 
-def fail_sync_during_large_commit(writers, name, fault):
+def fail_sync_during_large_commit(writers, name, fault, **environment):
     """Holds a small commit's sync until a large commit waits for it, and then makes it fail."""
-    writer = writers.start_writer(name)
-    number = wait_for_depot_commit(writer, BULK_DEPOT, read_clock())["commit_number"]
-    expected = {"type": "depot_commit_start", "depot": BULK_DEPOT, "commit_number": number + 1}
-    wait_until(lambda: any(expected.items() <= item.items() for item in writer.read_records()))
-    time.sleep(0.7)  # The large transaction inserts its rows in this interval.
+    directory = writers.cluster.directory
+    environment |= {"GATE_DIRECTORY": str(directory)} | build_import_environment(TESTS_DIRECTORY)
+    writer = writers.start_writer(name, environment=environment, module="faults.gated_writer")
+    wait_for_depot_commit(writer, BULK_DEPOT, read_clock())
+    bulk_gate, small_gate = CommitGate(directory, BULK_DEPOT), CommitGate(directory, SMALL_DEPOT)
+    bulk_gate.hold_commit()
+    # A sync whose manifest write precedes the rule could still succeed after the takeover.
+    small_gate.hold_commit()
     with writers.cluster.store.add_rule("black_hole", client=name, method="PUT") as rule:
+        small_gate.release_commit()
         rule.wait_until_triggered()
-        time.sleep(2)  # It sends its COMMIT in this one.
+        # A background request can trigger the rule. A small commit's sync follows in this interval.
+        time.sleep(0.8)
+        bulk_gate.release_commit()
+        time.sleep(2)
         if fault == "crash":
             kill_mount(writers.cluster, writer)
         writers.cluster.start_mount(f"after-{name}", writer=True).unmount()
@@ -93,10 +103,9 @@ def test_large_commit_fails_with_the_sync_that_it_waits_for(cluster, writers, fa
 
 
 def test_checker_detects_the_commit_that_duckdb_loses_without_the_recipe(cluster):
-    """The loss depends on a race between DuckDB's threads, so the test has several trials."""
+    """The loss needs the failed sync to invalidate DuckDB before the large commit's checkpoint."""
     writers = Writers(cluster, "sql", INSERTS_ONLY)
-    for trial in range(3):
-        fail_sync_during_large_commit(writers, f"ingest-{trial}", "takeover")
+    fail_sync_during_large_commit(writers, "ingest", "takeover", IS_AUTOCOMMIT="true")
     cluster.audit_volume()
     violations = find_violations(cluster.read_records())
     assert re.match(rf"depot {BULK_DEPOT}: \S+ opened at commit", violations["durability"][0])

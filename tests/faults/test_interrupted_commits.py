@@ -8,6 +8,7 @@ import duckdb
 import pytest
 
 import pailfs
+from e2e.support import wait_until
 
 ROW_COUNT = 2_000_000
 BATCH_ROW_COUNT = 200
@@ -46,10 +47,8 @@ def interrupt_deletion(cluster, writer, batch_index, method):
     writer.execute(f"BEGIN; DELETE FROM items WHERE {select_batch(batch_index)}").fetchall()
     with ThreadPoolExecutor(1) as pool, cluster.store.add_rule("pause", method=method) as rule:
         commit = pool.submit(writer.execute, "COMMIT")
-        has_waited = (
-            not wait([commit], WAIT_SECONDS[batch_index]).done
-            and rule.get_status().triggered_count > 0
-        )
+        wait_until(lambda: commit.done() or rule.get_status().triggered_count)
+        has_waited = not wait([commit], WAIT_SECONDS[batch_index]).done
         writer.interrupt()
         wait([commit], 0.3)
     return has_waited, commit.exception()

@@ -11,6 +11,7 @@ import pailfs
 from e2e.support import count_open_snapshots, find_daemons, get_daemon_pid, wait_until
 from faults.cluster import TESTS_DIRECTORY, build_import_environment
 from promises.timeline import FRESHNESS_SECONDS
+from testkit.mount import pause_process
 from zinfandel.history import select_successes
 from zinfandel.workload import Workload
 
@@ -72,7 +73,7 @@ def test_readers_of_a_shared_mount_outlive_its_creator_and_the_mount(cluster, mo
         assert find_daemons(cache_directory) == [pid]
 
         with cluster.record_fault("killed", "second", "forked"):
-            os.kill(pid, signal.SIGSTOP)
+            pause_process(pid)
             # No earlier request has read this column, so DuckDB must read it from the mount.
             blocked_future = pool.submit(client.run_request, "document")
             time.sleep(PAUSE_SECONDS)

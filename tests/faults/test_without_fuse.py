@@ -14,6 +14,7 @@ from faults.test_mixed_faults import SEEDS, FaultInjector
 from promises import checks
 from promises.streams import INGEST_STREAM, split_streams
 from promises.timeline import Timeline
+from testkit.mount import pause_process
 from zinfandel.connections import EXTENSION_PREFIX
 from zinfandel.history import select_successes
 
@@ -50,7 +51,7 @@ class DaemonFaultInjector(FaultInjector):
 
     def inject_freeze(self):
         pid = find_daemon(self.cluster, self.ingest.process.name)
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
         try:
             self.start_writer()
         finally:

@@ -10,6 +10,7 @@ from faults.block_file import BLOCK_BYTES
 from faults.cluster import SMALL_WORKLOAD, STEADY_INGEST, Ingest, build_import_environment
 from faults.concurrent_syncs import check_concurrent_syncs_and_kill_mount
 from reports.sql_client import DUCKDB_1_5, DUCKDB_2_0_0, get_package_directory
+from testkit.mount import pause_process
 
 FAST_INGEST = "--commit-interval=0.1"
 UNFLUSHED_SYNC_LIMIT = 1024
@@ -23,7 +24,7 @@ def test_writer_that_outlives_its_mount_cannot_write_into_the_next_one(cluster):
     readers = cluster.start_readers()
     for signal_number, exit_status in ((signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)):
         old = ingest
-        old.process.process.send_signal(signal.SIGSTOP)
+        pause_process(old.process.process.pid)
         cluster.start_fault("killed", old.process.name)
         old.mount.process.send_signal(signal_number)
         assert old.mount.process.wait(60) == exit_status

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from e2e.support import count_rows, get_daemon_pid, wait_until
+from e2e.support import count_rows, get_daemon_pid, wait_for_requests
 from extension.attachments import CREATE_KEYS, commit_keys, kill_process
 from known_issues.symptoms import KNOWN_ISSUE, check_completion
 
@@ -10,9 +10,7 @@ pytestmark = KNOWN_ISSUE
 
 
 def wait_for_heartbeat_requests(store, client, request_count):
-    filters = {"client": client, "key_contains": "heartbeat"}
-    expected_count = store.count_requests(**filters) + request_count
-    wait_until(lambda: store.count_requests(**filters) >= expected_count)
+    wait_for_requests(store, request_count, client=client, key_contains="heartbeat")
 
 
 def test_late_heartbeats_do_not_lengthen_the_timeout(store, attach):

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from e2e.support import wait_until
 from reports.sql_client import (
     DATABASE_NAME,
     DUCKDB_1_5,
@@ -317,22 +318,29 @@ def test_linked_binary_uses_the_python_of_its_installation(
 
 
 def test_clients_share_slow_recoveries_and_keep_their_snapshots(
-    start_writer, start_reader_mount, start_client, monkeypatch
+    start_writer, start_reader_mount, start_client, monkeypatch, tmp_path
 ):
     """A recovery here outlasts the 10 s for which an unused snapshot is retained."""
     _, writer = start_writer("writer")
     expected = writer.run_query(f"{ITEMS}; {QUERY}")
-    monkeypatch.setenv("PAILFS_RECOVERY_SQL", "SET VARIABLE unused = (SELECT sleep_ms(13_000))")
+    reader, marker_path = start_client().close_database(), tmp_path / "recovery.csv"
+    recovery_sql = (
+        f"COPY (SELECT 1) TO '{marker_path}'; SET VARIABLE unused = (SELECT sleep_ms(13_000))"
+    )
+    monkeypatch.setenv("PAILFS_RECOVERY_SQL", recovery_sql)
     path = start_reader_mount().mountpoint / "refresh" / DATABASE_NAME
     first_path, futures = path.resolve(strict=True), []
-    with ThreadPoolExecutor(5) as executor:
+    marker_path.unlink(missing_ok=True)
+    # The open file retains the first snapshot only until the next recovery has started.
+    with ThreadPoolExecutor(5) as executor, first_path.open("rb") as first_file:
         for _ in range(5):
             writer.run_query(CHANGES["updated_null"])
             futures.append(executor.submit(path.resolve, strict=True))
+            wait_until(marker_path.exists)
+            first_file.close()
             time.sleep(1)
     assert len({future.result() for future in futures}) <= 3
-    reader = start_client().open_database(first_path.parent, read_only=True)
-    assert reader.run_query(QUERY) == expected
+    assert reader.open_database(first_path.parent, read_only=True).run_query(QUERY) == expected
 
 
 def test_latest_reuses_no_recovered_version_with_less_than_its_lease(

@@ -11,6 +11,7 @@ import pytest
 import pailfs
 from e2e.commands import get_status, run_expecting_error, run_successfully
 from e2e.support import count_rows, find_mount_processes, get_daemon_pid, wait_until
+from testkit.mount import pause_process
 from testkit.other_stores import BUCKET, run_azurite, run_ceph, run_seaweedfs
 
 SERVERS = {
@@ -56,7 +57,7 @@ def check_reader_follows_commits(url):
 def check_stopped_writer_is_fenced(url):
     with pailfs.open_writer(url) as old_writer:
         row_count, pid = count_rows(old_writer), get_daemon_pid(old_writer)
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
         try:
             new_writer = pailfs.open_writer(url)
         finally:

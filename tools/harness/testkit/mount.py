@@ -29,11 +29,21 @@ def get_previous_release_binary() -> Path:
 
 def has_active_thread(pid: int) -> bool:
     """Returns whether a thread of `pid` runs, or is in a sleep that a signal interrupts."""
-    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+    for directory in Path(f"/proc/{pid}/task").iterdir():
         with suppress(FileNotFoundError, ProcessLookupError):
-            if path.read_bytes().rpartition(b") ")[2].startswith((b"R", b"S")):
+            if (directory / "stat").read_bytes().rpartition(b") ")[2].startswith((b"R", b"S")):
                 return True
     return False
+
+
+def pause_process(pid: int) -> None:
+    """Sends SIGSTOP, which is asynchronous, and waits until no thread of `pid` can continue."""
+    os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+    while has_active_thread(pid):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"process {pid} still runs after SIGSTOP")
+        time.sleep(0.001)
 
 
 def run_pailfs(
@@ -142,12 +152,7 @@ class Mount:
 
     def pause(self) -> None:
         """Sends SIGSTOP, and waits until no thread can read another request from the kernel."""
-        self.process.send_signal(signal.SIGSTOP)
-        deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
-        while has_active_thread(self.process.pid):
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"process {self.process.pid} still runs after SIGSTOP")
-            time.sleep(0.001)
+        pause_process(self.process.pid)
 
     def resume(self) -> None:
         """Sends SIGCONT."""
