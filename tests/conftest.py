@@ -21,11 +21,12 @@ LOG_SUFFIXES = (".log", ".jsonl")
 # `--all-passes` repeats these tests on MinIO.
 PATHS_REPEATED_ON_MINIO = ("tests/e2e/", "tests/faults/", "tests/reports/")
 
-# Each of these tests needs 5 to 8 GB of disk. `--dist loadgroup` runs them in two serial queues.
+# Each of these tests needs 4 to 9 GB of disk. `--dist loadgroup` runs them in serial queues.
 PATHS_WITH_LARGE_DATA = (
     "tests/extension/test_memory_limit.py::test_load_and_scans",
     "tests/faults/test_crashes.py::test_sigkill_at_each_step[checkpoint",
 )
+LARGE_DATA_QUEUE_COUNT = 3
 # These tests expect objects to be collected, show that a lease or a named snapshot protects them,
 # or count requests. History would keep the objects, so their volumes have a retention of 0s.
 PATHS_WITHOUT_HISTORY = (
@@ -199,13 +200,21 @@ def get_schedule_position(item):
     return fraction, item.nodeid
 
 
+def assign_serial_queues(items):
+    """Yields `items` by queue. The rotation separates the passes of one test in time."""
+    for index in range(LARGE_DATA_QUEUE_COUNT):
+        queue = items[index::LARGE_DATA_QUEUE_COUNT]
+        for item in queue[index:] + queue[:index]:
+            item.add_marker(pytest.mark.xdist_group(f"large-data-{index}"))
+            yield item
+
+
 def pytest_collection_modifyitems(config, items):
     items[:] = [item for item in items if not is_omitted_from_its_pass(item)]
     if hasattr(config, "workerinput"):
         large_items = [item for item in items if item.nodeid.startswith(PATHS_WITH_LARGE_DATA)]
-        for index, item in enumerate(large_items):
-            item.add_marker(pytest.mark.xdist_group(f"large-data-{index % 2}"))
-        items[:] = large_items + sorted(set(items) - set(large_items), key=get_schedule_position)
+        other_items = sorted(set(items) - set(large_items), key=get_schedule_position)
+        items[:] = [*assign_serial_queues(large_items), *other_items]
 
 
 def pytest_runtest_setup(item):
