@@ -13,6 +13,11 @@ stack. DuckDB first completes the rollback, and notifies its other observers. No
 **Cost:** each such rollback reads the call stack.
 
 **Open:** a program that links DuckDB statically and exports no symbols still gets no error, since DuckDB passes the same arguments for
-`Connection::Rollback`. It must send `COMMIT`. This is from the source, and has no test.
+`Connection::Rollback`. It must send `COMMIT`. This is from the source, and has no test. `RunTransactionStatementInternal` changes only
+a local variable, and then runs the code of a rollback, so no hook sees a difference. Three designs were read and rejected:
+
+- Failing both methods there would make the usual `catch` block with `Rollback` throw.
+- Keeping the transaction valid, to refuse its commit later, needs a hook after `ValidChecker::Invalidate`, and DuckDB has none.
+- `is_connected` makes `Commit` send a statement, but also sends every other statement to a remote catalog.
 
 **Test:** `test_only_the_commit_of_aborted_changes_of_a_volume_fails`.

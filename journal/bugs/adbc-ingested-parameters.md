@@ -41,11 +41,14 @@ inference is gone, except for [one refusal](adbc-repeated-query-replaces-table.m
 twice would lose the second batch.
 
 **Its cost.** The redirection affects every database of the process, and depends on a layout that no header declares. A library that is
-linked with `-Bsymbolic` has no such entries, and gets no protection. Only the Python wheel's library was tested.
+linked with `-Bsymbolic` has no such entries, and gets no protection. See [the other libraries](adbc-guards-miss-official-library.md).
 
-**Open.** An `adbc_ingest` that raises before it binds its data has set a target, and Python's cursor does not set a repeated query
-again. The driver then gets exactly the calls of an ingestion. Python's own parameters are refused by their column name `0`; Arrow data
-with other names is ingested.
+**After a rejected ingestion.** An `adbc_ingest` that raises before it binds its data has set a target, and Python's cursor does not set a
+repeated query again. The driver then gets exactly the calls of an ingestion. Python's own parameters are refused by their column name `0`.
+Other data is refused if the statement's query has already run with Arrow parameters, and the data could be its parameters: it has as many
+columns, and its first batch has one row, as the driver requires. An intended ingestion of that shape then needs a new cursor.
+
+**Open.** Arrow parameters are still ingested if that query has never run with any. Refusing those would also refuse
+`execute("DELETE ... ?", [day])` followed by the ingestion of one row, which sends the same calls.
 
 **Tests.** `tests/clients/test_adbc.py`, whose tests of a refusal now check that the query runs and the ingested table stays.
-`test_adbc_does_not_append_the_arrow_parameters_of_a_repeated_query` is the expected failure.

@@ -14,8 +14,9 @@ aborts an open transaction.
 **Cost:** that of the redirection. With autocommit, the earlier rows are saved, as the error says. A transaction of our own would block
 schema changes for as long as a slow stream runs.
 
-**Open:** `executemany` ignores the error of an Arrow stream of parameters too. That loop is inside `StatementExecuteQuery`, whose
-address the driver manager has copied before the extension loads, so the same redirection cannot change its result.
+**`executemany`** ignored the error of an Arrow stream of parameters too. That loop is inside `StatementExecuteQuery`, whose address the
+driver manager has copied before the extension loads, so its result seemed out of reach. But the loop reports an error of
+`duckdb_data_chunk_from_arrow`. The bound stream is now wrapped, and turns its error into a batch whose redirected conversion fails.
 
-**Test:** `test_error_of_an_ingested_stream_is_reported_and_aborts_the_transaction`, and the expected failure
-`test_adbc_reports_the_error_of_a_stream_of_parameters`.
+**Tests:** `test_error_of_an_ingested_stream_is_reported_and_aborts_the_transaction`, and
+`test_error_of_a_stream_of_parameters_is_reported_and_aborts_the_transaction`.

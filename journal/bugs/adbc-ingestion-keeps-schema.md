@@ -6,14 +6,16 @@
 
 **Cause:** Python sets the schema and the catalog only if it gets them, and DuckDB's statement keeps both.
 
-**Fix:** after a query, an ingestion must get both again.
+**Fix:** after a query, an ingestion must get both again. So must one that sets its table after an ingestion that got them as arguments.
+`adbc_ingest` sets its arguments after the table, whereas a cursor's `adbc_stmt_kwargs` precede it. `StatementSetOption` calls no function
+of DuckDB, so the order comes from its redirected calls of `strdup`.
 
 **Failed attempt:** clearing them silently [replaced another table](adbc-query-clears-cursor-schema.md).
 
-**Cost:** a client that sets the schema once must set it again after a query on that statement.
+**Cost:** a client that sets the schema once must set it again after a query on that statement. If it sets the schema after the table,
+it must also set it again with each further table.
 
-**Open:** without a query in between, the driver gets exactly the calls of a client that sets the schema once on purpose. Clearing it
-would replace that client's table in the default schema. Use a new cursor for each ingestion.
+**Open:** the schema of an `adbc_ingest` that raises before it binds its data precedes the next table, and so counts as the cursor's own.
 
-**Tests:** `test_ingestion_after_a_query_needs_its_schema_and_catalog_again`, and the expected failure
-`test_adbc_ingestion_ignores_the_schema_of_the_preceding_one`.
+**Tests:** `test_ingestion_after_a_query_needs_its_schema_and_catalog_again`,
+`test_ingestion_does_not_inherit_the_target_of_the_preceding_one`, and `test_schema_that_is_set_once_applies_to_each_ingestion`.

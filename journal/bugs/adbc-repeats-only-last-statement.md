@@ -19,9 +19,10 @@ a last statement that also occurs earlier, a last `EXECUTE`, and an earlier `SET
 `SET VARIABLE x = 5; SELECT ...`, are refused too. The check needs
 [the redirection](adbc-ingested-parameters.md) of the driver's calls.
 
-**Open:** a last statement with parameters is not checked, since a client that empties a table and then binds one row after another makes
-the same calls. By the source, neither is one that DuckDB expands into several, such as a `PIVOT`. The accepted earlier statements
-are still omitted.
+**Second design:** the first one recognized the `EXECUTE` of the last statement. A `PIVOT` or `PRAGMA` has none, and `executemany` has one
+for each row, so neither they nor parameters were checked. The redirected `PreparedStatement::Submit` now compares the connection's
+execution number. A client that empties a table and then binds one row after another is refused at its second execution, since it makes
+the same calls as Python's repetition. The accepted earlier statements are still omitted.
 
-**Tests:** `test_repeated_script_does_not_omit_its_changes`, `test_repetition_that_omits_no_change_is_accepted`, and the expected failure
-`test_adbc_repeats_each_statement_of_a_query_with_parameters`.
+**Tests:** `test_repeated_script_does_not_omit_its_changes`, `test_repetition_that_omits_no_change_is_accepted`, and
+`test_repeated_script_is_refused_for_each_kind_of_last_statement`.

@@ -11,6 +11,10 @@ file commits each row too. So the manual was the mistake, which a second indepen
 also found that this fails after a plain `ATTACH` and `USE`, since a new cursor does not inherit the `USE`. The volume must be the
 main database.
 
+**No fix in the extension.** That cursor runs one autocommit statement for each row, and no call announces the last one. One commit for
+all rows would have to follow the return of each statement, which could then no longer report its failure. Joining the parent's transaction
+would change the isolation of every `cursor()`. Both are from the source.
+
 **Cost.** None; the product is unchanged.
 
 **Test.** None.

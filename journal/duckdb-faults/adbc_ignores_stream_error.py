@@ -5,7 +5,7 @@
 # Expected: failed
 # Actual:   returned
 #
-# Workaround: extension/cpp/patches/adbc_ingestion.hpp
+# Workaround: extension/cpp/patches/adbc_streams.hpp
 
 import subprocess
 from pathlib import Path

@@ -358,3 +358,111 @@ def test_ingestion_after_a_query_can_omit_the_default_schema_and_catalog(open_re
             cursor.adbc_ingest("items", rows, "append", **options)
     """)
     assert count_rows(open_reader(URL), "items") == 400
+
+
+def test_error_of_a_stream_of_parameters_is_reported_and_aborts_the_transaction(open_reader):  # noqa: F811
+    run_client("""
+        def create_stream(batch_count, has_error=True):
+            def read_batches():
+                yield from rows[:1].to_batches() * batch_count
+                if has_error:
+                    raise OSError("the source has failed")
+
+            return pyarrow.RecordBatchReader.from_batches(rows.schema, read_batches())
+
+        insert = "INSERT INTO loads VALUES (?)"
+        for method in (cursor.executemany, cursor.execute):
+            for batch_count in (0, 3):
+                connection.cursor().execute("BEGIN")
+                check_error("the source has failed", method, insert, create_stream(batch_count))
+                check_error("aborted", connection.cursor().execute, "SELECT 1")
+                connection.cursor().execute("ROLLBACK")
+            check_error("earlier rows are saved", method, insert, create_stream(1))
+            method(insert, create_stream(10, has_error=False))
+    """)
+    assert count_rows(open_reader(URL), "loads") == 22
+
+
+@pytest.mark.parametrize("method", ["execute", "executemany"])
+def test_arrow_parameters_are_not_ingested_after_an_ingestion_of_invalid_data(open_reader, method):  # noqa: F811
+    run_client(f"""
+        import contextlib
+        connection.cursor().adbc_ingest("items", rows)
+        for parameters in (rows[:1], rows[:1].to_batches()[0], rows[:1].to_pandas()):
+            with connection.cursor() as cursor:
+                cursor.{method}("INSERT INTO loads VALUES (?)", parameters)
+                with contextlib.suppress(TypeError):
+                    cursor.adbc_ingest("items", [1], "replace")
+                for _ in range(2):
+                    check_error(
+                        {REMEDY!r}, cursor.{method}, "INSERT INTO loads VALUES (?)", parameters
+                    )
+    """)
+    reader = open_reader(URL)
+    assert [count_rows(reader, name) for name in ("items", "loads")] == [100, 3]
+
+
+def test_ingestion_that_cannot_be_parameters_follows_a_query_with_arrow_parameters(open_reader):  # noqa: F811
+    run_client("""
+        wide_row = pyarrow.table(dict(id=[1], amount=[2]))
+        for table, data in [("loads", rows), ("loads", rows[:0]), ("items", wide_row)]:
+            cursor.execute("SELECT ?", rows[:1]).fetchall()
+            assert cursor.adbc_ingest(table, data, "create_append") == len(data)
+    """)
+    reader = open_reader(URL)
+    assert [count_rows(reader, name) for name in ("items", "loads")] == [1, 100]
+
+
+@pytest.mark.parametrize(
+    ("option", "table"),
+    [("db_schema_name='archive'", "archive.loads"), ("catalog_name='other'", "other.loads")],
+)
+def test_ingestion_does_not_inherit_the_target_of_the_preceding_one(open_reader, option, table):  # noqa: F811
+    run_client(f"""
+        cursor.execute("CREATE SCHEMA archive; ATTACH ':memory:' AS other")
+        for _ in range(2):
+            cursor.adbc_ingest("loads", rows, "create_append", {option})
+            for name in ("loads", "items"):
+                check_error("is ambiguous", cursor.adbc_ingest, name, rows[:3], "replace")
+        assert len(cursor.execute("FROM {table}").fetchall()) == 200
+    """)
+    assert count_rows(open_reader(URL), "loads") == 0
+
+
+def test_schema_that_is_set_once_applies_to_each_ingestion(open_reader):  # noqa: F811
+    run_client("""
+        cursor.execute("CREATE SCHEMA archive")
+        options = {"adbc.ingest.target_db_schema": "archive"}
+        with connection.cursor(adbc_stmt_kwargs=options) as new:
+            for table in ("loads", "items", "loads"):
+                new.adbc_ingest(table, rows, "create_append")
+        statement = cursor.adbc_statement
+        statement.set_options(**{"adbc.ingest.target_table": "loads"}, **options)
+        statement.set_options(**{"adbc.ingest.mode": "adbc.ingest.mode.append"})
+        for _ in range(3):
+            statement.bind_stream(rows)
+            statement.execute_update()
+    """)
+    assert open_reader(URL).execute("SELECT count(*) FROM archive.loads").fetchall() == [(500,)]
+
+
+@pytest.mark.parametrize(
+    ("last_statement", "parameters"),
+    [("SELECT ?", [1]), ("PIVOT loads ON row_count", None), ("PRAGMA table_info('loads')", None)],
+    ids=["parameters", "pivot", "pragma"],
+)
+def test_repeated_script_is_refused_for_each_kind_of_last_statement(
+    open_reader,  # noqa: F811
+    last_statement,
+    parameters,
+):
+    script = f"INSERT INTO loads VALUES (1); {last_statement}"
+    run_client(f"""
+        cursor.execute({script!r}, {parameters}).fetchall()
+        for _ in range(2):
+            check_error("run it on a new cursor", cursor.execute, {script!r}, {parameters})
+        for _ in range(2):
+            cursor.execute({last_statement!r}, {parameters}).fetchall()
+        cursor.execute({script!r}, {parameters})
+    """)
+    assert count_rows(open_reader(URL), "loads") == 2

@@ -1,10 +1,9 @@
-"""Statements that fail on the extension, or whose client runs another one."""
+"""Statements that fail on the extension."""
 
 import duckdb
 import pytest
 
-from clients.test_adbc import run_client
-from e2e.commands import create_database, run_program, run_successfully
+from e2e.commands import create_database, run_successfully
 from extension.attachments import fetch_row
 from known_issues.symptoms import (
     KNOWN_ISSUE,
@@ -120,17 +119,6 @@ def test_table_is_writable_beside_an_imported_index_on_the_time_zone(attach, url
         writer.execute("INSERT INTO scans VALUES (now())")
 
 
-def test_catalog_lists_a_new_column_of_a_view_that_also_reads_a_file(attach, tmp_path):
-    """A listing opens no file, so it has the columns of the view's last binding."""
-    writer = attach("writer", writer=True).execute(f"""
-        COPY (SELECT 1 AS code) TO '{tmp_path}/codes.csv'; CREATE TABLE items (id INT);
-        CREATE VIEW all_items AS FROM items, '{tmp_path}/codes.csv';
-        ALTER TABLE items ADD COLUMN note TEXT
-    """)
-    query = "SELECT count(*) FROM duckdb_columns() WHERE table_name = 'all_items'"
-    check_result(fetch_row(writer, query), expected=(3,), symptom=(2,))
-
-
 def test_second_insert_does_not_scan_a_large_collated_key(attach):
     """The key column exceeds `memory_limit`, so each scan reads it from the daemon."""
     writer = attach("writer", writer=True).execute("""
@@ -141,68 +129,6 @@ def test_second_insert_does_not_scan_a_large_collated_key(attach):
     """)
     [read_bytes] = fetch_row(writer, "SELECT pailfs_last_query_reads().read_bytes")
     report_symptom_if(read_bytes > 10_000_000, f"the insert has read {read_bytes} bytes")
-
-
-@pytest.fixture
-def install_extension(store, tmp_path, monkeypatch):
-    store.s3.create_bucket(Bucket="bucket")
-    monkeypatch.setenv("HOME", str(tmp_path))
-    run_program("pailfs", "install-extension")
-
-
-@pytest.mark.usefixtures("install_extension")
-def test_adbc_reports_the_error_of_a_stream_of_parameters():
-    output = run_client("""
-        def read_batches():
-            yield from rows[:1].to_batches()
-            raise OSError("the source has failed")
-
-        stream = pyarrow.RecordBatchReader.from_batches(rows.schema, read_batches())
-        try:
-            cursor.executemany("INSERT INTO loads VALUES (?)", stream)
-            print("returned")
-        except dbapi.Error:
-            print("failed")
-    """)
-    check_result(output.strip(), expected="failed", symptom="returned")
-
-
-@pytest.mark.usefixtures("install_extension")
-def test_adbc_does_not_append_the_arrow_parameters_of_a_repeated_query():
-    """The cursor does not set the query again, so the driver gets the calls of an ingestion."""
-    output = run_client("""
-        import contextlib
-        cursor.execute("SELECT ?", rows[:1]).fetchall()
-        with contextlib.suppress(TypeError):
-            cursor.adbc_ingest("loads", [1], "append")
-        with contextlib.suppress(dbapi.Error):
-            cursor.execute("SELECT ?", rows[:1])
-        print(len(cursor.execute("FROM loads").fetchall()))
-    """)
-    check_result(int(output), expected=0, symptom=1)
-
-
-@pytest.mark.usefixtures("install_extension")
-def test_adbc_ingestion_ignores_the_schema_of_the_preceding_one():
-    """The cursor sets a schema only if it gets one, and the driver's statement keeps it."""
-    output = run_client("""
-        cursor.execute("CREATE SCHEMA archive")
-        cursor.adbc_ingest("loads", rows, db_schema_name="archive")
-        cursor.adbc_ingest("loads", rows[:3], "replace")
-        print(len(cursor.execute("FROM archive.loads").fetchall()))
-    """)
-    check_result(int(output), expected=100, symptom=3)
-
-
-@pytest.mark.usefixtures("install_extension")
-def test_adbc_repeats_each_statement_of_a_query_with_parameters():
-    """The cursor does not set the query again, so the driver gets the calls of a prepared load."""
-    output = run_client("""
-        for value in (1, 2):
-            cursor.execute("DELETE FROM loads; INSERT INTO loads VALUES (?)", [value])
-        print(len(cursor.execute("FROM loads").fetchall()))
-    """)
-    check_result(int(output), expected=1, symptom=2)
 
 
 CREATE_DURATIONS = (

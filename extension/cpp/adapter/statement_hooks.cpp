@@ -15,7 +15,6 @@
 #include "duckdb/planner/operator/logical_attach.hpp"
 #include "duckdb/planner/planner_extension.hpp"
 #include "patches/adbc_ingestion.hpp"
-#include "patches/adbc_scripts.hpp"
 #include "patches/attach_lock.hpp"
 #include "patches/catalog_functions.hpp"
 #include "patches/forced_checkpoint.hpp"
@@ -70,7 +69,6 @@ void InspectStatement(PlannerExtensionInput &input, SQLStatement &statement) {
 	InspectSetting(input, statement);
 	QualifyHoldFunctions(statement);
 	CheckAdbcCommit(input.context, statement);
-	CheckAdbcRepetition(input.context, statement);
 }
 
 void PrepareAttach(PlannerExtensionInput &input, AttachInfo &info) {

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <execinfo.h>
 #include <link.h>
+#include <optional>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -51,21 +52,37 @@ vector<Library> ListLibraries() {
 	return libraries;
 }
 
-// Returns the slots of those `redirections` whose function `library` both defines and calls through a slot.
-vector<CallSlot> FindCallSlots(const Library &library, const vector<CallRedirection> &redirections) {
+// Searches the relocations at the dynamic entry `table_tag`, whose size is at `size_tag`.
+std::optional<CallSlot> FindCallSlot(const Library &library, const CallRedirection &redirection, Elf64_Sxword table_tag,
+                                     Elf64_Sxword size_tag) {
 	auto symbols = reinterpret_cast<const Elf64_Sym *>(library.GetDynamicValue(DT_SYMTAB));
 	auto names = reinterpret_cast<const char *>(library.GetDynamicValue(DT_STRTAB));
-	auto first = reinterpret_cast<const Elf64_Rela *>(library.GetDynamicValue(DT_JMPREL));
-	auto end = first + library.GetDynamicValue(DT_PLTRELSZ) / sizeof(Elf64_Rela);
+	auto first = reinterpret_cast<const Elf64_Rela *>(library.GetDynamicValue(table_tag));
+	auto end = first + library.GetDynamicValue(size_tag) / sizeof(Elf64_Rela);
+	for (auto relocation = first; relocation != end; relocation++) {
+		auto type = ELF64_R_TYPE(relocation->r_info);
+		auto &symbol = symbols[ELF64_R_SYM(relocation->r_info)];
+		if ((table_tag == DT_JMPREL || type == R_X86_64_GLOB_DAT || type == R_AARCH64_GLOB_DAT) &&
+		    (symbol.st_shndx != SHN_UNDEF || !redirection.original) &&
+		    strcmp(names + symbol.st_name, redirection.symbol_name) == 0) {
+			return CallSlot {library.base + relocation->r_offset,
+			                 reinterpret_cast<void *>(library.base + symbol.st_value)};
+		}
+	}
+	return {};
+}
+
+// Returns the slots of those `redirections` whose function `library` calls through a slot.
+vector<CallSlot> FindCallSlots(const Library &library, const vector<CallRedirection> &redirections) {
 	vector<CallSlot> slots;
 	for (auto &redirection : redirections) {
-		for (auto relocation = first; relocation != end; relocation++) {
-			auto &symbol = symbols[ELF64_R_SYM(relocation->r_info)];
-			if (symbol.st_shndx != SHN_UNDEF && strcmp(names + symbol.st_name, redirection.symbol_name) == 0) {
-				slots.push_back(
-				    {library.base + relocation->r_offset, reinterpret_cast<void *>(library.base + symbol.st_value)});
-				break;
-			}
+		auto slot = FindCallSlot(library, redirection, DT_JMPREL, DT_PLTRELSZ);
+		if (!slot) {
+			// If the library also takes a function's address, a linker can give the address and the calls one slot.
+			slot = FindCallSlot(library, redirection, DT_RELA, DT_RELASZ);
+		}
+		if (slot) {
+			slots.push_back(*slot);
 		}
 	}
 	return slots;
@@ -99,7 +116,9 @@ void RedirectHostCalls(DatabaseInstance &instance, const vector<CallRedirection>
 		}
 		auto slots = FindCallSlots(library, redirections);
 		for (idx_t index = 0; slots.size() == redirections.size() && index < slots.size(); index++) {
-			redirections[index].original = slots[index].function;
+			if (auto original = redirections[index].original) {
+				*original = slots[index].function;
+			}
 			WriteCallSlot(library, slots[index].address, redirections[index].replacement);
 		}
 	}

@@ -1,4 +1,5 @@
-// Redirects the calls that the host's DuckDB library makes to its own exported functions, where DuckDB has no hook.
+// Redirects the calls that the host's DuckDB library makes to its exported or imported functions, where DuckDB has no
+// hook.
 #pragma once
 
 #include "common.hpp"
@@ -8,8 +9,8 @@ namespace pailfs {
 struct CallRedirection {
 	const char *symbol_name;
 	void *replacement;
-	// Receives the address of the host's function.
-	atomic<void *> &original;
+	// Receives the address of the host's function. Null for a function that the host imports.
+	atomic<void *> *original;
 };
 
 // Writes each replacement, in order, to the global offset table of the library that has created `instance`. That

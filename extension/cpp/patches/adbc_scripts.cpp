@@ -1,31 +1,41 @@
 #include "patches/adbc_scripts.hpp"
 
+#include "common/host_calls.hpp"
 #include "duckdb/main/client_context_state.hpp"
-#include "duckdb/main/client_data.hpp"
 #include "duckdb/parser/statement/create_statement.hpp"
-#include "duckdb/parser/statement/execute_statement.hpp"
-#include "duckdb/parser/statement/prepare_statement.hpp"
 #include "duckdb/parser/statement/set_statement.hpp"
+#include "patches/adbc_streams.hpp"
 
 namespace pailfs {
 namespace {
 
 constexpr const char *STATE_KEY = "pailfs_adbc_scripts";
+// The overload of `PreparedStatement::Submit` that the driver calls for each row of parameters.
+constexpr const char *SUBMIT_SYMBOL =
+    "_ZN6duckdb17PreparedStatement6SubmitERSt13unordered_mapINS_10IdentifierENS_18BoundParameterDataENS_"
+    "22IdentifierHashFunctionENS_18IdentifierEqualityESaISt4pairIKS2_S3_EEERKNS_15QueryParametersE";
 
-struct ScriptState : ClientContextState {
-	// DuckDB can bind one execution twice.
-	void QueryEnd(ClientContext &, optional_ptr<ErrorData>) override {
-		if (auto entry = has_run_by_name.find(std::exchange(running_name, {})); entry != has_run_by_name.end()) {
-			entry->second = true;
-		}
+atomic<void *> stock_submission;
+
+struct QueryRecord {
+	bool can_repeat = true;
+	bool has_arrow_parameters = false;
+	// The connection's `execution_counter` at the query's last execution, or 0 before its first.
+	uint64_t execution_number = 0;
+};
+
+struct QueryRecords : ClientContextState {
+	explicit QueryRecords(DuckDBAdbcConnectionWrapper &connection) : connection(connection) {
 	}
 
-	// The text of the last statement of the driver's latest query, if it may run only once.
-	string last_statement;
-	// The prepared statements that may run only once.
-	identifier_map_t<bool> has_run_by_name;
-	Identifier running_name;
+	DuckDBAdbcConnectionWrapper &connection;
+	// The statement lock of `connection` protects this.
+	unordered_map<AdbcStatementLayout *, QueryRecord> by_statement;
 };
+
+shared_ptr<QueryRecords> GetQueryRecords(DuckDBAdbcConnectionWrapper &connection) {
+	return GetAdbcContext(connection).registered_state->GetOrCreate<QueryRecords>(STATE_KEY, connection);
+}
 
 bool ChangesRows(const unique_ptr<SQLStatement> &statement) {
 	auto type = statement->type;
@@ -42,47 +52,66 @@ bool ChangesRows(const unique_ptr<SQLStatement> &statement) {
 	       type != StatementType::TRANSACTION_STATEMENT;
 }
 
-} // namespace
-
-void RecordAdbcScript(ClientContext &context, const vector<unique_ptr<SQLStatement>> &statements) {
-	// `executemany` repeats only a last statement with parameters on purpose.
-	auto can_repeat = !statements.back()->named_param_map.empty() ||
-	                  std::none_of(statements.begin(), statements.end() - 1, ChangesRows);
-	context.registered_state->GetOrCreate<ScriptState>(STATE_KEY)->last_statement =
-	    can_repeat ? "" : statements.back()->query;
-}
-
-void CheckAdbcRepetition(ClientContext &context, SQLStatement &statement) {
-	auto is_execution = statement.type == StatementType::EXECUTE_STATEMENT;
-	auto state = is_execution || statement.type == StatementType::PREPARE_STATEMENT
-	                 ? context.registered_state->Get<ScriptState>(STATE_KEY)
-	                 : nullptr;
-	if (!state) {
-		return;
-	}
-	auto &entries = state->has_run_by_name;
-	if (is_execution) {
-		// The driver's execution can bind the user's own EXECUTE inside it.
-		auto entry = entries.find(statement.Cast<ExecuteStatement>().name);
-		if (entry == entries.end()) {
+void CheckExecution(QueryRecords &records, PreparedStatement &query) {
+	auto execution_number = records.connection.execution_counter.load();
+	ScanStatements(records.connection, [&](AdbcStatementLayout &statement) {
+		auto wrapper = reinterpret_cast<PreparedStatementWrapper *>(statement.query);
+		if (!wrapper || wrapper->statement.get() != &query) {
 			return;
 		}
-		state->running_name = entry->first;
-		if (entry->second) {
-			throw BinderException("pailfs: DuckDB's ADBC driver would repeat only the last statement of this query; "
-			                      "run it on a new cursor, or execute each statement separately");
+		auto &record = records.by_statement[&statement];
+		// One execution submits the query for each row of its parameters.
+		if (record.execution_number == execution_number) {
+			return;
 		}
-	} else if (!state->last_statement.empty() && statement.query == state->last_statement) {
-		auto &prepared_statements = ClientData::Get(context).prepared_statements;
+		if (!record.can_repeat && record.execution_number != 0) {
+			throw InvalidInputException("pailfs: DuckDB's ADBC driver would repeat only the last statement of this "
+			                            "query; run it on a new cursor, or execute each statement separately");
+		}
+		record.execution_number = execution_number;
+		record.has_arrow_parameters =
+		    record.has_arrow_parameters || (query.GetParameterCount() > 0 && statement.bound_stream.release &&
+			                                !HasNumberedColumns(statement.bound_stream));
+	});
+}
+
+unique_ptr<QueryResult> SubmitQuery(PreparedStatement *query, identifier_map_t<BoundParameterData> &values,
+                                    const QueryParameters &parameters) {
+	auto context = query->TryGetContext();
+	if (auto records = context ? context->registered_state->Get<QueryRecords>(STATE_KEY) : nullptr) {
+		CheckExecution(*records, *query);
+	}
+	return reinterpret_cast<decltype(&SubmitQuery)>(stock_submission.load())(query, values, parameters);
+}
+
+} // namespace
+
+bool CanRepeatLastStatement(const vector<unique_ptr<SQLStatement>> &statements) {
+	return statements.empty() || std::none_of(statements.begin(), statements.end() - 1, ChangesRows);
+}
+
+void RecordAdbcQuery(DuckDBAdbcConnectionWrapper &connection, AdbcStatementLayout &statement, bool can_repeat) {
+	auto records = GetQueryRecords(connection);
+	lock_guard<mutex> guard(GetAdbcStatementLock(connection));
+	auto &entries = records->by_statement;
+	if (auto &open_statements = GetAdbcStatements(connection); entries.size() > 2 * open_statements.size()) {
+		unordered_set<void *> addresses(open_statements.begin(), open_statements.end());
 		for (auto entry = entries.begin(); entry != entries.end();) {
-			entry = prepared_statements.count(entry->first) > 0 ? std::next(entry) : entries.erase(entry);
-		}
-		entries[statement.Cast<PrepareStatement>().name] = false;
-		if (statement.Cast<PrepareStatement>().statement->type == StatementType::PREPARE_STATEMENT) {
-			// Its execution has the same text, and prepares a statement that can be repeated.
-			state->last_statement.clear();
+			entry = addresses.count(entry->first) > 0 ? std::next(entry) : entries.erase(entry);
 		}
 	}
+	entries[&statement] = {can_repeat};
+}
+
+bool HasRunWithArrowParameters(DuckDBAdbcConnectionWrapper &connection, AdbcStatementLayout &statement) {
+	auto records = GetQueryRecords(connection);
+	lock_guard<mutex> guard(GetAdbcStatementLock(connection));
+	auto entry = records->by_statement.find(&statement);
+	return statement.query && entry != records->by_statement.end() && entry->second.has_arrow_parameters;
+}
+
+void RegisterAdbcScripts(DatabaseInstance &instance) {
+	RedirectHostCalls(instance, {{SUBMIT_SYMBOL, reinterpret_cast<void *>(SubmitQuery), &stock_submission}});
 }
 
 } // namespace pailfs

@@ -6,14 +6,20 @@
 // Reproduction: journal/duckdb-faults/adbc_repeats_only_last_statement.py
 #pragma once
 
-#include "common.hpp"
+#include "common/adbc_statements.hpp"
 
 namespace pailfs {
 
-// Precedes the driver's preparation of `statements`, which are one query.
-void RecordAdbcScript(ClientContext &context, const vector<unique_ptr<SQLStatement>> &statements);
+// Returns whether the last of `statements`, which are one query, may run again without the others.
+bool CanRepeatLastStatement(const vector<unique_ptr<SQLStatement>> &statements);
 
-// Precedes each binding. Throws if `statement` executes the last statement of such a query again.
-void CheckAdbcRepetition(ClientContext &context, SQLStatement &statement);
+// To be called each time that `statement` has got a query.
+void RecordAdbcQuery(DuckDBAdbcConnectionWrapper &connection, AdbcStatementLayout &statement, bool can_repeat);
+
+// Returns whether the query of `statement` has run with parameters that the client has passed as Arrow data.
+bool HasRunWithArrowParameters(DuckDBAdbcConnectionWrapper &connection, AdbcStatementLayout &statement);
+
+// Makes the driver check each execution of a recorded query, for all databases of the process.
+void RegisterAdbcScripts(DatabaseInstance &instance);
 
 } // namespace pailfs
