@@ -15,7 +15,9 @@ of DuckDB, so the order comes from its redirected calls of `strdup`.
 **Cost:** a client that sets the schema once must set it again after a query on that statement. If it sets the schema after the table,
 it must also set it again with each further table.
 
-**Open:** the schema of an `adbc_ingest` that raises before it binds its data precedes the next table, and so counts as the cursor's own.
+**A rejected ingestion:** the schema of an `adbc_ingest` that raises before it binds its data precedes the next table. It is recognized by
+the table before it, whose call of `strdup` has the same return address. A cursor that is created with a schema directly after such an
+error, on the same thread, is refused too.
 
 **Tests:** `test_ingestion_after_a_query_needs_its_schema_and_catalog_again`,
 `test_ingestion_does_not_inherit_the_target_of_the_preceding_one`, and `test_schema_that_is_set_once_applies_to_each_ingestion`.

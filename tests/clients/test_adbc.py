@@ -429,6 +429,24 @@ def test_ingestion_does_not_inherit_the_target_of_the_preceding_one(open_reader,
     assert count_rows(open_reader(URL), "loads") == 0
 
 
+def test_ingestion_does_not_inherit_the_schema_of_one_with_invalid_data(open_reader):  # noqa: F811
+    run_client("""
+        import contextlib
+        cursor.execute("CREATE SCHEMA archive")
+        with contextlib.suppress(TypeError):
+            cursor.adbc_ingest("loads", [1], db_schema_name="archive")
+        for _ in range(2):
+            check_error("is ambiguous", cursor.adbc_ingest, "items", rows)
+        options = {
+            "adbc.ingest.target_catalog": "shipments", "adbc.ingest.target_db_schema": "archive"
+        }
+        with connection.cursor(adbc_stmt_kwargs=options) as new:
+            for _ in range(2):
+                new.adbc_ingest("items", rows, "create_append")
+    """)
+    assert open_reader(URL).execute("SELECT count(*) FROM archive.items").fetchall() == [(200,)]
+
+
 def test_schema_that_is_set_once_applies_to_each_ingestion(open_reader):  # noqa: F811
     run_client("""
         cursor.execute("CREATE SCHEMA archive")
