@@ -8,6 +8,10 @@
 
 **Cost.** A plain `GEOMETRY` column is refused too, and a commit by checkpoint that adds one kills its client. Stock DuckDB stores an upgraded format only at a checkpoint that has a change.
 
-**Still open.** A column that replaces one of an imported database. Refusing each new name would refuse renames, and still miss `CREATE OR REPLACE`.
+**Second fix.** `CREATE OR REPLACE TABLE` kept that number in an imported database. The columns of a table that the commit drops no longer count as old ones. So replacing
+a table that has a plain `GEOMETRY` is refused too, like dropping and then creating it.
 
-**Test.** `test_new_geometry_column_needs_a_format_with_coordinate_systems` in `tests/reports/test_mount_verification.py`.
+**Still open.** A replacement that commits by a checkpoint, whose catalog equals the old one, and a transaction that drops one such column and adds another, which equals a rename.
+
+**Tests.** `test_new_geometry_column_needs_a_format_with_coordinate_systems` and `test_imported_geometry_table_is_changed_but_not_replaced` in
+`tests/reports/test_mount_verification.py`.

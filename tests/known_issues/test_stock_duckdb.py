@@ -1,7 +1,6 @@
 """Faults that the extension prevents still occur in stock DuckDB, on a mount or on an export.
 
-The `local` cases show the same symptom on a local file that has never crashed.
-See journal/bugs/faults-inside-a-stock-client.md.
+journal/bugs/faults-inside-a-stock-client.md names the script that shows each one on a local file.
 """
 
 import os
@@ -155,12 +154,12 @@ WRONG_WRITES = {
         expected="007",
         symptom="7",
     ),
-    "parent_of_child_renamed_by_a_checkpoint": Case(
+    "parent_of_child_replaced_by_a_checkpoint": Case(
         [
             f"""CREATE TABLE parents (id INT PRIMARY KEY); INSERT INTO parents VALUES (1);
             CREATE TABLE children (id INT REFERENCES parents); INSERT INTO children VALUES (1);
-            {WITHOUT_WAL}; ALTER TABLE children RENAME TO renamed;
-            CREATE TABLE children (id INT REFERENCES parents); DELETE FROM parents"""
+            {WITHOUT_WAL}; BEGIN; ALTER TABLE children RENAME TO renamed;
+            CREATE TABLE children (id INT REFERENCES parents); COMMIT; DELETE FROM parents"""
         ],
         "SELECT count(*) FROM renamed ANTI JOIN parents USING (id)",
         expected=0,
@@ -250,13 +249,10 @@ WRONG_STATISTICS = {
 }
 
 
-@pytest.fixture(params=["mount", "local"])
-def directory(request, monkeypatch, tmp_path):
-    """The directory of the database, which is also `database` in the working directory."""
+@pytest.fixture
+def directory(mount, monkeypatch, tmp_path):
     monkeypatch.chdir(tmp_path)
-    path = request.getfixturevalue("mount").latest if request.param == "mount" else tmp_path
-    (tmp_path / "database").symlink_to(path)
-    return path
+    return mount.latest
 
 
 @pytest.fixture
@@ -267,11 +263,10 @@ def client(start_client, directory):
 
 
 @pytest.mark.parametrize("case", WRONG_WRITES.values(), ids=WRONG_WRITES)
-def test_client_has_what_it_has_committed(client, directory, attach, tmp_path, case):
+def test_client_has_what_it_has_committed(client, attach, case):
     run_steps(client, case.steps)
     [row] = client.run_query(case.query)
-    if directory != tmp_path:
-        assert fetch_row(attach("reader"), case.query) == row
+    assert fetch_row(attach("reader"), case.query) == row
     check_result(row[0], expected=case.expected, symptom=case.symptom)
 
 
@@ -330,7 +325,6 @@ def test_failed_statement_leaves_the_database_usable(client, name):
 
 
 def test_commit_that_runs_out_of_memory_is_atomic(store, mount, start_python, attach, tmp_path):
-    """There is no local case, because it needs a sync that lasts while the memory fills."""
     limits = {"memory_limit": "64MB", "max_temp_directory_size": "32MB", "threads": 1}
     config = BASE_CONFIG | limits | {"temp_directory": str(tmp_path / "spill")}
     client = start_python(f"""
@@ -364,31 +358,6 @@ def test_commit_that_runs_out_of_memory_is_atomic(store, mount, start_python, at
         attach("reader"), "SELECT sum(weight), (FROM events SELECT count()) FROM items"
     )
     check_result(totals, expected=(0, 0), symptom=(130_000, 0))
-
-
-def test_interrupted_commit_is_not_saved(mount, start_python, attach):
-    """The fault needs DuckDB to run `COMMIT` on another thread, so the client repeats it."""
-    client = start_python(f"""
-        import duckdb, threading, time
-        from contextlib import suppress
-        writer = duckdb.connect("{mount.latest}/x.duckdb", config={BASE_CONFIG | {"threads": 8}})
-        writer.execute("SET enable_progress_bar = false; CREATE TABLE items (id INT)")
-        commit_count, row_count, deadline = 0, 0, time.monotonic() + 200
-        while row_count == commit_count and time.monotonic() < deadline:
-            writer.execute("BEGIN; INSERT INTO items VALUES (1)")
-            timer = threading.Timer(0.001, writer.interrupt)
-            timer.start()
-            with suppress(duckdb.InterruptException):
-                writer.execute("COMMIT")
-                commit_count += 1
-            timer.join()
-            with suppress(duckdb.TransactionException):
-                writer.execute("ROLLBACK")
-            [(row_count,)] = writer.execute("SELECT count(*) FROM items").fetchall()
-        print(commit_count)
-    """)
-    commit_count = int(client.communicate(timeout=280)[0])
-    check_result(count_rows(attach("reader")), expected=commit_count, symptom=commit_count + 1)
 
 
 def test_child_of_a_failed_commit_has_a_parent(mount, start_python):

@@ -1,6 +1,7 @@
 """A writer mount publishes no schema change or checkpoint that its recovery cannot open."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -249,6 +250,32 @@ def test_rename_of_a_child_table_is_refused(start_safe_writer, children):
     assert start_safe_writer("new")[1].run_query("FROM children") == []
 
 
+FAMILY = """CREATE TABLE parents (id INT PRIMARY KEY); INSERT INTO parents VALUES (1);
+    CREATE TABLE children (id INT REFERENCES parents); INSERT INTO children VALUES (1)"""
+
+
+def test_rename_of_a_child_table_by_a_checkpoint_is_refused(start_safe_writer):
+    mount, writer = start_safe_writer("old")
+    writer.run_query(f"{FAMILY}; {WITHOUT_WAL}")
+    with pytest.raises(ChildError, match=f"exited with code {-signal.SIGKILL}"):
+        writer.run_query("ALTER TABLE children RENAME TO renamed")
+    check_refusal(mount, "in its foreign key")
+    with pytest.raises(QueryError, match="ConstraintException"):
+        start_safe_writer("new")[1].run_query("DELETE FROM parents")
+
+
+def test_checkpoints_can_replace_and_drop_child_tables(start_safe_writer):
+    _, writer = start_safe_writer("old")
+    columns = "(id INT REFERENCES parents DEFAULT nextval('ids'))"
+    writer.run_query(f"""{FAMILY}; CREATE SEQUENCE ids; CREATE TABLE orders {columns};
+        DROP SEQUENCE ids CASCADE; CREATE SEQUENCE ids; {WITHOUT_WAL};
+        CREATE TABLE payments {columns};
+        BEGIN; DROP TABLE children; CREATE TABLE refunds {columns}; COMMIT;
+        DROP SEQUENCE ids CASCADE; CREATE SEQUENCE ids; CREATE TABLE payments {columns};
+        CREATE TABLE notes {columns}; INSERT INTO notes VALUES (1)""")
+    assert start_safe_writer("new")[1].run_query("FROM notes") == [(1,)]
+
+
 @pytest.mark.parametrize("version", ["v1.0.0", "v2.0.0"])
 def test_macro_that_changes_the_keys_of_an_index_is_refused(start_safe_writer, version):
     mount, writer = start_safe_writer("old", None, f"STORAGE_VERSION '{version}'")
@@ -290,6 +317,25 @@ def test_new_geometry_column_needs_a_format_with_coordinate_systems(start_safe_w
     writer.run_query(f"DROP VIEW sites; CHECKPOINT; CREATE TABLE depots (site {geometry})")
     query = "SELECT typeof(any_value(site)) FROM db.depots"
     assert attach("reader").execute(query).fetchall() == [(geometry,)]
+
+
+def test_imported_geometry_table_is_changed_but_not_replaced(
+    start_mount, start_client, attach, tmp_path
+):
+    mount, writer = start_mount("old", writer=True, accepts_duckdb_faults=False), start_client()
+    attach_database(writer, tmp_path, "STORAGE_VERSION 'v1.0.0'").run_query("""
+        CREATE TABLE depots (site GEOMETRY); CREATE TABLE staging (site GEOMETRY);
+        CREATE TABLE items (id INT); USE memory; DETACH x""")
+    shutil.copy(tmp_path / DATABASE_NAME, mount.latest)
+    attach_database(writer, mount.latest, "READ_WRITE")
+    with pytest.raises(QueryError, match=REFUSED):
+        writer.run_query("CREATE OR REPLACE TABLE depots (site GEOMETRY('OGC:CRS84'))")
+    check_refusal(mount, "STORAGE_VERSION 'v1.5.0'")
+    writer.run_query("""INSERT INTO staging VALUES ('POINT (1 2)');
+        BEGIN; DROP TABLE depots; ALTER TABLE staging RENAME TO depots; COMMIT;
+        ALTER TABLE depots ADD name TEXT; CREATE OR REPLACE TABLE items (code INT)""")
+    rows = attach("reader").execute("SELECT site::TEXT, name FROM db.depots").fetchall()
+    assert rows == [("POINT (1 2)", None)]
 
 
 FORMAT_1_5 = "STORAGE_VERSION 'v1.5.0'"

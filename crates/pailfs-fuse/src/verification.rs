@@ -124,12 +124,24 @@ pub(crate) enum CompletedChange {
     CatalogCommit {
         alias: String,
         has_fractional_cast: bool,
+        dropped_tables: HashSet<EntryName>,
     },
     /// A commit of rows and values for these tables and sequences.
     RowCommit(HashSet<EntryName>),
 }
 
 impl CompletedChange {
+    /// A table that takes the name of a dropped one must be checked as a new one.
+    fn remove_dropped_tables(
+        &self,
+        mut entries: Arc<HashSet<EntryName>>,
+    ) -> Arc<HashSet<EntryName>> {
+        if let Self::CatalogCommit { dropped_tables, .. } = self {
+            Arc::make_mut(&mut entries).retain(|entry| !dropped_tables.contains(entry));
+        }
+        entries
+    }
+
     fn needs_verification(&self, outcome: &OverlayOutcome) -> bool {
         match self {
             Self::RowCommit(names) => outcome.as_ref().is_ok_and(|known| !names.is_subset(known)),
@@ -313,11 +325,12 @@ impl Mount {
             return Ok(None);
         }
         let needs_checkpoint = matches!(change, CompletedChange::CatalogCommit { .. });
-        let mut outcome = run_recovery(true, needs_checkpoint, old_outcome.clone().ok()).await?;
+        let old_entries = old_outcome.clone().ok().map(|own| change.remove_dropped_tables(own));
+        let mut outcome = run_recovery(true, needs_checkpoint, old_entries.clone()).await?;
         if outcome.as_ref().is_err_and(|error| error.contains(WINDOW_ERROR_ADVICE))
             && !self.guarded_handles.can_be_duckdb_2_0_0(*database_id).await
         {
-            let (old_entries, can_be_duckdb_2_0_0) = (old_outcome.clone().ok(), false);
+            let can_be_duckdb_2_0_0 = false;
             let action =
                 OverlayAction::Verify { needs_checkpoint, old_entries, can_be_duckdb_2_0_0 };
             outcome = run_action(true, action).await?;

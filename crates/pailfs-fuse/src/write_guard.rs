@@ -455,6 +455,7 @@ impl Mount {
             has_catalog_change,
             has_fractional_cast,
             has_lost_index,
+            dropped_tables,
             used_names,
             omitted_values,
         } = inspector.inspect_bytes(data);
@@ -470,6 +471,7 @@ impl Mount {
             true => CompletedChange::CatalogCommit {
                 alias: inspector.writer_alias.clone(),
                 has_fractional_cast,
+                dropped_tables,
             },
             false => CompletedChange::RowCommit(used_names),
         };

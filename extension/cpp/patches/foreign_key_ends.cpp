@@ -70,10 +70,21 @@ void TagDetachedChild(TableCatalogEntry &parent, const Identifier &child_name) {
 	parent.ParentCatalog().GetAttached().tags["pailfs_detached_child " + path] = path;
 }
 
+void TagFormerChildren(TableCatalogEntry &parent, const vector<unique_ptr<ForeignKeyConstraint>> &expected_ends) {
+	for (auto end : ListEnds(parent, ForeignKeyType::FK_TYPE_PRIMARY_KEY_TABLE)) {
+		auto has_name = [&](auto &expected) { return expected->info.table == end->info.table; };
+		if (std::none_of(expected_ends.begin(), expected_ends.end(), has_name)) {
+			const auto &name = end->info.table.GetIdentifierName();
+			parent.ParentCatalog().GetAttached().tags["pailfs_former_child " + name] = name;
+		}
+	}
+}
+
 // Keeps the ends of `parent` that are in `expected_ends`, at their positions, and appends the missing ones.
 // Returns whether it has changed any.
 bool SetParentEnds(TableCatalogEntry &parent, vector<unique_ptr<ForeignKeyConstraint>> expected_ends) {
 	auto &constraints = const_cast<vector<unique_ptr<Constraint>> &>(parent.GetConstraints());
+	TagFormerChildren(parent, expected_ends);
 	bool has_removed = false;
 	for (auto end : ListEnds(parent, ForeignKeyType::FK_TYPE_PRIMARY_KEY_TABLE)) {
 		auto match = std::find_if(expected_ends.begin(), expected_ends.end(), [&](auto &expected) {

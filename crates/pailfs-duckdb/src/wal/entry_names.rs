@@ -26,6 +26,10 @@ pub enum EntryType {
     Type,
     /// A child table that its parent knows by another name. It has its whole path as the name.
     DetachedChild,
+    /// A child table. Its schemas are followed by its parent.
+    Child,
+    /// A name that a parent has for a child, and that no child has. It has no schemas.
+    FormerChild,
     /// A probe of a table's structs. Its schemas are followed by that table, and the name is what one action of the recovery passes to the next.
     Struct,
 }

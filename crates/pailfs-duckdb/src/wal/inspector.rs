@@ -141,6 +141,7 @@ struct Commit {
     has_blocks: bool,
     has_catalog_change: bool,
     has_fractional_cast: bool,
+    dropped_tables: HashSet<EntryName>,
     used_names: HashSet<EntryName>,
 }
 
@@ -160,6 +161,8 @@ pub struct Findings {
     /// Whether such a commit drops an index as it replaces a macro or a type, and creates none.
     /// Before storage format 2.0, `CREATE OR REPLACE` does that by itself.
     pub has_lost_index: bool,
+    /// The tables that such a commit drops or replaces.
+    pub dropped_tables: HashSet<EntryName>,
     /// The tables and sequences that such a commit gives rows or values.
     pub used_names: HashSet<EntryName>,
     /// The rows for which such a commit may lack a value.
@@ -249,6 +252,7 @@ impl WalInspector {
             DROP_TABLE => {
                 let table = parse_entry_name(&mut entry, EntryType::Table)?;
                 omissions.record_drop(&table);
+                commit.dropped_tables.insert(table.clone());
                 self.dropped_tables.insert(table);
             }
             DELETE => omissions.record_delete(entry)?,
@@ -345,6 +349,7 @@ impl WalInspector {
                 self.findings.has_blocks |= commit.has_blocks;
                 self.findings.has_catalog_change |= commit.has_catalog_change;
                 self.findings.has_fractional_cast |= commit.has_fractional_cast;
+                self.findings.dropped_tables.extend(commit.dropped_tables);
                 self.findings.used_names.extend(commit.used_names);
             }
             _ if is_catalog_change || entry_type == CHECKPOINT => {}
