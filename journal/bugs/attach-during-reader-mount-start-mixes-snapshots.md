@@ -12,10 +12,13 @@ blocks and WAL of a later one. It missed commits, with no error.
 tester (a model) showed that DuckDB 2.0.1 ignores that error, in `realpath`. In those 5 minutes, the refusal now lasts until the thread has looked for its own WAL,
 and opened any. Another tester (a model) found that the second version omitted a snapshot that shows no WAL, whose client replayed a later one.
 
-**Still open,** by the source. If its snapshot shows no WAL, `latest` can move between such a client's `realpath` and its `open`.
+**Third fix.** If its snapshot showed no WAL, `latest` could move between such a client's `realpath` and its `open`. After an open through the link, the refusal now
+lasts until the handle's release. Outside the PID namespace, where nothing was checked, two opens through the link with a header's prefetch
+[make the WAL's lookup fail](duckdb-1-4-reader-never-advances.md).
 
-**Cost.** In that time, each `ATTACH` reads the header once more; not measured. Clients outside the mount's PID namespace are not checked, because the mount
-cannot tell their threads apart.
+**Cost.** In those 5 minutes, each `ATTACH` reads the header once more; not measured.
 
-**Tests.** `test_reader_cannot_reuse_the_header_of_another_checkpoint` in `tests/reports/test_mount_sharing.py`, and
-`test_open_through_an_unresolved_link_never_mixes_snapshots`.
+**Still open.** Outside the namespace, all threads have the id 0. Another client's concurrent requests can hide the pattern, and `TYPE duckdb` makes only one open.
+
+**Tests.** `test_reader_cannot_reuse_the_header_of_another_checkpoint` in `tests/reports/test_mount_sharing.py`,
+`test_open_through_an_unresolved_link_never_mixes_snapshots`, and `test_attach_that_precedes_its_mount_finds_no_later_wal` in `tests/reports/test_mount_releases.py`.

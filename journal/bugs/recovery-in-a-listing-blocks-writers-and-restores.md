@@ -10,7 +10,7 @@
 
 **Rejected.** Undoing that fix would silently truncate each such archive again.
 
-**Cost.** An archive is still truncated if it starts during an outage, or after a restore with a WAL and before the first open. The mount forgets an
+**Cost.** An archive is still truncated if it starts after a restore with a WAL and before the first open. The mount forgets an
 unfinished restore when it ends, so a listing on the next mount recovers that pair.
 
 **Tests.** `test_killed_listing_does_not_cancel_its_recovery` in `tests/reports/test_mount_recovery.py`; `test_listing_during_a_restore_keeps_the_wal` and

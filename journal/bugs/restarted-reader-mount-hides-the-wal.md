@@ -12,7 +12,18 @@ snapshots of another one. A tester (a model) found that the first version omitte
 
 **Cost.** SIGTERM takes up to 5 s longer while a program has only the database open.
 
-**Still open.** The open can still reach the empty mountpoint: after those 5 s, or between the detach of a dead mount and the next mount.
+**Second fix.** The open could still reach the empty mountpoint: after those 5 s, or between the detach of a dead mount and the next mount. While an `ATTACH` has yet
+to open its WAL, the mount now keeps an empty file in the directory that it hides, with the name of its directory of snapshots. The open then fails with `ENOTDIR`,
+whoever has detached the mount. The next mount accepts and removes that file. With `strace` delaying DuckDB 2.0.1's open of the WAL across a kill and an unmount, the
+count was 1 instead of 2 before, and the `ATTACH` fails now.
 
-**Tests.** `test_wal_of_a_dead_reader_mount_is_not_reported_as_absent` and `test_wal_of_an_ending_reader_mount_is_not_reported_as_absent` in
-`tests/reports/test_mount_clients.py`; `test_wal_of_a_detached_reader_mount_is_not_reported_as_absent` in `tests/known_issues/test_mount_clients.py`.
+**Rejected.** A marker for the mount's whole life would leave each killed mount's directory non-empty. Mounting over the dead mount fails in `fusermount3`, which needs its `stat`.
+
+**Cost.** `ATTACH` and `DETACH` of a tiny database with a WAL took 1.36 to 1.49 ms instead of 1.15 to 1.27 ms (medians of three alternating runs on a loaded machine).
+A mount that ends during an `ATTACH` leaves the file, so `rmdir` fails, and an earlier release refuses that mountpoint. Outside the PID namespace the mount cannot tell whose
+WAL has been opened, so there the file exists while any client has a database with a WAL open.
+
+**Still open.** A mountpoint that the mount cannot write, as on a read-only file system. It has only the 5 s.
+
+**Tests.** `test_wal_of_a_dead_reader_mount_is_not_reported_as_absent`, `test_wal_of_a_detached_reader_mount_is_not_reported_as_absent` and
+`test_wal_of_an_ending_reader_mount_is_not_reported_as_absent` in `tests/reports/test_mount_clients.py`.

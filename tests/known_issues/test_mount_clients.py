@@ -9,9 +9,8 @@ from e2e.support import wait_until
 from extension.attachments import fetch_row
 from extension.clients import BASE_CONFIG
 from known_issues.symptoms import KNOWN_ISSUE, check_result, report_symptom_if
-from reports.sql_client import DUCKDB_1_4, QueryError
+from reports.sql_client import QueryError
 from reports.test_mount_supervision import forked_client, freeze_mount, is_stopped  # noqa: F401
-from reports.test_safe_mounts import REFUSED
 from testkit.mount import run_pailfs
 
 pytestmark = KNOWN_ISSUE
@@ -62,25 +61,6 @@ def test_idle_fork_is_stopped_while_the_supervisor_is_frozen(mount, start_mount,
         report_symptom_if(not is_stopped(fork_pid), "the fork runs after the takeover")
 
 
-@requires_root
-def test_duckdb_1_4_outside_the_pid_namespace_advances_or_is_refused(
-    start_stock_writer, start_mount, start_client
-):
-    """With `TYPE duckdb`, the first `ATTACH` makes one open, which the mount cannot attribute."""
-    writer = start_stock_writer(options="STORAGE_VERSION 'v1.4.0'")
-    writer.run_query("CREATE TABLE items AS SELECT 1 AS id; CHECKPOINT")
-    path = start_mount("reader", is_pid_isolated=True).mountpoint / "refresh/x.duckdb"
-    reader = start_client(DUCKDB_1_4)
-    query = f"ATTACH OR REPLACE '{path}' (READ_ONLY, TYPE duckdb); SELECT count(*) FROM x.items"
-    try:
-        assert reader.run_query(query) == [(1,)]
-    except QueryError as error:
-        assert REFUSED in str(error)
-        return
-    writer.run_query("INSERT INTO items VALUES (2); CHECKPOINT")
-    check_result(reader.run_query(query), expected=[(2,)], symptom=[(1,)])
-
-
 def test_failed_attach_with_mmap_keeps_the_file_size(mount, start_stock_writer):
     client, path = start_stock_writer(), mount.latest / "x.duckdb"
     client.run_query("CREATE TABLE items AS SELECT 1 AS id; USE memory; DETACH x")
@@ -96,15 +76,3 @@ def test_database_with_a_wal_is_exported_into_a_mount(attach, url, start_mount, 
     result = run_pailfs("export", url, target.latest)
     report_symptom_if("cannot create a file in" in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
-
-
-def test_wal_of_a_detached_reader_mount_is_not_reported_as_absent(start_stock_writer, start_mount):
-    """An `ATTACH` that has read the catalog would answer from the checkpoint."""
-    start_stock_writer().run_query("CREATE TABLE items AS SELECT 1 AS id")
-    reader_mount = start_mount("reader", accepts_duckdb_faults=False)
-    wal_path = (reader_mount.latest / "x.duckdb.wal").resolve(strict=True)
-    reader_mount.kill()
-    assert run_pailfs("unmount", reader_mount.mountpoint).returncode == 0
-    with pytest.raises(OSError, match=wal_path.name) as error:
-        wal_path.read_bytes()
-    report_symptom_if(error.type is FileNotFoundError, "the WAL seems to be absent")

@@ -1,16 +1,13 @@
 """A default mount accepts commits of stock DuckDB that a replay changes, or cannot apply."""
 
-import shutil
 import signal
 import subprocess
 import sys
 
-import duckdb
 import pytest
 
 from e2e.support import count_rows, wait_until
 from extension.attachments import fetch_row
-from extension.clients import BASE_CONFIG
 from known_issues.symptoms import (
     KNOWN_ISSUE,
     check_result,
@@ -35,15 +32,6 @@ pytestmark = KNOWN_ISSUE
 def kill_client(mount, client):
     client.terminate_abruptly()
     wait_until(lambda: mount.get_status()["open_files"] == 0)
-
-
-def test_size_of_a_crashed_database_is_that_of_its_open(mount, start_stock_writer):
-    """An archiver that lists no directory copies only the size from before the recovery."""
-    client, path = start_stock_writer(), mount.latest / "x.duckdb"
-    client.run_query("CREATE TABLE items AS SELECT 1 AS id")
-    kill_client(mount, client)
-    size = path.stat().st_size
-    report_symptom_if(len(path.read_bytes()) > size, "the open has enlarged the file")
 
 
 def test_listed_size_of_a_database_with_an_idle_fork_is_that_of_its_open(mount):
@@ -90,20 +78,6 @@ def test_sequence_value_of_a_rolled_back_transaction_is_not_repeated(mount, star
     kill_client(mount, client)
     [(next_id,)] = start_stock_writer().run_query("SELECT nextval('ids')")
     check_result(next_id, expected=first_id + 1, symptom=first_id)
-
-
-def test_replaced_geometry_column_keeps_a_coordinate_system(
-    mount, start_stock_writer, attach, tmp_path
-):
-    """The mount refuses only a further column, so the first one is copied."""
-    with duckdb.connect(config=BASE_CONFIG) as connection:
-        connection.execute(f"""ATTACH '{tmp_path}/x.duckdb' (STORAGE_VERSION 'v1.0.0');
-            CREATE TABLE x.depots (site GEOMETRY)""")
-    shutil.copy(tmp_path / "x.duckdb", mount.latest)
-    query, expected = "SELECT typeof(any_value(site)) FROM depots", ("GEOMETRY('OGC:CRS84')",)
-    replace = f"CREATE OR REPLACE TABLE depots (site {expected[0]})"
-    assert start_stock_writer().run_query(f"{replace}; {query}") == [expected]
-    check_result(fetch_row(attach("reader"), query), expected=expected, symptom=("GEOMETRY",))
 
 
 def test_struct_behind_deleted_nulls_of_its_load_keeps_its_fields(start_stock_writer, attach):

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -124,6 +125,33 @@ def test_archive_after_a_crash_has_every_commit(crashed_mount, start_client, tmp
     assert run_and_close(start_client(), tmp_path, "FROM items") == [(1,)]
 
 
+def test_archive_without_a_listing_has_every_commit(crashed_mount, start_client, tmp_path):
+    with tarfile.open(tmp_path / "backup.tar", "w") as archive:
+        for name in (DATABASE_NAME, WAL_NAME):
+            archive.add(crashed_mount.latest / name, name)
+    subprocess.run(["tar", "--extract", "--file", archive.name], cwd=tmp_path, check=True)
+    assert run_and_close(start_client(), tmp_path, "FROM items") == [(1,)]
+
+
+def test_size_in_an_outage_is_that_of_the_later_open(store, crashed_mount):
+    path = crashed_mount.latest / DATABASE_NAME
+    with ThreadPoolExecutor(1) as executor:
+        with store.add_rule("reset", client="writer"):
+            status = executor.submit(path.stat)
+            # A listing returns when the writer's confirmation has expired.
+            subprocess.run(["ls", f"{crashed_mount.latest}/"], check=True, timeout=60)
+        assert status.result().st_size == len(path.read_bytes())
+
+
+@pytest.mark.parametrize("command", ["mv", "cp"])
+def test_files_of_a_crashed_database_can_get_another_name(crashed_mount, start_client, command):
+    for suffix in ("", ".wal"):
+        names = [DATABASE_NAME + suffix, f"other.duckdb{suffix}"]
+        subprocess.run([command, *names], cwd=crashed_mount.latest, check=True)
+    query = f"ATTACH '{crashed_mount.latest}/other.duckdb'; FROM other.items"
+    assert start_client().run_query(query) == [(1,)]
+
+
 @pytest.mark.parametrize("name", [WAL_NAME, DATABASE_NAME])
 @pytest.mark.parametrize("suffix", ["", ".partial"], ids=["copied", "renamed"])
 def test_listing_during_a_restore_keeps_the_wal(mount, start_client, name, suffix):
@@ -228,6 +256,36 @@ def test_wal_of_a_dead_reader_mount_is_not_reported_as_absent(
     assert (start_mount("reader", writer=is_writer).latest / WAL_NAME).exists()
     with pytest.raises(OSError, match="Input/output error"):
         wal_path.read_bytes()
+
+
+@pytest.mark.parametrize("is_pid_isolated", [False, True])
+def test_wal_of_a_detached_reader_mount_is_not_reported_as_absent(
+    crashed_mount, start_mount, start_client, is_pid_isolated
+):
+    """The open file stands for an `ATTACH` that is loading the catalog."""
+    if is_pid_isolated and os.geteuid() != 0:
+        pytest.skip("a PID namespace requires root")
+    reader_mount = start_mount(
+        "reader", accepts_duckdb_faults=False, is_pid_isolated=is_pid_isolated
+    )
+    path = (reader_mount.latest / DATABASE_NAME).resolve(strict=True)
+    client = start_client()
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        client.open_database(path.parent, read_only=True)
+        reader_mount.kill()
+        assert run_pailfs("unmount", reader_mount.mountpoint).returncode == 0
+        with pytest.raises(NotADirectoryError):
+            path.with_name(WAL_NAME).read_bytes()
+    finally:
+        with suppress(OSError):
+            os.close(descriptor)
+
+    successor = start_mount("reader", accepts_duckdb_faults=False)
+    assert client.open_database(successor.latest, read_only=True).run_query("FROM items") == [(1,)]
+    successor.kill()
+    assert run_pailfs("unmount", successor.mountpoint).returncode == 0
+    assert not list(successor.mountpoint.iterdir())
 
 
 def test_wal_of_an_ending_reader_mount_is_not_reported_as_absent(crashed_mount, start_mount):

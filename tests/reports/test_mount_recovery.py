@@ -234,9 +234,10 @@ def test_concurrent_read_only_clients_share_one_recovery(crashed_mount, start_cl
 
 def test_descriptor_that_starts_a_recovery_has_the_new_size(start_writer):
     mount, writer = start_writer()
-    crash_after_query(writer, CREATE_TABLES)
+    writer.run_query(CREATE_TABLES)
     path = mount.latest / DATABASE_NAME
     old_size = path.stat().st_size
+    crash_after_query(writer, "SELECT 1")
     with path.open("rb", buffering=0) as file:
         assert old_size < os.fstat(file.fileno()).st_size == len(file.readall())
 

@@ -2,11 +2,12 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
 from reports.sql_client import DATABASE_NAME, DUCKDB_1_4, DUCKDB_1_5, DUCKDB_2_0_0, QueryError
-from reports.test_mount_sharing import mount, run_and_close  # noqa: F401
+from reports.test_mount_sharing import WAL_NAME, mount, prefetch_header, run_and_close  # noqa: F401
 from reports.test_safe_mounts import REFUSED, check_refusal
 
 # ruff: noqa: F811
@@ -73,7 +74,7 @@ def test_duckdb_1_4_reads_only_by_a_resolved_path(
     reader, refresh_link = start_client(DUCKDB_1_4), reader_mount.mountpoint / "refresh"
     (tmp_path / DATABASE_NAME).symlink_to(reader_mount.latest / DATABASE_NAME)
     for directory in (reader_mount.latest, refresh_link, tmp_path):
-        for options in ("READ_ONLY", "READ_ONLY, TYPE duckdb"):
+        for options in ("READ_ONLY, TYPE duckdb", "READ_ONLY", "READ_ONLY, TYPE duckdb"):
             with pytest.raises(QueryError, match=REFUSED):
                 count_items(reader, directory, options)
     check_refusal(reader_mount, "realpath")
@@ -84,6 +85,28 @@ def test_duckdb_1_4_reads_only_by_a_resolved_path(
         assert count_items(reader, refresh_link.resolve(), options) == row_count
         for client in later_readers:
             assert count_items(client, refresh_link, options) == row_count
+
+
+@pytest.mark.parametrize("is_pid_isolated", [False, True])
+def test_attach_that_precedes_its_mount_finds_no_later_wal(
+    mount, start_mount, start_client, is_pid_isolated
+):
+    """These are the calls of a DuckDB 2.0.1 that has not found the link in the empty mountpoint."""
+    if is_pid_isolated and os.geteuid() != 0:
+        pytest.skip("a PID namespace requires root")
+    writer = start_client().open_database(mount.latest)
+    writer.run_query(CREATE_ITEMS)
+    subprocess.run(["sync", mount.latest], check=True)
+    options = {"accepts_duckdb_faults": False, "is_pid_isolated": is_pid_isolated}
+    link = start_mount("reader", **options).mountpoint / "refresh"
+    prefetch_header(link / DATABASE_NAME)
+    with (link / DATABASE_NAME).open("rb"):
+        os.path.realpath(link / WAL_NAME)
+        writer.run_query("INSERT INTO items VALUES (2)")
+        with pytest.raises(OSError, match=f"Input/output error|{REFUSED}"):
+            (link / WAL_NAME).open("rb")
+    reader = start_client().open_database(link, read_only=True)
+    assert reader.run_query("FROM items") == [(1,), (2,)]
 
 
 def test_duckdb_1_4_finds_the_keys_of_a_bulk_load(mount, start_mount, start_client):

@@ -116,9 +116,18 @@ impl Adapter {
     }
 }
 
-fn send_entry(reply: ReplyEntry, parent: INodeNo, result: FuseResult<FileAttr>) {
-    let entry_ttl = choose_entry_ttl(parent);
-    send_reply!(reply, result, attributes => reply.entry_with_ttls(&ATTRIBUTE_TTL, &entry_ttl, &attributes, Generation(0)));
+/// Without cached attributes, a `stat` sends its own request, which an open or an unlink does not.
+fn choose_attribute_ttl(mount: &Mount, number: INodeNo) -> Duration {
+    let node = mount.inodes.lock().get_node(number);
+    let is_unrecovered = node.is_ok_and(|node| mount.find_unrecovered_name(node).is_some());
+    if is_unrecovered { Duration::ZERO } else { ATTRIBUTE_TTL }
+}
+
+fn send_entry(mount: &Mount, reply: ReplyEntry, parent: INodeNo, result: FuseResult<FileAttr>) {
+    send_reply!(reply, result, attributes => {
+        let attribute_ttl = choose_attribute_ttl(mount, attributes.ino);
+        reply.entry_with_ttls(&attribute_ttl, &choose_entry_ttl(parent), &attributes, Generation(0));
+    });
 }
 
 impl Filesystem for Adapter {
@@ -152,6 +161,7 @@ impl Filesystem for Adapter {
                     mount.read_handles.check_lookup(directory, &name, thread_id, is_starting)?;
                     mount.check_header_at_lookup(&name, thread_id).await?;
                     if is_wal_name(&name) {
+                        mount.check_wal_link(thread_id)?;
                         mount.admit_forked_client(thread_id)?;
                     } else {
                         mount.startup_guard.record_access(parent, thread_id);
@@ -159,7 +169,7 @@ impl Filesystem for Adapter {
                 }
                 mount.register_node(mount.find_child(parent, &name, thread_id)?)
             };
-            send_entry(reply, parent, result.await);
+            send_entry(&mount, reply, parent, result.await);
         });
         self.waiting_reads.insert(request, task);
     }
@@ -169,10 +179,17 @@ impl Filesystem for Adapter {
         forgotten.inspect(|&node| self.get_mount().spill.lock().forget_node(node));
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let result =
-            self.get_node(number).and_then(|node| self.get_mount().get_attributes(number, node));
-        send_reply!(reply, result, attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));
+    fn getattr(&self, request: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let (node, thread_id) = (self.get_node(number), request.pid());
+        let task = self.run_request(|mount| async move {
+            let result = async {
+                let node = node?;
+                mount.prepare_stat(node, thread_id).await;
+                mount.get_attributes(number, node)
+            };
+            send_reply!(reply, result.await, attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));
+        });
+        self.waiting_reads.insert(request, task);
     }
 
     /// Only the size is stored. Other changes succeed without effect, so that `cp -p` works.
@@ -227,7 +244,8 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        send_entry(reply, parent, self.resolve_child(parent, name, Mount::create_directory));
+        let result = self.resolve_child(parent, name, Mount::create_directory);
+        send_entry(self.get_mount(), reply, parent, result);
     }
 
     fn symlink(

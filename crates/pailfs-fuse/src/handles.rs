@@ -95,6 +95,7 @@ impl Mount {
             _ => self.guard_replay(number, &handle, thread_id).await,
         };
         result.inspect_err(|_| self.release_handle(number))?;
+        self.update_attach_marker();
         let mut flags = handle.get_open_flags(is_replay);
         if !is_writing && matches!(handle, Handle::Writable(_)) {
             // A reader's close must not publish the first part of a copy that is still running.
@@ -121,6 +122,7 @@ impl Mount {
         self.guarded_handles.record_release(number);
         self.header_guard.record_release(number);
         self.release_guard.record_release(number);
+        self.update_attach_marker();
         let handle = self.handles.lock().remove(&number.0);
         handle.inspect(|handle| self.count_release(handle));
     }

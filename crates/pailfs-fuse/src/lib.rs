@@ -9,6 +9,7 @@
 //! ```
 
 mod adapter;
+mod attach_marker;
 mod client_process;
 mod client_release;
 mod client_supervision;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::MountConfig;
+use crate::attach_marker::AttachMarker;
 use crate::handles::Handle;
 use crate::header_guard::HeaderGuard;
 use crate::inodes::InodeTable;
@@ -40,6 +41,7 @@ pub struct Mount {
     pub(crate) recovery_locks: RecoveryLocks,
     pub(crate) restored_databases: RestoredDatabases,
     pub(crate) startup_guard: StartupGuard,
+    pub(crate) attach_marker: AttachMarker,
     pub(crate) notifier: Notifier,
     pub(crate) read_write_handles: ReadWriteHandles,
     pub(crate) read_handles: ReadHandles,
@@ -62,6 +64,7 @@ impl Mount {
         config: MountConfig,
         notifier: Notifier,
         supervisor: Supervisor,
+        attach_marker: AttachMarker,
         device: Option<(u32, u32)>,
     ) -> Self {
         Self {
@@ -74,6 +77,7 @@ impl Mount {
             recovery_locks: RecoveryLocks::default(),
             restored_databases: RestoredDatabases::default(),
             startup_guard: StartupGuard::new(),
+            attach_marker,
             notifier,
             read_write_handles: ReadWriteHandles::default(),
             read_handles: ReadHandles::default(),

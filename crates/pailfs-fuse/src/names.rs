@@ -8,6 +8,7 @@ use pailfs_engine::format::MAX_CHUNK_BYTES;
 use pailfs_vfs::{FileRecord, WritableDirectory, WritableFile};
 use rustix::process::{getegid, geteuid};
 
+use crate::attach_marker::SNAPSHOTS_PREFIX;
 use crate::error::FuseResult;
 use crate::handles::Handle;
 use crate::inodes::{ControlFile, DataDirectory, Node, SHUTDOWN_FILE_NAME, STATUS_FILE_NAME};
@@ -30,8 +31,8 @@ pub(crate) fn format_writer_name(directory: &WritableDirectory) -> String {
 impl Mount {
     /// `ATTACH OR REPLACE` keeps a database whose resolved path is unchanged. With a plain path, a
     /// client would keep the descriptors of a dead mount until the writer's next commit.
-    fn format_snapshots_name(&self) -> String {
-        format!("snapshots-{:016x}", self.id)
+    pub(crate) fn format_snapshots_name(&self) -> String {
+        format!("{SNAPSHOTS_PREFIX}{:016x}", self.id)
     }
 
     fn list_root(&self) -> Vec<(String, Node)> {
@@ -97,7 +98,7 @@ impl Mount {
             (Node::Root, Role::Reader(_)) if name == UNAVAILABLE_NAME => Ok(Node::Unavailable),
             // After ENOENT, a client of an earlier mount would take its WAL for absent.
             (Node::Root, _)
-                if name.starts_with("snapshots-") && name != self.format_snapshots_name() =>
+                if name.starts_with(SNAPSHOTS_PREFIX) && name != self.format_snapshots_name() =>
             {
                 Err(Errno::EIO.into())
             }

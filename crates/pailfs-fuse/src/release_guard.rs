@@ -6,11 +6,14 @@
 //!
 //! - DuckDB 1.x neither creates a database nor reads the header of one that it has opened for writing.
 //! - DuckDB reads no header in a snapshot that it has opened through an unresolved link, as 1.4 does.
+//! - Outside the PID namespace, that takes two opens. After only one, and after the header's prefetch
+//!   by a DuckDB 2.0 that has preceded the mount, the lookup of a WAL through the link fails.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use fuser::{FileHandle, OpenAccMode};
+use pailfs_duckdb::database_file::HEADER_BYTES;
 use parking_lot::Mutex;
 
 use crate::error::{FuseError, FuseResult};
@@ -18,6 +21,7 @@ use crate::{Mount, Role};
 
 /// The offset and length of DuckDB's first read, unless it has prefetched the header.
 const MAGIC_READ: (u64, u32) = (8, 4);
+const HEADER_PREFETCH: (u64, u32) = (0, HEADER_BYTES);
 /// One path to a file looks up its directory and the file. The kernel caches the names in the root.
 const LOOKUPS_PER_PATH: u32 = 2;
 /// The mount does not learn of a thread's exit, so it forgets its requests after this long.
@@ -37,8 +41,30 @@ struct History {
     request: PathRequest,
     requested_at: Duration,
     lookup_count: u32,
-    /// Whether the thread's last open has directly followed a [`PathRequest`].
-    was_last_open_direct: bool,
+    /// The thread's last open, if that has directly followed a [`PathRequest`].
+    direct_open: Option<DirectOpen>,
+}
+
+struct DirectOpen {
+    number: FileHandle,
+    /// Whether DuckDB has read the header through this handle, or through its predecessor.
+    has_header_read: bool,
+    /// Whether the open before it was direct too.
+    has_predecessor: bool,
+    /// The lookups and the [`PathRequest`]s since.
+    request_count: u32,
+}
+
+impl DirectOpen {
+    fn count_request(&mut self) {
+        self.request_count = self.request_count.saturating_add(1);
+    }
+
+    /// Whether a direct lookup of a WAL shows an unresolved link. Concurrent clients can give two
+    /// matches by accident, but then make further requests.
+    fn is_unresolved_attach(&self) -> bool {
+        self.has_header_read && (self.has_predecessor || self.request_count == 1 + LOOKUPS_PER_PATH)
+    }
 }
 
 #[derive(Default)]
@@ -54,6 +80,7 @@ impl ReleaseGuard {
     pub fn record_lookup(&self, thread_id: u32) {
         if let Some(history) = self.histories.lock().get_mut(&thread_id) {
             history.lookup_count = history.lookup_count.saturating_add(1);
+            history.direct_open.iter_mut().for_each(DirectOpen::count_request);
         }
     }
 
@@ -66,12 +93,25 @@ impl ReleaseGuard {
             }
             PathRequest::ReadLink => history.lookup_count == LOOKUPS_PER_PATH,
         };
-        let was_direct = std::mem::replace(&mut history.was_last_open_direct, is_direct);
+        let previous_open = history.direct_open.take();
+        let has_header_read = previous_open.as_ref().is_some_and(|own| own.has_header_read);
+        let has_predecessor = previous_open.is_some();
+        history.direct_open = is_direct.then_some(DirectOpen {
+            number,
+            has_header_read,
+            has_predecessor,
+            request_count: 0,
+        });
         // All threads outside the PID namespace have the id 0, so one match can be an accident of
         // their interleaving. DuckDB opens a database twice.
-        if is_direct && (was_direct || thread_id != 0) {
+        if is_direct && (has_predecessor || thread_id != 0) {
             self.direct_opens.lock().insert(number, history.request);
         }
+    }
+
+    /// Whether the open of `number` has read a link to a snapshot itself.
+    pub fn is_opened_through_link(&self, number: FileHandle) -> bool {
+        matches!(self.direct_opens.lock().get(&number), Some(PathRequest::ReadLink))
     }
 
     pub fn record_release(&self, number: FileHandle) {
@@ -91,8 +131,9 @@ impl Mount {
             if previous.is_none() {
                 histories.retain(|_, own| requested_at < own.requested_at + HISTORY_RETENTION);
             }
-            let was_last_open_direct = previous.is_some_and(|own| own.was_last_open_direct);
-            let history = History { request, requested_at, lookup_count: 0, was_last_open_direct };
+            let mut direct_open = previous.and_then(|own| own.direct_open);
+            direct_open.iter_mut().for_each(DirectOpen::count_request);
+            let history = History { request, requested_at, lookup_count: 0, direct_open };
             histories.insert(thread_id, history);
         }
     }
@@ -104,18 +145,47 @@ impl Mount {
         offset: u64,
         length: u32,
     ) -> FuseResult<()> {
-        if (offset, length) != MAGIC_READ {
+        if ![MAGIC_READ, HEADER_PREFETCH].contains(&(offset, length)) {
             return Ok(());
         }
         let request = self.release_guard.direct_opens.lock().get(&number).copied();
+        let request = request.filter(|_| (offset, length) == MAGIC_READ);
+        if let Some(History { direct_open: Some(open), .. }) =
+            self.release_guard.histories.lock().get_mut(&0)
+            && open.number == number
+        {
+            // A refused ATTACH looks up no WAL.
+            open.has_header_read = request.is_none();
+        }
         match request {
             Some(PathRequest::Access) => Err(self.refuse_old_writer()),
-            Some(PathRequest::ReadLink) => Err(self.refuse_use(
-                "1.4 or older to read through a link, because it would never advance and could mix \
-                 snapshots; use a later release, or attach the `realpath` of the database",
-            )),
+            Some(PathRequest::ReadLink) => Err(self.refuse_unresolved_link()),
             None => Ok(()),
         }
+    }
+
+    /// Fails if a DuckDB outside the PID namespace looks up a WAL through an unresolved link.
+    pub(crate) fn check_wal_link(&self, thread_id: u32) -> FuseResult<()> {
+        let open = match self.release_guard.histories.lock().get_mut(&thread_id) {
+            Some(History {
+                request: PathRequest::ReadLink,
+                lookup_count: LOOKUPS_PER_PATH,
+                direct_open,
+                ..
+            }) => direct_open.take_if(|open| open.is_unresolved_attach()),
+            _ => None,
+        };
+        match open.is_some_and(|open| self.get_handle(open.number).is_ok()) {
+            true => Err(self.refuse_unresolved_link()),
+            false => Ok(()),
+        }
+    }
+
+    fn refuse_unresolved_link(&self) -> FuseError {
+        self.refuse_use(
+            "to read through a link that it has not resolved, because it could miss commits; with \
+             DuckDB 1.4 or older, attach the `realpath` of the database, and otherwise repeat the ATTACH",
+        )
     }
 
     pub(crate) fn refuse_old_writer(&self) -> FuseError {

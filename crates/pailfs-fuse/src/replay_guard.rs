@@ -33,6 +33,9 @@ struct ReadHandle {
     name: String,
     file_id: FileId,
     thread_id: u32,
+    /// Whether the open has followed a link that its next one can resolve to another snapshot.
+    is_through_link: bool,
+    has_wal: bool,
     has_looked_up_wal: bool,
     /// The WALs of this file that the thread has not opened since.
     unopened_wals: Vec<FileId>,
@@ -57,6 +60,15 @@ impl ReadHandles {
         self.0.lock().values().any(|handle| !handle.unopened_wals.is_empty())
     }
 
+    /// Like [`Self::has_unopened_wal`], but counts each handle of thread 0 until its release, since
+    /// any client outside the PID namespace can have opened the WAL.
+    pub fn can_open_wal(&self) -> bool {
+        let handles = self.0.lock();
+        handles
+            .values()
+            .any(|own| !own.unopened_wals.is_empty() || own.has_wal && own.thread_id == 0)
+    }
+
     fn record_wal_open(&self, wal_id: FileId, thread_id: u32) {
         for handle in self.0.lock().values_mut().filter(|own| own.thread_id == thread_id) {
             handle.unopened_wals.retain(|&id| id != wal_id);
@@ -64,9 +76,9 @@ impl ReadHandles {
     }
 
     /// Fails if `name` is a WAL, and `thread_id` has just opened its database in another directory.
-    /// If `is_starting`, that lasts until it has looked for its own WALs and opened them: DuckDB 2.0.1
-    /// ignores the error of its first lookup, and keeps a link that it could not resolve before the
-    /// mount's start.
+    /// If `is_starting`, that lasts until it has looked for its own WALs and opened them, and after an
+    /// open through a link until the release: DuckDB 2.0.1 looks up a WAL twice, ignores the error of
+    /// the first lookup, and keeps a link that it could not resolve before the mount's start.
     pub fn check_lookup(
         &self,
         directory: DataDirectory,
@@ -80,8 +92,8 @@ impl ReadHandles {
         let mut handles = self.0.lock();
         let is_own = |own: &&mut ReadHandle| own.thread_id == thread_id && own.name == database;
         let Some(handle) = handles.values_mut().rfind(is_own) else { return Ok(()) };
-        let is_opening =
-            !handle.has_looked_up_wal || (is_starting && !handle.unopened_wals.is_empty());
+        let is_opening = !handle.has_looked_up_wal
+            || is_starting && (handle.is_through_link || !handle.unopened_wals.is_empty());
         handle.has_looked_up_wal |= !is_starting || handle.directory == directory;
         if is_opening && handle.directory != directory {
             tracing::warn!(name, "refused a WAL of another snapshot than its open database has");
@@ -125,12 +137,14 @@ impl Mount {
                 self.record_accepted_use();
             }
             let wals = files.iter().filter(|(other, _)| is_wal_of(other, &name));
-            let unopened_wals = wals.map(|(_, wal)| wal.id).collect();
+            let unopened_wals: Vec<_> = wals.map(|(_, wal)| wal.id).collect();
             let handle = ReadHandle {
                 directory,
                 name,
                 file_id: record.id,
                 thread_id,
+                is_through_link: self.release_guard.is_opened_through_link(number),
+                has_wal: !unopened_wals.is_empty(),
                 has_looked_up_wal: false,
                 unopened_wals,
             };

@@ -3,6 +3,7 @@
 //! The mountpoint is claimed before the volume is opened, so that a mount that cannot start fences
 //! no one. Requests are served only afterwards, so no file is visible before the epoch is raised.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
@@ -15,6 +16,7 @@ use pailfs_engine::Volume;
 use tokio::sync::oneshot;
 
 use crate::adapter::Adapter;
+use crate::attach_marker::{AttachMarker, is_marker_name};
 use crate::mountpoint::find_mounted_device;
 use crate::supervisor::Supervisor;
 use crate::{
@@ -52,6 +54,9 @@ pub struct PendingMount {
     attachment: Attachment,
     session: Session<Adapter>,
     supervisor: Supervisor,
+    attach_marker: AttachMarker,
+    /// The markers that earlier mounts have left.
+    old_marker_names: Vec<OsString>,
     mount: Arc<OnceLock<Arc<Mount>>>,
 }
 
@@ -100,8 +105,13 @@ impl PendingMount {
         {
             return Err(in_use("another mount is starting there"));
         }
-        if fs::read_dir(path).map_err(fail("list"))?.next().is_some() {
-            return Err(in_use("the directory is not empty"));
+        let mut old_marker_names = Vec::new();
+        for entry in fs::read_dir(path).map_err(fail("list"))? {
+            let name = entry.map_err(fail("list"))?.file_name();
+            if !is_marker_name(&name) {
+                return Err(in_use("the directory is not empty"));
+            }
+            old_marker_names.push(name);
         }
 
         let mut config = Config::default();
@@ -125,7 +135,10 @@ impl PendingMount {
         let device = find_mounted_device(&path).map_err(fail("inspect"))?;
         let supervisor =
             Supervisor::new(session.as_fd().try_clone_to_owned().map_err(MountError::Device)?);
-        Ok(Self { attachment: Attachment { path, device }, session, supervisor, mount })
+        directory.unlock().map_err(fail("unlock"))?;
+        let (attachment, attach_marker) =
+            (Attachment { path, device }, AttachMarker::new(directory));
+        Ok(Self { attachment, session, supervisor, attach_marker, old_marker_names, mount })
     }
 
     /// Starts to serve requests. The receiver completes when the mount is unmounted externally.
@@ -134,7 +147,12 @@ impl PendingMount {
         config: MountConfig,
     ) -> (Arc<Mount>, Attachment, oneshot::Receiver<io::Result<()>>) {
         let (notifier, device) = (self.session.notifier(), self.attachment.device);
-        let create_mount = || Arc::new(Mount::new(config, notifier, self.supervisor, device));
+        // This mount answers `EIO` for those names. It needs no right to write below itself.
+        for name in &self.old_marker_names {
+            self.attach_marker.remove_file(name).unwrap_or(());
+        }
+        let create_mount =
+            || Arc::new(Mount::new(config, notifier, self.supervisor, self.attach_marker, device));
         let mount = self.mount.get_or_init(create_mount).clone();
         let (sender, receiver) = oneshot::channel();
         let served_mount = mount.clone();

@@ -5,8 +5,8 @@
 //!
 //! - The first open of a database that has a WAL waits for a recovery, which checkpoints that WAL.
 //!   A read-only open does too: DuckDB 2.0 reads the header through one, and then reuses it.
-//! - So does a listing, since an archiver copies as many bytes as a file had before its open. It
-//!   skips files that a restore has changed, whose next step can replace or remove the other one.
+//! - So do a listing and a `stat`, since an archiver copies as many bytes as a file had before its
+//!   open. They skip files that a restore has changed, whose next step can replace or remove one.
 //! - No recovery runs while the database or a WAL is open. The kernel keeps the file locks, so any
 //!   handle can belong to a live client. Processes that have only inherited one are killed first.
 //! - A process that has opened the database for writing without a recovery cannot open its WAL.
@@ -242,35 +242,61 @@ impl Mount {
         else {
             return;
         };
-        let mut task =
-            tokio::spawn(self.clone().recover_closed_databases(directory.clone(), thread_id));
+        let (mount, own_directory) = (self.clone(), directory.clone());
+        let mut task = tokio::spawn(async move {
+            for (file_name, _) in own_directory.list_files() {
+                if let Some(database) = file_name.strip_suffix(WAL_SUFFIX) {
+                    mount.recover_closed_database(&own_directory, database, thread_id).await;
+                }
+            }
+        });
         while timeout(OUTAGE_POLL_INTERVAL, &mut task).await.is_err()
             && !directory.get_writer().get_confirmation_validity().is_zero()
         {}
     }
 
-    async fn recover_closed_databases(
-        self: Arc<Self>,
-        directory: Arc<WritableDirectory>,
+    /// Returns the name of `node`, if it is a database whose size a recovery can change.
+    pub(crate) fn find_unrecovered_name(&self, node: Node) -> Option<String> {
+        let (Node::WriterFile(file_id), Role::Writer(directory)) = (node, self.get_role()) else {
+            return None;
+        };
+        let name = directory.find_name(file_id)?;
+        (has_wal(directory, &name) && !self.read_write_handles.has_handle(file_id)).then_some(name)
+    }
+
+    /// Recovers `node` like a listing, but also waits in an outage. It cannot fail instead, because
+    /// DuckDB unlinks the WAL of a database whose `stat` fails.
+    pub(crate) async fn prepare_stat(self: &Arc<Self>, node: Node, thread_id: u32) {
+        if let (Some(database), Role::Writer(directory)) =
+            (self.find_unrecovered_name(node), self.get_role().clone())
+        {
+            let mount = self.clone();
+            let task = tokio::spawn(async move {
+                mount.recover_closed_database(&directory, &database, thread_id).await;
+            });
+            drop(task.await);
+        }
+    }
+
+    /// Recovers `database`, unless it is open, a restore has changed it, or a recovery has failed.
+    async fn recover_closed_database(
+        &self,
+        directory: &Arc<WritableDirectory>,
+        database: &str,
         thread_id: u32,
     ) {
-        let directory = &directory;
-        // Only an open repeats a failed recovery.
+        // A running recovery has the database open.
+        drop(self.recovery_locks.lock_database(database).await);
         let errors = self.get_volume().get_task_errors();
-        if errors.get(RECOVERY_TASK_NAME).is_some_and(|error| !error.recovered) {
-            return;
-        }
-        for (file_name, _) in directory.list_files() {
-            if let Some(name) = file_name.strip_suffix(WAL_SUFFIX)
-                && let Ok(database) = directory.find_file(name)
-                && !self.is_file_open(database.id)
-                && !self.restored_databases.has_change(directory, name)
-            {
-                let access_mode = OpenAccMode::O_RDONLY;
-                let request = OpenRequest { directory, file_name, access_mode, thread_id };
-                // A database that cannot be read must still be listed.
-                drop(self.prepare_open(&request).await);
-            }
+        if errors.get(RECOVERY_TASK_NAME).is_none_or(|error| error.recovered)
+            && directory.find_file(database).is_ok_and(|own| !self.is_file_open(own.id))
+            && !self.restored_databases.has_change(directory, database)
+        {
+            let (file_name, access_mode) =
+                (format!("{database}{WAL_SUFFIX}"), OpenAccMode::O_RDONLY);
+            let request = OpenRequest { directory, file_name, access_mode, thread_id };
+            // A database that cannot be read must still be listed.
+            drop(self.prepare_open(&request).await);
         }
     }
 
