@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 from e2e.metrics_client import METRICS_OPTIONS, get_health_state
+from e2e.support import wait_until
 from zinfandel.history import select_successes
 
 FAULT_SECONDS = 20
@@ -23,6 +24,19 @@ def test_throttling_fails_no_request_and_keeps_readers_fresh(cluster):
     cluster.store.set_network(read_rate=0, write_rate=0)
     for client in ("ingest", "sql", "api"):
         assert cluster.store.count_requests(client=client, status=503) > 0
+    cluster.check_promises()
+
+
+def test_realistic_store_fails_no_request(cluster):
+    """Latency tails, stalls, 503s and 409s affect every client, and continue during a takeover."""
+    cluster.store.set_network(profile="realistic")
+    old = cluster.start_writer("ingest", "--commit-interval=0.1")
+    readers = cluster.start_readers()
+    # The profile stalls one request in 1,000, and throttles another.
+    wait_until(lambda: cluster.store.count_requests() > 1000, timeout=200)
+    cluster.wait_for_progress(old, readers)
+    cluster.wait_for_progress(cluster.start_writer("successor", "--commit-interval=0.1"), readers)
+    old.expect_fenced()
     cluster.check_promises()
 
 

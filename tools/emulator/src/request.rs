@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
 use http::{Method, Request};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ pub struct RequestSummary {
     pub operation: Operation,
     /// The decoded object key, or the prefix of a listing.
     pub key: String,
+    pub is_conditional: bool,
 }
 
 impl RequestSummary {
@@ -55,7 +56,10 @@ impl RequestSummary {
             _ => Operation::Other,
         };
         let key = query.get("prefix").map_or(key, |prefix| prefix).to_owned();
-        Self { client: client.to_owned(), method: request.method().clone(), operation, key }
+        let has_header = |name| request.headers().contains_key(name);
+        let is_conditional = has_header(IF_MATCH) || has_header(IF_NONE_MATCH);
+        let (client, method) = (client.to_owned(), request.method().clone());
+        Self { client, method, operation, key, is_conditional }
     }
 
     /// Returns the key, with its last segment replaced by `*` if that segment contains a digit.

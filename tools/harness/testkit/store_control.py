@@ -109,17 +109,21 @@ class StoreControl:
         self,
         *,
         client: str | None = None,
+        profile: Literal["uniform", "realistic"] | None = None,
         latency_ms: tuple[int, int] | None = None,
         bandwidth: int | None = None,
         read_rate: int | None = None,
         write_rate: int | None = None,
+        key_write_rate: int | None = None,
     ) -> None:
         """Changes the given settings. Bandwidth is in bytes a second; a limit of 0 is unlimited."""
         settings = {
+            "profile": profile,
             "latency_ms": latency_ms,
             "bandwidth": bandwidth,
             "read_rate": read_rate,
             "write_rate": write_rate,
+            "key_write_rate": key_write_rate,
         }
         self.send_command("set_network", client=client, settings=settings)
 

@@ -6,6 +6,8 @@
 mod body;
 pub mod network;
 mod random;
+mod rate_limits;
+mod realistic;
 pub mod rules;
 
 use std::pin::pin;
@@ -68,12 +70,12 @@ impl Exchange {
     async fn serve_request(mut self, request: Request<Body>) {
         let rule = self.emulator.rules.select_rule(&self.summary);
         self.delay_one_way().await;
-        let outcome = match &rule {
-            Some(rule) => self.execute_rule(rule, request).await,
-            None if self.link.is_throttled => {
-                self.buffer_request(request).await.and_then(|_| build_error(S3ErrorCode::SlowDown))
+        let outcome = match (&rule, self.link.refusal.take()) {
+            (Some(rule), _) => self.execute_rule(rule, request).await,
+            (None, Some(code)) => {
+                self.buffer_request(request).await.and_then(|_| build_error(code))
             }
-            None => self.stream_request(request).await,
+            (None, None) => self.stream_request(request).await,
         };
         self.delay_one_way().await;
 

@@ -1,21 +1,38 @@
 //! Latency, bandwidth and request rate limits, for all clients or for one.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::ensure;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use s3s::S3ErrorCode;
 use serde::Deserialize;
 
 use super::random::create_generator;
+use super::rate_limits::{RateLimits, Scope};
+use super::realistic::{self, RunningWrites};
 use crate::request::RequestSummary;
+
+/// How the store behaves without a fault rule.
+#[derive(clap::ValueEnum, Clone, Copy, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreProfile {
+    /// Every request has a latency in one range.
+    Uniform,
+    /// Lognormal latencies by operation, stalls, 503s, 409s, and S3's limits for each prefix.
+    Realistic,
+}
 
 /// A partial set of network parameters. An unset field keeps its previous value.
 #[derive(clap::Args, Clone, Copy, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NetworkSettings {
+    /// `realistic` replaces the latency range, and the limits for each prefix that are not given.
+    #[arg(long, value_enum, env = "PAILFS_EMULATOR_PROFILE")]
+    profile: Option<StoreProfile>,
+
     /// Latency of each request in milliseconds: a uniform range MIN-MAX, or one value.
     #[arg(long, value_name = "MIN-MAX", default_value = "50-150", value_parser = parse_latency)]
     latency_ms: Option<(u32, u32)>,
@@ -31,6 +48,18 @@ pub struct NetworkSettings {
     /// The same limit for PUT, POST and DELETE requests.
     #[arg(long, value_name = "RATE")]
     write_rate: Option<u32>,
+
+    /// The limit of reads for each prefix, which is a key up to its last slash.
+    #[arg(long, value_name = "RATE")]
+    prefix_read_rate: Option<u32>,
+
+    /// The limit of writes for each prefix.
+    #[arg(long, value_name = "RATE")]
+    prefix_write_rate: Option<u32>,
+
+    /// The limit of writes for each key.
+    #[arg(long, value_name = "RATE")]
+    key_write_rate: Option<u32>,
 }
 
 fn parse_latency(text: &str) -> Result<(u32, u32), std::num::ParseIntError> {
@@ -38,38 +67,13 @@ fn parse_latency(text: &str) -> Result<(u32, u32), std::num::ParseIntError> {
     Ok((minimum.parse()?, maximum.parse()?))
 }
 
-/// A token bucket that holds one second of requests.
-struct RateLimiter {
-    rate: f64,
-    token_count: f64,
-    refilled_at: Instant,
-}
-
-impl RateLimiter {
-    fn new(rate: u32) -> Option<Self> {
-        let rate = f64::from(rate);
-        (rate > 0.0).then(|| Self { rate, token_count: rate, refilled_at: Instant::now() })
-    }
-
-    fn acquire_token(&mut self) -> bool {
-        let now = Instant::now();
-        let refill = (now - self.refilled_at).as_secs_f64() * self.rate;
-        self.token_count = (self.token_count + refill).min(self.rate);
-        self.refilled_at = now;
-        let is_available = self.token_count >= 1.0;
-        if is_available {
-            self.token_count -= 1.0;
-        }
-        is_available
-    }
-}
-
 #[derive(Default)]
-struct Profile {
+struct ClientSettings {
+    profile: Option<StoreProfile>,
     latency_ms: Option<(u32, u32)>,
     bandwidth: Option<u64>,
-    read_limiter: Option<RateLimiter>,
-    write_limiter: Option<RateLimiter>,
+    read_limits: RateLimits,
+    write_limits: RateLimits,
 }
 
 /// The network parameters drawn for one request.
@@ -79,13 +83,15 @@ pub struct Link {
     pub one_way_delay: Duration,
     /// Bytes a second, or 0 for unlimited.
     pub bandwidth: u64,
-    pub is_throttled: bool,
+    /// The error that the request gets, unless a rule selects it.
+    pub refusal: Option<S3ErrorCode>,
 }
 
 /// The network between the clients and the store.
 pub struct Network {
-    /// Profiles by client name. The key `None` is the profile of all clients.
-    profiles: Mutex<HashMap<Option<String>, Profile>>,
+    /// Settings by client name. The key `None` has those of all clients.
+    clients: Mutex<HashMap<Option<String>, ClientSettings>>,
+    running_writes: RunningWrites,
     /// Latency generators by client name.
     generators: Mutex<HashMap<String, SmallRng>>,
     seed: u64,
@@ -94,7 +100,12 @@ pub struct Network {
 impl Network {
     /// Creates a network in which `settings` apply to all clients.
     pub fn new(settings: NetworkSettings, seed: u64) -> anyhow::Result<Self> {
-        let network = Self { profiles: Mutex::default(), generators: Mutex::default(), seed };
+        let network = Self {
+            clients: Mutex::default(),
+            running_writes: RunningWrites::default(),
+            generators: Mutex::default(),
+            seed,
+        };
         network.update_settings(None, settings)?;
         Ok(network)
     }
@@ -108,40 +119,53 @@ impl Network {
         if let Some((minimum, maximum)) = settings.latency_ms {
             ensure!(minimum <= maximum, "latency minimum {minimum} exceeds maximum {maximum}");
         }
-        let mut profiles = self.profiles.lock();
-        let profile = profiles.entry(client).or_default();
-        profile.latency_ms = settings.latency_ms.or(profile.latency_ms);
-        profile.bandwidth = settings.bandwidth.or(profile.bandwidth);
-        if let Some(rate) = settings.read_rate {
-            profile.read_limiter = RateLimiter::new(rate);
-        }
-        if let Some(rate) = settings.write_rate {
-            profile.write_limiter = RateLimiter::new(rate);
-        }
+        let mut clients = self.clients.lock();
+        let current = clients.entry(client).or_default();
+        let implied_profile = settings.latency_ms.map(|_| StoreProfile::Uniform);
+        current.profile = settings.profile.or(implied_profile).or(current.profile);
+        current.latency_ms = settings.latency_ms.or(current.latency_ms);
+        current.bandwidth = settings.bandwidth.or(current.bandwidth);
+        let get_default = |rate| {
+            settings.profile.map(|name| if name == StoreProfile::Realistic { rate } else { 0 })
+        };
+        let prefix_read_rate =
+            settings.prefix_read_rate.or(get_default(realistic::PREFIX_READ_RATE));
+        let prefix_write_rate =
+            settings.prefix_write_rate.or(get_default(realistic::PREFIX_WRITE_RATE));
+        current.read_limits.set_rate(Scope::Store, settings.read_rate);
+        current.read_limits.set_rate(Scope::Prefix, prefix_read_rate);
+        current.write_limits.set_rate(Scope::Store, settings.write_rate);
+        current.write_limits.set_rate(Scope::Prefix, prefix_write_rate);
+        current.write_limits.set_rate(Scope::Key, settings.key_write_rate);
         Ok(())
     }
 
-    /// Draws the parameters of one request. A client's latency and bandwidth override those of
-    /// all clients; its rate limits apply in addition to the shared ones.
+    /// Draws the parameters of one request. A client's profile, latency and bandwidth override those
+    /// of all clients; its rate limits apply in addition to the shared ones.
     pub fn draw_link(&self, summary: &RequestSummary) -> Link {
-        let (mut latency_ms, mut bandwidth, mut is_throttled) = (None, None, false);
-        let mut profiles = self.profiles.lock();
+        let (mut profile, mut latency_ms, mut bandwidth) = (None, None, None);
+        let (mut clients, mut is_throttled) = (self.clients.lock(), false);
         for name in [Some(summary.client.clone()), None] {
-            let Some(profile) = profiles.get_mut(&name) else { continue };
-            latency_ms = latency_ms.or(profile.latency_ms);
-            bandwidth = bandwidth.or(profile.bandwidth);
+            let Some(settings) = clients.get_mut(&name) else { continue };
+            profile = profile.or(settings.profile);
+            latency_ms = latency_ms.or(settings.latency_ms);
+            bandwidth = bandwidth.or(settings.bandwidth);
             let is_read = summary.method.is_safe();
-            let limiter =
-                if is_read { &mut profile.read_limiter } else { &mut profile.write_limiter };
-            is_throttled =
-                is_throttled || limiter.as_mut().is_some_and(|limiter| !limiter.acquire_token());
+            let limits =
+                if is_read { &mut settings.read_limits } else { &mut settings.write_limits };
+            is_throttled = is_throttled || !limits.acquire_tokens(&summary.key);
         }
-        let (minimum, maximum) = latency_ms.unwrap_or_default();
         let mut generators = self.generators.lock();
         let generator = generators
             .entry(summary.client.clone())
             .or_insert_with_key(|client| create_generator(self.seed, client));
-        let latency = Duration::from_millis(generator.random_range(minimum..=maximum).into());
-        Link { one_way_delay: latency / 2, bandwidth: bandwidth.unwrap_or(0), is_throttled }
+        let (latency, refusal) = if profile == Some(StoreProfile::Realistic) {
+            realistic::draw_behavior(summary, &self.running_writes, generator)
+        } else {
+            let (minimum, maximum) = latency_ms.unwrap_or_default();
+            (Duration::from_millis(generator.random_range(minimum..=maximum).into()), None)
+        };
+        let refusal = is_throttled.then_some(S3ErrorCode::SlowDown).or(refusal);
+        Link { one_way_delay: latency / 2, bandwidth: bandwidth.unwrap_or(0), refusal }
     }
 }

@@ -54,6 +54,20 @@ async fn write_rate_throttles_only_the_writes_of_its_client() {
 }
 
 #[tokio::test]
+async fn key_and_prefix_rates_throttle_only_their_key_and_prefix() {
+    for (option, other_key) in
+        [("--key-write-rate=1", "a/other"), ("--prefix-write-rate=1", "b/key")]
+    {
+        let server = Server::start_with_arguments(&["--latency-ms=0", option]);
+        let client = server.create_client("a");
+        let puts = (0..50).map(|_| put_object(&client, "a/key", "", PutMode::Overwrite));
+        let refused_put = join_all(puts).await.into_iter().find(Result::is_err);
+        assert_error_contains(refused_put.unwrap(), "SlowDown");
+        put_object(&client, other_key, "", PutMode::Overwrite).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn counters_attribute_requests_to_listeners_and_omit_the_bypass() {
     let store = Server::start();
     let proxy = store.start_proxy();
