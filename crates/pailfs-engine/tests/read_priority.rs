@@ -10,7 +10,7 @@ use bytes::Bytes;
 use common::MemoryBackend;
 use futures::future::try_join_all;
 use pailfs_engine::{Batch, ChunkKey, FileId, Options, Priority, Snapshot, Writer};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// As many as the prefetcher has in flight with the default memory limit.
@@ -44,11 +44,12 @@ async fn open_snapshot(options: Options, chunk_bytes: usize) -> (Arc<MemoryBacke
     (backend, Snapshot::new_unprotected(&volume, manifest))
 }
 
-/// Lowers the limits of foreground and background reads to their minimum.
+/// Lowers the limit of reads to one request in flight.
 async fn throttle_reads(backend: &MemoryBackend, snapshot: &Snapshot) {
     let store = snapshot.get_volume().get_store().with_priority(Priority::Foreground);
     backend.is_throttling_gets.store(true, Relaxed);
-    store.get("manifest").await.expect_err("every attempt is throttled");
+    let reads = try_join_all((0..32).map(|_| store.get("manifest")));
+    timeout(ROUND_TRIP * 3 / 2, reads).await.expect_err("every attempt is throttled");
     backend.is_throttling_gets.store(false, Relaxed);
 }
 

@@ -67,7 +67,7 @@ impl Attempt<'_> {
         let mut requests = Requests::new();
         requests
             .add_request(Transfer::new(self.progress, self.needs_new_connection), start_request);
-        let mut hedge_delay = (health.get_latency() * 5 / 2).max(MIN_HEDGE_DELAY)
+        let mut hedge_delay = (health.get_latency(self.call.is_write) * 5 / 2).max(MIN_HEDGE_DELAY)
             + Duration::from_secs_f64(self.call.expected_bytes as f64 / FAST_BYTES_PER_SECOND);
         // When any request last transferred a byte, and when one last exceeded `max_offset`.
         let (mut progressed_at, mut advanced_at) = (requests.last_sent_at, requests.last_sent_at);
@@ -170,7 +170,9 @@ impl Attempt<'_> {
         // A caller that wants one attempt overlaps its own calls.
         let may_hedge = self.call.may_hedge && !self.call.policy.timeout.is_zero();
         // More copies of a data request would add to the congestion that slows it.
-        may_hedge && (!self.progress.is_data || (request_count == 1 && self.limiter.try_hedge()))
+        let has_capacity =
+            || request_count == 1 && !self.executor.get_adaptive_limit(self.call).is_converging();
+        may_hedge && (!self.progress.is_data || (has_capacity() && self.limiter.try_hedge()))
     }
 }
 

@@ -38,7 +38,15 @@ pub enum StoreError {
 /// Ends the message of a reply that a proxy sends both to limit the rate and for a store that is down.
 pub(crate) const AMBIGUOUS_REPLY_SUFFIX: &str = ", or is down behind a proxy";
 
+/// Ends the message of a refusal that every repeat of the request would get too.
+pub(crate) const PERMANENT_REFUSAL_SUFFIX: &str = "; a retry cannot succeed";
+
 impl StoreError {
+    /// Whether the refusal is due to the request or its object, and not to the credentials.
+    pub(crate) fn is_permanent_refusal(&self) -> bool {
+        matches!(self, Self::Rejected(cause) if cause.ends_with(PERMANENT_REFUSAL_SUFFIX))
+    }
+
     /// Whether the error counts as throttling, but can also mean an outage, and so is not waited for
     /// as long.
     pub fn is_ambiguous_throttling(&self) -> bool {

@@ -55,7 +55,8 @@ struct State {
     is_throttling: bool,
     is_read_rejected: bool,
     last_error: Option<String>,
-    latency: Option<Duration>,
+    /// The moving averages of reads and of writes.
+    latencies: [Option<Duration>; 2],
     /// When the store last processed a write.
     written_at: Option<Instant>,
     last_write_error: Option<String>,
@@ -175,15 +176,17 @@ impl Health {
 
     /// Adds a sample to the moving average. Outliers are clamped, so that a stall does not
     /// postpone hedging for the requests that follow it.
-    pub fn record_latency(&self, sample: Duration) {
-        let mut state = self.0.lock();
-        let average = state.latency.unwrap_or(INITIAL_LATENCY);
+    pub fn record_latency(&self, is_write: bool, sample: Duration) {
+        let latency = &mut self.0.lock().latencies[usize::from(is_write)];
+        let average = latency.unwrap_or(INITIAL_LATENCY);
         let sample = sample.min(average * 4 + Duration::from_millis(1));
-        state.latency = Some((average * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING);
+        *latency = Some((average * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING);
     }
 
-    pub fn get_latency(&self) -> Duration {
-        self.0.lock().latency.unwrap_or(INITIAL_LATENCY)
+    /// A process that rarely writes has few samples of writes, which are no faster than its reads.
+    pub fn get_latency(&self, is_write: bool) -> Duration {
+        let [read, write] = self.0.lock().latencies.map(|value| value.unwrap_or(INITIAL_LATENCY));
+        if is_write { write.max(read) } else { read }
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {

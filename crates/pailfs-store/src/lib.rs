@@ -3,6 +3,7 @@
 //! A [`Backend`] makes exactly one attempt at a request. A [`Store`] adds the policy. Keys are
 //! relative to the volume's prefix, and this crate knows nothing about what they hold.
 
+mod adaptive_limit;
 mod attempt;
 mod azure;
 mod azure_listing;
@@ -24,6 +25,8 @@ mod retry;
 mod s3;
 mod sent_writes;
 mod store;
+#[cfg(test)]
+mod throttling_tests;
 mod url;
 mod window;
 

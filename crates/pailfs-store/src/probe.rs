@@ -1,9 +1,10 @@
 //! Requests that test the store: whether its conditions are atomic, its time, and whether it is up.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
@@ -13,7 +14,8 @@ use crate::{Condition, ETag, Object, Result, RetryPolicy, Store, StoreError};
 /// Holds short-lived objects only. One that outlives its process can be deleted.
 pub const PROBE_PREFIX: &str = "probes/";
 
-const KEY_COUNT: usize = 3;
+/// The number of races for each of the two conditions.
+const RACE_COUNT: usize = 3;
 const RACER_COUNT: usize = 8;
 /// Some stores check the condition and then receive the body, so a larger body widens the race.
 const RACER_BODY_BYTES: usize = 16 << 10;
@@ -27,6 +29,13 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(45);
 pub(crate) struct ProbeDeletes {
     tasks: TaskTracker,
     last_error: Mutex<Option<StoreError>>,
+}
+
+fn describe_rejection(header: &str, racer_count: usize) -> StoreError {
+    StoreError::Unsupported(format!(
+        "it rejects a PUT whose {header} condition is true \
+         (0 of {racer_count} conflicting conditional writes succeeded)"
+    ))
 }
 
 impl Store {
@@ -87,11 +96,17 @@ impl Store {
 
     /// Races conditional writes, and fails unless exactly one of them wins.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
-        let keys: Vec<String> = (0..KEY_COUNT).map(|_| self.generate_probe_key()).collect();
+        // Each race has its own key, since some stores accept only one write a second to a key.
+        let keys: Vec<String> = (0..2 * RACE_COUNT).map(|_| self.generate_probe_key()).collect();
         let store = self.with_opening_policy();
-        let results = join_all(keys.iter().map(|key| store.probe_key(key))).await;
+        let (creations, replacements) = join(
+            join_all(keys[..RACE_COUNT].iter().map(|key| store.race_creations(key, RACER_COUNT))),
+            join_all(keys[RACE_COUNT..].iter().map(|key| store.race_replacements(key))),
+        )
+        .await;
         self.start_probe_delete(keys);
-        let result: Result<()> = results.into_iter().collect();
+        let result: Result<()> =
+            creations.into_iter().map(|result| result.map(drop)).chain(replacements).collect();
         if result.is_err() {
             self.backend.set_omits_etag_quotes(false);
             drop(self.wait_for_probe_deletes().await);
@@ -117,22 +132,20 @@ impl Store {
         Ok(true)
     }
 
-    async fn probe_key(&self, key: &str) -> Result<()> {
-        let describe_rejection = |header: &str| {
-            StoreError::Unsupported(format!(
-                "it rejects a PUT whose {header} condition is true \
-                 (0 of {RACER_COUNT} conflicting conditional writes succeeded)"
-            ))
-        };
-        let etag = self.race_writes(key, &Condition::IfAbsent, "If-None-Match").await?;
-        let condition =
-            Condition::IfMatch(etag.ok_or_else(|| describe_rejection("If-None-Match"))?);
-        if self.race_writes(key, &condition, "If-Match").await?.is_some() {
+    async fn race_creations(&self, key: &str, racer_count: usize) -> Result<ETag> {
+        let etag =
+            self.race_writes(key, &Condition::IfAbsent, "If-None-Match", racer_count).await?;
+        etag.ok_or_else(|| describe_rejection("If-None-Match", racer_count))
+    }
+
+    async fn race_replacements(&self, key: &str) -> Result<()> {
+        let condition = Condition::IfMatch(self.race_creations(key, 1).await?);
+        if self.race_writes(key, &condition, "If-Match", RACER_COUNT).await?.is_some() {
             return Ok(());
         }
         self.backend.set_omits_etag_quotes(true);
-        let etag = self.race_writes(key, &condition, "If-Match").await?;
-        etag.map(drop).ok_or_else(|| describe_rejection("If-Match"))
+        let etag = self.race_writes(key, &condition, "If-Match", RACER_COUNT).await?;
+        etag.map(drop).ok_or_else(|| describe_rejection("If-Match", RACER_COUNT))
     }
 
     /// Returns the ETag of the only write that succeeded, or `None` if none did.
@@ -141,18 +154,21 @@ impl Store {
         key: &str,
         condition: &Condition,
         header: &str,
+        racer_count: usize,
     ) -> Result<Option<ETag>> {
-        let bodies: Vec<Bytes> = (0..RACER_COUNT).map(|_| self.generate_racer_body()).collect();
-        let racers = bodies.iter().map(|body| self.try_write(key, body, condition));
+        let bodies: Vec<Bytes> = (0..racer_count).map(|_| self.generate_racer_body()).collect();
+        let has_loser = AtomicBool::new(false);
+        let racers = bodies.iter().map(|body| self.try_write(key, body, condition, &has_loser));
         let mut winners: Vec<ETag> = try_join_all(racers).await?.into_iter().flatten().collect();
         if winners.len() > 1 {
-            let fault = match self.try_write(key, &self.generate_racer_body(), condition).await? {
+            let (body, has_loser) = (self.generate_racer_body(), AtomicBool::new(false));
+            let fault = match self.try_write(key, &body, condition, &has_loser).await? {
                 Some(_) => format!("it ignores the {header} condition of a PUT"),
                 None => format!("it does not apply the {header} condition of a PUT atomically"),
             };
             let count = winners.len();
             return Err(StoreError::Unsupported(format!(
-                "{fault} ({count} of {RACER_COUNT} conflicting conditional writes succeeded)"
+                "{fault} ({count} of {racer_count} conflicting conditional writes succeeded)"
             )));
         }
         if let Some(etag) = winners.pop() {
@@ -168,14 +184,28 @@ impl Store {
         pattern.repeat(RACER_BODY_BYTES / pattern.len()).into()
     }
 
+    /// Returns `None` if the write has lost, or is throttled once the race `has_loser`. Its retry
+    /// would be in no race, and some stores accept only one write a second to a key.
     async fn try_write(
         &self,
         key: &str,
         body: &Bytes,
         condition: &Condition,
+        has_loser: &AtomicBool,
     ) -> Result<Option<ETag>> {
-        match self.write(key, body, condition).await {
-            Err(StoreError::PreconditionFailed(_)) => Ok(None),
+        let send = || async {
+            match self.backend.put(key, body.clone(), condition).await {
+                Err(StoreError::Throttled(_)) if has_loser.load(Relaxed) => {
+                    Err(StoreError::PreconditionFailed(key.into()))
+                }
+                result => result,
+            }
+        };
+        match self.execute_write(key, body.len() as u64, send).await {
+            Err(StoreError::PreconditionFailed(_)) => {
+                has_loser.store(true, Relaxed);
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }

@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
+use crate::adaptive_limit::{AdaptiveLimit, AdaptivePermit};
 use crate::attempt::{Attempt, Outcome};
 use crate::health::Health;
-use crate::limiter::{Limiter, Permit};
+use crate::limiter::Limiter;
 use crate::progress::{CallProgress, Direction};
 use crate::window::{LinkState, Queue, WindowPermit};
 use crate::{LatencyHistogram, Platform, Priority, Result, SharedPriority, StoreError};
@@ -32,7 +34,7 @@ pub struct RetryPolicy {
     pub timeout: Duration,
     /// How long an attempt waits while no byte of its request or its reply is transferred.
     pub reply_timeout: Duration,
-    /// Whether to retry refusals too. Credentials that worked before usually come back.
+    /// Whether to retry refusals too, except permanent ones. Credentials that worked before usually come back.
     pub retry_rejections: bool,
 }
 
@@ -93,10 +95,16 @@ pub(crate) struct Executor {
     writes: Limiter,
     scans: Limiter,
     background: Limiter,
+    read_limit: AdaptiveLimit,
+    write_limit: AdaptiveLimit,
 }
 
-/// An attempt's shares of the concurrency limit and of the window.
-type Permits<'a> = (Permit<'a>, WindowPermit<'a>);
+/// An attempt's shares of the window and of the concurrency limits.
+struct Permits<'a> {
+    _window: WindowPermit<'a>,
+    _limiter: SemaphorePermit<'a>,
+    adaptive: AdaptivePermit<'a>,
+}
 
 impl Executor {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
@@ -111,6 +119,8 @@ impl Executor {
             writes: Limiter::new(MAX_WRITES),
             scans: Limiter::new(MAX_SCAN_READS),
             background: Limiter::new(MAX_BACKGROUND_REQUESTS),
+            read_limit: AdaptiveLimit::default(),
+            write_limit: AdaptiveLimit::default(),
         }
     }
 
@@ -153,8 +163,12 @@ impl Executor {
             }
             has_timed_out = is_timeout;
             let policy = self.get_policy(call);
+            // No caller waits for such a call, and its error would end a writer that still commits.
+            let is_maintenance = call.priority.get_current() == Priority::Background
+                && policy.timeout == Duration::MAX;
             let call_timeout = match error {
                 StoreError::Rejected(_) if !policy.retry_rejections => return Err(error),
+                _ if error.is_permanent_refusal() && !is_maintenance => return Err(error),
                 StoreError::Throttled(_) if !error.is_ambiguous_throttling() => {
                     policy.timeout.max(MIN_THROTTLING_TIMEOUT)
                 }
@@ -167,7 +181,7 @@ impl Executor {
                 attempt_timeout = (attempt_timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
             }
             tracing::debug!(%error, attempt_index, "retrying a request");
-            let backoff = self.choose_backoff(call.priority.get_current(), attempt_index);
+            let backoff = self.choose_backoff(call.priority.get_current(), &error, attempt_index);
             elapsed += match call.reservation.filter(|_| elapsed >= RESERVATION_TIMEOUT) {
                 Some(reservation) => {
                     let released_at = Instant::now();
@@ -200,16 +214,26 @@ impl Executor {
         if call.is_write { &self.uploads } else { &self.downloads }
     }
 
+    pub fn get_adaptive_limit(&self, call: Call<'_>) -> &AdaptiveLimit {
+        if call.is_write { &self.write_limit } else { &self.read_limit }
+    }
+
     /// The result can change during a call, when a concurrent one gets the store's first answer.
     fn get_policy(&self, call: Call<'_>) -> RetryPolicy {
         let fails_fast = call.is_policy_deferred && self.health.count_answers() == 0;
         if fails_fast { RetryPolicy::FAIL_FAST } else { call.policy }
     }
 
-    fn choose_backoff(&self, priority: Priority, attempt_index: u32) -> Duration {
+    fn choose_backoff(
+        &self,
+        priority: Priority,
+        error: &StoreError,
+        attempt_index: u32,
+    ) -> Duration {
         let (first_ms, max_ms) = match priority {
             Priority::Control => (10, 400),
-            // A query or an advance waits for it, and the limiter bounds the request rate.
+            // A query or an advance waits for it, and the adaptive limit bounds the request rate.
+            Priority::Foreground if matches!(error, StoreError::Throttled(_)) => (2, 1000),
             Priority::Foreground => (50, 1000),
             Priority::Scan | Priority::Background => (50, 3000),
         };
@@ -218,17 +242,19 @@ impl Executor {
     }
 
     /// Waits in the queue of the call's current priority. A control request needs no permits.
-    async fn admit_attempt(&self, call: Call<'_>) -> (&Limiter, Option<Permits<'_>>) {
+    async fn admit_attempt<'a>(&'a self, call: Call<'_>) -> (&'a Limiter, Option<Permits<'a>>) {
         let window = &self.get_direction(call).window;
-        // The window comes first, so that the limiter's permits are held by requests in flight.
+        // The adaptive limit comes last, so that its permits are held by requests in flight.
+        let acquire_permits = async |priority, queue, limiter: &'a Limiter| Permits {
+            _window: window.acquire(queue, call.expected_bytes).await,
+            _limiter: limiter.acquire().await,
+            adaptive: self.get_adaptive_limit(call).acquire(priority).await,
+        };
         for (priority, queue, limiter) in [
             (Priority::Scan, Queue::Scan, &self.scans),
             (Priority::Background, Queue::Background, &self.background),
         ] {
-            let admission = async {
-                let window_permit = window.acquire(queue, call.expected_bytes).await;
-                (limiter.acquire().await, window_permit)
-            };
+            let admission = acquire_permits(priority, queue, limiter);
             if let Some(permits) = call.priority.run_while_at(priority, admission).await {
                 return (limiter, Some(permits));
             }
@@ -238,17 +264,20 @@ impl Executor {
             return (limiter, None);
         }
         let queue = Queue::select_foreground(call.is_write, call.expected_bytes);
-        let window_permit = window.acquire(queue, call.expected_bytes).await;
-        (limiter, Some((limiter.acquire().await, window_permit)))
+        (limiter, Some(acquire_permits(Priority::Foreground, queue, limiter).await))
     }
 
-    /// Checks the store once in each `interval`, and returns its error when it is unreachable.
-    async fn wait_for_outage(&self, interval: Duration) -> StoreError {
+    /// Checks the store once in each `interval`, and returns its error when it is unreachable, or
+    /// throttles every request like `call`.
+    async fn wait_for_outage(&self, call: Call<'_>, interval: Duration) -> StoreError {
         loop {
             sleep(interval).await;
             if !self.is_reachable() {
                 let cause = self.health.get_last_error().unwrap_or_default();
                 return StoreError::Unreachable(format!("earlier requests are failing ({cause})"));
+            }
+            if let Some(error) = self.get_adaptive_limit(call).find_total_throttling(interval) {
+                return error;
             }
         }
     }
@@ -265,10 +294,10 @@ impl Executor {
         F: Future<Output = Result<T>>,
     {
         // In an outage the queue does not move, and its calls must still reach their timeouts.
-        let (limiter, _permits) = tokio::select! {
+        let (limiter, permits) = tokio::select! {
             biased;
             admission = self.admit_attempt(call) => admission,
-            error = self.wait_for_outage(timeout) => {
+            error = self.wait_for_outage(call, timeout) => {
                 return AttemptResult { result: Err(error), was_paused: false, is_timeout: false };
             }
         };
@@ -295,22 +324,20 @@ impl Executor {
             .record_duration(now - started_at);
         self.health.record_outcome(call.is_write, result.as_ref().err(), started_at..now);
         match &result {
-            Err(StoreError::Throttled(_)) => {
-                limiter.record_overload(started_at, now);
-                // These requests share the store's request budget with all others.
-                self.scans.record_overload(started_at, now);
-                self.background.record_overload(started_at, now);
+            Err(error @ StoreError::Throttled(_)) => {
+                permits.inspect(|permits| permits.adaptive.record_throttling(error));
             }
             Err(error) if !error.is_definite() => {}
             _ => {
                 limiter.record_success();
+                permits.inspect(|permits| permits.adaptive.record_success());
                 if !progress.is_data && !call.is_write {
                     self.record_poll_reply();
                 }
                 let has_queued = progress.is_data
                     && progress.direction.window.get_link_state() == LinkState::Saturated;
                 if call.expected_bytes <= MAX_LATENCY_SAMPLE_BYTES && !was_paused && !has_queued {
-                    self.health.record_latency(now - started_at);
+                    self.health.record_latency(call.is_write, now - started_at);
                 }
             }
         }
@@ -353,7 +380,13 @@ mod tests {
     #[tokio::test]
     async fn a_foreground_read_does_not_queue_behind_background_reads_after_congestion() {
         let executor = Executor::new(Arc::new(SystemPlatform::default()));
-        executor.reads.record_overload(Duration::ZERO, Duration::ZERO);
+        for _ in 0..MAX_READS {
+            let permit = executor.read_limit.acquire(Priority::Foreground).await;
+            permit.record_throttling(&StoreError::Throttled("503".into()));
+            if executor.read_limit.is_converging() {
+                break;
+            }
+        }
         let [background, foreground] = [Priority::Background, Priority::Foreground].map(Into::into);
         let start_background_read =
             |_| executor.execute(describe_read(&background), pending::<Result<()>>);

@@ -144,9 +144,9 @@ impl Store {
         (self.executor.read_latency.get_counts(), self.executor.write_latency.get_counts())
     }
 
-    /// Returns the moving average of the latency of small requests.
+    /// Returns the moving average of the latency of small reads.
     pub fn get_latency(&self) -> Duration {
-        self.executor.health.get_latency()
+        self.executor.health.get_latency(false)
     }
 
     /// Returns false while consecutive requests fail, the last of them recently. A throttling store

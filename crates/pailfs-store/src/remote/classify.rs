@@ -8,11 +8,22 @@ use std::error::Error;
 
 use object_store::RetryError;
 
-use crate::error::AMBIGUOUS_REPLY_SUFFIX;
+use crate::error::{AMBIGUOUS_REPLY_SUFFIX, PERMANENT_REFUSAL_SUFFIX};
 use crate::{StoreError, VolumeUrl};
 
 const THROTTLING_CODE_PARTS: [&str; 5] =
     ["SlowDown", "Throttl", "ServerBusy", "TooManyRequest", "RequestLimitExceeded"];
+/// In lower case: parts of the codes and reason phrases of a 409 that no concurrent request caused.
+const PERMANENT_CONFLICT_PARTS: [&str; 8] = [
+    "immutab",
+    "archived",
+    "rehydrat",
+    "snapshots",
+    "disabled",
+    "beingdeleted",
+    "invalidblobtype",
+    "directorynotempty",
+];
 
 pub(crate) fn classify_error(
     endpoint: &str,
@@ -30,8 +41,8 @@ pub(crate) fn classify_error(
         return classify_status(url, key, status.as_u16(), code);
     }
     let cause = chain.last().map_or_else(String::new, ToString::to_string);
-    if let Some(code) = parse_delete_error_code(&cause) {
-        return classify_status(url, key, 200, code);
+    if let Some((status, code)) = parse_delete_error(&cause) {
+        return classify_status(url, key, status, code);
     }
     if cause.starts_with("Received redirect") {
         return classify_status(url, key, 301, "PermanentRedirect");
@@ -39,11 +50,32 @@ pub(crate) fn classify_error(
     StoreError::Unreachable(format!("request for {url}/{key} to {endpoint} failed: {cause}"))
 }
 
-/// `object_store` exposes the error of one key of a bulk delete only as a message.
-fn parse_delete_error_code(message: &str) -> Option<&str> {
-    let (_, code) =
-        message.strip_prefix("DeleteObjects request failed for key")?.rsplit_once("(code: ")?;
-    code.strip_suffix(')')
+/// `object_store` exposes the error of one key of a bulk delete only as a message. Returns its
+/// status and its code. S3 has no status for a key, and Azure a reason phrase instead of a code.
+fn parse_delete_error(message: &str) -> Option<(u16, &str)> {
+    let (description, code) = message.strip_suffix(')')?.rsplit_once(" (code: ")?;
+    if description.starts_with("DeleteObjects request failed for key") {
+        return Some((200, code));
+    }
+    let (_, reason) =
+        description.strip_prefix("Bulk delete request failed for key")?.rsplit_once(": ")?;
+    // An unknown code of a 500 would count as throttling.
+    Some((code.parse().ok()?, if code == "500" { "" } else { reason }))
+}
+
+/// Returns the cause of a refusal that is due to the request or to the state of its object.
+fn find_permanent_cause(status: u16, code: &str) -> Option<&'static str> {
+    let has_part = |part| code.to_lowercase().contains(part);
+    let is_locked = match (status, code) {
+        (413, _) | (_, "EntityTooLarge") => {
+            return Some("the request body exceeds a size limit of the store or of a gateway");
+        }
+        (409, _) => PERMANENT_CONFLICT_PARTS.into_iter().any(has_part),
+        // These are the results of Object Lock for one key of a bulk delete.
+        (200, "InvalidRequest" | "MethodNotAllowed") => true,
+        (_, code) => matches!(code, "InvalidObjectState" | "ObjectLocked"),
+    };
+    is_locked.then_some("the object or its bucket is immutable, archived or disabled")
 }
 
 /// Returns the text of the first XML element `name` in `body`, or an empty one.
@@ -71,6 +103,9 @@ fn is_throttling(status: u16, code: &str) -> bool {
 
 pub(crate) fn classify_status(url: &VolumeUrl, key: &str, status: u16, code: &str) -> StoreError {
     let reply = format!("HTTP {status} {code} for {url}/{key}");
+    if let Some(cause) = find_permanent_cause(status, code) {
+        return StoreError::Rejected(format!("{cause} ({reply}){PERMANENT_REFUSAL_SUFFIX}"));
+    }
     match (status, code) {
         (_, "NoSuchBucket" | "ContainerNotFound") => {
             StoreError::Rejected(format!("bucket {} does not exist ({reply})", url.bucket))
@@ -147,7 +182,40 @@ mod tests {
 
     #[test]
     fn conflict_is_transient() {
-        assert!(!classify(409, "<Code>ConditionalRequestConflict</Code>").is_definite());
+        for code in ["ConditionalRequestConflict", "OperationAborted", "Unlisted", ""] {
+            let error = classify(409, &format!("<Code>{code}</Code>"));
+            assert!(matches!(error, StoreError::Throttled(_)), "{error}");
+        }
+    }
+
+    #[test]
+    fn only_a_refusal_of_the_request_or_the_object_is_permanent() {
+        for (status, code, is_permanent) in [
+            (413, "", true),
+            (400, "EntityTooLarge", true),
+            (409, "BlobImmutableDueToPolicy", true),
+            (409, "BlobArchived", true),
+            (409, "ContainerBeingDeleted", true),
+            (403, "InvalidObjectState", true),
+            (403, "AccessDenied", false),
+            (400, "ExpiredToken", false),
+        ] {
+            let error = classify(status, &format!("<Code>{code}</Code>"));
+            assert_eq!(error.is_permanent_refusal(), is_permanent, "{error}");
+        }
+    }
+
+    #[test]
+    fn classifies_the_result_for_one_blob_of_a_batch() {
+        let classify_result = |status: u16, reason: &str| {
+            let message =
+                format!("Bulk delete request failed for key v/a: {reason} (code: {status})");
+            classify_error("", &"az://b/v".parse().unwrap(), "a", &std::io::Error::other(message))
+        };
+        assert!(matches!(classify_result(403, "Forbidden"), StoreError::Rejected(_)));
+        assert!(matches!(classify_result(503, "The server is busy."), StoreError::Throttled(_)));
+        assert!(matches!(classify_result(500, "Internal Error"), StoreError::Unreachable(_)));
+        assert!(classify_result(409, "The blob is immutable.").is_permanent_refusal());
     }
 
     #[test]

@@ -1,0 +1,230 @@
+//! The whole policy against models of a store that throttles, in simulated time.
+
+use std::cell::{Cell, RefCell};
+use std::future::{pending, ready};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join, join_all};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt, SeedableRng};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::retry::{Call, Executor};
+use crate::{Platform, Priority, Result, RetryPolicy, StoreError};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct SeededPlatform(Instant, Mutex<StdRng>);
+
+impl Platform for SeededPlatform {
+    fn get_time(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.1.lock().next_u64()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+fn create_executor(seed: u64) -> Executor {
+    Executor::new(Arc::new(SeededPlatform(Instant::now(), StdRng::seed_from_u64(seed).into())))
+}
+
+async fn execute_call<F: Future<Output = Result<()>>>(
+    executor: &Executor,
+    (priority, is_write): (Priority, bool),
+    send: impl Fn() -> F,
+) -> Result<()> {
+    let call = Call {
+        priority: &priority.into(),
+        reservation: None,
+        policy: RetryPolicy::persist_for(60 * SECOND),
+        is_policy_deferred: false,
+        is_write,
+        may_hedge: true,
+        expected_bytes: 0,
+        has_exact_size: true,
+    };
+    executor.execute(call, send).await
+}
+
+const LOOKUP: (Priority, bool) = (Priority::Foreground, false);
+
+/// A store with a latency of 50-150 ms.
+struct ModelStore {
+    /// Requests a second, with a burst of one second.
+    max_rate: Cell<f64>,
+    throttling_probability: Cell<f64>,
+    tokens: Cell<(f64, Instant)>,
+    random: RefCell<StdRng>,
+    request_count: Cell<u32>,
+    success_count: Cell<u32>,
+}
+
+impl ModelStore {
+    fn new(max_rate: f64, throttling_probability: f64) -> Self {
+        Self {
+            max_rate: max_rate.into(),
+            throttling_probability: throttling_probability.into(),
+            tokens: (max_rate, Instant::now()).into(),
+            random: StdRng::seed_from_u64(0).into(),
+            request_count: 0.into(),
+            success_count: 0.into(),
+        }
+    }
+
+    async fn serve_request(&self) -> Result<()> {
+        let ((token_count, refilled_at), max_rate) = (self.tokens.get(), self.max_rate.get());
+        let token_count =
+            max_rate.min(token_count + refilled_at.elapsed().as_secs_f64() * max_rate);
+        let is_served = token_count >= 1.0
+            && !self.random.borrow_mut().random_bool(self.throttling_probability.get());
+        self.tokens.set((token_count - f64::from(is_served), Instant::now()));
+        self.request_count.update(|count| count + 1);
+        self.success_count.update(|count| count + u32::from(is_served));
+        let latency = Duration::from_millis(self.random.borrow_mut().random_range(50..=150));
+        sleep(latency).await;
+        if is_served { Ok(()) } else { Err(StoreError::Throttled("503".into())) }
+    }
+
+    /// Reads in a loop on `thread_count` threads for `seconds`. Returns the calls' sorted durations.
+    async fn run_reads(
+        &self,
+        executor: &Executor,
+        priority: Priority,
+        thread_count: usize,
+        seconds: u32,
+    ) -> Vec<Duration> {
+        let durations = RefCell::new(Vec::new());
+        let run_thread = async |_| loop {
+            let started_at = Instant::now();
+            drop(execute_call(executor, (priority, false), || self.serve_request()).await);
+            durations.borrow_mut().push(started_at.elapsed());
+        };
+        timeout(seconds * SECOND, join_all((0..thread_count).map(run_thread))).await.unwrap_err();
+        durations.borrow_mut().sort();
+        durations.into_inner()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn daemons_converge_on_a_request_limit_and_recover() {
+    for (daemon_count, thread_count, max_rate, max_ratio) in [
+        (1, 16, 30.0, 1.3),
+        (6, 8, 30.0, 1.3),
+        (1, 200, 200.0, 1.3),
+        (20, 32, 400.0, 1.3),
+        // A daemon with few threads can take this for throttling that is independent of the rate.
+        (60, 4, 600.0, 2.0),
+    ] {
+        let store = ModelStore::new(max_rate, 0.0);
+        let executors: Vec<_> = (0..daemon_count).map(create_executor).collect();
+        let run_daemons = async |seconds| {
+            let run_daemon =
+                |executor| store.run_reads(executor, Priority::Foreground, thread_count, seconds);
+            let durations = join_all(executors.iter().map(run_daemon)).await;
+            let get_rate = |count: &Cell<u32>| f64::from(count.take()) / f64::from(seconds);
+            let min_call_count = durations.iter().map(Vec::len).min().unwrap();
+            (get_rate(&store.request_count), get_rate(&store.success_count), min_call_count)
+        };
+        run_daemons(3).await;
+        let (request_rate, success_rate, min_call_count) = run_daemons(60).await;
+        assert!(request_rate < max_ratio * max_rate, "request_rate={request_rate}");
+        assert!(success_rate > 0.9 * max_rate, "success_rate={success_rate}");
+        assert!(min_call_count > 200, "min_call_count={min_call_count}");
+
+        store.max_rate.set(1e9);
+        run_daemons(10).await;
+        let unlimited_rate = (daemon_count as usize * thread_count * 10) as f64;
+        assert!(run_daemons(2).await.1 > 0.9 * unlimited_rate);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_that_is_independent_of_the_rate_costs_only_retries() {
+    let (store, executor) = (ModelStore::new(1e9, 0.3), create_executor(0));
+    let durations = store.run_reads(&executor, Priority::Foreground, 32, 120).await;
+    let p99 = durations[durations.len() * 99 / 100];
+    assert!(p99 < SECOND * 6 / 10, "p99={p99:?}");
+
+    for (probability, min_call_count) in [(0.5, 300), (0.7, 100)] {
+        store.throttling_probability.set(probability);
+        let call_count = store.run_reads(&executor, Priority::Foreground, 32, 60).await.len();
+        assert!(call_count > min_call_count, "call_count={call_count}");
+    }
+
+    store.throttling_probability.set(0.3);
+    store.run_reads(&executor, Priority::Foreground, 32, 90).await;
+    let durations = store.run_reads(&executor, Priority::Foreground, 32, 10).await;
+    assert!(durations[durations.len() * 99 / 100] < SECOND * 7 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_and_lookups_do_not_wait_for_prefetches_under_a_request_limit() {
+    let (store, executor) = (ModelStore::new(30.0, 0.0), create_executor(0));
+    let measure_call = async |priority| {
+        sleep(SECOND).await;
+        let started_at = Instant::now();
+        execute_call(&executor, (priority, false), || store.serve_request()).await.unwrap();
+        started_at.elapsed()
+    };
+    let check_calls = async {
+        for priority in [Priority::Control, Priority::Foreground].repeat(20) {
+            let duration = measure_call(priority).await;
+            assert!(duration < SECOND, "{priority:?}: {duration:?}");
+        }
+    };
+    join(store.run_reads(&executor, Priority::Background, 500, 60), check_calls).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_calls_reach_their_timeout_if_every_request_is_throttled() {
+    let (store, executor) = (ModelStore::new(1e9, 1.0), create_executor(0));
+    let calls = (0..1000).map(|_| execute_call(&executor, LOOKUP, || store.serve_request()));
+    let results = timeout(90 * SECOND, join_all(calls)).await.unwrap();
+    assert!(results.iter().all(|result| matches!(result, Err(StoreError::Throttled(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_read_is_hedged_although_one_key_is_always_throttled() {
+    let (store, executor) = (ModelStore::new(1e9, 1.0), create_executor(0));
+    for priority in [Priority::Control, Priority::Foreground] {
+        execute_call(&executor, (priority, false), || store.serve_request()).await.unwrap_err();
+    }
+    let is_first = Cell::new(true);
+    let stall_first_request = async || if is_first.take() { pending().await } else { Ok(()) };
+    timeout(SECOND, execute_call(&executor, LOOKUP, stall_first_request)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_are_slower_than_reads_are_not_hedged() {
+    let executor = create_executor(0);
+    for _ in 0..20 {
+        for (is_write, latency_ms, call_count) in [(false, 10, 50), (true, 80, 1)] {
+            let send = async || {
+                sleep(Duration::from_millis(latency_ms)).await;
+                Ok(())
+            };
+            for _ in 0..call_count {
+                execute_call(&executor, (Priority::Control, is_write), send).await.unwrap();
+            }
+        }
+    }
+    assert_eq!(executor.health.get_metrics().hedged_requests, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_permanent_refusal_ends_a_call_at_once() {
+    let url = "s3://bucket/volume".parse().unwrap();
+    let refusal = crate::remote::classify_status(&url, "manifest", 413, "");
+    let (executor, started_at) = (create_executor(0), Instant::now());
+    let commit = execute_call(&executor, (Priority::Control, true), || ready(Err(refusal.clone())));
+    assert!(commit.await.unwrap_err().to_string().contains("HTTP 413"));
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+}

@@ -1,0 +1,18 @@
+# Versions of the manifest slow commits on MinIO (open)
+
+**Trigger.** A MinIO bucket has versioning, and a writer commits a few thousand times.
+
+**Cause.** MinIO keeps all versions of a key, with their small bodies, in one file, which each PUT rewrites.
+
+**Tried,** with raw PUTs of 6 kB to one key. The times are the medians of the first and the last 100 of 1,200, on a busy machine.
+
+| Option | First | Last |
+|---|---|---|
+| Versioning | 10.8 ms | 36.7 ms |
+| Deleting the previous version after each PUT | 8.0 ms | 11.9 ms |
+| MinIO's `ExcludedPrefixes` for the volume | 11.2 ms | 15.7 ms |
+
+Deleting works, but is not in the product. It would destroy versions that the operator has chosen to keep, among them those that undo a rolled-back or damaged manifest. It also
+needs `s3:DeleteObjectVersion`, and fails under Object Lock. A manifest under a new key for each commit would be a new storage format.
+
+**Remedy.** `docs/stores.md` says to exclude the volume from versioning.
