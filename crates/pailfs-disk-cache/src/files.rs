@@ -17,9 +17,10 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, IoSliceMut, Read};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
-use rustix::fs::{FallocateFlags, FsWord, fallocate, fstatfs};
+use rustix::fs::{Advice, FallocateFlags, FsWord, fadvise, fallocate, fstatfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -38,6 +39,8 @@ pub(crate) enum ReadMode {
     /// Fails unless the whole value is in the page cache.
     NonBlocking,
     Blocking,
+    /// Drops the value from the page cache first.
+    Uncached,
 }
 
 pub(crate) struct SlabFiles {
@@ -94,7 +97,10 @@ impl SlabFiles {
         let (stripe, offset) = self.locate_slot(number);
         let file = &self.stripes[stripe];
         let mut value = vec![0; length as usize];
-        if mode == ReadMode::Blocking || self.is_tmpfs {
+        if mode == ReadMode::Uncached {
+            fadvise(file, offset, NonZeroU64::new(self.slot_bytes.into()), Advice::DontNeed)?;
+        }
+        if mode != ReadMode::NonBlocking || self.is_tmpfs {
             file.read_exact_at(&mut value, offset)?;
         } else {
             let buffers = &mut [IoSliceMut::new(&mut value)];

@@ -118,6 +118,13 @@ impl Index {
         indexed_slots.map(|slot| slot.key_hash).collect()
     }
 
+    /// Returns the key hash of the first entry from a random slot on.
+    pub(crate) fn choose_key_hash(&self) -> Option<u64> {
+        let (head, tail) = self.slots.split_at(rand::random_range(0..=self.slots.len()));
+        let slot = tail.iter().chain(head).find(|slot| slot.state != SlotState::Unindexed)?;
+        Some(slot.key_hash)
+    }
+
     pub(crate) fn find_slot(&self, key_hash: u64) -> Option<u32> {
         let has_key = |number: &u32| self.slots[*number as usize].key_hash == key_hash;
         self.table.find(key_hash, has_key).copied()

@@ -11,6 +11,7 @@ mod claim;
 mod directory;
 mod files;
 mod index;
+mod latency;
 mod neighbors;
 mod pool;
 mod quota;
@@ -18,17 +19,21 @@ mod slab;
 mod storage;
 
 use std::collections::HashSet;
+use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use directory::CacheOwner;
 use files::{ReadMode, STRIPE_COUNT};
+use latency::{LatencyMonitor, MonitoredRead};
 use pool::ThreadPool;
 use slab::{RetainedKeys, Slab};
 use storage::Storage;
@@ -42,6 +47,10 @@ const LARGE_SLOT_BYTES: u32 = 256 << 10;
 const FIXED_OVERHEAD_BYTES: u64 = 64 << 10;
 /// At most 32 MiB of values wait to be written.
 const MAX_QUEUED_WRITE_COUNT: u32 = 128;
+/// An offered value is dropped if the queue of writes stays full for this long.
+const WRITE_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the cancelled reads that wait for a thread while the disk is stalled.
+const MAX_QUEUED_READ_COUNT: usize = 1024;
 const MAX_READ_THREAD_COUNT: usize = 16;
 /// Transient entries can displace others from this fraction of the cache.
 pub const TRANSIENT_SHARE_DIVISOR: u64 = 8;
@@ -55,6 +64,15 @@ pub enum Admission {
     Transient,
 }
 
+/// How long a read waits for the disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReadWait {
+    /// Until the caller should ask another source.
+    UntilHedge,
+    /// Until the disk answers.
+    Unlimited,
+}
+
 /// A bounded cache of values of up to 256 KiB in a local directory.
 pub struct DiskCache {
     directory: PathBuf,
@@ -66,7 +84,9 @@ pub struct DiskCache {
     is_closed: tokio::sync::Mutex<bool>,
     read_pool: ThreadPool,
     write_pool: ThreadPool,
+    read_permits: Arc<Semaphore>,
     write_permits: Arc<Semaphore>,
+    monitor: Arc<LatencyMonitor>,
     last_error: Arc<Mutex<Option<io::Error>>>,
     retained_keys: Arc<RetainedKeys>,
 }
@@ -101,6 +121,8 @@ impl DiskCache {
             read_pool: ThreadPool::new("cache-read", MAX_READ_THREAD_COUNT)?,
             write_pool: ThreadPool::new("cache-write", STRIPE_COUNT as usize)?,
             write_permits: Arc::new(Semaphore::new(MAX_QUEUED_WRITE_COUNT as usize)),
+            read_permits: Arc::new(Semaphore::new(MAX_QUEUED_READ_COUNT)),
+            monitor: Arc::default(),
             last_error: Arc::default(),
             retained_keys: Arc::default(),
         };
@@ -151,18 +173,55 @@ impl DiskCache {
 
     /// Like `get`, without an effect on eviction.
     pub async fn peek(&self, key: u128) -> Option<Bytes> {
+        self.read_value(key, ReadWait::Unlimited).await
+    }
+
+    /// Like `peek`. A limited `wait` also returns `None` if the disk is slow.
+    pub async fn read_value(&self, key: u128, wait: ReadWait) -> Option<Bytes> {
         tokio::task::coop::consume_budget().await;
         let key_hash = hash_key(key);
         let slab = self.find_slab(key_hash)?;
-        // Copying from the page cache takes less time than a round trip to another thread.
-        if let Ok(value) = slab.read_value(key_hash, ReadMode::NonBlocking) {
+        // Copying from the page cache takes less time than a round trip to another thread. Such a
+        // read can start readahead, which blocks while the queue of a slow device is full.
+        if !self.is_bypassed()
+            && let Ok(value) = slab.read_value(key_hash, ReadMode::NonBlocking)
+        {
             return value;
         }
-        let job = self.read_pool.spawn_job(move || slab.read_value(key_hash, ReadMode::Blocking));
-        job.await.ok()?.unwrap_or_else(|error| {
-            *self.last_error.lock() = Some(error);
-            None
-        })
+        let read = Arc::default();
+        tokio::select! {
+            biased;
+            () = self.monitor.wait_for_hedge(&read), if wait == ReadWait::UntilHedge => None,
+            value = self.read_in_pool(slab, key_hash, Arc::clone(&read)) => value,
+        }
+    }
+
+    /// Watches the latency of reads, and bypasses the disk while it is slower than a download. Never
+    /// returns. Without a running call, every read has an unlimited wait.
+    pub async fn monitor_latency(&self, get_download_latency: impl Fn() -> Duration) {
+        self.monitor.run_forever(get_download_latency, || self.probe_disk()).await;
+    }
+
+    /// Returns whether the disk is so slow that only reads with [`ReadWait::Unlimited`] reach it.
+    pub fn is_bypassed(&self) -> bool {
+        self.monitor.is_bypassed()
+    }
+
+    /// Waits until [`Self::is_bypassed`] returns `is_bypassed`.
+    pub async fn wait_for_bypass(&self, is_bypassed: bool) {
+        self.monitor.wait_for_bypass(is_bypassed).await;
+    }
+
+    /// Returns whether [`Self::offer_value`] can drop a value without waiting.
+    pub fn is_dropping_values(&self) -> bool {
+        self.is_bypassed() || self.monitor.are_writes_stalled()
+    }
+
+    /// Returns a message while the disk is bypassed, or its writes have stalled for several seconds.
+    pub fn describe_slowness(&self) -> Option<String> {
+        let has_queued_writes =
+            self.write_permits.available_permits() < MAX_QUEUED_WRITE_COUNT as usize;
+        self.monitor.describe_slowness(has_queued_writes).map(|cause| self.format_error(&cause))
     }
 
     /// Returns whether `key` is present. Does no I/O.
@@ -175,8 +234,11 @@ impl DiskCache {
         self.capacity_bytes >= MIN_CAPACITY_BYTES
     }
 
-    /// Returns the size that the cache can currently grow to, or 0 if it is disabled.
+    /// Returns the size that the cache can currently grow to, or 0 if it is disabled or bypassed.
     pub fn get_capacity(&self) -> u64 {
+        if self.is_bypassed() {
+            return 0;
+        }
         self.storage.read().as_ref().map_or(0, |storage| storage.quota.get_target_bytes())
     }
 
@@ -203,12 +265,50 @@ impl DiskCache {
             return;
         }
         let Ok(permit) = self.write_permits.clone().acquire_owned().await else { return };
+        self.queue_write(key_hash, value, admission, permit);
+    }
+
+    /// Like `insert_with_admission`, but drops `value` if the disk is slow. After one timeout, no
+    /// call waits for the queue until the writes are fast again.
+    pub async fn offer_value(&self, key: u128, value: Bytes, admission: Admission) {
+        if self.is_bypassed() || self.contains(key) {
+            return;
+        }
+        if self.monitor.are_writes_stalled() {
+            if let Ok(permit) = self.write_permits.clone().try_acquire_owned() {
+                self.queue_write(hash_key(key), value, admission, permit);
+            }
+            return;
+        }
+        let insert = self.insert_with_admission(key, value, admission);
+        tokio::select! {
+            biased;
+            result = timeout(WRITE_QUEUE_TIMEOUT, insert) => {
+                result.unwrap_or_else(|_| self.monitor.record_write_timeout());
+            }
+            () = self.wait_for_bypass(true) => {}
+        }
+    }
+
+    fn queue_write(
+        &self,
+        key_hash: u64,
+        value: Bytes,
+        admission: Admission,
+        permit: OwnedSemaphorePermit,
+    ) {
         let Some(slab) = self.select_slab(value.len()) else { return };
         let Some(value) = slab.queue_value(key_hash, value) else { return };
-        let last_error = self.last_error.clone();
+        let (last_error, monitor) = (self.last_error.clone(), self.monitor.clone());
         self.write_pool.spawn_job(move || {
-            let result = slab.write_queued_value(key_hash, &value, admission);
-            *last_error.lock() = result.err();
+            let started_at = Instant::now();
+            if monitor.is_bypassed() {
+                slab.discard_queued_value(key_hash, &value);
+            } else {
+                let result = slab.write_queued_value(key_hash, &value, admission);
+                *last_error.lock() = result.err();
+            }
+            monitor.record_write(started_at.elapsed());
             // In this order, so that no write job holds the directory lock after `close`.
             drop(slab);
             drop(permit);
@@ -237,6 +337,39 @@ impl DiskCache {
     pub async fn close(&self) {
         *self.is_closed.lock().await = true;
         self.take_storage().await;
+    }
+
+    /// Reads on a thread of the pool. The read does not start if the caller has stopped waiting.
+    async fn read_in_pool(
+        &self,
+        slab: Arc<Slab>,
+        key_hash: u64,
+        read: Arc<MonitoredRead>,
+    ) -> Option<Bytes> {
+        let permit = self.read_permits.clone().acquire_owned().await.ok()?;
+        let ((sender, receiver), monitor) = (oneshot::channel(), self.monitor.clone());
+        self.read_pool.spawn_job(move || {
+            if !sender.is_closed() {
+                // The closure drops `slab`, so that the job has no directory lock after its reply.
+                let read_value = move || slab.read_value(key_hash, ReadMode::Blocking);
+                drop(sender.send(monitor.run_read(&read, read_value)));
+            }
+            drop(permit);
+        });
+        receiver.await.ok()?.unwrap_or_else(|error| {
+            *self.last_error.lock() = Some(error);
+            None
+        })
+    }
+
+    /// Returns the duration of one read that the page cache does not serve.
+    async fn probe_disk(&self) -> Duration {
+        let measure_read = |storage: &Storage| {
+            let started_at = Instant::now();
+            storage.slabs.iter().rev().any(|slab| slab.read_random_value());
+            started_at.elapsed()
+        };
+        self.run_storage_job(measure_read).await.ok().flatten().unwrap_or_default()
     }
 
     async fn open_storage(&self) -> io::Result<()> {
@@ -294,7 +427,7 @@ impl DiskCache {
         candidates.clone().find(|slab| slab.has_unused_slot()).or(candidates.next()).cloned()
     }
 
-    fn format_error(&self, error: &io::Error) -> String {
+    fn format_error(&self, error: &impl Display) -> String {
         format!("cache directory {}: {error}", self.directory.display())
     }
 }

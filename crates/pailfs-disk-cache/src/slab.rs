@@ -74,6 +74,12 @@ impl Slab {
         self.state.lock().index.list_key_hashes()
     }
 
+    /// Reads a random entry from the disk. Returns false if there is none.
+    pub(crate) fn read_random_value(&self) -> bool {
+        let key_hash = self.state.lock().index.choose_key_hash();
+        key_hash.map(|key_hash| self.read_value(key_hash, ReadMode::Uncached)).is_some()
+    }
+
     pub(crate) fn accepts_length(&self, length: usize) -> bool {
         length <= self.files.slot_bytes as usize
     }
@@ -138,6 +144,11 @@ impl Slab {
         let value = Arc::new(value);
         state.queued_values.insert(key_hash, value.clone());
         Some(value)
+    }
+
+    /// Dequeues `value` without writing it.
+    pub(crate) fn discard_queued_value(&self, key_hash: u64, value: &Arc<Bytes>) {
+        self.state.lock().dequeue_value(key_hash, value);
     }
 
     /// Writes and dequeues `value`. If the slab cannot grow or the write fails, the value replaces

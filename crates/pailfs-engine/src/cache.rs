@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use pailfs_disk_cache::ReadWait;
 use pailfs_store::LatencyHistogram;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -25,8 +26,8 @@ use crate::{Admission, DiskCache, Options, ReadClass, Snapshot};
 const HOT_FRACTION: f64 = 0.7;
 const COMPRESSED_CACHE_BYTES: u64 = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
-/// A read or an insert that waits longer than this continues without the disk cache.
-const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long each step of a shutdown waits for a disk that is known to be slow.
+const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct SizeWeighter;
@@ -111,6 +112,14 @@ pub(crate) fn to_disk_key(hash: ContentHash) -> u128 {
     u128::from_le_bytes(hash.0)
 }
 
+/// Waits for `operation`, but only briefly if `disk` is known to be slow.
+pub(crate) async fn wait_unless_slow(disk: &DiskCache, operation: impl Future<Output = ()>) {
+    match disk.is_dropping_values() {
+        true => timeout(SLOW_DISK_TIMEOUT, operation).await.unwrap_or(()),
+        false => operation.await,
+    }
+}
+
 impl ChunkCache {
     pub fn new(options: &Options, disk: Option<DiskCache>) -> Self {
         let has_disk = disk.as_ref().is_some_and(|disk| disk.get_capacity() > options.memory_limit);
@@ -131,9 +140,24 @@ impl ChunkCache {
         self.memory.capacity().max(self.disk.as_ref().map_or(0, |disk| disk.get_capacity()))
     }
 
-    /// Whether the disk cache can hold more than the memory cache.
+    /// Whether the disk cache accepts chunks, and can hold more than the memory cache.
     pub fn has_large_disk(&self) -> bool {
-        self.get_capacity() > self.memory.capacity()
+        let is_large = |disk: &Arc<DiskCache>| disk.get_capacity() > self.memory.capacity();
+        self.disk.as_ref().is_some_and(|disk| is_large(disk) && !disk.is_dropping_values())
+    }
+
+    /// Gives the memory cache the size that it has without a disk cache, while `disk` is bypassed.
+    /// Never returns.
+    pub async fn adapt_to_bypass(&self, disk: &DiskCache, options: &Options) {
+        let capacity_bytes = self.memory.capacity();
+        loop {
+            disk.wait_for_bypass(true).await;
+            tracing::warn!("the reads of the disk cache are too slow, so it is bypassed");
+            self.memory.set_capacity(options.get_chunk_cache_bytes(false));
+            disk.wait_for_bypass(false).await;
+            tracing::info!("the disk cache is in use again");
+            self.memory.set_capacity(capacity_bytes);
+        }
     }
 
     pub fn get_disk(&self) -> Option<&Arc<DiskCache>> {
@@ -158,9 +182,11 @@ impl ChunkCache {
         }
     }
 
+    /// Whether the chunk `hash` is in memory, or on a disk that is not bypassed.
     pub fn contains(&self, hash: ContentHash) -> bool {
-        self.memory.contains_key(&hash)
-            || self.disk.as_ref().is_some_and(|disk| disk.contains(to_disk_key(hash)))
+        let is_usable =
+            |disk: &Arc<DiskCache>| !disk.is_bypassed() && disk.contains(to_disk_key(hash));
+        self.memory.contains_key(&hash) || self.disk.as_ref().is_some_and(is_usable)
     }
 
     pub fn get_from_memory(&self, hash: ContentHash) -> Option<Bytes> {
@@ -186,7 +212,7 @@ impl ChunkCache {
             self.latencies.memory.record_duration(started_at.elapsed());
             return content;
         }
-        let content = self.get_from_disk(seed, hash).await;
+        let content = self.get_from_disk(seed, hash, ReadWait::UntilHedge).await;
         if let Some(content) = content.as_ref().filter(|_| is_kept) {
             self.insert_in_memory(hash, content.clone());
         }
@@ -200,18 +226,20 @@ impl ChunkCache {
     /// Like `get`, but neither counts the read nor adds the chunk to the memory cache.
     pub async fn peek(&self, seed: HashSeed, hash: ContentHash) -> Option<Bytes> {
         match self.memory.peek(&hash) {
-            None => self.get_from_disk(seed, hash).await,
+            None => self.get_from_disk(seed, hash, ReadWait::UntilHedge).await,
             content => content,
         }
     }
 
-    /// Returns the disk cache's entry for `key`, which the caller must verify.
-    pub async fn read_unverified(&self, key: ContentHash) -> Option<Bytes> {
-        timeout(DISK_TIMEOUT, self.disk.as_ref()?.peek(to_disk_key(key))).await.ok()?
-    }
-
-    async fn get_from_disk(&self, seed: HashSeed, hash: ContentHash) -> Option<Bytes> {
-        let (disk, content) = (self.disk.as_ref()?, self.read_unverified(hash).await?);
+    /// Returns the verified chunk `hash` from the disk cache.
+    pub async fn get_from_disk(
+        &self,
+        seed: HashSeed,
+        hash: ContentHash,
+        wait: ReadWait,
+    ) -> Option<Bytes> {
+        let disk = self.disk.as_ref()?;
+        let content = disk.read_value(to_disk_key(hash), wait).await?;
         if ContentHash::compute(seed, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
             disk.remove(to_disk_key(hash));
@@ -224,17 +252,17 @@ impl ChunkCache {
         self.memory.insert(hash, content);
     }
 
-    /// Queues a write to the disk cache. Waits only while the queue is full.
+    /// Queues a write to the disk cache. Waits only while the queue is full, and not for a slow disk.
     pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes, admission: Admission) {
         if let Some(disk) = &self.disk {
             self.disk_inserts.fetch_add(1, Relaxed);
-            let insert = disk.insert_with_admission(to_disk_key(hash), content, admission);
-            timeout(DISK_TIMEOUT, insert).await.unwrap_or(());
+            disk.offer_value(to_disk_key(hash), content, admission).await;
         }
     }
 
     pub fn get_disk_error(&self) -> Option<String> {
-        self.disk.as_ref()?.get_last_error()
+        let disk = self.disk.as_ref()?;
+        disk.describe_slowness().or_else(|| disk.get_last_error())
     }
 
     pub fn get_metrics(&self) -> CacheMetrics {
@@ -248,7 +276,7 @@ impl ChunkCache {
     pub async fn close(&self) {
         self.shutdown.cancel();
         if let Some(disk) = &self.disk {
-            disk.close().await;
+            wait_unless_slow(disk, disk.close()).await;
         }
     }
 }

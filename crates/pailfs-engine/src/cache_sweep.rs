@@ -14,7 +14,7 @@ use pailfs_disk_cache::{DiskCache, KeySet};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::cache::to_disk_key;
+use crate::cache::{to_disk_key, wait_unless_slow};
 use crate::format::ContentHash;
 use crate::index::Scan;
 use crate::snapshot::WeakSnapshot;
@@ -77,11 +77,18 @@ struct SweepInputs {
 }
 
 impl Volume {
-    /// Starts the tasks that sweep the disk cache and return its space. They end with
+    /// Starts the tasks that sweep the disk cache, return its space and watch its latency. They end with
     /// [`Volume::close_cache`].
     pub(crate) fn start_cache_maintenance(self: &Arc<Self>) {
         let Some(disk) = self.cache.get_disk().cloned() else { return };
         self.spawn_task(&self.cache.shutdown, self.clone().sweep_periodically(disk.clone()));
+        let (volume, monitored_disk) = (self.clone(), disk.clone());
+        self.spawn_task(&self.cache.shutdown, async move {
+            tokio::join!(
+                monitored_disk.monitor_latency(|| volume.store.get_latency()),
+                volume.cache.adapt_to_bypass(&monitored_disk, &volume.options)
+            );
+        });
         // A task of its own, since a sweep can wait for the store.
         self.spawn_task(&self.cache.shutdown, async move {
             loop {
@@ -123,7 +130,7 @@ impl Volume {
         if inputs.insert_count > index_entry_count / ENTRIES_PER_FINAL_INSERT {
             // The next sweep of the directory removes what this one leaves.
             drop(timeout(FINAL_SWEEP_TIMEOUT, self.remove_dead_chunks(disk)).await);
-            disk.run_maintenance().await;
+            wait_unless_slow(disk, disk.run_maintenance()).await;
         }
     }
 

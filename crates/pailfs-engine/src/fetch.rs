@@ -1,17 +1,18 @@
 //! Reading chunks: from the cache, or by one shared and coalesced request.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pailfs_disk_cache::Admission;
+use pailfs_disk_cache::{Admission, ReadWait};
 use pailfs_store::{Priority, SharedPriority, Store};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::download_buffer::DownloadBuffer;
 use crate::format::{ChunkRef, ContentHash, Location, ObjectId};
@@ -24,6 +25,10 @@ const MAX_GAP_BYTES: u64 = 64 << 10;
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
 /// How often an unfinished request checks whether any caller still waits for it.
 const WAITER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A download of content that a slow disk has is hedged to that disk after this time.
+const DISK_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long a failed download's error waits for that disk.
+const DISK_FALLBACK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How a read competes for the store and for the cache.
 #[derive(Debug, Clone, Copy)]
@@ -166,6 +171,46 @@ impl Volume {
         chunks.iter().map(decode).collect()
     }
 
+    /// Returns a message while the disk cache is too slow to be fully used.
+    pub fn describe_slow_disk(&self) -> Option<String> {
+        self.cache.get_disk()?.describe_slowness()
+    }
+
+    /// Returns the result of `download`. If that is late or fails, `read_from_disk` competes with
+    /// it, so that a slow disk still serves its content while the store does not.
+    pub(crate) async fn hedge_to_disk<T>(
+        &self,
+        download: impl Future<Output = Result<T>>,
+        read_from_disk: impl Future<Output = Option<T>>,
+    ) -> Result<T> {
+        if self.cache.get_disk().is_none() {
+            return download.await;
+        }
+        let mut read_from_disk = pin!(read_from_disk);
+        let mut is_disk_missing = false;
+        let hedge = async {
+            if self.store.is_reachable() {
+                sleep(DISK_HEDGE_DELAY).await;
+            }
+            read_from_disk.as_mut().await.or_else(|| {
+                is_disk_missing = true;
+                None
+            })
+        };
+        let result = tokio::select! {
+            biased;
+            result = download => result,
+            Some(content) = hedge => return Ok(content),
+        };
+        match result {
+            Err(error) if !is_disk_missing => {
+                let content = timeout(DISK_FALLBACK_TIMEOUT, read_from_disk).await;
+                content.ok().flatten().ok_or(error)
+            }
+            result => result,
+        }
+    }
+
     /// Returns the content of `chunks`, which the caller has not found in the cache.
     pub(crate) async fn fetch_chunks(
         self: &Arc<Self>,
@@ -175,13 +220,18 @@ impl Volume {
         let class @ ReadClass { priority, .. } = class.into();
         let downloads = self.start_downloads(chunks, class);
         let wait_for_chunk = async |((_, chunk), download): (&RequestedChunk, Arc<Download>)| {
-            match download.result.wait().await {
-                // The shared download used another copy, for example one that has been collected.
-                Err(_) if download.chunk.location != chunk.location => {
-                    self.download_chunks(&[*chunk], priority).await.remove(0)
+            let download = async {
+                match download.result.wait().await {
+                    // The shared download used another copy, for example one that has been collected.
+                    Err(_) if download.chunk.location != chunk.location => {
+                        Box::pin(self.download_chunks(&[*chunk], priority)).await.remove(0)
+                    }
+                    result => result.clone(),
                 }
-                result => result.clone(),
-            }
+            };
+            let read =
+                self.cache.get_from_disk(self.get_hash_seed(), chunk.hash, ReadWait::Unlimited);
+            self.hedge_to_disk(download, read).await
         };
         try_join_all(chunks.iter().zip(downloads).map(wait_for_chunk)).await
     }

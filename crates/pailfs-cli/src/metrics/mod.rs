@@ -19,7 +19,7 @@ use tokio::task::JoinHandle;
 
 pub use self::latencies::Latencies;
 use crate::startup::bind_port;
-use crate::status::{MountState, MountStatus};
+use crate::status::MountStatus;
 
 /// Parses `[HOST:]PORT`. The default host is loopback.
 pub fn parse_address(text: &str) -> Result<SocketAddr> {
@@ -70,14 +70,11 @@ fn render_metrics(status: &MountStatus) -> Response {
     }
 }
 
-/// A failing disk cache is reported without failing the check: reads stay correct, and a restart
+/// A failing or slow disk cache is reported without failing the check: reads stay correct, and a restart
 /// would not repair the disk.
 fn render_health(status: &MountStatus) -> Response {
-    let status_code = if status.state == MountState::Ok {
-        StatusCode::OK
-    } else {
-        StatusCode::SERVICE_UNAVAILABLE
-    };
+    let status_code =
+        if status.is_healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     let disk_cache_error = status.task_errors.get("disk_cache").filter(|error| !error.recovered);
     let body = json!({
         "state": status.state,

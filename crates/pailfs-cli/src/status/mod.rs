@@ -29,7 +29,7 @@ const RELEASE_WARNING_DIVISOR: u32 = 3;
 pub enum MountState {
     Ok,
     /// The mount needs an operator: its maintenance or its lease renewal keeps failing, a WAL cannot
-    /// be recovered, or a client is about to lose its snapshot.
+    /// be recovered, a client is about to lose its snapshot, or the disk cache is too slow.
     Degraded,
     /// A reader that has not confirmed its snapshot within the freshness bound.
     Stale,
@@ -67,6 +67,9 @@ pub struct MountStatus {
     pub pid: u32,
     pub state: MountState,
     pub error: Option<String>,
+    /// Whether `/health` succeeds: the state is `ok`, or a slow disk cache is its only fault.
+    #[serde(skip)]
+    pub is_healthy: bool,
     pub fenced_by_epoch: Option<Epoch>,
     /// `None` for a writer.
     pub staleness_seconds: Option<f64>,
@@ -129,6 +132,22 @@ impl MountStatus {
         url: &str,
         shared_cache: Option<&SharedCache>,
     ) -> Self {
+        let mut status = Self::collect_for_role(volume, role, open_files, url, shared_cache);
+        if status.is_healthy
+            && let Some(message) = volume.describe_slow_disk()
+        {
+            (status.state, status.error) = (MountState::Degraded, Some(message));
+        }
+        status
+    }
+
+    fn collect_for_role(
+        volume: &Volume,
+        role: &Role,
+        open_files: usize,
+        url: &str,
+        shared_cache: Option<&SharedCache>,
+    ) -> Self {
         let (role_name, snapshot, error, snapshots) = match role {
             Role::Writer(directory) => {
                 let writer = directory.get_writer();
@@ -177,6 +196,7 @@ impl MountStatus {
             pid: std::process::id(),
             state,
             error: message,
+            is_healthy: state == MountState::Ok,
             fenced_by_epoch: error.as_ref().and_then(find_fencing_epoch),
             staleness_seconds,
             lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),

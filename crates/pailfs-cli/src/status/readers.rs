@@ -25,10 +25,10 @@ fn find_fault(reader: &ReaderReport) -> Option<(MountState, String)> {
 impl MountStatus {
     /// Adds `readers`. A daemon is only as healthy as its readers' queries.
     pub fn add_readers(mut self, readers: BTreeMap<u64, ReaderReport>) -> Self {
-        if self.state == MountState::Ok
+        if self.is_healthy
             && let Some((state, message)) = readers.values().find_map(find_fault)
         {
-            (self.state, self.error) = (state, Some(message));
+            (self.state, self.error, self.is_healthy) = (state, Some(message), false);
         }
         self.readers =
             readers.into_iter().map(|(id, report)| (format!("{id:x}"), report)).collect();

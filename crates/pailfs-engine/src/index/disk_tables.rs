@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use pailfs_disk_cache::ReadWait;
 use pailfs_store::Priority;
 
 use crate::cache::to_disk_key;
@@ -25,11 +26,15 @@ impl Volume {
     }
 
     /// Returns the verified body of `table`, if the disk cache has it.
-    pub(super) async fn read_table_from_disk<K>(&self, table: &TableRef<K>) -> Option<Bytes> {
+    pub(super) async fn read_table_from_disk<K>(
+        &self,
+        table: &TableRef<K>,
+        wait: ReadWait,
+    ) -> Option<Bytes> {
         let (disk, keys) = (self.cache.get_disk()?, self.list_part_keys(table));
         let mut body = Vec::new();
         for &key in &keys {
-            body.extend_from_slice(&self.cache.read_unverified(key).await?);
+            body.extend_from_slice(&disk.read_value(to_disk_key(key), wait).await?);
         }
         if ContentHash::compute(self.get_hash_seed(), &body) != table.hash {
             tracing::warn!("discarding a damaged table of the disk cache");

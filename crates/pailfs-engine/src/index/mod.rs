@@ -10,6 +10,7 @@ use std::sync::Arc;
 pub(crate) use build::{LayerBuilder, StoredLayer};
 use bytes::Bytes;
 pub(crate) use disk_tables::PRELOAD_BATCH_SIZE;
+use pailfs_disk_cache::ReadWait;
 use pailfs_store::{Priority, SharedPriority};
 pub(crate) use scan::Scan;
 
@@ -55,10 +56,14 @@ impl Volume {
     ) -> Result<Arc<Table>> {
         let priority = self.downloads.join_table_load(table.object_id, priority);
         let read_table = async {
-            match self.read_table_from_disk(table).await {
-                Some(body) => self.decode_table(table, &body),
-                None => self.download_table(table, priority).await,
-            }
+            let body = match self.read_table_from_disk(table, ReadWait::UntilHedge).await {
+                Some(body) => body,
+                None => {
+                    let read = self.read_table_from_disk(table, ReadWait::Unlimited);
+                    self.hedge_to_disk(self.download_table_body(table, priority), read).await?
+                }
+            };
+            self.decode_table(table, &body)
         };
         self.tables.get_or_insert_async(&table.object_id, read_table).await
     }
