@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Signal, getppid, set_parent_process_death_signal};
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
+use rustix::thread::{sched_getaffinity, sched_setaffinity, set_name};
 
 use crate::writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
 
@@ -32,28 +32,40 @@ pub fn set_exit_with_command(is_enabled: bool) -> Result<()> {
 }
 
 /// Returns the command that runs this command again, as the daemon.
-fn build_daemon_command() -> Result<Command> {
+fn build_daemon_command() -> Command {
     // The daemon would otherwise keep the pipes, sockets and locks of its starter open.
     close_fds::set_fds_cloexec_threadsafe(3, &[]);
-    let mut command = Command::new(std::env::current_exe()?);
+    // Unlike the binary's path, this still names the running release after an upgrade.
+    let mut command = Command::new("/proc/self/exe");
     // A recovery looks for Python beside the path that the user has run, which can be a link.
     command.arg0(std::env::args_os().next().unwrap_or_default());
     command.args(std::env::args_os().skip(1)).env(DAEMON_VARIABLE, "1");
-    Ok(command)
+    command
 }
 
-/// Runs `pailfs serve` again with the same standard streams, and returns at once. The daemon then
-/// is no child of DuckDB's process, which would have to reap it.
+/// Names a daemon's process `pailfs`. The kernel has named it after `/proc/self/exe`.
+pub fn restore_process_name() {
+    if is_daemon() {
+        set_name(c"pailfs").unwrap_or(());
+    }
+}
+
+/// Runs `pailfs serve` again with the same standard input and error, prints its process id, and
+/// returns at once. The daemon then is no child of DuckDB's process, unless that one adopts orphans.
 pub fn spawn_socket_daemon() -> Result<()> {
     // This process has the affinity of the thread that started it, which DuckDB may have pinned to
     // one CPU. If the parent's main thread cannot be inspected, the daemon still works.
     sched_getaffinity(getppid()).and_then(|cpus| sched_setaffinity(None, &cpus)).unwrap_or(());
-    build_daemon_command()?.spawn().map(drop).context("cannot start the daemon process")
+    let daemon = build_daemon_command().stdout(Stdio::null()).spawn();
+    let pid = daemon.context("cannot start the daemon process")?.id();
+    // The client may have been killed.
+    drop(writeln!(std::io::stdout(), "{pid}"));
+    Ok(())
 }
 
 /// Runs this command again in the background, and returns once it is ready.
 pub fn start_daemon() -> Result<()> {
-    let mut command = build_daemon_command()?;
+    let mut command = build_daemon_command();
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
     let mut child = command.spawn().context("cannot start the mount process")?;
     let mut output = String::new();

@@ -161,6 +161,7 @@ fn main() -> ExitCode {
     allocator::configure_buffer_arena();
     termination::install_panic_handler();
     termination::reset_child_signal();
+    daemon::restore_process_name();
     match run_in_runtime(Arguments::parse().command) {
         Ok(exit_code) => exit_code,
         Err(error) => {

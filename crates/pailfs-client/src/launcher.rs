@@ -9,6 +9,7 @@ use std::ffi::OsString;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -18,7 +19,9 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
+use crate::pinned_binary::Binary;
 use crate::protocol::{RESTART_ARGUMENT, Request, TOKEN_VARIABLE, get_socket_name_prefix};
+use crate::reaper::reap_if_adopted;
 use crate::{Error, ErrorKind, InterruptCheck, Result, Session, Snapshot};
 
 /// An attempt fails if its daemon is killed, or loses its last other client, before the session
@@ -96,7 +99,9 @@ pub struct DaemonCommand {
 impl DaemonCommand {
     /// Returns a session with a daemon for this command, and starts one if there is none.
     pub fn open_session(&self, check_interrupt: InterruptCheck) -> Result<Arc<Session>> {
-        self.connect_session(check_interrupt, || self.find_daemon(None, &check_interrupt))
+        self.connect_session(check_interrupt, |binary| {
+            self.find_daemon(binary, None, &check_interrupt)
+        })
     }
 
     /// Like [`Self::open_session`], after the daemon has exited. The next one waits through faults
@@ -111,13 +116,15 @@ impl DaemonCommand {
         let request = stored_snapshot.map(Snapshot::create_reopen_request).transpose()?;
         let mut command = self.clone();
         command.arguments.push(RESTART_ARGUMENT.into());
-        self.connect_session(check_interrupt, || command.find_daemon(request.as_ref(), check_wait))
+        self.connect_session(check_interrupt, |binary| {
+            command.find_daemon(binary, request.as_ref(), check_wait)
+        })
     }
 
     fn connect_session(
         &self,
         check_interrupt: InterruptCheck,
-        find_daemon: impl Fn() -> Result<DaemonAddress>,
+        find_daemon: impl Fn(&Binary) -> Result<DaemonAddress>,
     ) -> Result<Arc<Session>> {
         if let Some(name) = self.socket.clone() {
             let token = self.environment.get(&OsString::from(TOKEN_VARIABLE));
@@ -127,7 +134,12 @@ impl DaemonCommand {
                 check_interrupt,
             );
         }
-        let connect = || Session::connect(&find_daemon()?, check_interrupt);
+        let connect = || {
+            let binary = Binary::find(self);
+            let session = Session::connect(&find_daemon(&binary)?, check_interrupt)?;
+            binary.pin_file();
+            Ok::<_, Error>(session)
+        };
         for _ in 1..MAX_START_ATTEMPTS {
             match connect() {
                 Err(error) if error.kind == ErrorKind::Disconnected => {}
@@ -140,10 +152,11 @@ impl DaemonCommand {
     /// Returns the address of a daemon that is ready.
     fn find_daemon(
         &self,
+        binary: &Binary,
         request: Option<&Request>,
         check_wait: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<DaemonAddress> {
-        let (connection, mut child) = self.spawn_serve().map_err(|error| {
+        let (connection, mut child) = self.spawn_serve(binary).map_err(|error| {
             let remedy = match error.kind() {
                 io::ErrorKind::NotFound => "; put it on PATH, or set PAILFS_BINARY",
                 io::ErrorKind::WouldBlock => {
@@ -157,6 +170,7 @@ impl DaemonCommand {
         // The child exits as soon as it has started a background copy of itself. A host that
         // ignores SIGCHLD gets no exit status, which the reply makes unnecessary.
         drop(child.wait());
+        child.stdout.take().into_iter().for_each(reap_if_adopted);
         let sent =
             request.map_or(Ok(()), |request| connection.send_request(request, &[], check_wait));
         match sent.and_then(|()| connection.receive_reply(&mut [], check_wait)) {
@@ -175,11 +189,14 @@ impl DaemonCommand {
         }
     }
 
-    fn spawn_serve(&self) -> io::Result<(Connection, Child)> {
+    fn spawn_serve(&self, binary: &Binary) -> io::Result<(Connection, Child)> {
         let (stream, child_stream) = UnixStream::pair()?;
         let connection = Connection::from_stream(stream)?;
-        let mut command = Command::new(&self.binary);
-        command.arg("serve").args(&self.arguments);
+        let mut command = Command::new(match binary {
+            Binary::Replaced(pinned_path) => pinned_path,
+            _ => &self.binary,
+        });
+        command.arg0(&self.binary).arg("serve").args(&self.arguments);
         command.args(self.sharing_key.iter().map(|key| format!("--sharing-key={key}")));
         match &self.role {
             DaemonRole::Reader => &mut command,
@@ -193,7 +210,7 @@ impl DaemonCommand {
         if let Some(directory) = self.working_directory.as_ref().filter(is_searchable) {
             command.current_dir(directory);
         }
-        command.stdin(OwnedFd::from(child_stream)).stdout(Stdio::null()).stderr(Stdio::piped());
+        command.stdin(OwnedFd::from(child_stream)).stdout(Stdio::piped()).stderr(Stdio::piped());
         Ok((connection, command.spawn()?))
     }
 }

@@ -1,6 +1,7 @@
 //! The protocol of the daemon's Unix socket, and a blocking client that runs in DuckDB's process.
 //!
-//! The client starts no thread, installs no signal handler and changes no limit of its process.
+//! The client installs no signal handler and changes no limit of its process. It starts a thread
+//! only to reap a daemon that its process has adopted.
 
 mod connection;
 mod connection_pool;
@@ -8,7 +9,9 @@ mod daemon_requests;
 mod error;
 mod if_active;
 mod launcher;
+mod pinned_binary;
 pub mod protocol;
+mod reaper;
 mod session;
 mod snapshot;
 mod writable_file;
