@@ -71,6 +71,7 @@ impl Snapshot {
         lease_term: Option<Arc<LeaseTerm>>,
     ) -> Self {
         *pins.0.lock().entry(manifest.version).or_default() += 1;
+        volume.record_commit_time(&manifest);
         let pinned =
             PinnedManifest { volume: volume.clone(), manifest, pins: pins.clone(), lease_term };
         let snapshot = Self(Arc::new(pinned));

@@ -22,7 +22,9 @@ use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
 use crate::snapshot_listing::KnownSnapshots;
 use crate::tasks::TaskErrors;
-use crate::{CacheMetrics, DiskCache, Error, Options, PeerSource, ReadLatencies, Result};
+use crate::{
+    CacheMetrics, DiskCache, Epoch, Error, Options, PeerSource, ReadLatencies, Result, Version,
+};
 
 /// A connection to one volume, from which a [`Reader`](crate::Reader) or a
 /// [`Writer`](crate::Writer) is opened.
@@ -51,6 +53,8 @@ pub struct Volume {
     identity: OnceLock<(VolumeId, HashSeed)>,
     /// The highest format of the accepted manifests.
     format: Mutex<Format>,
+    /// The highest epoch and sync version of any snapshot, and when that snapshot was created.
+    newest_commit: Mutex<((Epoch, Version), Duration)>,
 }
 
 impl Volume {
@@ -77,6 +81,7 @@ impl Volume {
             is_owner_record_denied: AtomicBool::default(),
             identity: OnceLock::new(),
             format: Mutex::new(Format::V1),
+            newest_commit: Mutex::default(),
             store,
             options,
             host,
@@ -108,6 +113,20 @@ impl Volume {
     /// Returns the durations of clients' syncs, which the layer above records.
     pub fn get_sync_latency(&self) -> &LatencyHistogram {
         &self.sync_latency
+    }
+
+    /// Returns the time since this process first saw the newest sync or takeover.
+    pub fn get_commit_age(&self) -> Duration {
+        let (_, seen_at) = *self.newest_commit.lock();
+        self.get_time().saturating_sub(seen_at)
+    }
+
+    pub(crate) fn record_commit_time(&self, manifest: &Manifest) {
+        let (commit, mut newest) =
+            ((manifest.epoch, manifest.sync_version), self.newest_commit.lock());
+        if commit > newest.0 {
+            *newest = (commit, self.get_time());
+        }
     }
 
     /// Returns how many bytes of chunks the cache can hold.

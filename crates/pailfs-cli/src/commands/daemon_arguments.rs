@@ -67,6 +67,9 @@ pub struct DaemonArguments {
     /// Serve /metrics and /health over HTTP; HOST defaults to 127.0.0.1
     #[arg(long, value_name = "[HOST:]PORT", value_parser = parse_address)]
     pub metrics_address: Option<SocketAddr>,
+    /// Report the state `overdue`, and fail /health, after this long without a commit
+    #[arg(long, value_name = "DURATION", conflicts_with = "stored_version", value_parser = parse_age)]
+    pub max_commit_age: Option<Duration>,
     #[command(flatten)]
     pub peers: PeerArguments,
     /// Append the log to FILE [default: standard error with --foreground, else CACHE_DIR/pailfs.log]
@@ -95,6 +98,11 @@ fn parse_daemon_duration(text: &str) -> Result<Duration> {
     let valid_range = Duration::from_millis(100)..=Options::MAX_LEASE_DURATION;
     let duration = parse_duration(text).filter(|duration| valid_range.contains(duration));
     duration.ok_or_else(|| anyhow!("expected a duration such as 90s or 5m, from 100ms to 24h"))
+}
+
+fn parse_age(text: &str) -> Result<Duration> {
+    let age = parse_duration(text).filter(|age| !age.is_zero());
+    age.ok_or_else(|| anyhow!("expected a duration above 0, such as 90s or 26h"))
 }
 
 impl DaemonArguments {

@@ -134,6 +134,7 @@ impl ActiveMount {
         let shared_role = role.clone();
         startup.start_sharing(move || Some(shared_role.clone()));
         let (status_url, shared_cache) = (url.to_string(), startup.shared_cache.clone());
+        let max_commit_age = arguments.max_commit_age;
         let collect_status = move |mount: &Mount| {
             MountStatus::collect(
                 mount.get_volume(),
@@ -141,6 +142,7 @@ impl ActiveMount {
                 mount.count_open_files(),
                 &status_url,
                 shared_cache.as_deref(),
+                max_commit_age,
             )
         };
         let collect_metrics = collect_status.clone();

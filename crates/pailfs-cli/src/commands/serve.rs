@@ -230,13 +230,16 @@ impl Daemon {
         let (volume, arguments) = (startup.volume.clone(), Arc::new(arguments));
         let (status_volume, status_url) = (volume.clone(), url.to_string());
         let shared_cache = startup.shared_cache.clone();
+        let (max_commit_age, is_writer) = (arguments.max_commit_age, arguments.writer);
         let collect_status = move |role: &Role, server: &Server| {
+            let is_standby = is_writer && matches!(role, Role::Reader(_));
             MountStatus::collect(
                 &status_volume,
                 role,
                 server.count_open_handles(),
                 &status_url,
                 shared_cache.as_deref(),
+                max_commit_age.filter(|_| !is_standby),
             )
             .add_readers(server.list_readers())
         };

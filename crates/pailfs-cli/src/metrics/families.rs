@@ -107,7 +107,7 @@ impl Families<'_> {
             ),
             (
                 "last_commit_age_seconds",
-                "Time since the latest version was first seen",
+                "Time since this process first saw the latest version",
                 status.last_commit_age_seconds,
             ),
             (

@@ -35,13 +35,22 @@ pub enum MountState {
     Stale,
     /// A writer whose requests fail, so that its syncs wait. It recovers with the store.
     Unreachable,
+    /// The last commit is older than `--max-commit-age`.
+    Overdue,
     Fenced,
     Failed,
 }
 
 impl MountState {
-    pub const ALL: [Self; 6] =
-        [Self::Ok, Self::Degraded, Self::Stale, Self::Unreachable, Self::Fenced, Self::Failed];
+    pub const ALL: [Self; 7] = [
+        Self::Ok,
+        Self::Degraded,
+        Self::Stale,
+        Self::Unreachable,
+        Self::Overdue,
+        Self::Fenced,
+        Self::Failed,
+    ];
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,7 +86,7 @@ pub struct MountStatus {
     pub lease_remaining_seconds: Option<f64>,
     /// The staleness of the oldest snapshot that has an open file. `None` if there is none.
     pub oldest_open_snapshot_age_seconds: Option<f64>,
-    /// The time since a reader first saw its latest version. `None` for a writer.
+    /// The time since a reader first saw its latest version, or since a writer's last sync or open.
     pub last_commit_age_seconds: Option<f64>,
     /// The readers that are attached to a daemon, by session.
     #[serde(default)]
@@ -131,8 +140,19 @@ impl MountStatus {
         open_files: usize,
         url: &str,
         shared_cache: Option<&SharedCache>,
+        max_commit_age: Option<Duration>,
     ) -> Self {
         let mut status = Self::collect_for_role(volume, role, open_files, url, shared_cache);
+        if matches!(status.state, MountState::Ok | MountState::Degraded)
+            && let Some((max_age, age_seconds)) = max_commit_age.zip(status.last_commit_age_seconds)
+            && age_seconds > max_age.as_secs_f64()
+        {
+            let message = format!(
+                "there has been no commit for {age_seconds:.0} s, and --max-commit-age is {max_age:?}"
+            );
+            (status.state, status.error, status.is_healthy) =
+                (MountState::Overdue, Some(message), false);
+        }
         if status.is_healthy
             && let Some(message) = volume.describe_slow_disk()
         {
@@ -164,12 +184,11 @@ impl MountStatus {
             freshness.as_ref().and_then(|f| f.staleness_seconds.values().next_back().copied());
         let oldest_open = snapshots.and_then(|snapshots| snapshots.find_oldest_open_snapshot());
         let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader().get_lease_error());
-        let lease_duration = snapshot.get_lease_duration();
         let degradation = (lease_error.as_ref().map(ToString::to_string))
             .or_else(|| find_task_failure(volume, pailfs_fuse::RECOVERY_TASK_NAME))
             .or_else(|| find_task_failure(volume, pailfs_fuse::REFUSAL_TASK_NAME))
             .or_else(|| volume.find_maintenance_failure())
-            .or_else(|| describe_imminent_release(oldest_open?, lease_duration));
+            .or_else(|| describe_imminent_release(oldest_open?, snapshot.get_lease_duration()));
         let outage = store.find_outage(MAX_OUTAGE_DURATION).filter(|_| snapshots.is_none());
         let is_stale = staleness_seconds.is_some_and(|seconds| seconds > MAX_STALENESS_SECONDS);
         let (state, message) = match &error {
@@ -189,6 +208,7 @@ impl MountStatus {
             None if degradation.is_some() => (MountState::Degraded, degradation),
             None => (MountState::Ok, None),
         };
+        let commit_age = snapshots.map_or(volume.get_commit_age(), |set| set.get_latest_age());
         let (leases, lease_listing_age) = volume.get_known_leases();
         let mut task_errors = volume.get_task_errors();
         Self {
@@ -201,7 +221,7 @@ impl MountStatus {
             staleness_seconds,
             lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),
             oldest_open_snapshot_age_seconds: oldest_open.map(|open| open.age.as_secs_f64()),
-            last_commit_age_seconds: snapshots.map(|set| set.get_latest_age().as_secs_f64()),
+            last_commit_age_seconds: Some(commit_age.as_secs_f64()),
             readers: BTreeMap::new(),
             last_read_error: task_errors.remove("read").map(|error| error.message),
             open_files,
