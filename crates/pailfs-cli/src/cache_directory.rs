@@ -6,13 +6,18 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, ensure};
-use pailfs_engine::{CacheOwner, DiskCache, VersionSelector, is_disk_fault};
+use pailfs_duckdb::MemoryBudget;
+use pailfs_engine::{CacheOwner, DiskCache, Options, VersionSelector, is_disk_fault};
 use pailfs_store::VolumeUrl;
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
+use rustix::system::sysinfo;
 
-use crate::commands::daemon_arguments::DaemonArguments;
+use crate::commands::daemon_arguments::{DaemonArguments, MIN_MEMORY_LIMIT};
 
+const DEFAULT_CACHE_BYTES: u64 = 20 << 30;
+/// By default, a cache on tmpfs gets this fraction of the machine's or the container's memory.
+const TMPFS_MEMORY_DIVISOR: u64 = 16;
 const CHUNKS_NAME: &str = "chunks";
 /// The entries that a daemon or a mount creates in a cache directory.
 const ENTRY_NAMES: [&str; 3] = [CHUNKS_NAME, "logs", "pailfs.log"];
@@ -62,10 +67,35 @@ pub fn create_private_directories(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
+/// Returns the size limit of the disk cache in `cache_directory`.
+///
+/// On tmpfs the cache is memory, so the default follows the memory's size. In a container it is also
+/// taken from `options.memory_limit`, which the container's limit has been divided into.
+fn choose_cache_size(
+    cache_directory: &Path,
+    arguments: &DaemonArguments,
+    options: &mut Options,
+) -> u64 {
+    if arguments.cache_size.is_some() || !DiskCache::is_in_memory(cache_directory) {
+        return arguments.cache_size.map_or(DEFAULT_CACHE_BYTES, |size| size.as_u64());
+    }
+    let (system, budget) = (sysinfo(), MemoryBudget::find());
+    let machine_bytes = system.totalram * u64::from(system.mem_unit);
+    let memory_bytes = budget.map_or(machine_bytes, |budget| budget.limit_bytes.min(machine_bytes));
+    let cache_bytes = DEFAULT_CACHE_BYTES.min(memory_bytes / TMPFS_MEMORY_DIVISOR);
+    if budget.is_some() {
+        let remaining_bytes = options.memory_limit - cache_bytes.min(options.memory_limit / 2);
+        options.memory_limit = remaining_bytes.max(MIN_MEMORY_LIMIT.as_u64());
+    }
+    cache_bytes
+}
+
+/// Opens the disk cache, and reduces `options.memory_limit` if the cache counts toward it.
 pub async fn open_disk_cache(
     cache_directory: &Path,
     url: &VolumeUrl,
     arguments: &DaemonArguments,
+    options: &mut Options,
 ) -> Result<DiskCache> {
     let owner = CacheOwner {
         // The key includes the selected version, or its mount would sweep the chunks of all other
@@ -77,7 +107,8 @@ pub async fn open_disk_cache(
         },
         role: if arguments.writer { "writer" } else { "reader" },
     };
-    DiskCache::open(&cache_directory.join(CHUNKS_NAME), owner, arguments.cache_size.as_u64())
+    let capacity_bytes = choose_cache_size(cache_directory, arguments, options);
+    DiskCache::open(&cache_directory.join(CHUNKS_NAME), owner, capacity_bytes)
         .await
         .with_context(|| format!("cannot open the cache in {cache_directory:?}"))
 }

@@ -64,7 +64,7 @@ impl Startup {
     pub async fn prepare_with_backend(
         url: &VolumeUrl,
         backend: impl Future<Output = Result<StoreConnection>>,
-        options: Options,
+        mut options: Options,
         arguments: &DaemonArguments,
         default_log_name: &str,
         are_ports_optional: bool,
@@ -79,7 +79,9 @@ impl Startup {
         logging::start_logging(Level::INFO, arguments.log_format, log_file.clone());
         let signals = TerminationSignals::new()?;
         let disk_cache = match &cache_directory {
-            Some(directory) => Some(open_disk_cache(directory, url, arguments).await?),
+            Some(directory) => {
+                Some(open_disk_cache(directory, url, arguments, &mut options).await?)
+            }
             None => {
                 tracing::warn!("there is no writable directory for a disk cache; set --cache-dir");
                 None

@@ -31,7 +31,7 @@ use crate::index::{Entry, Index, StoredSlot};
 pub(crate) const STRIPE_COUNT: u32 = 4;
 const RECORD_BYTES: u64 = 16;
 const RELEASED_ENTRY: Entry = Entry { key_hash: 0, length: u32::MAX };
-const TMPFS_MAGIC: FsWord = 0x0102_1994;
+pub(crate) const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 /// Whether a read may wait for the disk.
 #[derive(Clone, Copy, PartialEq)]

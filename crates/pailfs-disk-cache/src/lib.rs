@@ -32,7 +32,7 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use directory::CacheOwner;
-use files::{ReadMode, STRIPE_COUNT};
+use files::{ReadMode, STRIPE_COUNT, TMPFS_MAGIC};
 use latency::{LatencyMonitor, MonitoredRead};
 use pool::ThreadPool;
 use slab::{RetainedKeys, Slab};
@@ -137,6 +137,11 @@ impl DiskCache {
             Err(error) => return Err(io::Error::new(error.kind(), cache.format_error(&error))),
         }
         Ok(cache)
+    }
+
+    /// Returns whether a cache in `directory` would occupy memory, as on tmpfs.
+    pub fn is_in_memory(directory: &Path) -> bool {
+        rustix::fs::statfs(directory).is_ok_and(|status| status.f_type == TMPFS_MAGIC)
     }
 
     /// Returns the space of removed entries to the file system, shrinks the cache if its disk or

@@ -17,6 +17,8 @@ const UNLIMITED_BYTES: u64 = 1 << 62;
 /// Defaults with which one DuckDB instance and one daemon stay within a memory limit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct MemoryBudget {
+    /// The container's limit.
+    pub limit_bytes: u64,
     /// The daemon's `--memory-limit`.
     pub daemon_bytes: u64,
     /// DuckDB's `memory_limit`.
@@ -37,6 +39,7 @@ impl MemoryBudget {
         // `memory_limit` does not cover all that DuckDB allocates.
         let duckdb_bytes = limit_bytes.saturating_sub(daemon_bytes + FIXED_BYTES) / 4 * 3;
         Self {
+            limit_bytes,
             daemon_bytes,
             duckdb_bytes: duckdb_bytes.max(MIN_DUCKDB_BYTES),
             max_thread_count: (duckdb_bytes / BYTES_PER_THREAD).max(1),

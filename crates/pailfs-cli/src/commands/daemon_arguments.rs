@@ -17,7 +17,7 @@ use crate::metrics::parse_address;
 use crate::peers::PeerArguments;
 use crate::version_arguments::VersionArguments;
 
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
+pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(16);
 /// A smaller size is most likely a number whose unit is missing.
 const MIN_CACHE_SIZE: ByteSize = ByteSize::kib(256);
 const MAX_SIZE: ByteSize = ByteSize::pib(1);
@@ -43,9 +43,9 @@ pub struct DaemonArguments {
     #[arg(long, value_name = "DIRECTORY", value_parser = create_path_parser())]
     pub cache_dir: Option<PathBuf>,
     /// The size limit of the disk cache; 0 disables it. Mounts with one cache directory share the
-    /// largest of their limits
-    #[arg(long, value_name = "SIZE", default_value = "20GiB", value_parser = parse_size)]
-    pub cache_size: ByteSize,
+    /// largest of their limits [default: 20GiB, and on tmpfs at most a 16th of the memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub cache_size: Option<ByteSize>,
     /// The memory for caches and upload buffers
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     memory_limit: ByteSize,
@@ -112,10 +112,10 @@ impl DaemonArguments {
             "--lease-duration must be at least 3s, not {:?}",
             self.lease_duration
         );
+        let cache_size = self.cache_size.unwrap_or_default();
         ensure!(
-            self.cache_size.as_u64() == 0 || self.cache_size >= MIN_CACHE_SIZE,
-            "--cache-size is {}, and must be 0 or at least {MIN_CACHE_SIZE}",
-            self.cache_size
+            cache_size.as_u64() == 0 || cache_size >= MIN_CACHE_SIZE,
+            "--cache-size is {cache_size}, and must be 0 or at least {MIN_CACHE_SIZE}"
         );
         Ok(Options {
             memory_limit: check_memory_limit(self.memory_limit)?,
