@@ -204,3 +204,17 @@ def test_short_lived_writers_leave_only_the_last_version_in_the_cache(open_write
             )
     # A version has 4 MiB, and the database file also keeps the freed blocks of the one before.
     assert get_cache_usage(tmp_path / "cache") < 20 * MIB
+
+
+def test_cache_yields_to_a_spill(disk, open_writer, open_reader):
+    with (disk / "other").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 128 * MIB)
+    writer = open_writer(mount_options=["--cache-size=0"])
+    writer.execute("CREATE TABLE items AS SELECT hash(range) AS value FROM range(14_000_000)")
+    reader = open_reader(cache_directory=disk, config={"memory_limit": "40MB", "threads": 1})
+    reader.execute("SELECT bit_xor(value) FROM items").fetchall()
+    wait_until(lambda: shutil.disk_usage(disk).free < 40 * MIB)
+    reader.execute("CREATE TEMP TABLE spilled AS SELECT hash(range) FROM range(12_000_000)")
+    assert reader.execute("SELECT count(*) FROM spilled").fetchall() == [(12_000_000,)]
+    [(spilled_bytes,)] = reader.execute("SELECT sum(size) FROM duckdb_temporary_files()").fetchall()
+    assert spilled_bytes > 40 * MIB

@@ -15,6 +15,7 @@ from e2e.metrics_client import (
     METRICS_OPTIONS,
     find_metrics_address,
     get_health,
+    get_health_state,
     get_metric,
     send_request,
 )
@@ -220,3 +221,23 @@ def test_closed_standard_output_is_not_an_error(url, command):
     result = subprocess.run(arguments, stdout=write_end, stderr=subprocess.PIPE, text=True)
     os.close(write_end)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_health_fails_while_a_commit_is_overdue(start_mount):
+    options = [*METRICS_OPTIONS, "--max-commit-age=2s"]
+    writer = start_mount("writer", writer=True, options=options)
+    mounts = [writer, start_mount("reader", options=options)]
+    other_reader = start_mount("other", options=METRICS_OPTIONS)
+    for mount in mounts:
+        wait_until(lambda mount=mount: get_health_state(mount) == (503, "overdue"))
+        assert "--max-commit-age is 2s" in get_health(mount)[1]["error"]
+        assert get_metric(mount, "pailfs_state", 'state="overdue"') == 1
+        assert get_metric(mount, "pailfs_last_commit_age_seconds") > 2
+    assert get_health_state(other_reader) == (200, "ok")
+
+    def is_healthy_after_commit(mount):
+        write_file(writer.latest / "data", os.urandom(16))
+        return get_health_state(mount) == (200, "ok")
+
+    for mount in mounts:
+        wait_until(lambda mount=mount: is_healthy_after_commit(mount))

@@ -1,7 +1,9 @@
 """Daemons that the Python package starts: sharing, exit, recovery and fork."""
 
 import os
+import shutil
 import signal
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -12,6 +14,7 @@ from e2e.support import (
     get_daemon_pid,
     wait_until,
 )
+from testkit.mount import get_pailfs_binary
 from zinfandel.process import is_running
 
 
@@ -173,3 +176,55 @@ def test_child_holds_no_mount_or_snapshot_of_its_parent(start_python):
     process.kill()
     wait_until(lambda: not any(map(is_running, daemon_pids)))
     assert is_running(child_pid)
+
+
+def test_process_that_adopts_orphans_reaps_only_its_daemons(writer, start_python):
+    """A subreaper adopts orphans as process 1 of a container does."""
+    process = start_python("""
+        import ctypes, subprocess
+        PR_SET_CHILD_SUBREAPER = 36
+        assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+        own_child = subprocess.Popen(["false"])
+        for _ in range(2):
+            with pailfs.open_reader(url) as first, pailfs.open_reader(url) as second:
+                assert count_rows(first) == count_rows(second) == 1
+        print(own_child.wait())
+
+        def has_no_child():
+            try:
+                os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            except ChildProcessError:
+                return True
+
+        print(wait_until(has_no_child))
+    """)
+    assert [process.read_line(), process.read_line()] == ["1", "True"]
+
+
+def test_running_process_keeps_its_binary_through_an_upgrade(
+    writer, start_python, monkeypatch, tmp_path
+):
+    binary = tmp_path / "bin/pailfs"
+    binary.parent.mkdir()
+    shutil.copy(get_pailfs_binary(), binary)
+    shutil.copy(pailfs.get_extension_path(), binary.parent)
+    monkeypatch.setenv("PAILFS_BINARY", str(binary))
+    process = start_python("""
+        pailfs.open_reader(url).close()
+        print("ready")
+        input()
+        reader = pailfs.open_reader(url)
+        print(get_daemon_pid(reader))
+        input()
+        print(count_rows(reader, max_staleness=0))
+    """)
+    assert process.read_line() == "ready"
+    binary.unlink()
+    shutil.copy(shutil.which("false"), binary)
+    process.send_line()
+    pid = int(process.read_line())
+    assert Path(f"/proc/{pid}/comm").read_text() == "pailfs\n"
+    os.kill(pid, signal.SIGKILL)
+    writer.execute("INSERT INTO items VALUES (1)")
+    process.send_line()
+    assert process.read_line() == "2"

@@ -6,6 +6,7 @@ the limit. The test measures what the kernel could not reclaim: all anonymous an
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 import threading
@@ -121,3 +122,19 @@ def test_load_and_scans_stay_within_the_limit(store, url, open_writer, tmp_path)
     check_container(GIB, "reader", 1)
     ingest = open_writer().execute("CREATE TABLE items (id INT)")
     check_container(3 * GIB, "reader", 5, lambda: ingest.execute("INSERT INTO items VALUES (1)"))
+
+
+def print_cache_usage(url, cache_directory):
+    """Runs in the container. Scans the table `items` through a cache on tmpfs."""
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", cache_directory], check=True)
+    with pailfs.open_reader(url, cache_directory=cache_directory) as reader:
+        reader.execute("SELECT bit_xor(value) FROM items").fetchall()
+    print(shutil.disk_usage(cache_directory).used)
+
+
+def test_cache_on_tmpfs_gets_a_part_of_the_limit(url, open_writer, tmp_path):
+    open_writer().execute("CREATE TABLE items AS SELECT hash(range) value FROM range(8_000_000)")
+    (cache_directory := tmp_path / "tmpfs").mkdir()
+    with start_container(GIB // 2, print_cache_usage, url, cache_directory) as process:
+        used_bytes = int(process.communicate(timeout=120)[0].splitlines()[-1])
+    assert 2**20 < used_bytes <= 33 * 2**20

@@ -1,12 +1,30 @@
 #include "adapter/spill_files.hpp"
 
+#include "duckdb/common/error_data.hpp"
 #include "duckdb/common/local_file_system.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/settings.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 
+#include <atomic>
+#include <cerrno>
+#include <chrono>
+#include <thread>
+
 namespace pailfs {
 namespace {
+
+using SpillClock = std::chrono::steady_clock;
+
+// The disk caches on a full disk free a tenth of it about once a second.
+constexpr auto SPACE_TIMEOUT = std::chrono::seconds(5);
+constexpr auto SPACE_RETRY_INTERVAL = std::chrono::milliseconds(20);
+
+bool IsDiskFull(const IOException &exception) {
+	const ErrorData error(exception);
+	auto entry = error.ExtraInfo().find("errno");
+	return entry != error.ExtraInfo().end() && entry->second == std::to_string(ENOSPC);
+}
 
 // Serves the spill directory and its files. DuckDB itself creates a directory only once, and with mode 0755.
 class SpillFileSystem : public LocalFileSystem {
@@ -34,6 +52,26 @@ public:
 		}
 		return LocalFileSystem::OpenFile(path, flags, opener);
 	}
+	using LocalFileSystem::Write;
+	// Waits while the disk caches shrink. Fails once no write has found new space for SPACE_TIMEOUT.
+	void Write(FileHandle &handle, void *buffer, int64_t byte_count, idx_t location) override {
+		auto started_at = SpillClock::now();
+		for (bool is_retry = false;; is_retry = true) {
+			try {
+				LocalFileSystem::Write(handle, buffer, byte_count, location);
+				if (is_retry) {
+					space_found_at = SpillClock::now();
+				}
+				return;
+			} catch (IOException &exception) {
+				auto wait_duration = SpillClock::now() - std::max(started_at, space_found_at.load());
+				if (!IsDiskFull(exception) || wait_duration > SPACE_TIMEOUT) {
+					throw;
+				}
+			}
+			std::this_thread::sleep_for(SPACE_RETRY_INTERVAL);
+		}
+	}
 	// A file that was deleted with the cache directory has stayed usable through its descriptor.
 	void RemoveFile(const string &path, optional_ptr<FileOpener> opener) override {
 		try {
@@ -49,6 +87,7 @@ private:
 	FileSystem &parent;
 	const string directory_path;
 	rust::Box<SpillDirectory> directory;
+	std::atomic<SpillClock::time_point> space_found_at {};
 };
 
 // Returns the path of `directory`.
