@@ -8,6 +8,8 @@
 
 - A spill's write that gets `ENOSPC` is repeated until no write of its instance has found space for 5 s. Each second the caches free a tenth
   of the disk. This needs no message, so it also works with the caches of other volumes and releases.
+- DuckDB fixes its default `max_temp_directory_size` at 90% of the free space at the first spill. The first write adds 90% of the caches' size.
+  The retry alone passed a test whose first spill had an empty cache, and failed one whose first spill had a full cache.
 - On tmpfs the default size is at most a sixteenth of the memory. In a container it is subtracted from `--memory-limit`, up to half of that.
   An explicit `--cache-size` is kept.
 

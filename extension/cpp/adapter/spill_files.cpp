@@ -9,6 +9,8 @@
 #include <atomic>
 #include <cerrno>
 #include <chrono>
+#include <filesystem>
+#include <sys/stat.h>
 #include <thread>
 
 namespace pailfs {
@@ -26,11 +28,25 @@ bool IsDiskFull(const IOException &exception) {
 	return entry != error.ExtraInfo().end() && entry->second == std::to_string(ENOSPC);
 }
 
+// Returns the disk usage of the caches beside `spill_path`.
+idx_t MeasureCacheBytes(const std::filesystem::path &spill_path) {
+	idx_t byte_count = 0;
+	std::error_code error;
+	std::filesystem::recursive_directory_iterator entry(spill_path.parent_path() / "chunks", error);
+	for (; !error && entry != std::filesystem::end(entry); entry.increment(error)) {
+		struct stat status {};
+		if (lstat(entry->path().c_str(), &status) == 0) {
+			byte_count += static_cast<idx_t>(status.st_blocks) * S_BLKSIZE;
+		}
+	}
+	return byte_count;
+}
+
 // Serves the spill directory and its files. DuckDB itself creates a directory only once, and with mode 0755.
 class SpillFileSystem : public LocalFileSystem {
 public:
-	SpillFileSystem(FileSystem &parent, rust::Box<SpillDirectory> directory)
-	    : parent(parent), directory_path(directory->get_path()), directory(std::move(directory)) {
+	SpillFileSystem(DatabaseInstance &instance, FileSystem &parent, rust::Box<SpillDirectory> directory)
+	    : instance(instance), parent(parent), directory_path(directory->get_path()), directory(std::move(directory)) {
 	}
 
 	string GetName() const override {
@@ -55,6 +71,9 @@ public:
 	using LocalFileSystem::Write;
 	// Waits while the disk caches shrink. Fails once no write has found new space for SPACE_TIMEOUT.
 	void Write(FileHandle &handle, void *buffer, int64_t byte_count, idx_t location) override {
+		if (!has_written.exchange(true)) {
+			RaiseDefaultLimit();
+		}
 		auto started_at = SpillClock::now();
 		for (bool is_retry = false;; is_retry = true) {
 			try {
@@ -84,9 +103,22 @@ public:
 	}
 
 private:
+	// DuckDB's default `max_temp_directory_size` is 90% of the free space at the first spill, which
+	// omits the space that the caches give up.
+	void RaiseDefaultLimit() {
+		auto &buffer_manager = instance.GetBufferManager();
+		auto limit = buffer_manager.GetMaxSwap();
+		if (instance.config.options.maximum_swap_space == DConstants::INVALID_INDEX && limit.IsValid() &&
+		    limit.GetIndex() < DConstants::INVALID_INDEX - 1) {
+			buffer_manager.SetSwapLimit(limit.GetIndex() + MeasureCacheBytes(directory_path) / 10 * 9);
+		}
+	}
+
+	DatabaseInstance &instance;
 	FileSystem &parent;
 	const string directory_path;
 	rust::Box<SpillDirectory> directory;
+	std::atomic<bool> has_written {false};
 	std::atomic<SpillClock::time_point> space_found_at {};
 };
 
@@ -94,7 +126,7 @@ private:
 string RegisterSpillDirectory(DatabaseInstance &instance, rust::Box<SpillDirectory> directory) {
 	string path(directory->get_path());
 	auto &file_system = *instance.config.file_system;
-	file_system.RegisterSubSystem(make_uniq<SpillFileSystem>(file_system, std::move(directory)));
+	file_system.RegisterSubSystem(make_uniq<SpillFileSystem>(instance, file_system, std::move(directory)));
 	// After the main database's attach, only `RESET temp_directory` reads this, and appends the suffix again.
 	instance.config.options.database_path = path.substr(0, path.rfind('.'));
 	return path;
