@@ -47,7 +47,26 @@ on 12 cores of a machine with a load average near 150. Trust only the ratios, wh
 | 100 ms (one run) | | 908 | 369 |
 | 20 ms (one run) | | 147 | 72 |
 
-The p99 is 1.0 to 1.99 times that of the same round without a disk cache. It is the sixth slowest request, so it probably measures the
+The p99 is 1.0 to 1.99 times that of the same round and build without a disk cache, so the worst run only just meets the target of 2. It is the sixth slowest request, so it probably measures the
 detection. The state was `ok` within 1.3 s after a delay of 500 ms ended, and within 10.3 s after one of 10 s, whose reads had to finish.
 The disks of 20 and 100 ms stayed in use and caused no downloads.
 
+Each part by itself, as far as the runs separate them: the hedge alone serves the requests before the bypass, whose maximum fell from 24 to
+29 s to 0.8 to 1.3 s. The bypass brings the median to that without a disk cache. The parts were not built and timed separately.
+
+Cached reads: the mean of the `disk` latency histogram over 1,500 serial random reads of a mount, in five alternating rounds. The
+differences are within the noise of that machine. No read was downloaded.
+
+| Path | Before, µs | After, µs |
+|---|---|---|
+| Page cache, on ext4 | 66, 75, 60, 62, 59 | 53, 55, 53, 68, 61 |
+| Thread pool, on FUSE | 218, 169, 184, 309, 355 | 171, 181, 236, 305, 444 |
+
+A busy disk: with 30 ms for each operation, 64 concurrent readers and a store without latency, reads took 121 ms with their queueing, and
+none of 1,500 was downloaded.
+
+## Costs
+
+- A disk just below the limit stays in use, and its reads are not prefetched. At 100 ms the median was 2.4 times that without a disk cache.
+- One stall of about 0.4 s during a read bypasses a healthy disk for at least 0.6 s.
+- A daemon that starts on a slow disk still waits for it, to load the cache's index.

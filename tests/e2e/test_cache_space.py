@@ -214,7 +214,8 @@ def test_cache_yields_to_a_spill(disk, open_writer, open_reader):
     reader = open_reader(cache_directory=disk, config={"memory_limit": "40MB", "threads": 1})
     reader.execute("SELECT bit_xor(value) FROM items").fetchall()
     wait_until(lambda: shutil.disk_usage(disk).free < 40 * MIB)
-    reader.execute("CREATE TEMP TABLE spilled AS SELECT hash(range) FROM range(12_000_000)")
-    assert reader.execute("SELECT count(*) FROM spilled").fetchall() == [(12_000_000,)]
-    [(spilled_bytes,)] = reader.execute("SELECT sum(size) FROM duckdb_temporary_files()").fetchall()
-    assert spilled_bytes > 40 * MIB
+    with reader.cursor() as cursor:
+        cursor.execute("CREATE TEMP TABLE spilled AS SELECT hash(range) FROM range(12_000_000)")
+        assert cursor.execute("SELECT count(*) FROM spilled").fetchall() == [(12_000_000,)]
+        cursor.execute("SELECT sum(size) FROM duckdb_temporary_files()")
+        assert cursor.fetchall()[0][0] > 40 * MIB
