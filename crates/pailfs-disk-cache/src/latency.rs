@@ -196,7 +196,7 @@ fn is_runnable(stat_path: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::{AtomicBool, AtomicUsize};
     use std::thread;
 
     use super::*;
@@ -210,8 +210,10 @@ mod tests {
     ) -> (usize, bool) {
         let (monitor, is_done) = (LatencyMonitor::default(), AtomicBool::new(false));
         let reads: Vec<Arc<MonitoredRead>> = (0..read_count).map(|_| Arc::default()).collect();
+        let started_count = AtomicUsize::new(0);
         let run_read = |read| {
             monitor.run_read(read, || {
+                started_count.fetch_add(1, Relaxed);
                 while !is_done.load(Relaxed) {
                     if is_blocked { thread::park() } else { std::hint::spin_loop() }
                 }
@@ -221,7 +223,9 @@ mod tests {
             let threads: Vec<_> = reads.iter().map(|read| scope.spawn(|| run_read(read))).collect();
             let is_waiting = |(_, path): &(_, Arc<Path>)| is_runnable(path) != is_blocked;
             let list_reads = || monitor.state.lock().running_reads.clone();
-            while list_reads().into_iter().filter(is_waiting).count() < read_count {
+            while started_count.load(Relaxed) < read_count
+                || list_reads().into_iter().filter(is_waiting).count() < read_count
+            {
                 thread::sleep(Duration::from_millis(1));
             }
             let samples =
