@@ -54,6 +54,8 @@ a load average of 130 to 190. The figures are request counts and latency-bound r
 
 The served rate under the limit is the same, so uncached requests still queue. The adaptive limit alone decides the second and the last row. It was not measured with the old backoff of 50 ms.
 
+On the emulator's realistic profile, with one run each, the three figures fell from 7.97 to 2.01, from 5.95 to 1.23, and from 5.09 s to 0.35 s.
+
 | Other changes, each by itself | Before | After |
 |---|---|---|
 | A latency average for writes: duplicates in 15 commits, with GETs at 12 ms and PUTs at 82 ms | 13 to 16 | 1 |
