@@ -219,3 +219,15 @@ def test_cache_yields_to_a_spill(disk, open_writer, open_reader):
         assert cursor.execute("SELECT count(*) FROM spilled").fetchall() == [(12_000_000,)]
         cursor.execute("SELECT sum(size) FROM duckdb_temporary_files()")
         assert cursor.fetchall()[0][0] > 40 * MIB
+
+
+def test_cache_yields_to_a_spill_on_a_mount(disk, start_mount):
+    with (disk / "other").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 96 * MIB)
+    mount = start_mount("writer", writer=True, cache_directory=disk)
+    write_file(mount.latest / "data", generate_content("data", 80))
+    wait_until(lambda: shutil.disk_usage(disk).free < 32 * MIB)
+    (spill_path := mount.latest / "x.duckdb.tmp/spill").parent.mkdir()
+    content = generate_content("spill", 64)
+    spill_path.write_bytes(content)
+    check_content(spill_path, content)

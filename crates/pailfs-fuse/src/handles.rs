@@ -1,20 +1,27 @@
 //! Open files and directories.
 
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo, OpenAccMode};
 use pailfs_duckdb::file_names::is_wal_name;
 use pailfs_engine::FileId;
 use pailfs_vfs::{Client, FileRecord, SnapshotDirectory, WritableFile};
+use tokio::time::{Instant, sleep};
 
 use crate::error::FuseResult;
 use crate::inodes::{ControlFile, Node};
 use crate::wal_recovery::OpenRequest;
 use crate::{Mount, Role};
+
+/// The disk caches on a full disk free a tenth of it about once a second.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(5);
+const SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub(crate) enum Handle {
@@ -161,9 +168,7 @@ impl Mount {
                 snapshots.get_latest();
                 Handle::Control(
                     file,
-                    serde_json::to_vec(&snapshots.get_freshness())
-                        .map_err(std::io::Error::from)?
-                        .into(),
+                    serde_json::to_vec(&snapshots.get_freshness()).map_err(io::Error::from)?.into(),
                 )
             }
             _ => return Err(Errno::EACCES.into()),
@@ -212,7 +217,7 @@ impl Handle {
     pub async fn write_at(&self, offset: u64, data: Bytes) -> FuseResult<()> {
         match self {
             Self::Writable(file) => Ok(file.write_at(offset, data).await?),
-            Self::Spill(file) => Ok(file.write_all_at(&data, offset)?),
+            Self::Spill(file) => Ok(write_spill(file, &data, offset).await?),
             _ => Err(Errno::EBADF.into()),
         }
     }
@@ -228,5 +233,18 @@ impl Handle {
     pub async fn flush(&self) -> FuseResult<()> {
         let Self::Writable(file) = self else { return Ok(()) };
         Ok(file.flush().await?)
+    }
+}
+
+/// Writes to a spill file. On a full disk, waits up to [`SPACE_TIMEOUT`] for the caches to shrink.
+async fn write_spill(file: &File, data: &[u8], offset: u64) -> io::Result<()> {
+    let deadline = Instant::now() + SPACE_TIMEOUT;
+    loop {
+        match file.write_all_at(data, offset) {
+            Err(error) if error.kind() == ErrorKind::StorageFull && Instant::now() < deadline => {
+                sleep(SPACE_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
     }
 }
