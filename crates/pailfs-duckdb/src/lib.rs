@@ -13,6 +13,7 @@ pub mod reader;
 mod scan_window;
 mod secret;
 mod spill_directory;
+pub mod version_series;
 pub mod wal;
 pub mod writer;
 mod writer_log;

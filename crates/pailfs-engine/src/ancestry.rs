@@ -26,8 +26,12 @@ impl Manifest {
 
     /// The replacement of a lost manifest has the highest known version, plus the gap, as its epoch.
     fn count_resets_since(&self, commit: ManifestOrigin) -> u64 {
-        let epoch_count = self.get_first_recorded_epoch().saturating_sub(commit.epoch.0);
-        (epoch_count + COUNTER_GAP / 2) / COUNTER_GAP
+        let count_gaps_since = |counter: u64| {
+            (self.get_first_recorded_epoch().saturating_sub(counter) + COUNTER_GAP / 2)
+                / COUNTER_GAP
+        };
+        // The versions of a copy's target are far above its epochs.
+        count_gaps_since(commit.version.0).max(count_gaps_since(commit.epoch.0).min(1))
     }
 
     /// Whether this manifest continues from `commit`. Returns `None` if it shows neither.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::Version;
 use crate::format::{Format, HashSeed, Settings};
 
 /// Engine settings. No value can lose data; the sizes are settable so that tests can reach every
@@ -39,6 +40,10 @@ pub struct Options {
     pub new_volume_retention: Option<Duration>,
     /// The hash seed of such a volume, instead of a random one. Format 1 cannot store it.
     pub new_volume_hash_seed: Option<HashSeed>,
+    /// The number of versions that a writer's first manifest skips below `version_offset_limit`.
+    pub version_offset: u64,
+    /// From this version on, `version_offset` does not apply.
+    pub version_offset_limit: Version,
 }
 
 impl Default for Options {
@@ -59,6 +64,8 @@ impl Default for Options {
             new_volume_format: Format::default(),
             new_volume_retention: None,
             new_volume_hash_seed: None,
+            version_offset: 0,
+            version_offset_limit: Version(0),
         }
     }
 }

@@ -77,9 +77,18 @@ pub(crate) async fn poll_bucket(
     max_staleness: Duration,
 ) -> Result<Freshness> {
     let (arrived_at, snapshots) = (server.config.volume.get_time(), server.get_snapshots()?);
-    let is_too_old = snapshots.get_latest().version.0 < min_version;
+    let is_too_old = !snapshots.get_latest().has_version(min_version);
     adopt_latest(&snapshots, if is_too_old { Duration::ZERO } else { max_staleness }).await?;
-    Ok(report_freshness(server, &snapshots, arrived_at))
+    loop {
+        let latest = snapshots.get_latest();
+        let freshness = report_freshness(server, &snapshots, arrived_at);
+        // The client relies on this check for exactly the version of the report.
+        if freshness.version == latest.version.0 {
+            let refusal = latest.describe_missing_source_version(min_version);
+            return refusal
+                .map_or(Ok(freshness), |cause| Err(Error::new(ErrorKind::StaleSnapshot, cause)));
+        }
+    }
 }
 
 pub(crate) async fn wait_for_preloads(server: &Server, max_wait: Duration) -> Result<bool> {

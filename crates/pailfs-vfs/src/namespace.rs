@@ -106,6 +106,10 @@ pub struct Namespace {
     pub unlinked_files: Vec<FileId>,
     /// What to prefetch from each database file.
     pub hints: BTreeMap<FileId, PrefetchHints>,
+    /// The version of the source that `pailfs copy` has read, and then those of that one's sources.
+    /// Each has another [series](pailfs_duckdb::version_series). Format 1 stores none.
+    #[serde(skip)]
+    pub source_versions: Vec<u64>,
 }
 
 pub(crate) fn validate_name(name: &str) -> Result<()> {

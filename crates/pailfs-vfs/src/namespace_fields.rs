@@ -18,6 +18,8 @@ pub(crate) struct NamespaceFields {
     unlinked_files: Vec<u64>,
     #[prost(btree_map = "uint64, message", tag = "4")]
     hints: BTreeMap<u64, HintFields>,
+    #[prost(uint64, repeated, tag = "5")]
+    source_versions: Vec<u64>,
 }
 
 impl TaggedRecord for NamespaceFields {
@@ -69,6 +71,7 @@ impl NamespaceFields {
             files: files.collect(),
             unlinked_files: namespace.unlinked_files.iter().map(|file_id| file_id.0).collect(),
             hints: hints.collect(),
+            source_versions: namespace.source_versions.clone(),
         }
     }
 
@@ -92,6 +95,7 @@ impl NamespaceFields {
             files: files.collect(),
             unlinked_files: self.unlinked_files.into_iter().map(FileId).collect(),
             hints: hints.collect::<Result<_>>()?,
+            source_versions: self.source_versions,
         })
     }
 }

@@ -55,10 +55,8 @@ pub async fn run_copy(arguments: Arguments) -> Result<()> {
     let target_url = parse_url(&target_url).context("invalid target")?.to_string();
     let selector = version.get_selector();
     let open_target = async |snapshot: &Snapshot| {
-        // The target gets the source's hash seed, so that a later copy finds the changes by
-        // comparing the two indexes.
-        let (profile, hash_seed) = (target_profile.as_deref(), snapshot.get_manifest().hash_seed);
-        let target = transfer.connect_target(&target_url, profile, hash_seed).await;
+        let target =
+            transfer.connect_target(&target_url, target_profile.as_deref(), snapshot).await;
         let target = target.context("invalid target")?;
         let source = CopySource::open(snapshot.clone(), &target, replace).await;
         Ok((source.context("cannot read the target")?, target))

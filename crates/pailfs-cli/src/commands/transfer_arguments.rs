@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use pailfs_engine::format::HashSeed;
-use pailfs_engine::{Options, Volume};
+use pailfs_engine::{Options, Snapshot, Volume};
+use pailfs_vfs::transfer::CopySource;
 
 use super::daemon_arguments::{check_memory_limit, parse_size};
 use crate::connection::connect_with_options;
@@ -58,15 +58,14 @@ impl SourceArguments {
         connect_with_options(url, None, options).await
     }
 
-    /// Connects to the target of a copy, which gets `hash_seed` if it is new.
+    /// Connects to the target of a copy of `source`.
     pub async fn connect_target(
         &self,
         url: &str,
         profile: Option<&str>,
-        hash_seed: HashSeed,
+        source: &Snapshot,
     ) -> Result<Arc<Volume>> {
-        let options =
-            Options { new_volume_hash_seed: Some(hash_seed), ..self.transfer.build_options()? };
+        let options = CopySource::build_target_options(source, self.transfer.build_options()?)?;
         connect_with_options(url, profile, options).await
     }
 }

@@ -16,6 +16,7 @@ use super::source::Source;
 use super::worker::Worker;
 use crate::AttachOptions;
 use crate::file_names::choose_existing_database;
+use crate::version_series::is_foreign_version;
 
 /// How often a waiting request checks for its cancellation.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -213,7 +214,7 @@ impl Follower {
     }
 
     /// Pins the current replica, after waiting for one that meets `requirements`.
-    pub fn pin_newest(self: &Arc<Self>, requirements: Requirements) -> Result<Pin> {
+    pub fn pin_newest(self: &Arc<Self>, mut requirements: Requirements) -> Result<Pin> {
         let (arrived_at, mut state) = (read_clock(), self.lock_state()?);
         // After an idle period, the daemon may be polling at a tenth of its rate.
         let mut must_poll = state.replicas.current.is_none() && state.status.version > 0;
@@ -221,6 +222,12 @@ impl Follower {
         let (failure_count, mut next_poll_at) = (state.status.failure_count, arrived_at);
         let mut polled_version = 0;
         loop {
+            let newest_version = state.freshness.latest_version.max(state.status.version);
+            if is_foreign_version(requirements.min_version, newest_version) {
+                let bound = state.freshness.get_staleness_bound();
+                requirements.min_version =
+                    self.poll_daemon(&mut state, requirements, bound, arrived_at)?;
+            }
             let State { replicas, freshness, .. } = &mut *state;
             if let Some(current) = replicas.current.as_mut().filter(|_| !must_poll)
                 && replicas.draining_id != Some(current.id)
@@ -237,7 +244,8 @@ impl Follower {
             if read_clock() >= next_poll_at {
                 let bound =
                     if must_poll { Duration::ZERO } else { state.freshness.get_staleness_bound() };
-                self.poll_daemon(&mut state, requirements, bound, arrived_at)?;
+                requirements.min_version =
+                    self.poll_daemon(&mut state, requirements, bound, arrived_at)?;
                 if std::mem::take(&mut must_poll) {
                     polled_version = state.freshness.latest_version;
                 }
@@ -249,14 +257,14 @@ impl Follower {
     }
 
     /// Makes the daemon confirm a version that meets `requirements` and `staleness_bound` as of
-    /// `arrived_at`.
+    /// `arrived_at`. Returns the `min_version` of `requirements`, as a version of this volume.
     fn poll_daemon(
         &self,
         state: &mut MutexGuard<'_, State>,
         requirements: Requirements,
         staleness_bound: Duration,
         arrived_at: Duration,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let Requirements { min_version, max_staleness } = requirements;
         // The background thread stays active, and advances while the poll is in flight.
         state.waiter_count += 1;
@@ -270,8 +278,14 @@ impl Follower {
         });
         state.waiter_count -= 1;
         state.last_request_at = read_clock();
-        state.freshness.record_report(&report?);
-        state.freshness.check_min_version(min_version, arrived_at)
+        let report = report?;
+        state.freshness.record_report(&report);
+        let version = report.freshness.version;
+        if is_foreign_version(min_version, version) {
+            // The daemon fails the poll unless `version` has the commit of `min_version`.
+            return Ok(version);
+        }
+        state.freshness.check_min_version(min_version, arrived_at).map(|()| min_version)
     }
 
     fn wait_for_worker(&self, state: &mut MutexGuard<'_, State>) {

@@ -29,7 +29,8 @@ const MAX_PREVIOUS_WRITERS: usize = 16;
 pub struct Manifest {
     /// Distinguishes the volume from an earlier or later one under the same URL.
     pub volume_id: VolumeId,
-    /// Increases by one with each manifest, except for one that changes only `settings`.
+    /// Increases by one with each manifest, except for one that changes only `settings`. A writer's
+    /// first manifest can skip versions.
     pub version: Version,
     /// The last version that changed chunks or metadata. Later ones only moved them.
     pub sync_version: Version,

@@ -70,6 +70,12 @@ pub(super) async fn acquire_epoch(
             let Manifest { version, epoch, .. } = tombstone.create_takeover(writer_id, "");
             manifest = Manifest { version, sync_version: version, epoch, ..manifest };
         }
+        if manifest.version < volume.options.version_offset_limit {
+            manifest.version.0 += volume.options.version_offset;
+            if current.epoch == Epoch(0) {
+                manifest.sync_version = manifest.version;
+            }
+        }
         let competing: Option<Object> =
             match store.put_if(MANIFEST_KEY, manifest.encode(), condition).await? {
                 PutOutcome::Superseded(competing) => competing,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_duckdb::version_series::{is_foreign_version, is_same_series};
 use pailfs_engine::{ChunkKey, Priority, Snapshot, Version};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::Xxh3;
@@ -36,6 +37,35 @@ impl SnapshotDirectory {
             snapshot: RwLock::new(Some(snapshot)),
             pinned_manifests: Mutex::default(),
             prefetcher,
+        })
+    }
+
+    /// Returns the last version in the series of `version` that this snapshot or its source has had.
+    fn find_last_version(&self, version: u64) -> Option<u64> {
+        let mut versions = [&self.version.0].into_iter().chain(&self.namespace.source_versions);
+        versions.find(|&&other| is_same_series(other, version)).copied()
+    }
+
+    /// Whether the snapshot has the commit `min_version` of this volume, or of a source of its files.
+    pub fn has_version(&self, min_version: u64) -> bool {
+        self.find_last_version(min_version).unwrap_or(0) >= min_version
+    }
+
+    /// Returns why the snapshot lacks `min_version`, if that is a version of another volume.
+    pub fn describe_missing_source_version(&self, min_version: u64) -> Option<String> {
+        let version = self.version;
+        if !is_foreign_version(min_version, version.0) || self.has_version(min_version) {
+            return None;
+        }
+        Some(match self.find_last_version(min_version) {
+            Some(copied_version) => format!(
+                "version {version} is a copy of its source's version {copied_version}, which is \
+                 below min_version={min_version}; run `pailfs copy` again, or read the source"
+            ),
+            None => format!(
+                "min_version={min_version} is no version of this volume, which has version \
+                 {version}, or of a source that `pailfs copy` has recorded in it"
+            ),
         })
     }
 

@@ -13,11 +13,16 @@
 //!   conditional, so a late one changes nothing.
 //! - The newest version of the source is chosen after the takeover of the target. It therefore
 //!   includes whatever an overlapping copy has published.
+//! - The target has its own [series](pailfs_duckdb::version_series) of versions, and its files are
+//!   published together with the source's version.
 
 use std::time::Duration;
 
+use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start, is_same_series};
 use pailfs_engine::format::{Envelope, Manifest, TaggedRecord};
-use pailfs_engine::{COPY_RECORD_KEY, Error, Reader, Result, Snapshot, Volume, Writer};
+use pailfs_engine::{
+    COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
+};
 use pailfs_store::{Condition, Object, PutOutcome, RetryPolicy};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -25,6 +30,9 @@ use super::database_name::keep_database_name;
 use super::replace::{COMPACTION_DIVISOR, ReplacedVersion, Replacement};
 use super::{Progress, ReplacementReport, RestoreSource};
 use crate::Namespace;
+
+/// In a longer chain of copies, a reader refuses the versions of the first volumes.
+const MAX_SOURCE_VERSIONS: usize = 16;
 
 /// Which files of a volume are the unmodified result of a copy.
 #[derive(Clone, prost::Message)]
@@ -90,6 +98,13 @@ fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
     compute_digest(location.as_bytes(), source.get_manifest().volume_id.0)
 }
 
+/// Returns the [`Namespace::source_versions`] of a copy of `source`.
+fn list_source_versions(source: &Manifest) -> Result<Vec<u64>> {
+    let earlier_versions = Namespace::decode(source)?.source_versions;
+    let versions = [source.sync_version.0].into_iter().chain(earlier_versions);
+    Ok(versions.take(MAX_SOURCE_VERSIONS).collect())
+}
+
 /// A version of one volume, and what is known about the volume that receives it.
 pub struct CopySource {
     snapshot: Snapshot,
@@ -102,6 +117,20 @@ pub struct CopySource {
 }
 
 impl CopySource {
+    /// Returns `options` with the settings for the target of a copy of `source`.
+    pub fn build_target_options(source: &Snapshot, options: Options) -> Result<Options> {
+        let (manifest, platform) =
+            (source.get_manifest(), source.get_volume().get_store().get_platform());
+        let used_versions = list_source_versions(manifest)?;
+        Ok(Options {
+            // A later copy then finds the changes by comparing the two indexes.
+            new_volume_hash_seed: Some(manifest.hash_seed),
+            version_offset: choose_series_start(&used_versions, || platform.generate_random()),
+            version_offset_limit: Version(SERIES_LENGTH),
+            ..options
+        })
+    }
+
     /// Reads the record of the last copy into `target`. Fences no one.
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let (last_copy, record_condition) = CopyRecord::read_record(target).await?;
@@ -227,6 +256,9 @@ impl CopySource {
         let current = ReplacedVersion::find_damage(writer.get_snapshot(), verifies_target).await?;
         let target = current.snapshot.get_manifest();
         let mut files = Namespace::decode(snapshot.get_manifest())?;
+        files.source_versions = list_source_versions(snapshot.get_manifest())?;
+        // The source can be a copy of the target.
+        files.source_versions.retain(|&version| !is_same_series(version, target.version.0));
         let kept_name = match self.last_copy.has_source_names && !self.may_replace {
             true => None,
             false => keep_database_name(&mut files, &Namespace::decode(target)?),

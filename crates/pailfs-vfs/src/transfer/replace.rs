@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pailfs_engine::format::{ChunkRef, Manifest, ObjectId};
+use pailfs_duckdb::version_series::is_same_series;
+use pailfs_engine::format::{ChunkRef, Format, Manifest, ObjectId};
 use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Writer};
 
 use super::Progress;
@@ -93,10 +94,11 @@ pub(super) trait ChunkSource {
 /// The uploaded changes, which no reader sees before [`Replacement::commit`].
 pub(super) struct Replacement<'a> {
     writer: &'a Writer,
-    /// `None` if the files are equal already.
+    /// `None` if there is nothing to publish.
     batch: Option<SortedBatch<'a>>,
     /// The manifest's metadata after the commit.
     pub metadata: Bytes,
+    pub has_changed_files: bool,
     copied_bytes: u64,
 }
 
@@ -172,11 +174,18 @@ impl<'a> Replacement<'a> {
             replaced.files.insert(name, plan.target);
             copied_bytes += changed_bytes;
         }
-        let (batch, metadata) = match replaced.has_same_files(&published) {
-            true => (None, manifest.metadata.clone()),
-            false => (Some(batch), replaced.encode(manifest.get_format())),
+        if manifest.get_format() != Format::V1 {
+            replaced.source_versions.clone_from(&files.source_versions);
+        }
+        let has_changed_files = !replaced.has_same_files(&published);
+        // Readers see a new series only in the version of a sync.
+        let has_changed_versions = replaced.source_versions != published.source_versions
+            || !is_same_series(manifest.sync_version.0, manifest.version.0);
+        let (batch, metadata) = match has_changed_files || has_changed_versions {
+            true => (Some(batch), replaced.encode(manifest.get_format())),
+            false => (None, manifest.metadata.clone()),
         };
-        Ok(Self { writer, batch, metadata, copied_bytes })
+        Ok(Self { writer, batch, metadata, has_changed_files, copied_bytes })
     }
 
     /// Publishes the changes as one version, if there are any. Returns the bytes that were copied.

@@ -90,6 +90,7 @@ impl DirectoryState {
         let mut namespace = Namespace {
             next_file_id: self.next_file_id,
             files: self.select_files(published, trigger),
+            source_versions: published.source_versions.clone(),
             ..Namespace::default()
         };
         for record in namespace.files.values() {
