@@ -20,9 +20,21 @@ off or has expired. So does the restore of a snapshot that is deleted before the
 have committed nothing. Storing the rebuilt version in the manifest
 would avoid these, and was not attempted.
 
-**Still open.** If the source loses a log object instead, its `restore` is an ordinary commit, which the copy follows like any other.
-The target's own history keeps the dropped commit for its retention.
-
 **Tests.** `test_backup_keeps_a_commit_that_its_source_has_lost` and `test_backup_keeps_a_lost_commit_without_the_evidence_of_history`. The
-second changed five accepted cases of `test_repeat_accepts_a_source_that_has_had_the_copied_commit` into that refusal. The expected failure is
-`test_backup_keeps_the_commit_of_a_lost_log_object`.
+second changed five accepted cases of `test_repeat_accepts_a_source_that_has_had_the_copied_commit` into that refusal.
+
+## A lost log object
+
+If the source lost a log object instead, its `restore` was an ordinary commit, which the copy followed like any other.
+
+**Fix.** `restore` downloads the chunks that it drops. If one fails, or takes 20 s, it first records the replaced versions in the object
+`lineage`. A copy whose last commit is among them is refused. After a lost manifest, the newest stored version gets the same check.
+
+**Rejected.** Refusing every `restore`: a deliberate one has always been followed. Checking the replaced version in `copy`: without history
+it is gone by then. A field of the manifest: format 1 has none, and an earlier release's writer drops it.
+
+**Limit.** An earlier release's `restore` records nothing, and a `lineage` that is unreadable counts as empty.
+
+**Cost.** `restore` downloads the dropped chunks while it is the writer, besides the restored ones. `copy` makes one or two more GETs.
+
+**Test.** `test_backup_keeps_a_commit_that_damage_has_taken`.

@@ -22,7 +22,31 @@ whose endpoint has another name, needs `--replace` once. So does an older versio
 
 **Test.** `test_older_byte_copy_does_not_revert_the_backup`, and the tests of accepted sources after it.
 
-**Still open,** in `tests/known_issues/test_copy_sources.py`. In both cases, nothing that is stored distinguishes the byte copy from the original.
+## A byte copy at the original URL
 
-- A byte copy that replaces the original at its URL, and whose own commits pass the copied version, is accepted once it is undecided.
-- The record of `b5c6ab1` names no version, so the first repeat after it accepts any byte copy.
+One whose own commits had passed the copied version was accepted once it was undecided, since nothing stored distinguished it from the original.
+
+**Fix.** Each copy stores a receipt in its source's `lineage` object, before its own record. An undecided source must have it. That is the marker
+which was rejected above, except that a copy which cannot write it says so in its record, and keeps the earlier rule.
+
+**Rejected.** More writers in the manifest: each commit would carry them, and any number only moves the limit.
+
+**Still open.** Without a receipt, as under `--no-lease`, the URL still decides. A receipt also survives if only the manifest is put back, which
+a source without history, snapshots and leases then hides after 16 writers.
+
+**Cost.** One GET and, if the source has changed, one PUT in the source for each copy.
+
+**Tests.** Three more cases of the same test, and `test_repeat_accepts_the_original_after_many_writers`.
+
+## The record of an earlier release
+
+It names no version, so the first repeat accepted any byte copy.
+
+**Fix.** That one repeat is refused if it would change a file, and the source's files were last modified before the target's. These are two
+machines' wall clocks, so the original can be refused too, for example if its last commit overlapped that copy. Its next commit ends that.
+
+**Rejected.** Refusing every such record: it would stop all scheduled backups at the upgrade, and teach their owners to add `--replace`.
+
+**Still open.** A byte copy with a later commit of its own is accepted by that repeat. Nothing stored distinguishes it from the original.
+
+**Test.** `test_older_byte_copy_does_not_revert_the_backup_of_an_earlier_release`.

@@ -16,6 +16,7 @@ from e2e.commands import (
     list_log_keys,
     run_expecting_error,
     run_successfully,
+    start_command,
     start_program,
 )
 from e2e.support import read_bucket, write_file
@@ -211,6 +212,9 @@ def repair_lost_manifest(volume_path):
         ),
         ("repair repair expire", True),
         ("writers expire", False),
+        ("writers expire", True),
+        ("writers expire snapshot", True),
+        ("commit snapshot repair expire", True),
         ("commit repair expire", False),
         ("commit repair expire", True),
         ("writers expire snapshot", False),
@@ -351,6 +355,36 @@ def test_backup_keeps_a_lost_commit_without_the_evidence_of_history(url, tmp_pat
     assert export_files(url, tmp_path / "out") == copied_files
 
 
+@pytest.mark.parametrize(
+    ("damage", "has_manifest"), [("missing", True), ("corrupt", True), ("missing", False)]
+)
+def test_backup_keeps_a_commit_that_damage_has_taken(store, url, tmp_path, damage, has_manifest):
+    current_url, older_url = store.get_url("current"), store.get_url("older")
+    import_version(url, tmp_path, seed=0)
+    run_successfully("snapshot", "create", url, "older")
+    run_successfully("copy", url, older_url)
+    older_keys = set(list_log_keys(store))
+    # A small version can be stored in the manifest, without a log object.
+    (path := tmp_path / "x.duckdb").write_bytes(generate_database_bytes(8, seed=1))
+    run_successfully("import", path, url, "--replace")
+    copied_files = {path.name: path.read_bytes()}
+    run_successfully("copy", url, current_url)
+    for key in set(list_log_keys(store)) - older_keys:
+        DAMAGES[damage](store, key)
+    if not has_manifest:
+        store.delete_object("volume/manifest")
+    run_successfully("restore", url, "older")
+    later_files = import_version(url, tmp_path, seed=2)
+
+    assert "was damaged" in run_expecting_error("copy", url, current_url)
+    assert export_files(current_url, tmp_path / "refused") == copied_files
+    # This target has no lost commit.
+    run_successfully("copy", url, older_url)
+    run_successfully("copy", url, current_url, "--replace")
+    run_successfully("copy", url, current_url)
+    assert export_files(current_url, tmp_path / "replaced") == later_files
+
+
 @pytest.mark.without_history
 def test_repeat_distinguishes_one_url_in_two_stores(store, url, tmp_path):
     target_url = (tmp_path / "target").as_uri()
@@ -402,6 +436,44 @@ def test_repeat_accepts_a_source_and_a_record_of_earlier_releases(store, url, tm
     assert export_files(target_url, tmp_path / "out") == expected_files
 
 
+@pytest.mark.requires("previous-release")
+def test_older_byte_copy_does_not_revert_the_backup_of_an_earlier_release(url, tmp_path):
+    """That release records only the source's volume id."""
+    original_url = (tmp_path / "original").as_uri()
+    import_version(original_url, tmp_path, seed=0)
+    replica_url = shutil.copytree(tmp_path / "original", tmp_path / "replica").as_uri()
+    copied_files = import_version(original_url, tmp_path, seed=1)
+    run_pailfs("copy", original_url, url, binary=get_first_format_2_binary()).check_returncode()
+    assert "older byte copy" in run_expecting_error("copy", replica_url, url)
+    assert export_files(url, tmp_path / "refused") == copied_files
+    assert "0 B changed" in run_successfully("copy", original_url, url)
+
+
+@pytest.mark.without_history
+@pytest.mark.parametrize("fault", ["refused receipt", "interrupted copy", "other target"])
+def test_repeat_accepts_the_original_after_many_writers(store, url, cleanup, tmp_path, fault):
+    """Only the source's receipts can show that it has had the copied commit."""
+    target_url = store.get_url("target")
+    import_version(url, tmp_path, seed=0)
+    run_successfully("copy", url, target_url)
+    import_version(url, tmp_path, seed=1)
+    match fault:
+        case "refused receipt":
+            store.add_rule("error", method="PUT", key_contains="volume/lineage", status=403)
+            run_successfully("copy", url, target_url)
+        case "interrupted copy":
+            with store.add_rule("black_hole", method="PUT", key_contains="target/copy") as rule:
+                process = start_command(cleanup, "copy", url, target_url)
+                rule.wait_until_triggered()
+                process.terminate()
+                process.wait()
+        case "other target":
+            run_successfully("copy", url, store.get_url("other"))
+    expected_files = run_many_writers(url, tmp_path)
+    run_successfully("copy", url, target_url, "--fence-writer")
+    assert export_files(target_url, tmp_path / "out") == expected_files
+
+
 @pytest.mark.parametrize("is_modified", [False, True])
 def test_repair_keeps_whether_a_target_is_an_unmodified_copy(url, tmp_path, is_modified):
     target_url = (tmp_path / "target").as_uri()
@@ -425,3 +497,22 @@ def test_import_refuses_a_database_with_the_name_of_a_wal(url, tmp_path, name):
         (tmp_path / f"{name}{suffix}").rename(tmp_path / f"y.duckdb{suffix}")
     run_successfully("import", tmp_path / "y.duckdb", url)
     assert set(export_files(url, tmp_path / "out")) == {"y.duckdb", "y.duckdb.wal"}
+
+
+@pytest.mark.without_history
+@pytest.mark.parametrize("fault", ["refused", "corrupt"])
+def test_rollback_is_refused_although_its_only_record_is_unreadable(store, url, tmp_path, fault):
+    import_version(url, tmp_path, seed=0)
+    older_manifest = store.get_object("volume/manifest")
+    # Without history, the next writer can otherwise collect that version's objects.
+    run_successfully("snapshot", "create", url, "older")
+    newer_files = import_version(url, tmp_path, seed=1)
+    run_successfully("snapshot", "create", url, "newer")
+    if fault == "refused":
+        store.add_rule("error", operation="GetObject", key_contains="snapshot", status=403)
+    else:
+        invert_byte(store, "volume/snapshots/newer", 50)
+    assert export_files(url, tmp_path / "current") == newer_files
+    store.put_object("volume/manifest", older_manifest)
+    assert "rolled back" in run_expecting_error("export", url, tmp_path / "export.duckdb")
+    assert "rolled back" in run_expecting_error("copy", url, store.get_url("target"))

@@ -145,29 +145,6 @@ def test_writer_opens_beside_an_unreadable_summary(store, url, source_path, clea
     check_result(process.returncode, expected=0, symptom=None)
 
 
-@pytest.mark.emulator_only
-@pytest.mark.without_history
-def test_export_refuses_a_rollback_whose_only_record_is_unreadable(
-    store, url, source_path, tmp_path
-):
-    older_content = source_path.read_bytes()
-    run_successfully("import", source_path, url)
-    manifest_key = get_manifest_key(store, url)
-    older_manifest = store.get_object(manifest_key)
-    # Without history, the next writer can otherwise collect that version's objects.
-    run_successfully("snapshot", "create", url, "older")
-    source_path.write_bytes(generate_database_bytes(1, seed=2))
-    run_successfully("import", source_path, url, "--replace")
-    run_successfully("snapshot", "create", url, "newer")
-    store.put_object(manifest_key, older_manifest)
-    assert "rolled back" in run_pailfs("verify", url).stderr
-    store.add_rule("error", operation="GetObject", key_contains="snapshot", status=403)
-    result = run_pailfs("export", url, output_path := tmp_path / "export.duckdb")
-    is_outdated = result.returncode == 0 and output_path.read_bytes() == older_content
-    report_symptom_if(is_outdated, "the export lacks the last commit")
-    assert "rolled back" in result.stderr
-
-
 def test_import_refuses_a_writer_that_checks_for_a_rollback(store, url, source_path, cleanup):
     """A writer's heartbeats start only after the check that follows its first manifest."""
     run_successfully("import", source_path, url)

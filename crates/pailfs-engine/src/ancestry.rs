@@ -1,11 +1,30 @@
 //! Whether a volume has had a commit that another volume's record names. A byte copy of the volume
 //! has the same id, and can lack that commit.
 
-use crate::format::Manifest;
-use crate::keys::SNAPSHOT_PREFIX;
+use std::time::Duration;
+
+use pailfs_store::{Condition, Object, PutOutcome, RetryPolicy, Store};
+use tokio::time::timeout;
+
+use crate::format::{CopyReceipt, Envelope, Lineage, Manifest, VersionRange};
+use crate::keys::{LINEAGE_KEY, SNAPSHOT_PREFIX};
 use crate::recovery::COUNTER_GAP;
 use crate::rollback::{ManifestOrigin, keep_outage};
-use crate::{Epoch, Error, Result, Volume};
+use crate::{Epoch, Error, Result, Version, Volume};
+
+/// The receipts of 512 targets. The oldest ones are removed first.
+const MAX_RECEIPT_COUNT: usize = 1024;
+/// A source that is full, or throttles its writes, delays a copy by at most this.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Lineage {
+    /// Whether the commit `origin`, a result of [`Manifest::format_origin`], was lost by damage.
+    pub fn has_lost_commit(&self, origin: &str) -> bool {
+        ManifestOrigin::parse_name(origin).is_some_and(|ManifestOrigin { version, .. }| {
+            self.lost_versions.iter().any(|range| (range.first..=range.last).contains(&version.0))
+        })
+    }
+}
 
 impl Manifest {
     /// Identifies the last commit in a stored record, for [`Volume::has_ancestor`]. If its writer is no
@@ -77,6 +96,68 @@ impl Volume {
             return Ok(Some(false));
         }
         Ok(has_commit)
+    }
+
+    /// Returns the content of `object`, or an empty record if it is damaged or an earlier volume's.
+    fn decode_lineage(&self, object: Option<&Object>) -> Lineage {
+        let volume_id = self.get_id().0;
+        let lineage = object.and_then(|object| Lineage::decode(LINEAGE_KEY, &object.body).ok());
+        let lineage = lineage.filter(|lineage| lineage.volume_id == volume_id);
+        lineage.unwrap_or(Lineage { volume_id, ..Lineage::default() })
+    }
+
+    /// Returns an empty record if the store refuses the read, or the object is damaged.
+    pub async fn read_lineage(&self) -> Result<Lineage> {
+        let read = || async { Ok(self.store.get_optional(LINEAGE_KEY).await?) };
+        Ok(self.decode_lineage(self.read_or_skip(LINEAGE_KEY, read).await?.as_ref()))
+    }
+
+    /// Applies `update` atomically. Writes nothing if it changes nothing.
+    async fn update_lineage(&self, store: &Store, update: impl Fn(&mut Lineage)) -> Result<()> {
+        let mut object = store.get_optional(LINEAGE_KEY).await?;
+        loop {
+            let stored = self.decode_lineage(object.as_ref());
+            let mut lineage = stored.clone();
+            update(&mut lineage);
+            if lineage == stored {
+                return Ok(());
+            }
+            lineage.nonce = self.generate_random();
+            let condition = Condition::from_object(object);
+            match store.put_if(LINEAGE_KEY, lineage.encode(), condition).await? {
+                PutOutcome::Applied(_) => return Ok(()),
+                PutOutcome::Superseded(other) => object = other,
+            }
+        }
+    }
+
+    /// Records that damage has taken the commits after `restored`, up to `replaced`.
+    pub async fn record_lost_versions(&self, restored: Version, replaced: Version) -> Result<()> {
+        let range = VersionRange { first: restored.0 + 1, last: replaced.0 };
+        let add_range = |lineage: &mut Lineage| {
+            if !lineage.lost_versions.contains(&range) {
+                lineage.lost_versions.push(range);
+            }
+        };
+        self.update_lineage(&self.store, add_range).await
+    }
+
+    /// Stores `receipt`, and removes those of its target except the one of `kept_origin`. Returns false
+    /// if this process may not write it, or if the store does not accept it promptly.
+    pub async fn store_receipt(&self, receipt: &CopyReceipt, kept_origin: Option<&str>) -> bool {
+        let add_receipt = |Lineage { receipts, .. }: &mut Lineage| {
+            if receipts.contains(receipt) {
+                return;
+            }
+            receipts.retain(|other| {
+                other.target_id != receipt.target_id || Some(other.origin.as_str()) == kept_origin
+            });
+            receipts.push(receipt.clone());
+            receipts.drain(..receipts.len().saturating_sub(MAX_RECEIPT_COUNT));
+        };
+        let store = self.store.with_retry_policy(RetryPolicy::FAIL_FAST);
+        let update = timeout(RECEIPT_TIMEOUT, self.update_lineage(&store, add_receipt));
+        self.options.has_reader_lease && matches!(update.await, Ok(Ok(())))
     }
 
     /// Reads the oldest restore point that can follow `commit`, if it is readable.

@@ -10,6 +10,7 @@ pub(crate) const HISTORY_SUMMARY_KEY: &str = "history-summary";
 pub(crate) const HEARTBEAT_KEY: &str = "heartbeat";
 pub(crate) const HEARTBEAT_REQUEST_KEY: &str = "standby";
 pub(crate) const OWNER_KEY: &str = "owner";
+pub(crate) const LINEAGE_KEY: &str = "lineage";
 /// The record that the file layer keeps in the target of a copy.
 pub const COPY_RECORD_KEY: &str = "copy";
 pub(crate) const LOG_PREFIX: &str = "logs/";
@@ -64,6 +65,7 @@ pub(crate) fn is_fixed_key(key: &str) -> bool {
         COPY_RECORD_KEY,
         MANIFEST_KEY,
         OWNER_KEY,
+        LINEAGE_KEY,
         TAKEOVER_KEY,
         SNAPSHOT_SUMMARY_KEY,
         HISTORY_SUMMARY_KEY,

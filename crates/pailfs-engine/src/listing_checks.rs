@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use pailfs_store::{PROBE_PREFIX, StoreError};
+use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
 
 use crate::keys::{HISTORY_PREFIX, LEASE_PREFIX, MANIFEST_KEY, SNAPSHOT_PREFIX};
 use crate::{Error, Result, Volume};
@@ -13,16 +13,21 @@ use crate::{Error, Result, Volume};
 /// The directories whose objects protect versions.
 pub(crate) const RECORD_DIRECTORIES: [&str; 3] = [LEASE_PREFIX, SNAPSHOT_PREFIX, HISTORY_PREFIX];
 
+/// Returns the first page of `prefix` that has objects, since an empty page can have a successor.
+pub(crate) async fn list_first_objects(store: &Store, prefix: &str) -> Result<Vec<ObjectInfo>> {
+    let mut page = store.list_page(prefix, None).await?;
+    while page.objects.is_empty()
+        && let Some(cursor) = page.next
+    {
+        page = store.list_page(prefix, Some(&cursor)).await?;
+    }
+    Ok(page.objects)
+}
+
 impl Volume {
-    async fn has_listed_object(&self, prefix: &str) -> Result<bool> {
-        let store = self.store.with_opening_policy();
-        let mut page = store.list_page(prefix, None).await?;
-        while page.objects.is_empty()
-            && let Some(cursor) = page.next
-        {
-            page = store.list_page(prefix, Some(&cursor)).await?;
-        }
-        Ok(!page.objects.is_empty())
+    /// Whether the store lists any object under `prefix`.
+    pub async fn has_listed_object(&self, prefix: &str) -> Result<bool> {
+        Ok(!list_first_objects(&self.store.with_opening_policy(), prefix).await?.is_empty())
     }
 
     /// Fails if the listing of `directory` stays empty after an object has been stored in it.

@@ -9,18 +9,22 @@
 //! - A named snapshot and a restore point also record their writer, and a manifest the last version
 //!   of each recent writer. This still shows the rollback after new versions have passed theirs.
 //! - A writer or a collector that sees a rollback stores a reference to the last version that it knew.
+//! - A writer that closes stores its last version in its heartbeat. The commands that omit an unreadable
+//!   record use that instead.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{try_join4, try_join5};
+use futures::future::{try_join, try_join4, try_join5};
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{Priority, StoreError};
 use tokio::time::timeout;
 
-use crate::format::{Format, Manifest, WriterId};
+use crate::format::{Envelope, Format, Heartbeat, Manifest, WriterId};
 use crate::history::History;
-use crate::keys::{HISTORY_SUMMARY_KEY, OWNER_KEY, SNAPSHOT_SUMMARY_KEY, is_random_key};
+use crate::keys::{
+    HEARTBEAT_KEY, HISTORY_SUMMARY_KEY, OWNER_KEY, SNAPSHOT_SUMMARY_KEY, is_random_key,
+};
 use crate::lease::LeaseEtags;
 use crate::snapshot_listing::ListedRecord;
 use crate::{Epoch, Error, LeaseInfo, NamedSnapshotInfo, Result, Version, Volume};
@@ -184,15 +188,40 @@ impl Volume {
             let owner = self.read_or_skip(OWNER_KEY, read).await?;
             self.confirm_rollback(manifest, |m| m.check_recorded_version(owner.as_ref())).await
         };
-        try_join5(
+        let check_records = try_join5(
             check_history_keys,
             check_history_summary,
             check_owner,
             self.check_readable_leases(manifest),
             self.check_readable_snapshots(manifest),
-        )
-        .await
-        .map(drop)
+        );
+        let (_, heartbeat_outcome) =
+            try_join(check_records, self.check_heartbeat(manifest)).await?;
+        let Err(rollback) = heartbeat_outcome else { return Ok(()) };
+        // If every record is readable and none shows the rollback, writers and `repair` accept it too.
+        let outcome = timeout(REPEATED_READ_TIMEOUT, Box::pin(self.check_all_records(manifest)));
+        if matches!(outcome.await, Ok(Ok(()))) { Ok(()) } else { Err(rollback) }
+    }
+
+    /// Returns the outcome of comparing `manifest` with the last version of a closed writer.
+    async fn check_heartbeat(&self, manifest: &Manifest) -> Result<Result<()>> {
+        let read = || async { Ok(self.store.get_optional(HEARTBEAT_KEY).await?) };
+        let object = self.read_or_skip(HEARTBEAT_KEY, read).await?;
+        let heartbeat = object.and_then(|o| Heartbeat::decode(HEARTBEAT_KEY, &o.body).ok());
+        let record = heartbeat.and_then(|heartbeat| heartbeat.last_manifest);
+        let check =
+            |manifest: &Manifest| manifest.check_owner_record(HEARTBEAT_KEY, record.as_ref());
+        match self.confirm_rollback(manifest, check).await {
+            rollback @ Err(Error::RolledBack { .. }) => Ok(rollback),
+            outcome => outcome.map(Ok),
+        }
+    }
+
+    /// Like [`Volume::check_rollback`], but a damaged lease or named snapshot fails too.
+    async fn check_all_records(&self, manifest: &Manifest) -> Result<()> {
+        self.list_named_snapshots().await?;
+        self.read_leases().await?.into_iter().try_for_each(|lease| lease.record.map(drop))?;
+        self.check_rollback(manifest).await
     }
 
     async fn check_readable_leases(&self, manifest: &Manifest) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::keys::{
     COPY_RECORD_KEY, LEASE_PREFIX, LOG_PREFIX, MANIFEST_KEY, RELEASE_PREFIX, SNAPSHOT_PREFIX,
     is_fixed_key, is_random_key, parse_settings_key,
 };
+use crate::listing_checks::list_first_objects;
 use crate::{Error, Result, Volume};
 
 /// The start of every frame's magic.
@@ -71,7 +72,7 @@ async fn is_volume_manifest(store: &Store, key: &str) -> Result<bool> {
 }
 
 async fn has_log_object(store: &Store) -> Result<bool> {
-    let objects = store.list_page(LOG_PREFIX, None).await?.objects;
+    let objects = list_first_objects(store, LOG_PREFIX).await?;
     Ok(objects.iter().any(|object| parse_data_key(&object.key).is_some()))
 }
 

@@ -1,14 +1,15 @@
-//! A restore whose indexes have many tables, none of which stays in the cache.
+//! A restore whose indexes have many tables, none of which stays in the cache, and a repair.
 
 #[path = "../../pailfs-engine/tests/common/mod.rs"]
 mod common;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use common::MemoryBackend;
 use pailfs_engine::{Options, Snapshot, Writer};
-use pailfs_vfs::transfer::{Progress, RestoreSource};
+use pailfs_vfs::transfer::{Progress, Recovery, RepairOutcome, RestoreSource};
 use pailfs_vfs::{Grid, WritableDirectory, WritableFile};
 
 const CHUNK_COUNT: u64 = 300;
@@ -116,4 +117,15 @@ async fn reads_only_the_shared_tables_that_have_changed_keys() {
         let content = file.read_at(get_offset(index), 1).await.unwrap().concat();
         assert_eq!(content, [expected], "chunk {index}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_finds_a_volume_after_an_empty_first_page() {
+    let backend = Arc::<MemoryBackend>::default();
+    let connect_volume = || backend.connect_with_options(Options::default());
+    Writer::open(&connect_volume()).await.unwrap().wait_for_lease().await.unwrap();
+    backend.objects.lock().remove("manifest");
+    backend.has_empty_first_page.store(true, Relaxed);
+    let report = Recovery::new(&connect_volume()).repair_volume(false, &NoProgress).await.unwrap();
+    assert!(matches!(report.outcome, RepairOutcome::ManifestLost { .. }));
 }

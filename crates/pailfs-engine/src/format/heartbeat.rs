@@ -71,6 +71,9 @@ pub struct Heartbeat {
     /// For how long the sender's process has been paused in total, while it sent heartbeats.
     #[prost(uint64, tag = "4")]
     pub paused_milliseconds: u64,
+    /// The last manifest of a sender that has closed. Earlier releases store none.
+    #[prost(message, optional, tag = "5")]
+    pub last_manifest: Option<OwnerRecord>,
 }
 
 impl TaggedRecord for Heartbeat {

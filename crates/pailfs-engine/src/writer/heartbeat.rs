@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::WriterState;
-use crate::format::{Envelope, Heartbeat, HeartbeatRequest};
+use crate::format::{Envelope, Heartbeat, HeartbeatRequest, OwnerRecord};
 use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY};
 use crate::{Error, Result, Volume};
 
@@ -90,7 +90,8 @@ impl WriterState {
     fn encode_heartbeat(&self, is_closed: bool, paused_duration: Duration) -> Bytes {
         let (writer_id, nonce) = (self.allocator.writer_id.0, self.volume.generate_random());
         let paused_milliseconds = paused_duration.as_millis() as u64;
-        Heartbeat { writer_id, nonce, is_closed, paused_milliseconds }.encode()
+        let last_manifest = is_closed.then(|| OwnerRecord::new(self.get_snapshot().get_manifest()));
+        Heartbeat { writer_id, nonce, is_closed, paused_milliseconds, last_manifest }.encode()
     }
 
     /// The PUT is conditional, so that a late copy cannot replace the record of the close.

@@ -29,6 +29,17 @@ const INVALID_MANIFEST: Bytes =
 /// The record that a new writer has read before it published its manifest, if there was one.
 pub(super) struct ReplacedRecord(Option<Object>);
 
+impl OwnerRecord {
+    pub(super) fn new(manifest: &Manifest) -> Self {
+        Self {
+            writer_id: manifest.writer_id.0,
+            epoch: manifest.epoch.0,
+            version: manifest.version.0,
+            volume_id: manifest.volume_id.0,
+        }
+    }
+}
+
 /// Returns `None` if the store needs no record.
 pub(super) async fn prepare_owner_record(store: &Store) -> Result<Option<ReplacedRecord>> {
     if !store.accepts_match_of_missing_key().await? {
@@ -61,13 +72,7 @@ async fn replace_owner_record(
     manifest: &Manifest,
     mut condition: Condition,
 ) -> Result<PutOutcome> {
-    let Manifest { writer_id, epoch, version, volume_id, .. } = *manifest;
-    let record = OwnerRecord {
-        writer_id: writer_id.0,
-        epoch: epoch.0,
-        version: version.0,
-        volume_id: volume_id.0,
-    };
+    let (&Manifest { writer_id, epoch, .. }, record) = (manifest, OwnerRecord::new(manifest));
     loop {
         let other = match store.put_if(OWNER_KEY, record.encode(), condition).await? {
             PutOutcome::Superseded(other) => other,
@@ -119,11 +124,16 @@ impl Manifest {
     /// Fails unless this manifest continues from the owner record `object`. That proves a rollback
     /// only if the record was read first.
     pub(crate) fn check_recorded_version(&self, object: Option<&Object>) -> Result<()> {
-        let record = decode_record(object).filter(|r| VolumeId(r.volume_id) == self.volume_id);
-        let Some(OwnerRecord { writer_id, epoch, version, .. }) = record else { return Ok(()) };
+        self.check_owner_record(OWNER_KEY, decode_record(object).as_ref())
+    }
+
+    /// Like [`Self::check_recorded_version`], for the `record` in the object `key`.
+    pub(crate) fn check_owner_record(&self, key: &str, record: Option<&OwnerRecord>) -> Result<()> {
+        let record = record.filter(|record| VolumeId(record.volume_id) == self.volume_id);
+        let Some(&OwnerRecord { writer_id, epoch, version, .. }) = record else { return Ok(()) };
         let (version, epoch, writer_id) = (Version(version), Epoch(epoch), WriterId(writer_id));
         self.check_descent(ManifestOrigin { version, epoch, writer_id }).map_err(|_| {
-            Error::RolledBack { key: OWNER_KEY.into(), version, manifest_version: self.version }
+            Error::RolledBack { key: key.into(), version, manifest_version: self.version }
         })
     }
 }

@@ -13,8 +13,8 @@ use super::owner_record::{prepare_owner_record, store_owner_record};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{
-    HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, MANIFEST_KEY, OWNER_KEY,
-    RELEASE_PREFIX, is_fixed_key, is_random_key, parse_settings_key,
+    HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY, HISTORY_SUMMARY_KEY, LINEAGE_KEY, MANIFEST_KEY,
+    OWNER_KEY, RELEASE_PREFIX, is_fixed_key, is_random_key, parse_settings_key,
 };
 use crate::lease::LeaseEtags;
 use crate::{Epoch, Error, Result, Volume};
@@ -206,6 +206,7 @@ async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
                 && key != HEARTBEAT_REQUEST_KEY
                 // The `delete` of an earlier release keeps these.
                 && key != OWNER_KEY
+                && key != LINEAGE_KEY
                 && key != HISTORY_SUMMARY_KEY
                 && !is_random_key(key, RELEASE_PREFIX)
                 && parse_settings_key(key).is_none()

@@ -45,6 +45,7 @@ pub struct MemoryBackend {
     pub put_delays: Mutex<HashMap<&'static str, Duration>>,
     pub get_delay: Mutex<Duration>,
     pub is_throttling_gets: AtomicBool,
+    pub has_empty_first_page: AtomicBool,
 }
 
 impl MemoryBackend {
@@ -108,7 +109,10 @@ impl Backend for MemoryBackend {
         Ok(())
     }
 
-    async fn list(&self, prefix: &str, _: Option<&ListCursor>) -> Result<ListPage> {
+    async fn list(&self, prefix: &str, cursor: Option<&ListCursor>) -> Result<ListPage> {
+        if cursor.is_none() && self.has_empty_first_page.load(Relaxed) {
+            return Ok(ListPage { objects: Vec::new(), next: Some(ListCursor(String::new())) });
+        }
         let objects = self.objects.lock();
         let logs = objects
             .iter()

@@ -6,7 +6,9 @@
 //!   source has published. That check is atomic with the takeover of the target.
 //! - Nor does it replace a commit that the source has never had, whichever version is selected. A
 //!   volume keeps its id through a rollback of its manifest, and shares it with a copy of its objects.
-//!   A source that no longer shows whether it had that commit must be at the last copy's location.
+//!   A source that no longer shows whether it had that commit must be at the last copy's location,
+//!   and have that copy's [`CopyReceipt`] if one could be stored.
+//! - Nor does it replace a commit that the source has lost by damage.
 //! - The target's [`CopyRecord`] is stored before the commit, and names the files both before and
 //!   after it. A copy that is interrupted at any step can therefore be repeated.
 //! - A record that is lost, damaged or outdated causes a refusal, never an overwrite. Its PUT is
@@ -18,8 +20,9 @@
 
 use std::time::Duration;
 
+use futures::future::try_join;
 use pailfs_duckdb::version_series::{SERIES_LENGTH, choose_series_start, is_same_series};
-use pailfs_engine::format::{Envelope, Manifest, TaggedRecord};
+use pailfs_engine::format::{CopyReceipt, Envelope, Format, Manifest, TaggedRecord};
 use pailfs_engine::{
     COPY_RECORD_KEY, Error, Options, Reader, Result, Snapshot, Version, Volume, Writer,
 };
@@ -31,8 +34,27 @@ use super::replace::{COMPACTION_DIVISOR, ReplacedVersion, Replacement};
 use super::{Progress, ReplacementReport, RestoreSource};
 use crate::Namespace;
 
+/// Format 1 stores modification times in whole seconds.
+const FORMAT_1_TIME_RESOLUTION_NANOSECONDS: u64 = 1_000_000_000;
 /// In a longer chain of copies, a reader refuses the versions of the first volumes.
 const MAX_SOURCE_VERSIONS: usize = 16;
+
+const OTHER_LOCATION_CAUSE: &str = "the last copy read another URL or endpoint, and this source no \
+    longer shows whether it continues from that version, so it needs that URL and endpoint";
+const DIVERGED_SOURCE_CAUSE: &str = "the source does not continue from the version that was last \
+    copied, or no longer shows it: its manifest was lost or rolled back, or it is a byte copy of that \
+    volume";
+const LOST_COMMIT_CAUSE: &str = "the source does not continue from the version that was last copied: \
+    that version was damaged, and `pailfs restore` has replaced it with an earlier one";
+const OLDER_SOURCE_CAUSE: &str = "the source's files differ from the target's, and were last modified \
+    before an earlier release made the last copy, so the source can be an older byte copy (the \
+    original is accepted after its next commit)";
+
+fn refuse_source(cause: &str) -> Error {
+    Error::InvalidArgument(format!(
+        "{cause}; use a new target, or pass --replace to discard any commits that only the target has"
+    ))
+}
 
 /// Which files of a volume are the unmodified result of a copy.
 #[derive(Clone, prost::Message)]
@@ -55,6 +77,9 @@ pub struct CopyRecord {
     /// The digest of the source's URL and endpoint.
     #[prost(bytes = "vec", tag = "6")]
     pub location_digest: Vec<u8>,
+    /// The target's volume id, if the source has a [`CopyReceipt`] for `source_origin`.
+    #[prost(fixed64, optional, tag = "7")]
+    pub receipt_target_id: Option<u64>,
 }
 
 impl TaggedRecord for CopyRecord {
@@ -73,6 +98,36 @@ impl CopyRecord {
 
     fn has_digest_of(&self, manifest: &Manifest) -> bool {
         self.digests.contains(&compute_digest(&manifest.metadata, self.source_id))
+    }
+
+    /// Returns the origin of the last copied commit, if `source` must have it.
+    fn get_required_origin(&self, source: &Snapshot, may_replace: bool) -> Option<&str> {
+        let is_required = !may_replace && self.source_id == source.get_manifest().volume_id.0;
+        self.source_origin.as_deref().filter(|_| is_required)
+    }
+
+    /// Returns why a copy of `source` could drop the commit `origin`, which was copied last.
+    async fn find_divergence(
+        &self,
+        source: &Snapshot,
+        origin: &str,
+    ) -> Result<Option<&'static str>> {
+        let volume = source.get_volume();
+        let (has_ancestor, lineage) =
+            try_join(volume.has_ancestor(source.get_manifest(), origin), volume.read_lineage())
+                .await?;
+        let has_receipt = |target_id| {
+            lineage.receipts.contains(&CopyReceipt { target_id, origin: origin.into() })
+        };
+        Ok(match has_ancestor {
+            _ if lineage.has_lost_commit(origin) => Some(LOST_COMMIT_CAUSE),
+            Some(true) => None,
+            None if self.location_digest != compute_location_digest(source) => {
+                Some(OTHER_LOCATION_CAUSE)
+            }
+            None if self.receipt_target_id.is_none_or(has_receipt) => None,
+            None | Some(false) => Some(DIVERGED_SOURCE_CAUSE),
+        })
     }
 
     /// If `original` is an unmodified copy, records that `rebuilt`, which has the same content under
@@ -105,6 +160,10 @@ fn list_source_versions(source: &Manifest) -> Result<Vec<u64>> {
     Ok(versions.take(MAX_SOURCE_VERSIONS).collect())
 }
 
+fn find_last_modification(manifest: &Manifest) -> Result<u64> {
+    Ok(Namespace::decode(manifest)?.files.values().map(|file| file.modified_at).max().unwrap_or(0))
+}
+
 /// A version of one volume, and what is known about the volume that receives it.
 pub struct CopySource {
     snapshot: Snapshot,
@@ -112,8 +171,8 @@ pub struct CopySource {
     /// Holds while the target has the record `last_copy`.
     record_condition: Condition,
     may_replace: bool,
-    /// Whether the source has had the commit that `last_copy` names. `None` if that is unknown.
-    has_copied_commit: Option<bool>,
+    /// Why the source may lack the commit that `last_copy` names.
+    divergence: Option<&'static str>,
 }
 
 impl CopySource {
@@ -134,17 +193,11 @@ impl CopySource {
     /// Reads the record of the last copy into `target`. Fences no one.
     pub async fn open(snapshot: Snapshot, target: &Volume, may_replace: bool) -> Result<Self> {
         let (last_copy, record_condition) = CopyRecord::read_record(target).await?;
-        let manifest = snapshot.get_manifest();
-        let has_copied_commit = match &last_copy.source_origin {
-            Some(origin) if !may_replace && last_copy.source_id == manifest.volume_id.0 => {
-                let is_same_location =
-                    last_copy.location_digest == compute_location_digest(&snapshot);
-                let has_ancestor = snapshot.get_volume().has_ancestor(manifest, origin).await?;
-                has_ancestor.or(is_same_location.then_some(true))
-            }
-            _ => Some(true),
+        let divergence = match last_copy.get_required_origin(&snapshot, may_replace) {
+            Some(origin) => last_copy.find_divergence(&snapshot, origin).await?,
+            None => None,
         };
-        Ok(Self { snapshot, last_copy, record_condition, may_replace, has_copied_commit })
+        Ok(Self { snapshot, last_copy, record_condition, may_replace, divergence })
     }
 
     /// Reads the record of the last copy again, and returns whether it has changed.
@@ -164,32 +217,21 @@ impl CopySource {
     /// Accepts a manifest whose files this copy may replace. For [`Writer::open_if`].
     pub fn check_target(&self, target: &Manifest) -> Result<()> {
         let first_name = Namespace::decode(target)?.files.into_keys().next();
-        let cause = match first_name {
+        let cause = match (first_name, self.divergence) {
             _ if target.volume_id.0 == self.get_source_id() => {
                 "the source and the target are the same volume; `pailfs restore` goes back to an \
                  earlier version"
                     .to_owned()
             }
-            None => return Ok(()),
-            Some(_) if self.may_replace => return Ok(()),
-            Some(_) if self.has_copied_commit.is_none() => {
-                "the last copy read another URL or endpoint, and this source no longer shows whether \
-                 it continues from that version; use that URL and endpoint, or a new target, or \
-                 pass --replace to discard any commits that only the target has"
-                    .to_owned()
-            }
-            Some(_) if self.has_copied_commit == Some(false) => {
-                "the source does not continue from the version that was last copied, or no longer \
-                 shows it: its manifest was lost or rolled back, or it is a byte copy of that volume; \
-                 use a new target, or pass --replace to discard any commits that only the target has"
-                    .to_owned()
-            }
-            Some(_) if self.is_unmodified_copy(target) => return Ok(()),
-            Some(_) if self.last_copy.source_id == self.get_source_id() => {
+            (None, _) => return Ok(()),
+            _ if self.may_replace => return Ok(()),
+            (_, Some(cause)) => return Err(refuse_source(cause)),
+            _ if self.is_unmodified_copy(target) => return Ok(()),
+            _ if self.last_copy.source_id == self.get_source_id() => {
                 "the target has been changed since the last copy; pass --replace to discard its changes"
                     .to_owned()
             }
-            Some(name) => format!(
+            (Some(name), _) => format!(
                 "the target already has files that are no copy of the source, such as {name:?}; \
                  pass --replace to discard them"
             ),
@@ -211,13 +253,41 @@ impl CopySource {
         }
     }
 
+    /// The record of an earlier release names no commit, so only the times of the files can show that
+    /// the source is older than `target`. A refusal of the original ends with its next commit.
+    async fn check_modification_times(&self, target: &Manifest) -> Result<()> {
+        if self.may_replace
+            || self.last_copy.source_origin.is_some()
+            || !self.is_unmodified_copy(target)
+        {
+            return Ok(());
+        }
+        let newest = self.snapshot.get_volume().read_manifest().await?.0;
+        let resolution = if newest.get_format() == Format::V1 {
+            FORMAT_1_TIME_RESOLUTION_NANOSECONDS
+        } else {
+            0
+        };
+        match find_last_modification(&newest)?.saturating_add(resolution)
+            < find_last_modification(target)?
+        {
+            true => Err(refuse_source(OLDER_SOURCE_CAUSE)),
+            false => Ok(()),
+        }
+    }
+
     async fn store_record(
         &self,
         writer: &Writer,
         digests: Vec<Vec<u8>>,
         has_source_names: bool,
-        source_origin: Option<String>,
+        origin: String,
     ) -> Result<()> {
+        let target_id = writer.get_snapshot().get_manifest().volume_id.0;
+        let receipt = CopyReceipt { target_id, origin };
+        // The record that this one replaces stays in use if the copy is interrupted.
+        let kept_origin = self.last_copy.get_required_origin(&self.snapshot, self.may_replace);
+        let has_receipt = self.snapshot.get_volume().store_receipt(&receipt, kept_origin).await;
         let volume = writer.get_snapshot().get_volume().clone();
         let policy = RetryPolicy::persist_for(volume.get_options().sync_timeout);
         let store = volume.get_store().with_retry_policy(policy);
@@ -227,7 +297,8 @@ impl CopySource {
             digests,
             nonce,
             has_source_names,
-            source_origin,
+            source_origin: Some(receipt.origin),
+            receipt_target_id: has_receipt.then_some(target_id),
             location_digest: compute_location_digest(&self.snapshot),
         };
         let mut condition = self.record_condition.clone();
@@ -255,6 +326,13 @@ impl CopySource {
         let snapshot = self.refresh_source(reader).await?;
         let current = ReplacedVersion::find_damage(writer.get_snapshot(), verifies_target).await?;
         let target = current.snapshot.get_manifest();
+        // A restore can have replaced the source's version since `open`.
+        if let Some(origin) = self.last_copy.get_required_origin(&snapshot, self.may_replace)
+            && snapshot.get_manifest().sync_version != self.snapshot.get_manifest().sync_version
+            && snapshot.get_volume().read_lineage().await?.has_lost_commit(origin)
+        {
+            return Err(refuse_source(LOST_COMMIT_CAUSE));
+        }
         let mut files = Namespace::decode(snapshot.get_manifest())?;
         files.source_versions = list_source_versions(snapshot.get_manifest())?;
         // The source can be a copy of the target.
@@ -267,12 +345,15 @@ impl CopySource {
         let source = RestoreSource::new(snapshot)?;
         let replacement =
             Replacement::upload_changes(&source, &files, writer, &current, progress).await?;
+        if replacement.has_changed_files {
+            self.check_modification_times(target).await?;
+        }
 
         let previous = self.is_unmodified_copy(target).then_some(&target.metadata);
         let states = previous.into_iter().chain([&replacement.metadata]);
         let digests =
             states.map(|metadata| compute_digest(metadata, self.get_source_id())).collect();
-        self.store_record(writer, digests, kept_name.is_none(), Some(source_origin)).await?;
+        self.store_record(writer, digests, kept_name.is_none(), source_origin).await?;
         let copied_bytes = replacement.commit().await?;
         writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
         Ok(ReplacementReport { copied_bytes, kept_name })

@@ -65,7 +65,7 @@ impl Recovery {
     }
 
     /// Publishes the files of the version that `selector` chooses. It checks the chunks that it
-    /// copies, and no others. A running writer is refused unless `fences_writer`.
+    /// copies or drops, and no others. A running writer is refused unless `fences_writer`.
     ///
     /// If that version can lack commits from before the selected time, an error of `check_gap` ends the
     /// restore before it fences anyone.
@@ -87,12 +87,16 @@ impl Recovery {
             let lost = volume.find_lost_manifest().await?;
             gap.filter(|gap| !gap.is_volume_idle || lost.is_some()).map(check_gap).transpose()?;
             if let Some(lost) = lost {
+                if let Some((_, newest)) = self.sessions.open_newest_stored().await? {
+                    RestoreSource::record_lost_commits(&source, newest).await?;
+                }
                 return self.replace_lost_manifest(&lost, &source).await;
             }
             self.check_source(&source).await?;
             let writer = self.sessions.open_writer(fences_writer).await?;
             writer.restore_newest_settings().await?;
             previous_point = self.store_previous_point(&writer).await?;
+            RestoreSource::record_lost_commits(&source, writer.get_snapshot()).await?;
             let copied_bytes = self.replace_files(&writer, &source, progress).await?;
             Ok((writer, copied_bytes))
         };

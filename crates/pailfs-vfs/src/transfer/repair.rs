@@ -89,8 +89,7 @@ impl Recovery {
 
     /// Replaces `lost` with the newest stored version, or returns why that may lose a commit.
     async fn rebuild_manifest(&self, lost: &LostManifest) -> Result<Option<String>> {
-        for stored in self.sessions.volume.list_stored_versions().await?.versions {
-            let Some(newest) = self.sessions.open_stored(&stored).await? else { continue };
+        if let Some((stored, newest)) = self.sessions.open_newest_stored().await? {
             if let Some(evidence) = lost.find_later_commit(&newest).await? {
                 return Ok(Some(format!("{stored} may lack later commits: {evidence}")));
             }
@@ -109,8 +108,7 @@ impl Recovery {
                 }
             };
         }
-        let first_page = self.sessions.volume.get_store().list_page("", None).await;
-        if first_page.map_err(Error::from)?.objects.is_empty() {
+        if !self.sessions.volume.has_listed_object("").await? {
             return Err(Error::VolumeNotFound.into());
         }
         Ok(Some("the volume has no readable restore point or named snapshot".into()))

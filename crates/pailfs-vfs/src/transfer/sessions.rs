@@ -33,6 +33,16 @@ impl Sessions {
         Ok(stored.open_reader(&self.volume).await?.map(|reader| self.add_reader(reader)))
     }
 
+    /// Opens the newest stored version that is readable.
+    pub async fn open_newest_stored(&self) -> Result<Option<(StoredVersion, Snapshot)>> {
+        for stored in self.volume.list_stored_versions().await?.versions {
+            if let Some(snapshot) = self.open_stored(&stored).await? {
+                return Ok(Some((stored, snapshot)));
+            }
+        }
+        Ok(None)
+    }
+
     pub async fn close_last_reader(&self) {
         let reader = self.readers.lock().pop();
         join_all(reader.iter().map(|reader| reader.close())).await;

@@ -146,7 +146,7 @@ pub fn list_tagged_samples() -> Vec<Sample> {
     let entry =
         SnapshotSummaryEntry { key: "snapshots/a".into(), version: 9, ..Default::default() };
     let summary = SnapshotSummary { entries: vec![entry] };
-    let heartbeat = Heartbeat { writer_id: 2, nonce: 5, is_closed: true, paused_milliseconds: 0 };
+    let heartbeat = Heartbeat { writer_id: 2, nonce: 5, is_closed: true, ..Default::default() };
     let samples: Vec<Sample> = vec![
         ("snapshot_summary", checks::check_snapshot_summary, summary.encode_payload().1),
         ("heartbeat", checks::check_heartbeat, heartbeat.encode_payload().1),
