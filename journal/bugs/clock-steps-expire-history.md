@@ -20,3 +20,16 @@ that collector, and it would also refuse that release's writers during a rolling
 **Cost.** An age starts up to one round later, and again if the summary is lost. With a retention of at most 60 s, `gc` can wait that long.
 
 **Test.** `test_history_survives_steps_of_the_clock_and_expires_in_real_time`, and `history/tests.rs`.
+
+## Why this release cannot protect against an earlier collector
+
+This is an argument from that collector's code; none of the options was built. It takes the present time and every age from the store, and no
+process of this release need run between its rounds. So its inputs after two steps of 30 days equal its inputs after 60 real days, whatever
+this release has stored before. Any record that keeps the history in the first case keeps it forever in the second.
+
+| Option | Effect on the earlier release |
+|---|---|
+| A required feature for collectors | Its writers refuse the volume too, which ends a rolling update |
+| An undecodable record under `snapshots/` | It collects nothing at all, so the bucket grows without a bound |
+| An unlimited retention, with the real one in a new field | Its writer drops that field, and the history then never expires |
+| A named snapshot for each restore point | It still deletes the points, lists the snapshots as the user's, and never frees them |

@@ -20,3 +20,14 @@ has format 1, or its manifest is an earlier release's.
 
 **Test.** `test_recreated_manifest_gets_its_newest_settings_back`, `test_recreated_manifest_of_an_earlier_release_is_refused`, and
 `tests/known_issues/test_commands.py`.
+
+## Why the open case has no fix
+
+This is an argument, not an experiment. Take two runs of an earlier release's writer, with no process of this release beside it:
+
+1. It publishes version N, uploads a log object, publishes N + 1, and is killed. The manifest is lost, and a late request stores N again.
+2. It uploads the same log object while the PUT of N is slow. That PUT lands, and the writer is killed before its next sync.
+
+Both leave the same objects, with their times in the same order. After the second, N is the last commit, so readers must serve it and writers
+must continue from it. They therefore do so after the first. Refusing a manifest that is newer than an unknown log object would refuse
+the volume after an ordinary crash, and still miss a commit that only renames or truncates.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pailfs_engine::format::Format;
-use pailfs_engine::{Options, Volume};
+use pailfs_engine::{Options, Version, Volume};
 use pailfs_store::Store;
 use parking_lot::Mutex;
 
@@ -15,6 +15,9 @@ use crate::checker::Checker;
 use crate::network::{Connection, Fault};
 use crate::random::Random;
 use crate::scheduler::Scheduler;
+
+/// The number of versions that some writers skip at their takeover.
+pub(crate) const VERSION_OFFSET: u64 = 1000;
 
 /// How often each event of interest has occurred.
 pub type Coverage = BTreeMap<String, u64>;
@@ -134,8 +137,14 @@ impl World {
             history: Mutex::default(),
         });
         let host = format!("process-{}", process.id);
+        let mut options = self.settings.options.clone();
+        // Like the writer of a copy, which skips versions at its takeover.
+        if process.id % 8 == 7 {
+            (options.version_offset, options.version_offset_limit) =
+                (VERSION_OFFSET, Version(u64::MAX));
+        }
         let store = Store::new(connection.clone(), process);
-        Node { connection, volume: Volume::new(store, self.settings.options.clone(), None, host) }
+        Node { connection, volume: Volume::new(store, options, None, host) }
     }
 
     pub(crate) fn get_time(&self) -> Duration {

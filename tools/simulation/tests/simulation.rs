@@ -39,6 +39,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "restore point completed by a fenced writer",
     "delete of a restore point",
     "takeover",
+    "takeover that skips versions",
     "takeover from a busy writer",
     "failover after a death",
     "failover after a close",

@@ -8,6 +8,7 @@ use pailfs_vfs::Namespace;
 
 use super::index::apply_layers;
 use crate::bucket::Bucket;
+use crate::world::VERSION_OFFSET;
 
 /// The limit on a manifest without its inline objects and table references.
 const MAX_OTHER_BYTES: u64 = 24 << 10;
@@ -104,8 +105,10 @@ impl DecodedManifest {
     /// Checks that this manifest may follow `previous`.
     pub fn check_succession(&self, previous: &Self) {
         let (old, new) = (&previous.manifest, &self.manifest);
-        // Consecutive versions also imply that no body is repeated.
-        assert_eq!(new.version.0, old.version.0 + 1, "fencing: manifest versions are consecutive");
+        let is_skip = new.writer_id != old.writer_id && new.version.0 > old.version.0 + 1;
+        // Rising versions also imply that no body is repeated.
+        let expected_version = old.version.0 + 1 + if is_skip { VERSION_OFFSET } else { 0 };
+        assert_eq!(new.version.0, expected_version, "fencing: manifest versions are consecutive");
         let expected_epoch = old.epoch.0 + u64::from(new.writer_id != old.writer_id);
         assert_eq!(new.epoch.0, expected_epoch, "fencing: wrong epoch in version {}", new.version);
         if new.sync_version != new.version {
@@ -132,6 +135,7 @@ impl DecodedManifest {
         let events = [
             ("manifest", true),
             ("takeover", new.epoch > old.epoch && old.epoch.0 > 0),
+            ("takeover that skips versions", old.epoch.0 > 0 && new.version.0 > old.version.0 + 1),
             ("chunk table", new.chunks.list_tables().next().is_some()),
             ("object table", new.objects.list_tables().next().is_some()),
             ("flush", is_flush),

@@ -138,9 +138,10 @@ impl Checker {
         decoded.check_size(body.len() as u64, &self.options);
         decoded.list_events(&self.head).for_each(|name| self.count_event(name));
         self.required_objects.insert(version, decoded.list_required_objects());
+        let is_first = self.head.manifest.version == Version(0);
         (self.head, self.writer_process_id) = (decoded, process_id);
         self.check_objects_exist(bucket, version, "the manifest");
-        if sync_version == version && version > Version(1) {
+        if sync_version == version && !is_first {
             self.record_landed_sync(process_id, &namespace);
         }
     }
