@@ -14,3 +14,6 @@ enough, and without one no volume of that release could be imported into.
 **Cost.** A command or a standby that starts within 30 s of such a writer's last manifest waits for the rest.
 
 **Test.** `test_import_waits_for_the_slow_lease_of_an_old_writer`, and `tests/known_issues/test_commands.py`.
+
+The same delay made this release's writer wait 32 s for its first commit, because the PUT was retried after 12 s. Its first lease now has a reply
+timeout of 30 s, during which it is hedged. `first_commit_waits_for_one_slow_lease_request` tests that.

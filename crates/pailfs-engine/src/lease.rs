@@ -36,6 +36,9 @@ const TIMESTAMP_SLACK: Duration = Duration::from_secs(2);
 const CONCURRENT_LEASE_READS: usize = 32;
 /// How long a release waits for a PUT of the lease, which its DELETE must follow.
 const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A writer's first commit waits for its first lease. A retry would discard the reply of a slow PUT, and
+/// hedging already replaces a lost one.
+const FIRST_WRITER_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The key and the ETag of each lease of one listing.
 pub(crate) type LeaseEtags = BTreeSet<(String, String)>;
@@ -139,7 +142,11 @@ impl Lease {
         if last_sent_at.is_some_and(|sent_at| self.volume.get_time() - sent_at < interval / 2) {
             return;
         }
-        let policy = RetryPolicy::persist_for(interval);
+        let mut policy = RetryPolicy::persist_for(interval);
+        if last_sent_at.is_none() && matches!(self.holder, LeaseHolder::Writer(_)) {
+            policy.reply_timeout =
+                policy.reply_timeout.max(FIRST_WRITER_REPLY_TIMEOUT.min(interval));
+        }
         let store = self.volume.store.with_retry_policy(policy);
         let outcome = self.write_record(&store, &mut last_etag).await;
         self.volume.record_outcome("lease", &outcome);

@@ -50,6 +50,17 @@ async fn first_lease_is_written_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_commit_waits_for_one_slow_lease_request() {
+    let (backend, lease_delay) = (Arc::<MemoryBackend>::default(), Duration::from_secs(20));
+    backend.put_delays.lock().insert("leases", lease_delay);
+    let writer = Writer::open(&backend.connect_volume()).await.unwrap();
+    let opened_at = Instant::now();
+    sleep(Duration::from_millis(1)).await;
+    commit_chunks(&writer, 1).await.unwrap();
+    assert_eq!(opened_at.elapsed().as_secs(), lease_delay.as_secs());
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_undeletable_notice_pauses_one_commit() {
     let (store, writer) = open_writer().await;
     for nonce in 0..2 {
