@@ -14,4 +14,4 @@ codes for overlapping writes. A blob's status in a batch is classified like any 
 **Still retried.** The writer's background maintenance: its error would end a writer whose small commits still succeed. No probe detects a body limit at the open, which
 would cost every open an upload of 8 MiB.
 
-**Tests.** `tests/e2e/test_store_limits.py`, and the unit tests of `remote/classify.rs`. Azure's batch is tested only from the text of `object_store`'s error.
+**Tests.** `tests/e2e/test_store_limits.py`, and the unit tests of `remote/classify.rs`. A 403 inside Azure's batch was also checked by hand, with a proxy in front of Azurite: `delete` failed at once.
