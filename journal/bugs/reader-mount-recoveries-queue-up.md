@@ -13,4 +13,10 @@ snapshot was released while it waited for a later one.
 A recovery that alone takes over 15 s still delays the answer that long. Beside the fault suite's writer, with two commits a second and
 50-150 ms of latency, a default reader mount refused 0 of 264 opens in 90 s, and the slowest took 0.36 s.
 
+**A later fault.** The test failed intermittently with `EIO`, in 20 of 120 runs beside the whole suite. Each read of `status.json` counted
+as a shown version, so monitoring evicted a client's version from the last four. In the suite, other tests ran `pailfs status`, which reads every
+mount. A version in a control file now only ends the reuse of an older one. Wrong guesses: that load made the links show more than four
+versions (the test's earlier assertion excludes it), and that the test left its snapshot unused for 10 s (an injected stall does give that
+`EIO`, but 2 of 20 runs still failed without one). A log of the shown versions gave the cause. The fix adds one lock to `latest`; its cost was not measured.
+
 **Test.** `test_clients_share_slow_recoveries_and_keep_their_snapshots` in `tests/reports/test_mount_replays.py`.

@@ -328,7 +328,8 @@ def test_clients_share_slow_recoveries_and_keep_their_snapshots(
         f"COPY (SELECT 1) TO '{marker_path}'; SET VARIABLE unused = (SELECT sleep_ms(13_000))"
     )
     monkeypatch.setenv("PAILFS_RECOVERY_SQL", recovery_sql)
-    path = start_reader_mount().mountpoint / "refresh" / DATABASE_NAME
+    mount = start_reader_mount()
+    path = mount.mountpoint / "refresh" / DATABASE_NAME
     first_path, futures = path.resolve(strict=True), []
     marker_path.unlink(missing_ok=True)
     # The open file retains the first snapshot only until the next recovery has started.
@@ -339,6 +340,8 @@ def test_clients_share_slow_recoveries_and_keep_their_snapshots(
             wait_until(marker_path.exists)
             first_file.close()
             time.sleep(1)
+            # Monitoring reads newer versions, which no client opens.
+            mount.get_status()
     assert len({future.result() for future in futures}) <= 3
     assert reader.open_database(first_path.parent, read_only=True).run_query(QUERY) == expected
 

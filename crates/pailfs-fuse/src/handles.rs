@@ -85,7 +85,7 @@ impl Mount {
         }
         let handle = self.open_file(inode, is_writing).await?;
         if let (Handle::Control(..), Role::Reader(snapshots)) = (&handle, self.get_role()) {
-            self.snapshot_links.record_shown_version(snapshots.get_freshness().version);
+            self.snapshot_links.record_reported_version(snapshots.get_freshness().version);
         }
         let number = self.insert_handle(handle.clone())?;
         if let (Node::WriterFile(file_id), OpenAccMode::O_RDWR) = (node, access_mode) {

@@ -26,8 +26,10 @@ const RETAINED_VERSION_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct SnapshotLinks {
     recovery_lock: tokio::sync::Mutex<()>,
-    /// The newest [`RETAINED_VERSION_COUNT`] versions that a client may know.
+    /// The newest [`RETAINED_VERSION_COUNT`] versions that a link or a lookup has shown.
     shown_versions: Mutex<BTreeSet<Version>>,
+    /// The newest version in a control file. Monitoring must not evict any of `shown_versions`.
+    reported_version: Mutex<Option<Version>>,
     last_recovery: Mutex<Option<(Version, Instant)>>,
 }
 
@@ -38,6 +40,11 @@ impl SnapshotLinks {
         if versions.len() > RETAINED_VERSION_COUNT {
             versions.pop_first();
         }
+    }
+
+    pub fn record_reported_version(&self, version: Version) {
+        let mut reported_version = self.reported_version.lock();
+        *reported_version = (*reported_version).max(Some(version));
     }
 
     /// Returns the target of `latest`, or with `is_refresh` that of `refresh`.
@@ -66,7 +73,8 @@ impl SnapshotLinks {
         let is_reusable = ended_at.elapsed() < REUSE_PERIOD
             && *snapshots.get_freshness().staleness_seconds.get(&version)? < max_staleness
             && snapshots.get_snapshot(version).is_ok()
-            && self.shown_versions.lock().last() == Some(&version);
+            && self.shown_versions.lock().last() == Some(&version)
+            && *self.reported_version.lock() <= Some(version);
         is_reusable.then_some(version)
     }
 
