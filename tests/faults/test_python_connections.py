@@ -10,7 +10,7 @@ from dataclasses import asdict
 import pytest
 
 import pailfs
-from e2e.support import find_mount_processes, wait_until
+from e2e.support import FRESHNESS_BOUND_SECONDS, find_mount_processes, wait_until
 from faults.cluster import (
     SMALL_WORKLOAD,
     STEADY_INGEST,
@@ -27,9 +27,9 @@ from zinfandel.process import is_running
 REQUIREMENTS = (None, "max_staleness", "min_version")
 # The rule for the polls of each reader. The mount of `paused` gets SIGSTOP instead.
 POLL_FAULTS = {
+    "cut_off": {"action": "reset"},
     "slow": {"action": "delay_response", "delay_ms": 3000},
     "throttled": {"action": "error", "status": 503, "probability": 0.7},
-    "cut_off": {"action": "reset"},
     "paused": None,
 }
 
@@ -83,6 +83,10 @@ class Client:
     def run_requests(self, requirement, stop_event):
         while not stop_event.wait(0.2):
             self.run_request(requirement)
+
+
+def has_refusal(cluster, name):
+    return any(record["error"] for record in read_histories([cluster.directory / f"{name}.jsonl"]))
 
 
 def check_required_and_reported_freshness(records):
@@ -143,6 +147,9 @@ def test_freshness_control_and_held_cursors_while_the_writer_forks(cluster):
                     if settings
                     else pause_mount(clients[name].reader)
                 )
+                if name == "cut_off":
+                    # The reply to any other request, such as a download, delays the outage's start.
+                    wait_until(lambda: has_refusal(cluster, "cut_off"), FRESHNESS_BOUND_SECONDS)
             time.sleep(FAULT_SECONDS)
         cluster.wait_for_progress(ingest)
     for future in futures:

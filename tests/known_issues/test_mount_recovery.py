@@ -54,6 +54,7 @@ def test_commit_without_a_wal_is_saved(mount, start_stock_writer, attach):
     check_result(count_rows(attach("reader")), expected=2, symptom=1)
 
 
+@pytest.mark.stock_duckdb
 def test_sequence_continues_after_a_transaction_above_memory_limit(mount, start_stock_writer):
     """DuckDB writes the later values to an evicted block, which can also crash it."""
     client = start_stock_writer()

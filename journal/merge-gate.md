@@ -1,0 +1,60 @@
+# The merge gate
+
+## The problem
+
+The gate rejected three submissions in a row, each after 38 minutes, and none for a fault of the product: a test raced the idle
+publish, a reproduction of undefined behavior in stock DuckDB did not reproduce, and the disk was full. It ran its passes in two
+serial phases with 16 workers, although the tests mostly wait, and it compiled DuckDB for the static extension (50 CPU-minutes).
+
+## The design
+
+| Decision | Reason |
+|---|---|
+| One pytest session, in which the pass (emulator, history, MinIO) is a parameter | Concurrent sessions cannot balance their workers, or keep their largest tests apart |
+| 1.5 workers for each core, at most 48 | The tests wait for latency. A design review projected 64; 48 leaves the timed tests spare CPU |
+| Tests are ordered by a hash of their ids, with long ones early | Neighboring tests have similar peaks. A new test does not reorder the others |
+| The ten largest tests run in three serial queues | Each needs 4 to 9 GB |
+| DuckDB sees four cores, through `SLURM_CPUS_ON_NODE` | It reads that variable before the core count, also in child processes and other releases. On 32 cores each instance had 128 I/O threads |
+| Temporary files are on disk | The review proposed a tmpfs, but a cache there is memory, so the tests would not run the usual configuration |
+| The emulator has a generator for each client and each rule | With one generator, a sequence would depend on the order of all clients' requests. A seed fixes the draws, but not the threads' schedule |
+| Rust tests run in cargo-nextest, before pytest | 43 s instead of 6 minutes. The workspace has no doctests, which nextest would omit |
+| The Rust tests and clippy have their own target directories | They build concurrently with the release, and `cxx` links its headers to the last build in a directory |
+| The static build, the wheel and the benchmarks run in `scripts/check-release` | They compile or saturate cores beside timed tests |
+
+## Measurements
+
+All are from a machine with 32 cores that seven other builds and test runs kept saturated, at a load average of 100 to 190. They
+show what the gate withstands. Its time on an idle machine was not measured here.
+
+| Step | Result |
+|---|---|
+| Installs and builds from a clean clone, without LTO and with a C++ compiler cache | 10 minutes; 65 CPU-minutes; 9.6 GB, of which 4.6 GB are deleted after the Rust tests |
+| Rust tests | 391 in 43 s; 4.7 CPU-minutes |
+| Linters, with clippy's dependencies built | 99 s; 15 CPU-minutes |
+| All passes, 48 workers | 4,431 tests; 669 test-minutes; 183 CPU-minutes. All but the largest ended after 15 minutes |
+| Peaks of that run, with two queues | 19.8 GB of temporary files; 15,800 threads and 55 GB of memory on the whole machine |
+| The longest test, `test_sigkill_at_each_step[checkpoint-mount]` | 391 s and a teardown of 79 s, of its limit of 600 s |
+
+Two queues of large tests were the first choice. They ended after 25 minutes, 10 later than all other tests, so there are now three.
+Their rotation separates the three passes of the largest test in time. Deleting a large test's files takes up to 124 s on a busy disk.
+
+## The failures that were found
+
+- **The signals test** asserted that only an unmount publishes a change. It now tests the idle publish, and holds one while it tests the unmount.
+- **The slow-recovery test** had found a fault of the product, by way of other tests' `pailfs status`, which reads every mount of the
+  machine. See [the bug](bugs/reader-mount-recoveries-queue-up.md). The first fix changed only the test, and failed 2 of 20 runs.
+- **The concurrent-commit tests** slept until a transaction had its rows, and their negative control took three trials at a race. A
+  writer now holds each `COMMIT` at a gate. The first version held only the large one, and failed on MinIO: a small commit's manifest
+  write preceded the fault, so its sync succeeded. The control's commit is one statement that outlasts the other's failure.
+- **The freshness-control test** needed an outage to be detected within its 6 s. That usually takes 2.5 to 3.9 s, but a reply to any
+  other request restarts the detection, and one run took 5.4 s for the first of its two refusals. The interval now starts at that refusal.
+- **SIGSTOP is asynchronous.** Most tests that continued at once now wait until every thread has stopped.
+
+Most remaining sleeps are the duration of a fault, or give a wrong result time to appear. Under load the latter test less, but cannot fail.
+Waiting for two polls of a damaged manifest was tried, and is wrong: a reader that has seen a rollback did not poll again.
+
+## What remains
+
+- A test can still observe another test's processes: `pailfs status` waits 5 s for each paused mount of the machine.
+- Debian's packages are not pinned, nor are the build requirements of the wheel.
+- Under contention for the disk, the longest test has a margin of only 130 s.
