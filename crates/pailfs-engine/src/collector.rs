@@ -114,6 +114,8 @@ pub(crate) struct RoundBasis {
     pub own_lease_key: Option<String>,
     /// The round stores nothing, and plans as if it had waited for [`HistoryPlan::expiry_delay`].
     pub is_dry_run: bool,
+    /// Limits the volume's retention, since a full store cannot record a lower one.
+    pub max_retention: Duration,
 }
 
 impl RoundBasis {
@@ -127,6 +129,7 @@ impl RoundBasis {
             is_writer: false,
             own_lease_key: None,
             is_dry_run: false,
+            max_retention: Duration::MAX,
         }
     }
 
@@ -178,6 +181,7 @@ impl Volume {
 
         let outdated_point =
             history.get_newest_point().filter(|p| p.version < manifest.sync_version);
+        manifest.settings.retention = manifest.settings.retention.min(basis.max_retention);
         let mut plan = history.plan_round(&manifest.settings, store_time, basis.origin);
         let now = self.store.get_platform().read_host_time();
         if basis.is_dry_run && !plan.expiry_delay.is_zero() {
@@ -269,14 +273,26 @@ impl Volume {
 
     /// Runs one round without fencing anyone. With `dry_run`, only reports what it would delete.
     pub async fn collect_garbage(self: &Arc<Self>, dry_run: bool) -> Result<CollectionReport> {
+        self.collect_with_max_retention(Duration::MAX, dry_run).await
+    }
+
+    pub(crate) async fn collect_with_max_retention(
+        self: &Arc<Self>,
+        max_retention: Duration,
+        dry_run: bool,
+    ) -> Result<CollectionReport> {
         // The clock probe must not write to a prefix that holds no volume.
         self.read_manifest().await?.0.check_features(FeatureRole::Collector)?;
-        let report = self.run_standalone_round(dry_run).await;
+        let report = self.run_standalone_round(max_retention, dry_run).await;
         let deleted = self.store.wait_for_probe_deletes().await;
         report.and_then(|report| Ok(deleted.map(|()| report)?))
     }
 
-    async fn run_standalone_round(self: &Arc<Self>, dry_run: bool) -> Result<CollectionReport> {
+    async fn run_standalone_round(
+        self: &Arc<Self>,
+        max_retention: Duration,
+        dry_run: bool,
+    ) -> Result<CollectionReport> {
         let read_in_order = async {
             let store_time = match self.store.read_store_time().await {
                 // A full store accepts no probe. With an early time, no lease expires, and only
@@ -286,7 +302,7 @@ impl Volume {
             };
             let (catalog, origin) = self.read_catalog().await?;
             let basis = RoundBasis::new(store_time, self.get_time(), origin);
-            let basis = RoundBasis { is_dry_run: dry_run, ..basis };
+            let basis = RoundBasis { is_dry_run: dry_run, max_retention, ..basis };
             let (protection, thinning) = self.thin_history(&basis).await?;
             Ok((basis, catalog, protection, thinning))
         };

@@ -7,14 +7,17 @@
 //! - The next volume at the URL replaces the tombstone, and continues its version and its epoch. So
 //!   the two share no key of the history, and no remnant of the first looks like a later version.
 //! - Objects are deleted only if they were listed before a read that found the tombstone. Only in a
-//!   full store does the history go first.
+//!   full store do the history and the garbage go first.
 //! - A DELETE can land at any later time, so none is sent for a key on which the next volume could
 //!   rely: the manifest, a named snapshot, or the record of a copy.
+
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, PutOutcome};
 
 use crate::format::{Envelope, Manifest, NamedSnapshotRecord, NamedSnapshotState, WriterId};
+use crate::full_store::retry_until_space_is_free;
 use crate::history::is_history_object;
 use crate::keys::{COPY_RECORD_KEY, HISTORY_SUMMARY_KEY, MANIFEST_KEY, SNAPSHOT_PREFIX};
 use crate::recovery::COUNTER_GAP;
@@ -82,7 +85,7 @@ impl Volume {
     }
 
     /// Deletes the volume that `plan` has checked, unless its manifest has changed since.
-    pub async fn delete_volume(&self, plan: &DeletionPlan) -> Result<()> {
+    pub async fn delete_volume(self: &Arc<Self>, plan: &DeletionPlan) -> Result<()> {
         if let Some((tombstone, condition)) = &plan.replacement
             && let PutOutcome::Superseded(current) =
                 self.store_tombstone(tombstone, condition, &plan.objects).await?
@@ -106,10 +109,10 @@ impl Volume {
         Ok(self.store.wait_for_probe_deletes().await?)
     }
 
-    /// If the store is full, makes room by deleting the history among `objects`. A writer that opens
-    /// meanwhile keeps all files.
+    /// If the store is full, makes room by deleting the history among `objects`, and then the objects
+    /// that only it has kept. A writer that opens meanwhile keeps all files.
     async fn store_tombstone(
-        &self,
+        self: &Arc<Self>,
         tombstone: &Manifest,
         condition: &Condition,
         objects: &VolumeObjects,
@@ -126,7 +129,13 @@ impl Volume {
                 .iter()
                 .filter(|object| is_history_object(object) || object.key == HISTORY_SUMMARY_KEY);
             self.store.delete(&Vec::from_iter(history.map(|object| object.key.clone()))).await?;
-            return Ok(put_tombstone().await?);
+            match put_tombstone().await {
+                Err(error) if error.is_out_of_space() => {}
+                result => return Ok(result?),
+            }
+            // Damage can stop the collection, and the tombstone may fit without it.
+            self.record_outcome("collection", &Box::pin(self.collect_garbage(false)).await);
+            return retry_until_space_is_free(|| async { Ok(put_tombstone().await?) }).await;
         }
         Ok(result?)
     }

@@ -190,7 +190,11 @@ impl Volume {
             }
             let time = match store_time {
                 Some(time) => time,
-                None => *store_time.insert(self.store.read_store_time().await?),
+                None => match self.store.read_store_time().await {
+                    // A full store shows no time, and no lease expires in it.
+                    Err(error) if error.is_out_of_space() => return Ok(()),
+                    result => *store_time.insert(result?),
+                },
             };
             if !leases.iter().any(|lease| lease.exceeds_lifetime(lease.renewed_at, time)) {
                 return Ok(());

@@ -10,7 +10,8 @@ use crate::{Error, Result, Volume};
 
 /// The period in which one lease id is valid. Once it has ended, no renewal extends it.
 pub(crate) struct LeaseTerm {
-    /// `None` for a [reader without a lease](crate::leaseless).
+    /// `None` for a [reader without a lease](crate::leaseless), and for a
+    /// [provisional term](crate::full_store).
     pub id: Option<u64>,
     volume: Arc<Volume>,
     state: Mutex<TermState>,
@@ -58,8 +59,8 @@ impl LeaseTerm {
     pub fn check_validity(&self) -> Result<()> {
         match self.id {
             _ if self.is_valid() => Ok(()),
-            Some(_) => Err(Error::LeaseExpired),
-            None => Err(Error::ProtectionEnded),
+            None if !self.volume.options.has_reader_lease => Err(Error::ProtectionEnded),
+            _ => Err(Error::LeaseExpired),
         }
     }
 
@@ -84,10 +85,5 @@ impl LeaseTerm {
     pub fn limit_end(&self, ends_at: Duration) {
         let mut state = self.state.lock();
         state.ends_at = state.ends_at.min(ends_at);
-    }
-
-    /// Ends the term now.
-    pub fn mark_expired(&self) {
-        self.state.lock().ends_at = Duration::ZERO;
     }
 }

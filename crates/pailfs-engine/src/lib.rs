@@ -17,6 +17,7 @@ mod download_buffer;
 mod error;
 mod fetch;
 pub mod format;
+mod full_store;
 mod history;
 mod ids;
 mod index;

@@ -81,7 +81,7 @@ impl Volume {
         let (pending_etag, rollback_check) =
             join(store_pending, Box::pin(self.check_readable_references(manifest))).await;
         // This is the lease under which `manifest` was read. The reader may have a newer one.
-        let lease_check = snapshot.check_lease();
+        let lease_check = snapshot.check_stored_lease();
         let confirm = async {
             let condition = Condition::IfMatch(pending_etag?);
             let checks = try_join(self.read_manifest(), self.check_listed(name)).await;

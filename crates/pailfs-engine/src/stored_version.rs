@@ -210,13 +210,16 @@ impl Volume {
     }
 
     /// Returns the time of a new lease on no version, since a reader may write nothing else.
-    /// A reader without a lease has only its own clock.
+    /// A reader without a lease, or in a full store, has only its own clock.
     async fn read_store_time_as_reader(self: &Arc<Self>) -> Result<SystemTime> {
         if !self.options.has_reader_lease {
             return Ok(SystemTime::now());
         }
         let lease = Lease::new(self, &Arc::default(), LeaseHolder::NamedSnapshot);
-        lease.acquire(&self.store).await.map_err(Error::describe_lease_rejection)?;
+        match lease.acquire(&self.store).await {
+            Err(error) if error.is_out_of_space() => return Ok(SystemTime::now()),
+            result => result.map_err(Error::describe_lease_rejection)?,
+        }
         let key = lease.get_valid_key().ok_or(Error::LeaseExpired)?;
         let listing = self.store.list(&key).await;
         lease.release().await;

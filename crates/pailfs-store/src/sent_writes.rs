@@ -51,6 +51,7 @@ impl SentWrites {
         for (key, request) in requests {
             match request.now_or_never() {
                 Some(Ok(_)) => drop(applied_keys.insert(key)),
+                Some(Err(error)) if error.is_out_of_space() => {}
                 Some(Err(error))
                     if !matches!(error, StoreError::Unreachable(_))
                         && !error.is_ambiguous_throttling() => {}

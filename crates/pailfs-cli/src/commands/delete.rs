@@ -2,10 +2,10 @@
 
 use std::io;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use pailfs_engine::VolumeObjects;
+use pailfs_engine::{Error, VolumeObjects};
 
 use crate::connection::connect_for_command;
 use crate::output::print_text;
@@ -22,7 +22,7 @@ pub struct Arguments {
 pub async fn run_delete(Arguments { url, yes }: Arguments) -> Result<()> {
     let volume = connect_for_command(&url).await?;
     let deletion = async {
-        let plan = volume.plan_deletion().await?;
+        let plan = volume.plan_deletion().await.map_err(suggest_making_room)?;
         if !yes {
             confirm_deletion(&url, &plan.objects)?;
             // A paused writer can have resumed during the prompt.
@@ -37,6 +37,17 @@ pub async fn run_delete(Arguments { url, yes }: Arguments) -> Result<()> {
         print_text(format_args!("kept {} objects that are not pailfs's\n", objects.foreign.len()))?;
     }
     Ok(())
+}
+
+/// Only a PUT can ask a writer whether it is alive, and the history of a live one must stay.
+fn suggest_making_room(error: Error) -> anyhow::Error {
+    if !error.is_out_of_space() {
+        return error.into();
+    }
+    anyhow!(
+        "{error}; its writer has not closed, and a full store cannot show whether it is running; \
+         make room with `pailfs gc URL`, or give up the history with `pailfs retention URL 0s`"
+    )
 }
 
 fn describe_objects(objects: &VolumeObjects) -> String {

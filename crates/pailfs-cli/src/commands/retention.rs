@@ -48,15 +48,25 @@ pub async fn run_retention(Arguments { url, duration, min_age, json }: Arguments
         manifest.set_min_age(min_age.unwrap_or(manifest.settings.min_age));
         Ok(())
     };
+    let mut action = "access";
     let manifest = match duration.or(min_age) {
-        Some(_) => volume.change_settings(change).await,
+        Some(_) => match (volume.change_settings(change).await, duration) {
+            (Err(error), Some(retention)) if error.is_out_of_space() => {
+                tracing::warn!(
+                    "{error}; deleting what the new retention does not keep, to make room"
+                );
+                action = "make enough room to store";
+                volume.change_retention_in_full_store(retention, change).await
+            }
+            (result, _) => result,
+        },
         None => volume
             .read_effective_manifest()
             .await
             .and_then(|manifest| manifest.require_format_2("history").map(|()| manifest)),
     };
     let Settings { retention, min_age, .. } =
-        manifest.with_context(|| format!("cannot access the retention of {url}"))?.settings;
+        manifest.with_context(|| format!("cannot {action} the retention of {url}"))?.settings;
     if json {
         let (retention, min_age) = (retention.as_secs_f64(), min_age.as_secs_f64());
         let fields = json!({"retention_seconds": retention, "min_age_seconds": min_age});

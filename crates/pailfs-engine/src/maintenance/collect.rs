@@ -2,6 +2,7 @@
 //! with the writer's own last manifest, which is at worst older than the store's.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use std::time::SystemTime;
 
 use futures::future::join;
@@ -63,6 +64,7 @@ impl Maintenance {
             is_writer: true,
             own_lease_key,
             is_dry_run: false,
+            max_retention: Duration::MAX,
         };
         let protection = volume.read_protection(&basis).await.map_err(|error| match error {
             Error::RolledBack { .. } => state.fail(error),

@@ -11,7 +11,8 @@
 //! - A store that throttles or refuses requests, or that answers for another key, is reachable.
 //! - An outage can end at any time, so only the failure of a poll that was sent after a request
 //!   arrived exempts that request from its bound.
-//! - A reader writes nothing but its leases, and can [do without them](crate::leaseless).
+//! - A reader writes nothing but its leases, and can [do without them](crate::leaseless). It also
+//!   does so in a [full store](crate::full_store).
 
 mod open_retries;
 mod poller;

@@ -67,6 +67,10 @@ pub(super) struct PollState {
     pub store_error: Option<StoreError>,
     /// When and why a poll last failed to renew the lease.
     pub renewal_failure: Option<(Duration, Error)>,
+    /// Whether the store has refused the last PUT of the lease for lack of space.
+    pub is_store_full: bool,
+    /// Until this time, the lease from before that refusal still protects each provisional term.
+    pub lease_ends_at: Duration,
 }
 
 impl Poller {
@@ -126,7 +130,12 @@ impl Poller {
         let store = self.volume.store.with_retry_policy(RetryPolicy::persist_for(Duration::ZERO));
         let sent_at = self.volume.get_time();
         let mut outcome = self.poll_with_probe(&store).await;
-        if matches!(outcome, Ok(false)) && self.restore_lease().await {
+        let is_provisional = self.head.borrow().snapshot.get_provisional_term().is_some();
+        let is_confirmed = matches!(outcome, Ok(true));
+        if (matches!(outcome, Ok(false)) || is_confirmed && is_provisional)
+            && self.restore_lease().await
+            && !(is_confirmed && self.state.lock().is_store_full)
+        {
             outcome = self.poll_with_probe(&store).await;
         }
         self.volume.record_outcome("poll", &outcome);
@@ -185,8 +194,27 @@ impl Poller {
         select(pin!(self.poll_once(store)), pin!(wait_for_later_poll)).await.factor_first().0
     }
 
+    /// Also succeeds in a full store, where the polls then grant provisional terms.
     pub async fn acquire_lease(&self, store: &Store) -> Result<()> {
-        if self.volume.options.has_reader_lease { self.lease.acquire(store).await } else { Ok(()) }
+        if !self.volume.options.has_reader_lease {
+            return Ok(());
+        }
+        let outcome = self.lease.acquire(store).await;
+        let is_store_full = outcome.as_ref().is_err_and(Error::is_out_of_space);
+        let (now, term) =
+            (self.volume.get_time(), self.head.borrow().snapshot.get_lease_term().cloned());
+        {
+            let mut state = self.state.lock();
+            state.is_store_full = is_store_full;
+            if let Some(term) = term.filter(|term| is_store_full && term.id.is_some()) {
+                state.lease_ends_at = now + term.get_remaining();
+            }
+        }
+        if is_store_full {
+            self.volume.record_outcome("lease", &outcome);
+            return Ok(());
+        }
+        outcome
     }
 
     /// Protects the head by this reader's lease, if the lease of `source` still does.
@@ -206,7 +234,9 @@ impl Poller {
         }
         let store = self.volume.store.with_retry_policy(RetryPolicy::FAIL_FAST);
         let outcome = self.acquire_lease(&store).await;
-        self.volume.record_outcome("lease", &outcome);
+        if !self.state.lock().is_store_full {
+            self.volume.record_outcome("lease", &outcome);
+        }
         let describe_failure =
             |error: &Error| (self.volume.get_time(), Error::LeaseNotRenewed(error.to_string()));
         self.state.lock().renewal_failure = outcome.as_ref().err().map(describe_failure);
@@ -225,22 +255,26 @@ impl Poller {
                 self.check_stored_version(store, stored, &known).await.map(|()| None)?
             }
         };
-        {
+        let (is_store_full, lease_ends_at) = {
             let mut state = self.state.lock();
             (state.answered_count, state.failed_count) = (state.answered_count + 1, 0);
-        }
+            (state.is_store_full, state.lease_ends_at)
+        };
         let mut outcome = Ok(false);
         // The term is chosen under the head's lock, so that one version has one valid term.
         self.head.send_if_modified(|head| {
-            let term = match &reply {
-                _ if has_lease => Ok(term),
-                _ if self.stored_version.is_some() => {
-                    Ok(Some(head.snapshot.confirm_stored(sent_at)))
-                }
-                Some((newest, _)) => head.snapshot.confirm_newest(newest, sent_at).map(Some),
-                None => {
-                    head.snapshot.confirm_newest(known.snapshot.get_manifest(), sent_at).map(Some)
-                }
+            let newest = reply.as_ref().map_or(known.snapshot.get_manifest(), |reply| &reply.0);
+            if newest.version > head.snapshot.get_manifest().version {
+                head.snapshot.get_provisional_term().inspect(|term| term.limit_end(lease_ends_at));
+            }
+            let term = if is_store_full && term.is_none() {
+                Ok(Some(head.snapshot.confirm_provisionally(newest.version, sent_at)))
+            } else if has_lease {
+                Ok(term)
+            } else if self.stored_version.is_some() {
+                Ok(Some(head.snapshot.confirm_stored(sent_at)))
+            } else {
+                head.snapshot.confirm_newest(newest, sent_at).map(Some)
             };
             outcome = term.map(|term| {
                 let term = term.filter(|term| term.is_valid());
@@ -304,8 +338,8 @@ impl Poller {
         match known.snapshot.get_lease_term() {
             _ if is_unchanged => Ok(()),
             Some(term) => {
-                if !self.volume.options.has_reader_lease {
-                    term.mark_expired();
+                if term.id.is_none() {
+                    term.limit_end(self.state.lock().lease_ends_at);
                 }
                 term.check_validity()
             }

@@ -214,7 +214,7 @@ impl Writer {
         let reset = builder.prepare_reset().await?;
         state.allocator.advance_counter(counters.end);
         (reset.apply)(&mut manifest);
-        snapshot.check_lease()?;
+        snapshot.check_stored_lease()?;
         let (store, sent_at) = (volume.get_persistent_store(Priority::Control), volume.get_time());
         let etag =
             match store.put_if(MANIFEST_KEY, manifest.encode(), lost.condition.clone()).await? {
