@@ -212,3 +212,27 @@ def test_status_shows_unsynced_bytes(start_mount):
         assert sample.endswith(f" {unsynced_bytes}")
         os.fsync(stream.fileno())
         assert mount.get_status()["unsynced_bytes"] == 0
+
+
+@pytest.mark.emulator_only
+@pytest.mark.parametrize(
+    ("elapsed_seconds", "is_same_boot", "lease_count"),
+    [(70, True, 0), (0, True, 1), (70, False, 1)],
+    ids=["one-machine", "clock-step", "two-machines"],
+)
+def test_second_run_of_gc_expires_a_lease(
+    store, url, snapshot_content, start_mount, elapsed_seconds, is_same_boot, lease_count
+):
+    """The lease has a lifetime of 66 s. `gc` itself waits for one of up to 60 s."""
+    start_mount("reader", options=["--lease-duration=48s"]).kill()
+    assert json.loads(run_successfully("gc", url, "--json"))["overdue_leases"] == 0
+    [lease_key] = store.list_objects("volume/leases/")
+    # These stand for the time that passes on the collector's clocks until the next run.
+    marker_key = lease_key.replace("leases/", "probes/")
+    renewal, monotonic, wall, boot_id = store.get_object(marker_key).decode().split()
+    times = [str(int(time) - elapsed_seconds * 1000) for time in (monotonic, wall)]
+    fields = [renewal, *times, boot_id if is_same_boot else "other"]
+    store.put_object(marker_key, " ".join(fields).encode())
+    store.set_clock_offset(70)
+    run_successfully("gc", url)
+    assert len(get_status(url)["leases"]) == lease_count

@@ -116,6 +116,8 @@ pub(crate) struct RoundBasis {
     pub is_dry_run: bool,
     /// Limits the volume's retention, since a full store cannot record a lower one.
     pub max_retention: Duration,
+    /// The process ends after this round, so it stores what it has seen of each lease for the next one.
+    pub stores_early_markers: bool,
 }
 
 impl RoundBasis {
@@ -130,6 +132,7 @@ impl RoundBasis {
             own_lease_key: None,
             is_dry_run: false,
             max_retention: Duration::MAX,
+            stores_early_markers: false,
         }
     }
 
@@ -302,7 +305,11 @@ impl Volume {
             };
             let (catalog, origin) = self.read_catalog().await?;
             let basis = RoundBasis::new(store_time, self.get_time(), origin);
-            let basis = RoundBasis { is_dry_run: dry_run, max_retention, ..basis };
+            let now = self.store.get_platform().read_host_time();
+            // An early marker is useless without a boot id, which identifies the monotonic clock.
+            let stores_early_markers = !now.boot_id.is_empty();
+            let basis =
+                RoundBasis { is_dry_run: dry_run, max_retention, stores_early_markers, ..basis };
             let (protection, thinning) = self.thin_history(&basis).await?;
             Ok((basis, catalog, protection, thinning))
         };
@@ -313,7 +320,7 @@ impl Volume {
         let mut report = CollectionReport {
             restore_points: thinning.point_count as u64,
             expired_leases: expiry.expired_keys.len() as u64,
-            overdue_leases: expiry.needed_marker_keys.len() as u64,
+            overdue_leases: expiry.overdue_count,
             ..Default::default()
         };
         for object in objects? {

@@ -9,6 +9,8 @@
 //!   has stored on finding the lease overdue, for `pailfs gc` and for short-lived writers. The
 //!   intervals before and after the marker both exceed the lifetime. The second is also measured on
 //!   the collectors' own clocks, which the marker records, so no number of steps is enough.
+//! - `pailfs gc` also stores an **early** marker, for a lease that is not overdue yet. Only one interval
+//!   follows it, so it counts only on the monotonic clock that it records, as an observation does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -35,8 +37,10 @@ pub(crate) struct LeaseExpiry {
     pub expired_keys: BTreeSet<String>,
     /// The markers of the expired leases.
     obsolete_marker_keys: Vec<String>,
-    /// The markers of the leases that are overdue and still protect, which no sweep may delete.
-    pub needed_marker_keys: BTreeSet<String>,
+    /// The number of leases that are overdue and still protect.
+    pub overdue_count: u64,
+    /// The markers of the leases that still protect, which no sweep may delete.
+    needed_marker_keys: BTreeSet<String>,
     /// The keys in `needed_marker_keys` whose marker is absent, or belongs to an earlier renewal, with
     /// the body of the new one.
     missing_markers: Vec<(String, String)>,
@@ -117,35 +121,40 @@ impl Volume {
     ) -> Result<LeaseExpiry> {
         let unchanged_keys = self.observe_leases(leases, basis.started_at);
         let mut expiry = LeaseExpiry::default();
-        let mut overdue_leases = Vec::new();
+        let mut marked_leases = Vec::new();
         for lease in leases {
             if lease.has_older_epoch(basis.origin.epoch) {
                 expiry.expired_keys.insert(lease.key.clone());
             } else if lease.exceeds_lifetime(lease.renewed_at, basis.store_time) {
-                overdue_leases.push(lease);
+                marked_leases.push(lease);
             } else if lease.exceeds_lifetime(basis.store_time, lease.renewed_at)
                 && unchanged_keys.contains(&lease.key)
             {
                 // The store's clock has stepped backward.
                 expiry.expired_keys.insert(lease.key.clone());
+            } else if basis.stores_early_markers {
+                marked_leases.push(lease);
             }
         }
-        let keys: Vec<String> = overdue_leases.iter().map(|l| l.format_marker_key()).collect();
+        let keys: Vec<String> = marked_leases.iter().map(|l| l.format_marker_key()).collect();
         let reads = stream::iter(keys).map(|key| async move { self.store.get(&key).await });
         let markers: Vec<_> = reads.buffered(CONCURRENT_MARKER_REQUESTS).try_collect().await?;
         let now = self.store.get_platform().read_host_time();
         let round_duration = self.get_time() - basis.started_at;
-        for (lease, marker) in overdue_leases.into_iter().zip(markers) {
+        for (lease, marker) in marked_leases.into_iter().zip(markers) {
             let marker_key = lease.format_marker_key();
             let marked_at = marker.as_ref().and_then(|marker| {
-                let is_overdue = lease.exceeds_lifetime(lease.renewed_at, marker.modified_at);
-                Some((marker.modified_at, lease.parse_marker(&marker.body).filter(|_| is_overdue)?))
+                let is_early = !lease.exceeds_lifetime(lease.renewed_at, marker.modified_at);
+                let is_usable = |time: &HostTime| !is_early || now.shares_monotonic_clock(time);
+                Some((marker.modified_at, lease.parse_marker(&marker.body).filter(is_usable)?))
             });
             let is_marker_old = marked_at.as_ref().is_some_and(|(store_time, host_time)| {
                 lease.exceeds_lifetime(*store_time, basis.store_time)
                     && now.get_duration_since(host_time) > lease.get_lifetime() + round_duration
             });
-            if unchanged_keys.contains(&lease.key) || is_marker_old {
+            let is_overdue = lease.exceeds_lifetime(lease.renewed_at, basis.store_time);
+            let is_confirmed = unchanged_keys.contains(&lease.key) || is_marker_old;
+            if is_overdue && is_confirmed {
                 expiry.expired_keys.insert(lease.key.clone());
                 expiry.obsolete_marker_keys.extend(marker.map(|_| marker_key));
                 continue;
@@ -153,6 +162,7 @@ impl Volume {
             if marked_at.is_none() {
                 expiry.missing_markers.push((marker_key.clone(), lease.format_marker(&now)));
             }
+            expiry.overdue_count += u64::from(is_overdue);
             expiry.needed_marker_keys.insert(marker_key);
         }
         Ok(expiry)

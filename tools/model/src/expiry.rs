@@ -112,16 +112,13 @@ impl ExpiryModel {
     fn decide_expiry(&self, state: &mut State) -> Option<()> {
         let (started_at, renewal) = (state.round_started_at.take()?, state.read_renewal.take()?);
         let exceeds_lifetime = |start: u8, end: u8| end >= start + LIFETIME_TICKS;
-        if !exceeds_lifetime(renewal.store, started_at.store) {
-            return Some(());
-        }
         let is_late = self.has_mutation(Mutation::OwnClockReadLate);
         let own_time = if is_late { state.now.real } else { started_at.real };
         let is_observed = exceeds_lifetime(state.observation?.1, own_time)
             || self.has_mutation(Mutation::StoreClockTrusted);
-        let marker = state.marker.filter(|(marker, stored_at)| {
-            marker.renewed_at == renewal.store && exceeds_lifetime(renewal.store, *stored_at)
-                || self.has_mutation(Mutation::EarlierMarkerAccepted)
+        // The collectors share one clock here, so an early marker counts too.
+        let marker = state.marker.filter(|(marker, _)| {
+            marker.renewed_at == renewal.store || self.has_mutation(Mutation::EarlierMarkerAccepted)
         });
         let is_marked = marker.is_some_and(|(marker, stored_at)| {
             let is_old = exceeds_lifetime(marker.read_at, own_time)
@@ -133,6 +130,7 @@ impl ExpiryModel {
             state.sent_marker = Some(Marker { renewed_at: renewal.store, read_at: state.now.real });
         }
         state.outcome = match (is_observed, is_marked) {
+            _ if !exceeds_lifetime(renewal.store, started_at.store) => None,
             (false, false) => None,
             _ if !exceeds_lifetime(renewal.real, started_at.real) => Some(Outcome::Premature),
             (true, _) => Some(Outcome::Observed),

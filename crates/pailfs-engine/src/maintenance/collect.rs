@@ -65,6 +65,7 @@ impl Maintenance {
             own_lease_key,
             is_dry_run: false,
             max_retention: Duration::MAX,
+            stores_early_markers: false,
         };
         let protection = volume.read_protection(&basis).await.map_err(|error| match error {
             Error::RolledBack { .. } => state.fail(error),
