@@ -99,13 +99,13 @@ def test_snapshot_without_a_lease_expires_when_it_is_superseded(
 
 def test_running_reader_outlasts_its_lease(full_url, quota, start_reader):
     quota.max_bytes = math.inf
-    reader = start_reader("--lease-duration=6s")
+    reader = start_reader("--lease-duration=12s")
     with (reader.latest / "x.duckdb").open("rb", buffering=0) as stream:
         quota.max_bytes = 0
 
         def has_lease_expired():
             assert os.pread(stream.fileno(), 100, 0) == NEWEST_FILES["x.duckdb"][:100]
-            return all(lease["age_seconds"] > 8 for lease in list_reader_leases(full_url))
+            return all(lease["age_seconds"] > 15 for lease in list_reader_leases(full_url))
 
         wait_until(has_lease_expired)
         assert stream.readall() == NEWEST_FILES["x.duckdb"]

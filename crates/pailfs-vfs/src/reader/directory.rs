@@ -191,13 +191,16 @@ impl SnapshotDirectory {
     }
 
     /// Reads through `candidate` from now on, if it has the same content, and a newer manifest
-    /// or a lease that replaces an expired one.
+    /// or a lease that replaces an expired or a shorter one.
     pub(super) fn rebase(&self, candidate: Snapshot) {
         let manifest = candidate.get_manifest();
         if let Some(snapshot) = &mut *self.snapshot.write()
             && manifest.sync_version == self.version
             && (manifest.version > snapshot.get_manifest().version
-                || snapshot.check_lease().is_err() && candidate.check_lease().is_ok())
+                || snapshot.check_lease().is_err() && candidate.check_lease().is_ok()
+                || manifest.version == snapshot.get_manifest().version
+                    && candidate.get_lease_id() != snapshot.get_lease_id()
+                    && candidate.get_lease_remaining() > snapshot.get_lease_remaining())
         {
             *snapshot = candidate;
         }
