@@ -303,11 +303,11 @@ impl Volume {
                 Err(error) if error.may_mean_full_store() => SystemTime::UNIX_EPOCH,
                 result => result?,
             };
-            let (catalog, origin) = self.read_catalog().await?;
-            let basis = RoundBasis::new(store_time, self.get_time(), origin);
             let now = self.store.get_platform().read_host_time();
             // An early marker is useless without a boot id, which identifies the monotonic clock.
             let stores_early_markers = !now.boot_id.is_empty();
+            let (catalog, origin) = self.read_catalog().await?;
+            let basis = RoundBasis::new(store_time, self.get_time(), origin);
             let basis =
                 RoundBasis { is_dry_run: dry_run, max_retention, stores_early_markers, ..basis };
             let (protection, thinning) = self.thin_history(&basis).await?;
