@@ -129,6 +129,8 @@ def _measure_lookups(context: Context, report: Report) -> None:
     )
     path = Path(shutil.copy(source / _FILE_NAME, context.directory))
     url, repeat_count = _import_database(context, path, "orders"), context.options.repeat_count
+    # The first writer verifies the indexes, which would fill its cache.
+    _run_cold(context, url, ["CHECKPOINT"])
     access = sql_process.build_local_access(path, read_only=False)
     open_bytes = sql_process.run_sql(context, access, []).read_bytes
     for repeat in range(1, repeat_count + 1):

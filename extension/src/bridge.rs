@@ -3,11 +3,13 @@
 #![expect(unsafe_code, reason = "cxx generates `extern` functions")]
 
 use pailfs_duckdb::database_file::get_block_offset;
-use pailfs_duckdb::index_policy::{is_index_large, list_order_samples, should_unload_indexes};
+use pailfs_duckdb::index_policy::{
+    is_index_large, list_order_samples, should_unload_indexes, should_verify_plain_indexes,
+};
 use pailfs_duckdb::reader::should_discard_absent_oids;
 use pailfs_duckdb::writer::{
-    count_thresholds, get_max_result_bytes, get_result_completion_timeout_seconds,
-    should_cancel_idle_results, should_wait_before_alter,
+    count_thresholds, get_default_wal_limit, get_max_result_bytes,
+    get_result_completion_timeout_seconds, should_cancel_idle_results, should_wait_before_alter,
 };
 use pailfs_duckdb::zones::count_extremes;
 
@@ -88,6 +90,7 @@ pub(crate) mod ffi {
         fn should_discard_absent_oids(absent_count: usize) -> bool;
 
         fn is_index_large(buffer_count: u64) -> bool;
+        fn should_verify_plain_indexes(row_count: u64) -> bool;
         fn list_order_samples(row_group_count: u64) -> Vec<u64>;
         fn should_unload_indexes(grown_bytes: u64, memory_limit: u64) -> bool;
 
@@ -411,17 +414,21 @@ pub(crate) mod ffi {
 
     /// See [`pailfs_duckdb::writer::Blocker`].
     struct Blocker {
+        transaction_id: u64,
         connection_id: u64,
         age_microseconds: u64,
         idle_microseconds: u64,
         idle_since: String,
         is_read_only: bool,
         is_ending: bool,
+        is_between_statements: bool,
+        has_open_result: bool,
     }
 
     extern "Rust" {
         fn is_allowed_in_wal(old_entry: &EntryDescription, new_entry: &EntryDescription) -> bool;
         fn count_thresholds(wal_bytes: u64, threshold_bytes: u64) -> u32;
+        fn get_default_wal_limit(threshold_bytes: u64) -> u64;
         fn should_wait_before_alter(is_rename: bool, has_catalog_changes: bool) -> bool;
         fn should_cancel_idle_results(
             is_required: bool,
@@ -448,6 +455,18 @@ pub(crate) mod ffi {
             reason: CheckpointReason,
             threshold_count: u32,
         ) -> Box<CheckpointWait>;
+        fn start_limit_wait(self: &Writer, limit_bytes: u64, is_large: bool)
+        -> Box<CheckpointWait>;
+        /// Returns the error message for the transaction of `blocker`, or an empty one to spare it.
+        fn find_cancellation(self: &CheckpointWait, blocker: &Blocker) -> String;
+        fn record_cancellation(self: &Writer, message: &str);
+        /// Returns a warning for the log, or an empty string.
+        fn record_checkpoint_attempt(
+            self: &Writer,
+            wal_bytes: u64,
+            limit_bytes: u64,
+            blockers: Vec<Blocker>,
+        ) -> String;
         fn should_attempt(self: &CheckpointWait) -> bool;
         fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
         fn start_pause(self: &mut CheckpointWait);

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use pailfs_client::Result;
-use pailfs_duckdb::writer::{self, Blocker, CheckpointReason, EntryDescription, EntryKind};
+use pailfs_client::protocol::Request;
+use pailfs_duckdb::writer::{
+    self, Blocker, CheckpointReason, EntryDescription, EntryKind, LimitedCommit,
+};
 
 use crate::bridge::ffi;
 use crate::contain_panic;
@@ -40,14 +43,16 @@ fn convert_entry(entry: &ffi::EntryDescription) -> EntryDescription {
     EntryDescription { kind, has_dependencies, has_expressions, has_other_constraints }
 }
 
-fn convert_blocker(blocker: ffi::Blocker) -> Blocker {
+fn convert_blocker(blocker: &ffi::Blocker) -> Blocker {
     Blocker {
         connection_id: blocker.connection_id,
         age: Duration::from_micros(blocker.age_microseconds),
         idle_duration: Duration::from_micros(blocker.idle_microseconds),
-        idle_since: blocker.idle_since,
+        idle_since: blocker.idle_since.clone(),
         is_read_only: blocker.is_read_only,
         is_ending: blocker.is_ending,
+        is_between_statements: blocker.is_between_statements,
+        has_open_result: blocker.has_open_result,
     }
 }
 
@@ -112,15 +117,54 @@ impl Writer {
         };
         Box::new(CheckpointWait(writer::CheckpointWait::new(self.gate.clone(), reason)))
     }
+
+    pub fn start_limit_wait(&self, limit_bytes: u64, is_large: bool) -> Box<CheckpointWait> {
+        let reason = CheckpointReason::WalLimit(LimitedCommit { limit_bytes, is_large });
+        Box::new(CheckpointWait(writer::CheckpointWait::new(self.gate.clone(), reason)))
+    }
+
+    pub fn record_cancellation(&self, message: &str) {
+        self.checkpoint_status.lock().record_cancellation(message);
+        self.report_blocker(Some(message.to_owned()));
+    }
+
+    /// The writer's next call reports a failure of the daemon.
+    fn report_blocker(&self, message: Option<String>) {
+        let request = Request::ReportCheckpointBlocker(message);
+        contain_panic(|| self.writer.get_session().call_daemon(&request)).unwrap_or(());
+    }
+
+    pub fn record_checkpoint_attempt(
+        &self,
+        wal_bytes: u64,
+        limit_bytes: u64,
+        blockers: Vec<ffi::Blocker>,
+    ) -> String {
+        // In a forked child, a thread that does not exist there can hold the lock.
+        if self.writer.get_session().is_inherited() {
+            return String::new();
+        }
+        let blockers: Vec<_> = blockers.iter().map(convert_blocker).collect();
+        let change =
+            self.checkpoint_status.lock().record_attempt(wal_bytes, limit_bytes, &blockers);
+        let Some(warning) = change else { return String::new() };
+        self.report_blocker(warning.clone());
+        warning.unwrap_or_default()
+    }
 }
 
 impl CheckpointWait {
+    pub fn find_cancellation(&self, blocker: &ffi::Blocker) -> String {
+        let error = self.0.find_cancellation(&convert_blocker(blocker));
+        error.map(|error| error.to_string()).unwrap_or_default()
+    }
+
     pub fn should_attempt(&self) -> bool {
         self.0.should_attempt()
     }
 
     pub fn wait_for_retry(&mut self, blockers: Vec<ffi::Blocker>) -> Result<bool> {
-        let blockers: Vec<_> = blockers.into_iter().map(convert_blocker).collect();
+        let blockers: Vec<_> = blockers.iter().map(convert_blocker).collect();
         contain_panic(|| self.0.wait_for_retry(&blockers))
     }
 

@@ -6,7 +6,8 @@ use cxx::SharedPtr;
 use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_duckdb::DatabaseFiles;
-use pailfs_duckdb::writer::{self, CheckpointGate, VerifiedFiles};
+use pailfs_duckdb::writer::{self, CheckpointGate, CheckpointStatus, VerifiedFiles};
+use parking_lot::Mutex;
 
 use crate::bridge::ffi;
 use crate::files::Directory;
@@ -19,6 +20,7 @@ const TRIAL_REPLICA_ID: u64 = 1;
 pub(crate) struct Writer {
     pub writer: Arc<writer::Writer>,
     pub gate: Arc<CheckpointGate>,
+    pub checkpoint_status: Mutex<CheckpointStatus>,
 }
 
 pub(crate) fn connect_writer(
@@ -47,6 +49,7 @@ pub(crate) fn connect_writer(
         Ok(Box::new(Writer {
             writer: Arc::new(writer),
             gate: CheckpointGate::new(check_writer_wait),
+            checkpoint_status: Mutex::default(),
         }))
     })
 }
@@ -83,7 +86,8 @@ impl Writer {
     pub fn render_status(&self) -> Result<String> {
         let daemon: String =
             contain_panic(|| self.writer.get_session().call_daemon(&Request::GetStatus))?;
-        Ok(format!(r#"{{"reader": null, "daemon": {daemon}}}"#))
+        let writer = serde_json::json!(*self.checkpoint_status.lock());
+        Ok(format!(r#"{{"reader": null, "writer": {writer}, "daemon": {daemon}}}"#))
     }
 
     pub fn check_failure(&self) -> Result<()> {

@@ -33,9 +33,11 @@ nodes by ranges of buffers. They spill to the temporary directory, or stay in me
 A scattered index is read about once for each level of its tree. Seven
 indexes in files of 108 to 127 MiB took 3.5 to 4.2 s with a limit of 24 MB.
 
-**Limits:** a plain index in a file of 2.0.1 is trusted, although 2.0.0 can have recovered that file outside pailfs. Verifying
+**Limits:** 2.0.0 can also have recovered a file of 2.0.1 outside pailfs, and nothing in the file shows that. So a writer also verifies each `CREATE INDEX` of a table
+with up to 10 million rows, and until then a reader distrusts one of up to 122,880 rows. With the first bound for readers too, a lookup
+in an imported table of 490,000 rows downloaded 123 blocks, where its test allows 40. A larger one is trusted. Verifying
 those would read every secondary index of every existing volume before its writer can commit, and readers of a mount's volume
-would never use one. With 50 to 150 ms of latency, that check made the open of a 444 MiB file take 7.2 s instead of 1.2 s, in one run,
+would scan the table for every lookup. With 50 to 150 ms of latency, that check made the open of a 444 MiB file take 7.2 s instead of 1.2 s, in one run,
 which extrapolates to hours for 2 TB. `tests/known_issues/test_stored_values.py` shows the bug. An index that was built again has the keys of 2.0.1, so 1.x
 must create it again before it uses an export.
 

@@ -18,7 +18,7 @@ although a checkpoint followed after 5 s.
 **What remains.** A link that cannot carry the WAL, or the blocks that its updates read, within 15 s still blocks requests until the next checkpoint. A mount's client
 has no limit but its own threshold. `tests/known_issues/test_slow_readers.py` shows that. Only a request from the reader for a checkpoint would end it, and the protocol has none.
 
-An open transaction still postpones that checkpoint. So does an unfinished result, until it is
+An open transaction still postpones that checkpoint, up to [the WAL's limit](../wal-limit.md). So does an unfinished result, until it is
 [cancelled at four times the capped threshold](stalled-result-escaped-wal-cap.md).
 
 **Six cursors.** They once timed out on an indexed WAL of 92 MiB. We found no hang: each cursor needs a replica, each replica replays the whole WAL, and a request can

@@ -97,6 +97,27 @@ def test_index_that_lost_entries_in_a_replay(attach, url, tmp_path, cleanup, pac
     check_unique_key(attach, lookup, insert)
 
 
+@pytest.mark.parametrize("row_count", [100, 200_000])
+def test_index_of_the_current_release_that_duckdb_2_0_0_has_recovered(
+    attach, url, tmp_path, row_count
+):
+    """Above one row group, a reader trusts the index, so a writer must have opened."""
+    insert, lookup = "INSERT INTO users VALUES ('user1x')", "FROM users WHERE name = 'user1x'"
+    statements = f"""
+        {USERS.replace("100", str(row_count))};
+        CREATE UNIQUE INDEX by_name ON users (name); CHECKPOINT; {insert}
+    """
+    create_database(tmp_path / DATABASE_NAME, statements)
+    with SqlClient(DUCKDB_2_0_0) as client:
+        client.open_database(tmp_path)
+        client.run_query("SET checkpoint_threshold = '0B'; CREATE TABLE other AS SELECT 1")
+        client.close_database()
+    run_successfully("import", tmp_path / DATABASE_NAME, url)
+    if row_count > 100:
+        attach("first-writer", writer=True)
+    check_unique_key(attach, lookup, insert)
+
+
 def test_only_the_first_writer_reads_the_table_and_the_index(attach, store, url, tmp_path):
     """The index is larger than the writer's `memory_limit`."""
     statements = """

@@ -170,13 +170,32 @@ def test_imported_index_is_not_rebuilt_with_another_macro_of_its_name(
 
 
 @pytest.mark.parametrize("ending", ["CHECKPOINT", ""])
-def test_imported_index_with_an_ambiguous_name_works_if_its_keys_match(
+def test_imported_index_with_an_ambiguous_name_is_refused_although_its_keys_match(
     attach, url, tmp_path, ending
 ):
-    import_ambiguous_index(url, tmp_path, "main", ending)
-    writer = attach("writer", writer=True).execute("INSERT INTO app.items VALUES (2)")
+    """Both meanings of `get_key` give the stored keys, since the table is empty."""
+    statements = f"""
+        CREATE MACRO get_key(id) AS -id; CREATE SCHEMA app; USE db.app;
+        CREATE MACRO get_key(id) AS 2 * id; CREATE TABLE items (id INT);
+        CREATE UNIQUE INDEX by_key ON items ((main.get_key(id) + app.get_key(id) + get_key(id)));
+        {ending}
+    """
+    create_database(tmp_path / "db.duckdb", statements)
+    run_successfully("import", tmp_path / "db.duckdb", url)
+    for name in ("writer", "successor"):
+        with pytest.raises(duckdb.TransactionException, match=r"is not qualified.*drop it"):
+            attach(name, writer=True).execute("INSERT INTO app.items VALUES (1)")
+
+
+def test_own_index_with_an_ambiguous_name_stays_usable(attach):
+    attach("writer", writer=True).execute("""
+        CREATE SCHEMA app; CREATE MACRO main.get_key(id) AS id % 10;
+        CREATE MACRO app.get_key(id) AS 100 + id; CREATE TABLE app.items AS SELECT 1 AS id;
+        CREATE UNIQUE INDEX by_key ON app.items ((main.get_key(0) + app.get_key(0) + get_key(id)))
+    """)
+    successor = attach("successor", writer=True).execute("INSERT INTO app.items VALUES (2)")
     with pytest.raises(duckdb.ConstraintException):
-        writer.execute("INSERT INTO app.items VALUES (11)")
+        successor.execute("INSERT INTO app.items VALUES (11)")
 
 
 @pytest.mark.parametrize("parameters", ["id", "id, step"], ids=["other_keys", "failed_binding"])

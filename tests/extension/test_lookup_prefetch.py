@@ -58,7 +58,15 @@ def local(database_path):
 @pytest.fixture
 def attach_cold(store, url, attach, database_path):
     """Attaches the imported database with an empty cache, as the store client `cold`."""
-    run_pailfs("import", database_path, url, environment=store.get_environment("loader"))
+    environment = store.get_environment("loader")
+    verified_path = database_path.with_name("verified.duckdb")
+    # The first writer reads the indexes and their columns, and later clients prefetch those.
+    if not verified_path.exists():
+        first_url = store.get_url("unverified")
+        run_pailfs("import", database_path, first_url, environment=environment)
+        attach("verifier", url=first_url, writer=True).close()
+        run_pailfs("export", first_url, verified_path, environment=environment)
+    run_pailfs("import", verified_path, url, environment=environment)
 
     def attach_with_metadata(**options):
         connection = attach("cold", **options)

@@ -1,26 +1,10 @@
-"""Imported indexes whose names resolve to other objects than their creator's."""
+"""Copied triggers whose names resolve to other objects than their creator's."""
 
 import pytest
 
-from e2e.commands import create_database, run_successfully
 from known_issues.symptoms import KNOWN_ISSUE, report_matching_error
 
 pytestmark = KNOWN_ISSUE
-
-
-def test_imported_index_keeps_an_unqualified_macro_beside_both_of_that_name(attach, url, tmp_path):
-    """Each order of the two schemas uses the index's dependencies, and no stored key decides."""
-    statements = """
-        CREATE MACRO get_key(id) AS -id; CREATE SCHEMA app; USE db.app;
-        CREATE MACRO get_key(id) AS 2 * id; CREATE TABLE items (id INT);
-        CREATE UNIQUE INDEX by_key ON items ((main.get_key(id) + app.get_key(id) + get_key(id)));
-        CHECKPOINT
-    """
-    create_database(tmp_path / "db.duckdb", statements)
-    run_successfully("import", tmp_path / "db.duckdb", url)
-    writer = attach("writer", writer=True).execute("INSERT INTO app.items VALUES (1)")
-    with report_matching_error("Duplicate key"):
-        writer.execute("INSERT INTO app.items VALUES (2)")
 
 
 @pytest.mark.parametrize("query", ["db.items.id FROM db.items", "nextval('db.ids'::TEXT)"])

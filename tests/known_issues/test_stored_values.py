@@ -9,10 +9,11 @@ from reports.sql_client import DATABASE_NAME, DUCKDB_2_0_0, SqlClient
 pytestmark = KNOWN_ISSUE
 
 
-def test_lookup_finds_a_row_that_duckdb_2_0_0_has_recovered(attach, url, tmp_path):
+def test_large_index_has_a_row_that_duckdb_2_0_0_has_recovered(attach, url, tmp_path):
     """Nothing in a file of 2.0.1 shows that an earlier release has checkpointed it."""
     statements = """
-        CREATE TABLE items AS SELECT range * 2 AS id FROM range(100);
+        CREATE TABLE items AS
+        SELECT if(range < 100, range * 2, NULL) AS id FROM range(10_000_001);
         CREATE INDEX by_id ON items (id); CHECKPOINT; INSERT INTO items VALUES (7)
     """
     create_database(tmp_path / DATABASE_NAME, statements)

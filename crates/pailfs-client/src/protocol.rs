@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 9;
+pub const PROTOCOL_VERSION: u32 = 10;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -245,6 +245,8 @@ pub enum Request {
         /// The maximum time to wait.
         timeout: Duration,
     },
+    /// Shows why the writer cannot checkpoint in the daemon's log and status. `None` ends that.
+    ReportCheckpointBlocker(Option<String>),
 }
 
 /// All blocks of one column, or of an index's nodes of one type, which lookups read.

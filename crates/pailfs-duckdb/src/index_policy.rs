@@ -1,4 +1,5 @@
 //! When a reader builds a checkpointed index, and unloads its buffers. See journal/delta-indexes.md.
+//! Also which indexes are verified.
 
 /// Building an index of this many buffers takes about 20 ms, after each checkpoint.
 const LARGE_INDEX_BUFFER_COUNT: u64 = 8192;
@@ -7,6 +8,14 @@ const SAMPLE_PAIR_COUNT: u64 = 16;
 const SAMPLE_PAIR_DISTANCE: u64 = 2;
 /// Index buffers can grow by `memory_limit` divided by this.
 const MEMORY_LIMIT_DIVISOR: u64 = 8;
+/// The verification delays a writer's open, and so a failover.
+const MAX_VERIFIED_ROW_COUNT: u64 = 10_000_000;
+
+/// Returns whether a writer verifies each `CREATE INDEX` of a table, even if the file shows no reason.
+/// See journal/bugs/imported-index-has-other-keys.md.
+pub fn should_verify_plain_indexes(row_count: u64) -> bool {
+    row_count <= MAX_VERIFIED_ROW_COUNT
+}
 
 /// Returns whether an index is worth building only if its key is unordered.
 pub fn is_index_large(buffer_count: u64) -> bool {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use pailfs_client::Result;
 use pailfs_client::protocol::{
-    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, Request, ScannedFile, SnapshotSource,
+    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, ReaderReport, Request, ScannedFile, SnapshotSource,
     decode_frame_prefix, decode_message, encode_frame,
 };
 use pailfs_engine::detect_miss;
@@ -179,6 +179,19 @@ fn is_change(request: &Request) -> bool {
     )
 }
 
+fn record_reader_report(server: &Server, session: &Session, report: ReaderReport) -> Reply {
+    session.set_reader_report(report, server.config.volume.get_time());
+    Ok(()).into()
+}
+
+fn record_checkpoint_blocker(server: &Server, message: Option<String>) -> Reply {
+    // The volume logs only the first error that follows a success.
+    for outcome in [Ok(()), message.map_or(Ok(()), Err)] {
+        server.config.volume.record_outcome("checkpoint", &outcome);
+    }
+    Ok(()).into()
+}
+
 async fn run_request(
     server: &Server,
     session: &Session,
@@ -205,10 +218,8 @@ async fn run_request(
         Request::RefreshSource { handle, manifest_version } => {
             reader::refresh_source(server, session, handle, manifest_version).into()
         }
-        Request::ReportReader(report) => {
-            session.set_reader_report(report, server.config.volume.get_time());
-            Ok(()).into()
-        }
+        Request::ReportReader(report) => record_reader_report(server, session, report),
+        Request::ReportCheckpointBlocker(message) => record_checkpoint_blocker(server, message),
         Request::DigestPrefix { handle, file_id, length } => {
             reader::digest_prefix(session, handle, file_id, length).await.into()
         }

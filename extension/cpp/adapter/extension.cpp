@@ -28,6 +28,7 @@
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "writer/statement_preparation.hpp"
+#include "writer/wal_limit.hpp"
 
 namespace pailfs {
 namespace {
@@ -170,6 +171,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RegisterConnectionCallback(instance);
 	RegisterIgnoredConflicts(instance);
 	RegisterStatementPreparation(instance);
+	RegisterWalLimitSetting(instance);
 	RegisterStatementHooks(instance);
 	RegisterScanOptimizer(instance);
 	InterceptSegmentFlushes(instance);

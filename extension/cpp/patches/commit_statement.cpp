@@ -9,6 +9,7 @@
 #include "duckdb/planner/operator/logical_transaction.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
+#include "writer/cancelled_transactions.hpp"
 
 namespace pailfs {
 namespace {
@@ -28,7 +29,7 @@ class AbortedCommitState : public ClientContextState {
 public:
 	void TransactionRollback(MetaTransaction &transaction, ClientContext &) override {
 		auto database = ValidChecker::IsInvalidated(transaction) ? transaction.ModifiedDatabase() : nullptr;
-		if (database && HasPailfsStorage(*database) && IsInsideFunction("_ZN6duckdb10Connection6CommitEv")) {
+		if (database && HasPailfsStorage(*database) && IsInsideCommitMethod()) {
 			ThrowAbortedCommit();
 		}
 	}
@@ -38,6 +39,10 @@ struct PhysicalCommit : PhysicalTransaction {
 	using PhysicalTransaction::PhysicalTransaction;
 	SourceResultType GetDataInternal(ExecutionContext &context, DataChunk &chunk,
 	                                 OperatorSourceInput &input) const override {
+		if (auto error = TransactionCancellation::FindError(context.client); error.HasError()) {
+			context.client.transaction.Rollback(error);
+			error.Throw();
+		}
 		if (!HasModifiedVolume(context.client)) {
 			return PhysicalTransaction::GetDataInternal(context, chunk, input);
 		}
@@ -70,6 +75,10 @@ struct LogicalCommit : LogicalExtensionOperator {
 };
 
 } // namespace
+
+bool IsInsideCommitMethod() {
+	return IsInsideFunction("_ZN6duckdb10Connection6CommitEv");
+}
 
 void RegisterAbortedCommitCheck(ClientContext &context) {
 	context.registered_state->GetOrCreate<AbortedCommitState>("pailfs_aborted_commit");

@@ -14,6 +14,9 @@
 
 namespace pailfs {
 
+// Whether the calling thread is inside `Connection::Commit` of DuckDB's C++ API.
+bool IsInsideCommitMethod();
+
 // Makes `Connection::Commit` of DuckDB's C++ API fail for an aborted transaction, as the statement does.
 void RegisterAbortedCommitCheck(ClientContext &context);
 

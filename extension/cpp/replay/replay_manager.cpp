@@ -70,11 +70,12 @@ void ReplayManager::PrepareTables() {
 		OnCheckpointLoaded();
 		for (auto &table : ListCommittedTables(db)) {
 			PreventAppendsToCheckpointedRowGroups(table);
+			stored_keys.RecordLoadedTable(table.get().GetStorage());
 			changed_tables.push_back(table.get().GetStorage().GetDataTableInfo());
 		}
 	}
 	for (auto &table : std::exchange(changed_tables, {})) {
-		stored_keys.InspectIndexes(*table, [&] { BindIndexes(*table); });
+		stored_keys.InspectIndexes(*table, [&] { BindIndexes(*table); }, index_session.ambiguous_oids);
 	}
 }
 

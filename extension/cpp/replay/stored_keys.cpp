@@ -65,12 +65,12 @@ VerifiedIndex &ReplaceIndex(IndexEntry &entry) {
 	return static_cast<VerifiedIndex &>(*index);
 }
 
-void VerifyIndex(VerifiedIndex &index, DataTableInfo &table) {
+void VerifyIndex(VerifiedIndex &index, DataTableInfo &table, bool is_ambiguous) {
 	// DuckDB 1.5 numbers the storage versions differently, and 2.0.1 checks no constraint on legacy keys.
 	if (index.HasLegacyGeometryKeys()) {
 		index.storage_version = StorageVersion::V1_5_0;
 	}
-	if (table.GetDB().IsReadOnly() || !HasKeysOfTable(index, FindStorage(table))) {
+	if (table.GetDB().IsReadOnly() || is_ambiguous || !HasKeysOfTable(index, FindStorage(table))) {
 		index.DisableIndex();
 	}
 }
@@ -96,7 +96,16 @@ string TryRebuildIndex(IndexEntry &entry, DataTable &table) {
 
 } // namespace
 
-void StoredKeys::InspectIndexes(DataTableInfo &table, const std::function<void()> &bind_indexes) {
+void StoredKeys::RecordLoadedTable(DataTable &table) {
+	if (auto row_count = table.GetTotalRows(); should_verify_plain_indexes(row_count)) {
+		for (auto entry : table.GetDataTableInfo()->GetIndexes().IndexEntries()) {
+			small_table_row_counts[entry->GetIndexOid()] = row_count;
+		}
+	}
+}
+
+void StoredKeys::InspectIndexes(DataTableInfo &table, const std::function<void()> &bind_indexes,
+                                const unordered_set<idx_t> &ambiguous_oids) {
 	vector<IndexOrigin> origins;
 	for (auto entry : table.GetIndexes().IndexEntries()) {
 		auto is_art = entry->GetIndexType() == ART::TYPE_NAME || DeltaIndex::FindDelta(*entry);
@@ -110,11 +119,16 @@ void StoredKeys::InspectIndexes(DataTableInfo &table, const std::function<void()
 		if (entry.GetBindState() != IndexBindState::BOUND || (origin.has_record && table.GetDB().IsReadOnly())) {
 			continue;
 		}
+		auto row_count = small_table_row_counts.find(entry.GetIndexOid());
+		auto is_small = !origin.is_constraint && row_count != small_table_row_counts.end();
+		// A replica would scan the table for every lookup, which is cheap only for one row group.
+		auto is_distrusted = is_small && (!table.GetDB().IsReadOnly() || row_count->second <= DEFAULT_ROW_GROUP_SIZE);
+		has_unrecorded_index |= is_small && !origin.has_record;
 		if (origin.has_record) {
 			ReplaceIndex(entry);
-		} else if (NeedsVerification(origin, GetOwnedIndex(entry)->Cast<ART>())) {
+		} else if (is_distrusted || NeedsVerification(origin, GetOwnedIndex(entry)->Cast<ART>())) {
 			has_unrecorded_index = true;
-			VerifyIndex(ReplaceIndex(entry), table);
+			VerifyIndex(ReplaceIndex(entry), table, ambiguous_oids.count(entry.GetIndexOid()) > 0);
 		}
 	}
 }

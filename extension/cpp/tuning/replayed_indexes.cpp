@@ -29,6 +29,16 @@ idx_t EstimateBulkIndexBytes(DuckTransaction &transaction) {
 	return bytes;
 }
 
+idx_t EstimateLoggedIndexBytes(DuckTransaction &transaction) {
+	idx_t bytes = 0;
+	for (auto &rows : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
+		if (!rows->IsBulkAppend()) {
+			bytes += EstimateEntryBytes(rows->table_ref, rows->GetCollection().GetTotalRows());
+		}
+	}
+	return bytes;
+}
+
 idx_t EstimateIndexBytes(AttachedDatabase &database) {
 	idx_t bytes = 0;
 	for (DuckTableEntry &table : ListCommittedTables(database)) {

@@ -10,6 +10,9 @@ namespace pailfs {
 // Returns the bytes of the index entries for the bulk appends of `transaction`.
 idx_t EstimateBulkIndexBytes(DuckTransaction &transaction);
 
+// Returns the same for its other appends, whose rows are in the WAL.
+idx_t EstimateLoggedIndexBytes(DuckTransaction &transaction);
+
 // Returns the bytes of the index entries for all rows of `database`. A replay has added the difference of two calls.
 idx_t EstimateIndexBytes(AttachedDatabase &database);
 

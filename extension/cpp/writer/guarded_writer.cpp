@@ -2,6 +2,7 @@
 
 #include "common/cancellation.hpp"
 #include "replay/replay_isolation.hpp"
+#include "writer/cancelled_transactions.hpp"
 #include "writer/commit_outcome.hpp"
 #include "writer/sequence_values.hpp"
 
@@ -91,6 +92,7 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 			EnableCancellation(context);
 			sigint_deferral = defer_sigints();
 			if (IsQueryInterrupted()) {
+				TransactionCancellation::ThrowIfCancelled(context);
 				throw InterruptException();
 			}
 		}

@@ -74,11 +74,14 @@ void SetBufferLimit(BufferedData &buffer, idx_t limit_bytes) {
 }
 
 // A retained result is excluded, because its client runs the query to its end without a pause.
-bool HasOpenAutocommitResult(ClientContext &context) {
+bool HasOpenStream(ClientContext &context) {
 	auto &query = GetActiveQuery(context);
 	auto buffer = query && query->executor ? query->executor->GetResultBuffer() : nullptr;
-	return buffer && buffer->Lifetime() != ResultLifetime::RETAINED && !query->HasNextStatement() &&
-	       context.transaction.IsAutoCommit() && context.transaction.HasActiveTransaction();
+	return buffer && buffer->Lifetime() != ResultLifetime::RETAINED && !query->HasNextStatement();
+}
+
+bool HasOpenAutocommitResult(ClientContext &context) {
+	return HasOpenStream(context) && context.transaction.IsAutoCommit() && context.transaction.HasActiveTransaction();
 }
 
 bool IsReadOnlyUserOf(MetaTransaction &transaction, const IdleResults::Selector &is_selected) {
@@ -196,27 +199,8 @@ void CompleteUnstartedResult(ClientContext &context, Clock::time_point deadline,
 	}
 }
 
-// DuckDB expects a transaction for as long as a result is open.
-void ReplaceTransaction(ClientContext &context) {
-	auto query_number = context.transaction.GetActiveQuery();
-	auto run_ignoring_errors = [](const std::function<void()> &step) {
-		try {
-			step();
-		} catch (std::exception &) { // NOLINT(bugprone-empty-catch): neither step concerns the result's rows
-		}
-	};
-	// A profile is rendered from the snapshot's catalog entries.
-	run_ignoring_errors([&] { QueryProfiler::Get(context).EndQuery(); });
-	run_ignoring_errors([&] {
-		context.transaction.ResetActiveQuery();
-		context.GetExecutor().HasError() ? context.transaction.Rollback(nullptr) : context.transaction.Commit();
-	});
-	context.transaction.BeginTransaction();
-	context.transaction.SetActiveQuery(query_number);
-}
-
 // Requires TryDiscardTasks, and that the query has finished or failed.
-void ReleaseSnapshot(ClientContext &context) {
+void ReleaseExecution(ClientContext &context) {
 	DestroyExecutionStates(context);
 	auto buffer = context.GetExecutor().GetResultBuffer();
 	auto &reserved_bytes = BufferEnlargement::Get(context).reserved_bytes;
@@ -230,10 +214,47 @@ void ReleaseSnapshot(ClientContext &context) {
 		context.ClearInterrupt();
 		reserved_bytes = 0;
 	}
-	ReplaceTransaction(context);
+}
+
+// Has the requirements of ReleaseExecution.
+void ReleaseSnapshot(ClientContext &context) {
+	ReleaseExecution(context);
+	ReplaceTransaction(context, !context.GetExecutor().HasError());
 }
 
 } // namespace
+
+bool TryStopOpenResult(ClientContext &context, const ErrorData &error) {
+	if (!HasOpenStream(context) || !TryDiscardTasks(context)) {
+		return false;
+	}
+	if (!context.GetExecutor().ExecutionIsFinished()) {
+		context.GetExecutor().PushError(error);
+	}
+	ReleaseExecution(context);
+	return true;
+}
+
+void ReplaceTransaction(ClientContext &context, bool should_commit) {
+	auto query_number = context.transaction.GetActiveQuery();
+	auto is_autocommit = context.transaction.IsAutoCommit();
+	auto run_ignoring_errors = [](const std::function<void()> &step) {
+		try {
+			step();
+		} catch (std::exception &) { // NOLINT(bugprone-empty-catch): neither step concerns the result's rows
+		}
+	};
+	// A profile is rendered from the snapshot's catalog entries.
+	run_ignoring_errors([&] { QueryProfiler::Get(context).EndQuery(); });
+	run_ignoring_errors([&] {
+		context.transaction.ResetActiveQuery();
+		should_commit ? context.transaction.Commit() : context.transaction.Rollback(nullptr);
+	});
+	// DuckDB expects a transaction for as long as a result is open.
+	context.transaction.BeginTransaction();
+	context.transaction.SetAutoCommit(is_autocommit);
+	context.transaction.SetActiveQuery(query_number);
+}
 
 IdleResults::IdleResults(DatabaseInstance &instance, optional_ptr<ClientContext> own_context, Selector is_selected)
     : instance(instance), is_selected(std::move(is_selected)) {

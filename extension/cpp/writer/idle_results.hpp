@@ -69,6 +69,13 @@ private:
 	vector<shared_ptr<ClientContext>> contexts;
 };
 
+// Destroys the execution of the open result of `context`, whose lock the caller holds. Unless its rows are all
+// buffered, its next fetch fails with `error`. Returns false while a thread runs its query.
+bool TryStopOpenResult(ClientContext &context, const ErrorData &error);
+
+// Ends the transaction of `context`, and begins an empty one. Requires its lock, and that no execution refers to it.
+void ReplaceTransaction(ClientContext &context, bool should_commit);
+
 // To be called before a checkpoint of `writer`. Releases the complete results. Fails the stalled ones among `blockers`
 // that do not fit into a larger buffer, and only if a commit requires the checkpoint, or if the WAL is far above
 // `checkpoint_threshold`.

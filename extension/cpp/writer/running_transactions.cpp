@@ -3,6 +3,7 @@
 #include "duckdb/common/types/timestamp.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "private_members.hpp"
+#include "writer/cancelled_transactions.hpp"
 
 namespace pailfs {
 
@@ -50,10 +51,12 @@ RunningTransactions::Waiting::~Waiting() {
 
 void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction &transaction) {
 	auto activity = GetActivity(context);
+	auto cancellation = TransactionCancellation::Get(context);
 	auto now = Clock::now();
 	activity->active_at = now;
 	lock_guard<mutex> guard(lock);
-	records.emplace(transaction.GetTransactionId(), Record {context, std::move(activity), now, &transaction});
+	records.emplace(transaction.GetTransactionId(),
+	                Record {context, std::move(activity), std::move(cancellation), now, &transaction});
 }
 
 idx_t RunningTransactions::CountTransactions() {
@@ -98,9 +101,35 @@ rust::Vec<Blocker> RunningTransactions::FindBlockers(const std::set<transaction_
 		record.CopyTransactionState();
 		if (ignored_ids.count(id) == 0 && (record.has_checkpoint_key || destructive_commit >= record.bound)) {
 			blockers.push_back(DescribeBlocker(record));
+			blockers.back().transaction_id = id;
 		}
 	}
 	return blockers;
+}
+
+bool RunningTransactions::HasCatalogChanges(transaction_t id) {
+	lock_guard<mutex> guard(lock);
+	auto entry = records.find(id);
+	return entry != records.end() && entry->second.transaction &&
+	       entry->second.transaction->catalog_version >= TRANSACTION_ID_START;
+}
+
+bool RunningTransactions::CancelTransaction(transaction_t id, const string &message) {
+	// Its release can destroy the connection, whose rollback takes `lock`.
+	shared_ptr<ClientContext> context;
+	unique_lock<mutex> guard(lock);
+	auto entry = records.find(id);
+	if (entry != records.end() && entry->second.transaction) {
+		context = entry->second.transaction->context.lock();
+	}
+	if (!context) {
+		return false;
+	}
+	auto cancellation = entry->second.cancellation;
+	auto is_first = cancellation->CancelTransaction(*context, message);
+	guard.unlock();
+	cancellation->TryRollBack(*context);
+	return is_first;
 }
 
 std::set<transaction_t> RunningTransactions::RecordAlterWait(DuckTransaction &transaction) {
@@ -124,8 +153,13 @@ Blocker RunningTransactions::DescribeBlocker(const Record &record) const {
 	}
 	// A thread holds this lock while it executes a statement, or fetches a result.
 	auto awaited = record.activity->awaited_transactions.load();
-	if ((!awaited || awaited == this) && !unique_lock<mutex>(GetContextLock(record.context), std::try_to_lock)) {
-		record.activity->active_at = Clock::now();
+	if (!awaited || awaited == this) {
+		if (unique_lock<mutex> context_guard {GetContextLock(record.context), std::try_to_lock}) {
+			blocker.has_open_result = record.context.transaction.IsAutoCommit();
+			blocker.is_between_statements = !blocker.has_open_result;
+		} else {
+			record.activity->active_at = Clock::now();
+		}
 	}
 	blocker.connection_id = record.context.GetConnectionId();
 	blocker.age_microseconds = CountMicrosecondsSince(record.started_at);

@@ -17,6 +17,7 @@
 namespace pailfs {
 
 class ActivityState;
+class TransactionCancellation;
 
 class RunningTransactions {
 public:
@@ -55,6 +56,11 @@ public:
 	// `destructive_commit`, whose old data the checkpoint would destroy.
 	rust::Vec<Blocker> FindBlockers(const std::set<transaction_t> &ignored_ids, transaction_t destructive_commit);
 
+	bool HasCatalogChanges(transaction_t id);
+	// Cancels the transaction `id` with `message` unless it is ending, and rolls it back if its connection is idle.
+	// Returns whether this call has cancelled it. The caller must not have the commit permit.
+	bool CancelTransaction(transaction_t id, const string &message);
+
 	// Records that an ALTER of `transaction` waits for blockers. Returns all such transactions, which must not wait for
 	// each other.
 	std::set<transaction_t> RecordAlterWait(DuckTransaction &transaction);
@@ -67,6 +73,7 @@ private:
 		// Valid while `transaction` is set, since a connection ends its transaction before it is destroyed.
 		ClientContext &context;
 		shared_ptr<ActivityState> activity;
+		shared_ptr<TransactionCancellation> cancellation;
 		std::chrono::steady_clock::time_point started_at;
 		// Null once the transaction is ending.
 		DuckTransaction *transaction;

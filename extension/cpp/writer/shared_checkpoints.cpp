@@ -1,9 +1,11 @@
 #include "writer/shared_checkpoints.hpp"
 
+#include "duckdb/logging/logger.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "writer/commit_exclusion.hpp"
 #include "writer/idle_results.hpp"
+#include "writer/wal_limit.hpp"
 
 namespace pailfs {
 namespace {
@@ -23,13 +25,27 @@ idx_t SharedCheckpoints::GetReplayedIndexBytes() const {
 	return database.GetStorageManager().GetWALSize() == 0 ? 0 : replayed_index_bytes.load();
 }
 
-void SharedCheckpoints::AddReplayedIndexBytes(idx_t bytes) {
+void SharedCheckpoints::AddReplayedIndexBytes(idx_t bytes, idx_t logged_bytes) {
+	logged_index_bytes =
+	    (database.GetStorageManager().GetWALSize() == 0 ? 0 : logged_index_bytes.load()) + logged_bytes;
 	replayed_index_bytes = GetReplayedIndexBytes() + bytes;
 }
 
+idx_t SharedCheckpoints::GetWalBytes() const {
+	return database.GetStorageManager().GetWALSize() + GetReplayedIndexBytes();
+}
+
+idx_t SharedCheckpoints::GetLimitedBytes() const {
+	auto bytes = GetWalBytes();
+	return bytes == 0 ? 0 : bytes + logged_index_bytes;
+}
+
+bool SharedCheckpoints::ExceedsWalLimit(idx_t wal_bytes) const {
+	return GetLimitedBytes() + wal_bytes > GetWalLimit(database);
+}
+
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
-	return count_thresholds(database.GetStorageManager().GetWALSize() + GetReplayedIndexBytes() + added_wal_bytes,
-	                        GetCheckpointThreshold(database));
+	return count_thresholds(GetWalBytes() + added_wal_bytes, GetCheckpointThreshold(database));
 }
 
 std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckTransaction &transaction,
@@ -43,17 +59,34 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 		                           table);
 	}
 	Member member(context, transaction, reason != CheckpointReason::WalSize);
+	return CommitAsMember(member, *writer.start_wait(reason, CountThresholds(wal_bytes)));
+}
+
+std::optional<ErrorData> SharedCheckpoints::CommitAtWalLimit(ClientContext &context, DuckTransaction &transaction,
+                                                             idx_t wal_bytes) {
+	auto limit_bytes = GetWalLimit(database);
+	if (auto table = group.FindTableWithBufferedReplays(transaction); !table.empty()) {
+		throw TransactionException("pailfs: this commit would exceed the WAL's limit of %s, and an unbound index of "
+		                           "table \"%s\" prevents a checkpoint; load what it needs and run CHECKPOINT, drop "
+		                           "it, or raise pailfs_max_wal_size",
+		                           StringUtil::BytesToHumanReadableString(limit_bytes), table);
+	}
+	Member member(context, transaction, true);
+	return CommitAsMember(member, *writer.start_limit_wait(limit_bytes, wal_bytes > GetCheckpointThreshold(database)));
+}
+
+std::optional<ErrorData> SharedCheckpoints::CommitAsMember(Member &member, CheckpointWait &wait) {
 	std::exception_ptr failure;
 	try {
-		auto wait = writer.start_wait(reason, CountThresholds(wal_bytes));
 		// An ALTER's pause continues without a gap, in which new transactions would only fail against it.
-		if (auto alter_wait = TakeAlterWait(context)) {
-			wait->start_pause();
+		if (auto alter_wait = TakeAlterWait(member.context)) {
+			wait.start_pause();
 		}
-		WaitForCheckpoint(context, *wait, member);
+		WaitForCheckpoint(member.context, wait, member);
 	} catch (std::exception &) {
 		failure = std::current_exception();
 	}
+	wait.end_pause();
 	if (member.has_joined) {
 		// Another thread can be committing this transaction. Its result then replaces the failure.
 		lock_guard<std::timed_mutex> guard(leader_lock);
@@ -95,15 +128,19 @@ bool SharedCheckpoints::RunStatement(ClientContext &context, bool is_forced) {
 	if (result && result->HasError()) {
 		result->Throw();
 	}
+	ReportWalSize();
 	return result.has_value();
 }
 
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
 	auto &storage = database.GetStorageManager();
 	// DuckDB's own check adds `wal_autocheckpoint_entries`.
-	auto is_due = storage.GetWALSize() + GetReplayedIndexBytes() > GetCheckpointThreshold(database) ||
-	              storage.AutomaticCheckpoint(0);
-	if (!is_due || manager.GetActiveCheckpoint().IsValid() || has_automatic_attempt.exchange(true)) {
+	auto is_due = GetWalBytes() > GetCheckpointThreshold(database) || storage.AutomaticCheckpoint(0);
+	if (!is_due) {
+		writer.record_checkpoint_attempt(0, 0, {});
+		return;
+	}
+	if (manager.GetActiveCheckpoint().IsValid() || has_automatic_attempt.exchange(true)) {
 		return;
 	}
 	try {
@@ -111,10 +148,36 @@ void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_qu
 		auto wait = writer.start_wait(reason, CountThresholds(0));
 		if (wait->should_attempt()) {
 			WaitForCheckpoint(context, *wait, nullptr);
+			ReportWalSize();
 		}
 	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): an interrupt only postpones the checkpoint
 	}
 	has_automatic_attempt = false;
+}
+
+void SharedCheckpoints::ReportWalSize() {
+	auto warning = writer.record_checkpoint_attempt(
+	    GetLimitedBytes(), GetWalLimit(database), running_transactions.FindBlockers({}, group.last_destructive_commit));
+	if (!warning.empty()) {
+		DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: in database %s, %s", database.GetName(), string(warning));
+	}
+}
+
+void SharedCheckpoints::CancelBlockers(CheckpointWait &wait, const rust::Vec<Blocker> &blockers) {
+	for (auto &blocker : blockers) {
+		auto message = string(wait.find_cancellation(blocker));
+		if (message.empty()) {
+			continue;
+		}
+		// The rollback of a schema change waits for the commit permit, whose holder can start a transaction.
+		if (running_transactions.HasCatalogChanges(blocker.transaction_id)) {
+			wait.end_pause();
+		}
+		if (running_transactions.CancelTransaction(blocker.transaction_id, message)) {
+			writer.record_cancellation(message);
+			DUCKDB_LOG_WARNING(database.GetDatabase(), "%s", message);
+		}
+	}
 }
 
 std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &context, CheckpointWait &wait,
@@ -133,6 +196,7 @@ std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &con
 			}
 			attempt = TryCheckpoint(context, wait);
 		}
+		CancelBlockers(wait, attempt.blockers);
 		if (attempt.result || !CallRust([&] { return wait.wait_for_retry(std::move(attempt.blockers)); })) {
 			return attempt.result;
 		}

@@ -25,6 +25,11 @@ public:
 	// possible only for the reason `WalSize`. `wal_bytes` is what it would add to the WAL.
 	std::optional<ErrorData> Commit(ClientContext &context, DuckTransaction &transaction, CheckpointReason reason,
 	                                idx_t wal_bytes);
+	// Returns whether a commit of `wal_bytes` must use CommitAtWalLimit.
+	bool ExceedsWalLimit(idx_t wal_bytes) const;
+	// Commits `transaction` by a checkpoint, and cancels the transactions that keep blocking that. It is still running
+	// after an exception.
+	std::optional<ErrorData> CommitAtWalLimit(ClientContext &context, DuckTransaction &transaction, idx_t wal_bytes);
 	// Waits until no running statement would block the checkpoint of an ALTER of `transaction`. New transactions then
 	// pause until the result is dropped or the connection commits.
 	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive);
@@ -35,9 +40,9 @@ public:
 	bool RunStatement(ClientContext &context, bool is_forced);
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.
 	void CheckpointIfDue(ClientContext &context, bool is_after_query);
-	// Counts `bytes` toward `checkpoint_threshold` until the next checkpoint. To be called before each commit to the
-	// WAL.
-	void AddReplayedIndexBytes(idx_t bytes);
+	// Counts `bytes` toward `checkpoint_threshold` until the next checkpoint, and also `logged_bytes` toward the WAL's
+	// limit. To be called before each commit to the WAL.
+	void AddReplayedIndexBytes(idx_t bytes, idx_t logged_bytes = 0);
 
 private:
 	using Member = CheckpointGroup::Member;
@@ -49,7 +54,15 @@ private:
 	};
 
 	idx_t GetReplayedIndexBytes() const;
+	// Includes the replayed index entries.
+	idx_t GetWalBytes() const;
+	// Also includes the index entries of the WAL's own rows.
+	idx_t GetLimitedBytes() const;
 	uint32_t CountThresholds(idx_t added_wal_bytes) const;
+	std::optional<ErrorData> CommitAsMember(Member &member, CheckpointWait &wait);
+	void CancelBlockers(CheckpointWait &wait, const rust::Vec<Blocker> &blockers);
+	// Updates the status, and logs the start of a postponement.
+	void ReportWalSize();
 	std::optional<ErrorData> WaitForCheckpoint(ClientContext &context, CheckpointWait &wait,
 	                                           optional_ptr<Member> member);
 	// Requires `leader_lock`.
@@ -60,6 +73,7 @@ private:
 	const Writer &writer;
 	RunningTransactions &running_transactions;
 	atomic<idx_t> replayed_index_bytes {0};
+	atomic<idx_t> logged_index_bytes {0};
 	atomic<bool> has_automatic_attempt {false};
 	// Held for an attempt and its checkpoint. It guards the members of `group` and their results.
 	std::timed_mutex leader_lock;

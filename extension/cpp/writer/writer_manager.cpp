@@ -8,6 +8,7 @@
 #include "tuning/replayed_indexes.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "writer/alter_functions.hpp"
+#include "writer/cancelled_transactions.hpp"
 #include "writer/commit_outcome.hpp"
 #include "writer/commit_validation.hpp"
 #include "writer/stored_dependencies.hpp"
@@ -54,6 +55,7 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	if (IsInternal()) {
 		return ReplayManager::StartTransaction(context);
 	}
+	TransactionCancellation::ThrowIfCancelled(context);
 	auto may_pass_alter = IsInsideTask() || (host_function_token.use_count() > 1 && IsAutocommitQuery(context));
 	std::optional<rust::Box<Permit>> permit;
 	optional_ptr<Transaction> started_transaction;
@@ -96,7 +98,7 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 	}
 	if (error.HasError()) {
 		row_conflicts.EndCommit(transaction_id, 0);
-	} else if (!is_internal) {
+	} else if (!is_internal && !TransactionCancellation::FindError(context).HasError()) {
 		checkpoints.CheckpointIfDue(context, !has_changes);
 	}
 	return error;
@@ -106,6 +108,8 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 	std::optional<rust::Box<Permit>> permit;
 	try {
 		CallRust([&] { writer.check_failure(); });
+		// The transaction is ending, so no cancellation, and no interrupt of one, can follow this check.
+		TransactionCancellation::ThrowIfCancelled(context);
 		// DuckDB does not count a `nextval` among the arguments of an EXECUTE as a write.
 		transaction.SetReadWrite();
 		row_conflicts.BeginCommit(transaction);
@@ -119,7 +123,7 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		permit = CallRust([&] { return writer.lock_commits(); });
 		ValidateCommit(transaction);
 		saved_sequences.AddUnsavedValues(transaction);
-		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction));
+		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction), EstimateLoggedIndexBytes(transaction));
 	} catch (std::exception &exception) {
 		permit.reset();
 		RollbackChanges(transaction);
@@ -146,6 +150,12 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 	repeated_updates.RepeatUpdates(transaction, std::move(ambiguous_updates));
 	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
 	auto wal_bytes = EstimateWalBytes(transaction);
+	// `wal_bytes` already includes the entries of unique indexes.
+	auto replayed_bytes =
+	    MaxValue(wal_bytes, EstimateBulkIndexBytes(transaction) + EstimateLoggedIndexBytes(transaction));
+	if (checkpoints.ExceedsWalLimit(replayed_bytes)) {
+		return checkpoints.CommitAtWalLimit(context, transaction, replayed_bytes);
+	}
 	if (wal_bytes > GetCheckpointThreshold(db)) {
 		return checkpoints.Commit(context, transaction, CheckpointReason::WalSize, wal_bytes);
 	}

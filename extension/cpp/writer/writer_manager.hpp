@@ -4,6 +4,7 @@
 // Invariants:
 // - A commit that succeeds has synced its WAL entries, or the header of a checkpoint that contains it.
 // - A catalog change outside the allowlist never reaches the WAL: it commits by a checkpoint, or fails.
+//   The same holds for a commit that would exceed the WAL's limit.
 // - No transaction starts, and no other commits, between a commit without the WAL and the end of its checkpoint.
 // - After a failed checkpoint the writer has failed, so no later commit builds on an unsaved one.
 //

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pailfs_client::{Error, ErrorKind, Result};
 
 use super::checkpoint_gate::{CheckpointGate, Permit};
+use super::wal_limit::LimitedCommit;
 
 /// An optional checkpoint waits this long for a write transaction, for each `checkpoint_threshold`
 /// of WAL bytes, so that it also succeeds among slow transactions that always overlap.
@@ -44,6 +45,8 @@ pub enum CheckpointReason {
     Alter,
     /// A commit that must not reach the WAL.
     CatalogChange,
+    /// A commit that would exceed the WAL's limit.
+    WalLimit(LimitedCommit),
 }
 
 /// A transaction that has changes which a checkpoint cannot pass, or can read what it would destroy.
@@ -61,6 +64,10 @@ pub struct Blocker {
     pub is_read_only: bool,
     /// Whether it is committing or rolling back.
     pub is_ending: bool,
+    /// Whether it began with `BEGIN`, and its connection is outside DuckDB.
+    pub is_between_statements: bool,
+    /// Whether it belongs to an autocommit query, and its connection is outside DuckDB.
+    pub has_open_result: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -116,6 +123,12 @@ impl CheckpointWait {
         self.gate.wait_for_transaction_end(&mut self.seen_end_count, waited).map(|()| true)
     }
 
+    /// Returns the error with which the transaction of `blocker` must now be cancelled, if any.
+    pub fn find_cancellation(&self, blocker: &Blocker) -> Option<Error> {
+        let CheckpointReason::WalLimit(commit) = self.reason else { return None };
+        commit.find_cancellation(self.started_at.elapsed(), blocker)
+    }
+
     /// Delays new transactions until the next retry decides otherwise, or the wait is dropped.
     pub fn start_pause(&mut self) {
         self.pause = Some(self.gate.pause_starts());
@@ -154,6 +167,9 @@ fn decide_next_step(
                 |blocker: &&Blocker| blocker.idle_duration.min(waited) > IDLE_BLOCKER_TIMEOUT;
             running().find(is_idle).map_or(Ok(false), |blocker| Err(describe_refusal(blocker)))?
         }
+        CheckpointReason::WalLimit(commit) => running()
+            .find_map(|blocker| commit.find_refusal(waited, blocker))
+            .map_or(Ok(false), Err)?,
     };
     Ok(if should_give_up {
         Decision::GiveUp
@@ -172,6 +188,7 @@ fn get_age_limit(reason: CheckpointReason, waited: Duration, blocker: &Blocker) 
         }
         CheckpointReason::WalSize(OVERDUE_THRESHOLD_COUNT..) => OVERDUE_QUERY_AGE_LIMIT,
         CheckpointReason::WalSize(_) => Duration::ZERO,
+        CheckpointReason::WalLimit(commit) if commit.should_pause(waited) => Duration::MAX,
         _ => MIN_AGE_LIMIT.max(waited / 2),
     }
 }

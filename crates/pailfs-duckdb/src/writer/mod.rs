@@ -18,6 +18,7 @@ mod registry;
 mod rewritten_blocks;
 mod verified_files;
 mod wal_allowlist;
+mod wal_limit;
 
 use std::sync::Arc;
 
@@ -39,6 +40,7 @@ use self::registry::Registration;
 pub use self::rewritten_blocks::RewrittenBlocks;
 pub use self::verified_files::{OpenReplica, VerifiedFiles};
 pub use self::wal_allowlist::{EntryDescription, EntryKind, is_allowed_in_wal};
+pub use self::wal_limit::{CheckpointStatus, LimitedCommit, get_default_wal_limit};
 use crate::AttachOptions;
 use crate::file_names::{
     CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,
