@@ -49,6 +49,8 @@ exists because a backfill beside a fast ingest cannot finish below any fixed lim
   committing connection, and that exception would end the writer.
 - An idle transaction is rolled back on the committing thread, and an empty one replaces it. DuckDB's `COMMIT` of an aborted transaction
   returns, so the extension's `COMMIT` checks for the cancellation.
+- The first version used DuckDB's own rollback, which turns autocommit on until the replacement begins. In a stress test with 14 connections,
+  one `commit()` returned for a cancelled transaction, since Python reads that flag without the context lock. The flag now never changes.
 - The replacement is invalidated only at its first statement. Before that, DuckDB would refuse to bind a relation with an error that has no cause.
 
 ## Cost

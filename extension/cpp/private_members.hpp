@@ -103,6 +103,9 @@ PAILFS_EXPOSE_METHOD(DependencyCheck, DependencyManager::VerifyCommitDrop,
 PAILFS_EXPOSE_METHOD(SubjectCheck, DependencyManager::VerifyExistence,
                      void (DependencyManager::*)(CatalogTransaction, DependencyEntry &))
 
+// writer/idle_results.cpp, which writes it
+PAILFS_EXPOSE_MEMBER(CurrentTransaction, TransactionContext, current_transaction, unique_ptr<MetaTransaction>)
+
 // writer/stored_dependencies.cpp
 PAILFS_EXPOSE_METHOD(SubjectScan, DependencyManager::ScanSubjects,
                      void (DependencyManager::*)(CatalogTransaction, const CatalogEntryInfo &,

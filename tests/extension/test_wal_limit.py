@@ -1,12 +1,14 @@
 """No transaction of the writer lets the WAL exceed its limit, and a cancelled one saves nothing."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
 
 from e2e.commands import create_database, run_successfully
+from e2e.support import wait_until
 from extension.attachments import (
     create_attach_function,  # noqa: F401
     fetch_row,
@@ -132,6 +134,35 @@ def test_running_statement_is_cancelled(attach, sql_writer, statement):
         finally:
             connection.interrupt()
     check_saved_rows(attach, sql_writer)
+
+
+def test_commit_during_a_cancellation_reports_its_outcome(sql_writer):
+    """The tables prolong each rollback. Python's `commit()` does not wait for it."""
+    connections, has_cancellation = [], threading.Event()
+    for index in range(40):
+        tables = "".join(f"CREATE TABLE table_{index}_{number} (id INT);" for number in range(60))
+        connections.append(
+            open_connection(sql_writer, f"BEGIN; INSERT INTO notes VALUES ({index}); {tables}")
+        )
+
+    def try_commit(connection):
+        assert has_cancellation.wait(60)
+        try:
+            connection.commit()
+        except duckdb.TransactionException:
+            return False
+        return True
+
+    # After this idle time, one commit cancels all of them in a row.
+    time.sleep(5)
+    with ThreadPoolExecutor(len(connections) + 1) as pool:
+        outcomes = pool.map(try_commit, connections)
+        updates = pool.submit(open_connection, sql_writer, f"{UPDATE};" * COMMIT_COUNT)
+        wait_until(lambda: get_status(sql_writer)["writer"]["cancelled_transaction_count"])
+        has_cancellation.set()
+        expected = [(index,) for index, is_saved in enumerate(outcomes) if is_saved]
+        updates.result()
+    assert sql_writer.execute("FROM notes ORDER BY id").fetchall() == expected
 
 
 def test_chain_of_overlapping_transactions_keeps_the_limit(sql_writer):

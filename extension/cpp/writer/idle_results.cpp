@@ -6,6 +6,7 @@
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"
+#include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/query_profiler.hpp"
 #include "duckdb/parallel/pipeline_executor.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
@@ -216,6 +217,29 @@ void ReleaseExecution(ClientContext &context) {
 	}
 }
 
+void RunIgnoringErrors(const std::function<void()> &step) {
+	try {
+		step();
+	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): no step concerns the result's rows
+	}
+}
+
+// Does what DuckDB's rollback and begin do, but never turns autocommit on. Python's `commit()` reads that flag without
+// the context lock, and returns at once if it is set.
+void RollBackExplicitTransaction(ClientContext &context) {
+	auto replacement = make_uniq<MetaTransaction>(context, Timestamp::GetCurrentTimestamp(),
+	                                              context.db->GetDatabaseManager().GetNewTransactionNumber());
+	auto transaction = std::exchange(GetCurrentTransaction(context.transaction), std::move(replacement));
+	RunIgnoringErrors([&] { transaction->Rollback(); });
+	for (auto &state : context.registered_state->States()) {
+		RunIgnoringErrors([&] { state->TransactionRollback(*transaction, context, nullptr); });
+	}
+	RunIgnoringErrors([&] { transaction->Finalize(); });
+	for (auto &state : context.registered_state->States()) {
+		state->TransactionBegin(context.ActiveTransaction(), context);
+	}
+}
+
 // Has the requirements of ReleaseExecution.
 void ReleaseSnapshot(ClientContext &context) {
 	ReleaseExecution(context);
@@ -237,22 +261,17 @@ bool TryStopOpenResult(ClientContext &context, const ErrorData &error) {
 
 void ReplaceTransaction(ClientContext &context, bool should_commit) {
 	auto query_number = context.transaction.GetActiveQuery();
-	auto is_autocommit = context.transaction.IsAutoCommit();
-	auto run_ignoring_errors = [](const std::function<void()> &step) {
-		try {
-			step();
-		} catch (std::exception &) { // NOLINT(bugprone-empty-catch): neither step concerns the result's rows
-		}
-	};
 	// A profile is rendered from the snapshot's catalog entries.
-	run_ignoring_errors([&] { QueryProfiler::Get(context).EndQuery(); });
-	run_ignoring_errors([&] {
-		context.transaction.ResetActiveQuery();
-		should_commit ? context.transaction.Commit() : context.transaction.Rollback(nullptr);
-	});
-	// DuckDB expects a transaction for as long as a result is open.
-	context.transaction.BeginTransaction();
-	context.transaction.SetAutoCommit(is_autocommit);
+	RunIgnoringErrors([&] { QueryProfiler::Get(context).EndQuery(); });
+	context.transaction.ResetActiveQuery();
+	if (context.transaction.IsAutoCommit()) {
+		RunIgnoringErrors(
+		    [&] { should_commit ? context.transaction.Commit() : context.transaction.Rollback(nullptr); });
+		// DuckDB expects a transaction for as long as a result is open.
+		context.transaction.BeginTransaction();
+	} else {
+		RollBackExplicitTransaction(context);
+	}
 	context.transaction.SetActiveQuery(query_number);
 }
 
