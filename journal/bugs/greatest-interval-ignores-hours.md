@@ -9,6 +9,6 @@
 **Fix:** `interval_functions.cpp` replaces them by `max` and `min` of a list. Normalized arguments would turn 30 days into a month, and a
 changed function would give indexes other keys than stock DuckDB's.
 
-**Cost:** a list for each row; unmeasured. Constraints, indexes and lambdas keep DuckDB's function.
+**Cost:** a list for each row; unmeasured. [Indexes](lists-misjudge-intervals.md) keep DuckDB's function.
 
 **Test:** `test_greatest_and_least_compare_the_lengths_of_intervals`.

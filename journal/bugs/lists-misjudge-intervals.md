@@ -15,8 +15,27 @@ replaces each element by the first equal one, as it does before `list_histogram`
 
 **Cost:** `list_distinct` of 300,000 lists of three intervals takes 1.1 s of CPU time instead of 0.17 s.
 
-**Open:** `list_aggregate(list, 'max', n)` keeps its aggregate in bind data whose class is private. Constraints and indexes keep DuckDB's
-functions, since stock DuckDB evaluates them too. So does `max` of a volatile argument, which `arg_max` would evaluate twice. A later tester (a model)
-listed `approx_top_k`, histograms with bins, quantiles and windowed modes of nested intervals, and intervals in a `VARIANT`; no fix was attempted.
+**Other aggregates:** `approx_top_k`, histograms with bins, quantiles of nested intervals, windowed frequencies, and `max(x, n)` in
+`list_aggregate` or of a volatile `x` had the same fault, as did these functions of a `VARIANT`. `keyed_aggregates.cpp` runs DuckDB's
+aggregate on the keys of `ORDER BY`, and maps the result back to values of the input. Two smaller guards were rejected. Normalized
+arguments would return 1 month for 30 days. A refusal of mixed units would also refuse results that are right.
 
-**Test:** `tests/extension/test_interval_functions.py`, and the expected failures on intervals in `test_stored_values.py`.
+| CPU seconds, one thread, worst of three alternating runs | Stock | Corrected |
+|---|---|---|
+| `approx_top_k` of a million intervals | 0.06 | 0.17 |
+| `histogram` with bins | 0.03 | 0.06 |
+| `median` of lists | 0.13 | 0.31 |
+| `mode` of a `VARIANT` | 0.08 | 0.42 |
+| Moving `median` of 30,000 lists, 101 rows each | 0.38 | 1.78 |
+
+The map has each distinct value that differs from its key, outside `memory_limit`. So `approx_top_k` no longer has bounded memory for
+those. A window has only DuckDB's segment tree.
+
+**Constraints:** each write's plan gets corrected `CHECK` expressions. Stock DuckDB can later accept or reject other rows of that file.
+
+**Indexes:** each process computes their keys with DuckDB's functions. A corrected query no longer matches such an index, so only
+uniqueness is wrong. `CREATE UNIQUE INDEX` with such a call is refused, unless its intervals are normalized.
+
+**Open:** a unique index that is already stored keeps its keys. An aggregate with `EXPORT_STATE` keeps DuckDB's state.
+
+**Test:** `tests/extension/test_interval_functions.py`.

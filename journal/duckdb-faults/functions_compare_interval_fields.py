@@ -6,6 +6,7 @@
 # Actual:   ('1 day', 3, 0)
 #
 # Workaround: extension/cpp/patches/interval_functions.hpp
+# Workaround: extension/cpp/patches/keyed_aggregates.hpp
 
 import duckdb
 

@@ -1,5 +1,6 @@
 """The functions on several intervals agree with `=` and `<`, and return unchanged values."""
 
+import duckdb
 import pytest
 
 from extension.all_clients import check_all_clients
@@ -37,12 +38,46 @@ LAMBDAS = {
     "len([a FOR a IN list(transit) IF greatest(a, INTERVAL 1 DAY) > INTERVAL 25 HOUR])": "2",
     "invoke(lambda times: list_unique(times), list(transit))": "3",
 }
+BINS = "[INTERVAL 30 DAY, INTERVAL 25 HOUR, INTERVAL 1 DAY]"
+AGGREGATES = {
+    "list_aggregate(list(transit), 'max', 2)": "[30 days, '30:00:00']",
+    "max(transit + to_days(random()::INT // 2), 2)": "[30 days, '30:00:00']",
+    "approx_top_k(transit, 1)[1] = INTERVAL 1 DAY": "true",
+    "list_sort(approx_top_k(transit, 9))[2:]": "['30:00:00', 30 days]",
+    "approx_top_k(transit, 9) FILTER (id = 5)": None,
+    f"histogram(transit, {BINS})": "{1 day=2, '25:00:00'=0, 30 days=2}",
+    f"histogram_exact(transit, {BINS})": "{1 day=2, '25:00:00'=0, 30 days=1}",
+    "quantile_disc([transit], [0.75, 1]) FILTER (id < 5)": "[['30:00:00'], [30 days]]",
+    "median({'transit': transit}) FILTER (id IN (1, 2, 4))": "{'transit': '30:00:00'}",
+    "len(approx_top_k(MAP {1: transit}, 9) FILTER (id < 5))": "3",
+    "median(union_value(time := transit)) FILTER (id IN (1, 2, 4))": "30:00:00",
+    "list_median(list([transit]) FILTER (id IN (1, 2, 4)))": "['30:00:00']",
+}
+WINDOWS = {
+    "mode([transit]) OVER () = [INTERVAL 1 DAY]": "true",
+    "entropy(transit) OVER ()": "1.5",
+    "cardinality(histogram(transit) OVER ())": "3",
+    "median([transit]) FILTER (id IN (1, 2, 4)) OVER (ROWS BETWEEN 9 PRECEDING AND 9 FOLLOWING)": (
+        "['30:00:00']"
+    ),
+}
+VARIANTS = {
+    "max(greatest(transit::VARIANT, (INTERVAL 1 DAY)::VARIANT)) FILTER (id = 1)": "30:00:00",
+    "list_unique(list(transit::VARIANT))": "3",
+    "list_intersect(list(transit::VARIANT), [(INTERVAL 1 MONTH)::VARIANT])": "[30 days]",
+    "len(approx_top_k(transit::VARIANT, 9))": "3",
+    "entropy(transit::VARIANT)": "1.5",
+    "mode(transit::VARIANT)::INTERVAL = INTERVAL 1 DAY": "true",
+    "map_values(histogram(transit::VARIANT))": "[2, 1, 1]",
+    "histogram(transit::VARIANT, [(INTERVAL 25 HOUR)::VARIANT])": "{'25:00:00'=2}",
+    "median(transit::VARIANT) FILTER (id IN (1, 2, 4))": "30:00:00",
+}
 
 
 @pytest.mark.parametrize(
     "results",
-    [EXTREMES, SETS, FREQUENCIES, LAMBDAS],
-    ids=["extremes", "sets", "frequencies", "lambdas"],
+    [EXTREMES, SETS, FREQUENCIES, LAMBDAS, AGGREGATES, WINDOWS, VARIANTS],
+    ids=["extremes", "sets", "frequencies", "lambdas", "aggregates", "windows", "variants"],
 )
 def test_functions_compare_the_lengths_of_intervals(attach, results):
     writer = attach("writer", writer=True).execute("""
@@ -75,3 +110,80 @@ def test_list_of_intervals_is_evaluated_once(attach):
     """)
     assert writer.fetchall() == [("[1 day]",)]
     assert writer.execute("SELECT nextval('days')").fetchall() == [(2,)]
+
+
+def test_aggregates_of_many_groups_and_frames_agree_with_those_of_numbers(attach):
+    """Each duration is stored either in hours, or in days and hours."""
+    writer = attach("writer", writer=True, config={"threads": 4}).execute("""
+        CREATE TABLE events AS
+        SELECT range AS id, range % 3001 AS bucket, (hash(range) % 20 * 12)::INT AS hour_count,
+            to_days(range % 2 * (hour_count // 24)) AS days,
+            days + to_hours(hour_count - 24 * day(days)) AS transit
+        FROM range(150_000)
+    """)
+    for query in [
+        """
+        SELECT median([transit])[1] = to_hours(quantile_disc(hour_count, 0.5))
+            AND len(approx_top_k(transit, 20)) = count(DISTINCT hour_count)
+            AND map_values(histogram(transit, [INTERVAL 3 DAY, INTERVAL 50 HOUR, INTERVAL 1 YEAR]))
+                = map_values(histogram(hour_count, [72, 50, 9000]))
+        FROM events GROUP BY bucket
+        """,
+        """
+        SELECT (median([transit]) OVER frame)[1]
+            = to_hours(quantile_disc(hour_count, 0.5) OVER frame)
+        FROM events WHERE id < 3000 WINDOW frame AS (ORDER BY id ROWS 40 PRECEDING)
+        """,
+    ]:
+        assert set(writer.execute(query).fetchall()) == {(True,)}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO events VALUES (2, ?)",
+        "UPDATE events SET transit = ?",
+        "INSERT OR REPLACE INTO events VALUES (1, ?)",
+        "MERGE INTO events USING (SELECT 1 AS id) USING (id) "
+        "WHEN MATCHED THEN UPDATE SET transit = ?",
+    ],
+    ids=["insert", "update", "upsert", "merge"],
+)
+def test_check_constraint_compares_the_lengths_of_intervals(attach, statement):
+    writer = attach("writer", writer=True).execute("""
+        CREATE TABLE events (
+            id INT PRIMARY KEY,
+            transit INTERVAL CHECK (greatest(transit, INTERVAL 26 HOUR) = transit)
+        );
+        INSERT INTO events VALUES (1, '30 hours');
+        CREATE TABLE stays (length INTERVAL CHECK (greatest(length, INTERVAL 1 DAY) = length));
+        INSERT INTO stays VALUES ('30 hours')
+    """)
+    writer.execute(statement, ["2 days"])
+    writer.execute("DELETE FROM events WHERE id = 2")
+    with pytest.raises(duckdb.ConstraintException, match="CHECK"):
+        writer.execute(statement, ["1 day"])
+    assert len(attach("reader", alias="other").execute("FROM stays").fetchall()) == 1
+
+
+def test_unique_index_needs_normalized_intervals(attach):
+    writer = attach("writer", writer=True).execute("""
+        CREATE TABLE events (transit INTERVAL, stops INTERVAL[]);
+        CREATE INDEX by_transit ON events (epoch(greatest(transit, INTERVAL 1 DAY)))
+    """)
+    for key in [
+        "epoch(greatest(transit, INTERVAL 1 DAY))",
+        "epoch(least(normalized_interval(transit), INTERVAL 30 HOUR))",
+        "list_unique(stops)",
+    ]:
+        with pytest.raises(duckdb.BinderException, match="apply normalized_interval"):
+            writer.execute(f"CREATE UNIQUE INDEX by_key ON events ({key})")
+    writer.execute("""
+        CREATE UNIQUE INDEX by_key
+        ON events (epoch(greatest(normalized_interval(transit), INTERVAL 1 DAY)));
+        INSERT INTO events (transit) VALUES ('30 hours'), ('1 day')
+    """)
+    query = (
+        "SELECT transit::TEXT FROM events WHERE epoch(greatest(transit, INTERVAL 1 DAY)) = 108000"
+    )
+    assert writer.execute(query).fetchall() == [("30:00:00",)]

@@ -1,9 +1,7 @@
 """Faults of DuckDB that change stored data, and that the extension does not prevent."""
 
-import pytest
-
 from e2e.commands import create_database, run_successfully
-from known_issues.symptoms import KNOWN_ISSUE, check_result, report_matching_error
+from known_issues.symptoms import KNOWN_ISSUE, check_result
 from reports.sql_client import DATABASE_NAME, DUCKDB_2_0_0, SqlClient
 
 pytestmark = KNOWN_ISSUE
@@ -24,35 +22,3 @@ def test_large_index_has_a_row_that_duckdb_2_0_0_has_recovered(attach, url, tmp_
     run_successfully("import", tmp_path / DATABASE_NAME, url)
     rows = attach("writer", writer=True).execute("FROM items WHERE id = 7").fetchall()
     check_result(rows, expected=[(7,)], symptom=[])
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT list_aggregate(list(transit), 'max', 2)[1]::TEXT FROM events",
-        "SELECT max(transit + to_days(random()::INT // 2), 2)[1]::TEXT FROM events",
-    ],
-    ids=["list_aggregate", "volatile"],
-)
-def test_largest_intervals_are_the_longest(attach, query):
-    writer = attach("writer", writer=True).execute(f"""
-        CREATE TABLE events (transit INTERVAL);
-        INSERT INTO events VALUES ('30 hours'), ('1 day'), ('24 hours'); {query}
-    """)
-    check_result(writer.fetchone()[0], expected="30:00:00", symptom="1 day")
-
-
-def test_most_frequent_interval_includes_its_equal_values(attach):
-    writer = attach("writer", writer=True).execute("""
-        CREATE TABLE events (transit INTERVAL); INSERT INTO events VALUES ('1 day'), ('24 hours');
-        SELECT len(approx_top_k(transit, 2)) FROM events
-    """)
-    check_result(writer.fetchone()[0], expected=1, symptom=2)
-
-
-def test_constraint_compares_the_lengths_of_intervals(attach):
-    writer = attach("writer", writer=True).execute(
-        "CREATE TABLE events (transit INTERVAL CHECK (greatest(transit, INTERVAL 1 DAY) = transit))"
-    )
-    with report_matching_error("CHECK constraint failed"):
-        writer.execute("INSERT INTO events VALUES ('30 hours')")

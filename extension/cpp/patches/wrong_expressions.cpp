@@ -105,6 +105,7 @@ struct KeyLists {
 } // namespace
 
 void CorrectExpressions(ClientContext &context, LogicalOperator &plan) {
+	CorrectIntervalConstraints(context, plan);
 	// The statement of the last two has had a planner of its own.
 	if (plan.type == LogicalOperatorType::LOGICAL_CREATE_INDEX || plan.type == LogicalOperatorType::LOGICAL_PREPARE ||
 	    plan.type == LogicalOperatorType::LOGICAL_EXECUTE) {
