@@ -308,3 +308,16 @@ def test_macro_of_an_index_without_stored_dependencies_cannot_be_dropped(attach,
         attach("writer", writer=True).execute("DROP MACRO get_key")
     with pytest.raises(duckdb.ConstraintException):
         attach("successor", writer=True).execute("INSERT INTO users VALUES ('USER7')")
+
+
+def test_writer_can_drop_an_index_whose_field_is_shadowed_by_a_column(attach, url, tmp_path):
+    statements = """
+        BEGIN; CREATE TABLE event (key INT, event STRUCT(id INT));
+        CREATE UNIQUE INDEX by_id ON event ((event.id)); INSERT INTO event VALUES (1, row(1));
+        ALTER TABLE event ADD id INT; COMMIT; CHECKPOINT
+    """
+    create_database(tmp_path / "db.duckdb", statements)
+    run_successfully("import", tmp_path / "db.duckdb", url)
+    writer = attach("writer", writer=True)
+    writer.execute("DROP INDEX by_id; INSERT INTO event VALUES (2, row(2), 2)")
+    assert attach("reader").execute("SELECT key FROM event ORDER BY key").fetchall() == [(1,), (2,)]

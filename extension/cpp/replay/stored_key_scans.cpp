@@ -62,7 +62,9 @@ bool HasKeysOfTable(ART &index, DataTable &table) {
 		return ComputeIndexChecksum(index) == ComputeTableChecksum(index, table);
 	} catch (std::exception &exception) {
 		auto type = ErrorData(exception).Type();
-		if (type != ExceptionType::OUT_OF_MEMORY && !Exception::IsExecutionError(type)) {
+		// An expression whose name now resolves to a column of another type fails with an internal error.
+		if (type != ExceptionType::OUT_OF_MEMORY && type != ExceptionType::INTERNAL &&
+		    !Exception::IsExecutionError(type)) {
 			throw;
 		}
 		return false;

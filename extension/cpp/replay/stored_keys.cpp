@@ -75,7 +75,7 @@ void VerifyIndex(VerifiedIndex &index, DataTableInfo &table, bool is_ambiguous) 
 	}
 }
 
-// Returns the message of an error that the rows or `memory_limit` cause, and throws any other.
+// Returns the message of an error that the rows, the expression or `memory_limit` cause, and throws any other.
 string TryRebuildIndex(IndexEntry &entry, DataTable &table) {
 	auto &stored_index = GetOwnedIndex(entry)->Cast<ART>();
 	try {
@@ -85,7 +85,7 @@ string TryRebuildIndex(IndexEntry &entry, DataTable &table) {
 	} catch (std::exception &exception) {
 		ErrorData error(exception);
 		if (error.Type() != ExceptionType::CONSTRAINT && error.Type() != ExceptionType::OUT_OF_MEMORY &&
-		    !Exception::IsExecutionError(error.Type())) {
+		    error.Type() != ExceptionType::INTERNAL && !Exception::IsExecutionError(error.Type())) {
 			throw;
 		}
 		return error.RawMessage();
