@@ -46,7 +46,8 @@ def database_path(tmp_path_factory):
     with duckdb.connect(config={"threads": 2, "async_threads": 0}) as connection:
         connection.execute(f"ATTACH '{path}' AS db (STORAGE_VERSION 'latest'); USE db")
         connection.execute(CREATE_TABLES)
-    return path
+    yield path
+    path.unlink()
 
 
 @pytest.fixture
