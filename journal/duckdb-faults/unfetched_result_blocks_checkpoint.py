@@ -5,6 +5,7 @@
 # Expected: []
 # Actual:   TransactionContext Error: Cannot CHECKPOINT: there are other write transactions active
 #
+# Workaround: extension/cpp/writer/cancelled_transactions.hpp
 # Workaround: extension/cpp/writer/drained_result.hpp
 # Workaround: extension/cpp/writer/idle_results.hpp
 

@@ -27,8 +27,8 @@
 #include "replay/retained_columns.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
+#include "tuning/wal_limit.hpp"
 #include "writer/statement_preparation.hpp"
-#include "writer/wal_limit.hpp"
 
 namespace pailfs {
 namespace {

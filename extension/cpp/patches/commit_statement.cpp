@@ -1,5 +1,6 @@
 #include "patches/commit_statement.hpp"
 
+#include "common/cancellation_state.hpp"
 #include "common/host_calls.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/execution/operator/helper/physical_transaction.hpp"
@@ -9,7 +10,6 @@
 #include "duckdb/planner/operator/logical_transaction.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "private_members.hpp"
-#include "writer/cancelled_transactions.hpp"
 
 namespace pailfs {
 namespace {
@@ -39,7 +39,7 @@ struct PhysicalCommit : PhysicalTransaction {
 	using PhysicalTransaction::PhysicalTransaction;
 	SourceResultType GetDataInternal(ExecutionContext &context, DataChunk &chunk,
 	                                 OperatorSourceInput &input) const override {
-		if (auto error = TransactionCancellation::FindError(context.client); error.HasError()) {
+		if (auto error = CancellationState::FindError(context.client); error.HasError()) {
 			context.client.transaction.Rollback(error);
 			error.Throw();
 		}

@@ -6,19 +6,9 @@
 #include "writer/idle_results.hpp"
 
 namespace pailfs {
-namespace {
-
-constexpr const char *STATE_NAME = "pailfs_transaction_cancellation";
-
-} // namespace
 
 shared_ptr<TransactionCancellation> TransactionCancellation::Get(ClientContext &context) {
 	return context.registered_state->GetOrCreate<TransactionCancellation>(STATE_NAME);
-}
-
-ErrorData TransactionCancellation::FindError(ClientContext &context) {
-	auto state = context.registered_state->Get<TransactionCancellation>(STATE_NAME);
-	return state ? state->GetError() : ErrorData();
 }
 
 void TransactionCancellation::ThrowIfCancelled(ClientContext &context) {

@@ -2,19 +2,19 @@
 //
 // Invariant: from its cancellation to its client's ROLLBACK, the transaction starts no statement and no commit
 // successfully. So the client never reads a second snapshot, and never saves a part of its changes.
+//
+// Reproduction: journal/duckdb-faults/unfetched_result_blocks_checkpoint.py
 #pragma once
 
 #include "common.hpp"
-#include "duckdb/main/client_context_state.hpp"
+#include "common/cancellation_state.hpp"
 
 namespace pailfs {
 
 // The cancellation of a connection's current transaction.
-class TransactionCancellation : public ClientContextState {
+class TransactionCancellation : public CancellationState {
 public:
 	static shared_ptr<TransactionCancellation> Get(ClientContext &context);
-	// Returns the error of the transaction of `context`, which is empty unless that has been cancelled.
-	static ErrorData FindError(ClientContext &context);
 	static void ThrowIfCancelled(ClientContext &context);
 
 	// Interrupts the running statement, and fails later ones with `message`. The caller must keep the transaction from
@@ -30,7 +30,7 @@ public:
 	void TransactionRollback(MetaTransaction &transaction, ClientContext &context) override;
 
 private:
-	ErrorData GetError();
+	ErrorData GetError() override;
 	ErrorData ExchangeError(ErrorData new_error);
 
 	mutex lock;

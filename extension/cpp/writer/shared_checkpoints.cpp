@@ -3,9 +3,9 @@
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/storage/storage_manager.hpp"
 #include "tuning/wal_bytes.hpp"
+#include "tuning/wal_limit.hpp"
 #include "writer/commit_exclusion.hpp"
 #include "writer/idle_results.hpp"
-#include "writer/wal_limit.hpp"
 
 namespace pailfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "writer/wal_limit.hpp"
+#include "tuning/wal_limit.hpp"
 
 #include "tuning/wal_bytes.hpp"
 
