@@ -33,6 +33,7 @@ show what the gate withstands. Its time on an idle machine was not measured here
 | Linters, with clippy's dependencies built | 99 s; 15 CPU-minutes |
 | All passes, 48 workers | 4,431 tests; 669 test-minutes; 183 CPU-minutes. All but the largest ended after 15 minutes |
 | Peaks of that run, with two queues | 19.8 GB of temporary files; 15,800 threads and 55 GB of memory on the whole machine |
+| A second run, without the nine checkpoint tests | 4,460 tests in 13 minutes; 162 CPU-minutes; 11.6 GB |
 | The longest test, `test_sigkill_at_each_step[checkpoint-mount]` | 391 s and a teardown of 79 s, of its limit of 600 s |
 
 Two queues of large tests were the first choice. They ended after 25 minutes, 10 later than all other tests, so there are now three.
