@@ -41,6 +41,23 @@ struct CallSlot {
 	void *function;
 };
 
+// A thread's exit handlers run after its thread-local destructors, and can still call DuckDB.
+thread_local bool is_symbol_cache_destroyed = false;
+
+// `dladdr` searches all of a library's symbols.
+struct SymbolCache {
+	~SymbolCache() {
+		is_symbol_cache_destroyed = true;
+	}
+
+	unordered_map<void *, string> symbols_by_address;
+};
+
+string FindSymbolName(void *address) {
+	Dl_info symbol {};
+	return dladdr(address, &symbol) && symbol.dli_sname ? symbol.dli_sname : "";
+}
+
 vector<Library> ListLibraries() {
 	vector<Library> libraries;
 	auto add_library = [](dl_phdr_info *info, size_t, void *output) {
@@ -125,11 +142,13 @@ void RedirectHostCalls(DatabaseInstance &instance, const vector<CallRedirection>
 }
 
 bool IsAddressInFunction(void *address, const char *symbol_prefix) {
-	// `dladdr` searches all of a library's symbols.
-	thread_local unordered_map<void *, string> symbols_by_address;
-	auto [entry, is_new] = symbols_by_address.try_emplace(address);
-	if (Dl_info symbol {}; is_new && dladdr(address, &symbol) && symbol.dli_sname) {
-		entry->second = symbol.dli_sname;
+	if (is_symbol_cache_destroyed) {
+		return StringUtil::StartsWith(FindSymbolName(address), symbol_prefix);
+	}
+	thread_local SymbolCache cache;
+	auto [entry, is_new] = cache.symbols_by_address.try_emplace(address);
+	if (is_new) {
+		entry->second = FindSymbolName(address);
 	}
 	return StringUtil::StartsWith(entry->second, symbol_prefix);
 }
