@@ -23,6 +23,10 @@ lookup callback ends the binding at a table function that could open a file.
 of its catalog, and has a `*` or `COLUMNS`, or a column with another type than that table's column of the same name. Each listing then
 opens the view's files and URLs. If that fails, it keeps the last binding. Comparing the names alone would miss a dropped column.
 
+That made each listing wait for the files of a union of a table and its archive, even without a schema change. So a `*` no longer counts
+if the view has exactly the table's column names. Comparing the timestamps of the view and the table would also have exempted joins, but
+a reader then missed a dropped column. A listing that includes a `SELECT *` join of a table and a file still waits for that file.
+
 **Open:** any other view with an external source keeps its last binding, since a listing must not wait for every URL. That includes one
 whose file has changed, and one that reads its table only through a macro.
 

@@ -156,6 +156,21 @@ def test_view_of_a_table_and_a_file_has_the_current_columns(attach, tmp_path, qu
     assert writer.execute(listing).fetchall() == columns
 
 
+def test_listing_reads_no_file_of_a_view_that_has_the_columns_of_its_table(attach, tmp_path):
+    path = tmp_path / "archive.csv"
+    path.write_text("id,code\n1,2\n")
+    writer = attach("writer", writer=True).execute(f"""
+        CREATE TABLE notes (id BIGINT, code BIGINT);
+        CREATE VIEW joined AS FROM notes UNION ALL BY NAME FROM '{path}'
+    """)
+    path.write_text("id,changed\n1,2\n")
+    listing = "SELECT column_name FROM duckdb_columns() WHERE table_name = 'joined'"
+    for client in (writer, attach("reader", alias="other")):
+        assert client.execute(listing).fetchall() == [("id",), ("code",)]
+    writer.execute("ALTER TABLE notes DROP COLUMN code")
+    assert writer.execute(listing).fetchall() == [("id",), ("changed",)]
+
+
 @pytest.mark.parametrize("source", ["range(nextval('ids'))", "range(draw_id())", "list_ids()"])
 def test_listing_advances_no_sequence(attach, source):
     writer = attach("writer", writer=True).execute(f"""

@@ -96,15 +96,28 @@ bool HasOtherColumnType(const ViewColumnInfo &view_columns, const ColumnList &ta
 	return false;
 }
 
+// That is the case for a union of a table and its archived files.
+bool HasSameColumnNames(const ViewColumnInfo &view_columns, const ColumnList &table_columns) {
+	vector<Identifier> names;
+	for (auto &column : table_columns.Logical()) {
+		names.push_back(column.Name());
+	}
+	return std::equal(names.begin(), names.end(), view_columns.names.begin(), view_columns.names.end(),
+	                  [](auto &left, auto &right) { return left.GetIdentifierName() == right.GetIdentifierName(); });
+}
+
 // Returns whether a change of a table can have outdated the last binding of `view`.
 bool CanHaveOutdatedColumns(ClientContext &context, ViewCatalogEntry &view) {
 	ViewSources sources;
 	sources.AddView(context, view);
 	auto columns = view.GetColumnInfo();
 	return std::any_of(sources.entries.begin(), sources.entries.end(), [&](CatalogEntry &entry) {
-		return entry.type == CatalogType::TABLE_ENTRY &&
-		       (sources.has_star ||
-		        (columns && HasOtherColumnType(*columns, entry.Cast<TableCatalogEntry>().GetColumns())));
+		if (entry.type != CatalogType::TABLE_ENTRY) {
+			return false;
+		}
+		auto &table_columns = entry.Cast<TableCatalogEntry>().GetColumns();
+		return (sources.has_star && !(columns && HasSameColumnNames(*columns, table_columns))) ||
+		       (columns && HasOtherColumnType(*columns, table_columns));
 	});
 }
 
