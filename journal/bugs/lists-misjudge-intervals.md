@@ -28,8 +28,15 @@ arguments would return 1 month for 30 days. A refusal of mixed units would also 
 | `mode` of a `VARIANT` | 0.08 | 0.42 |
 | Moving `median` of 30,000 lists, 101 rows each | 0.38 | 1.78 |
 
-The map has each distinct value that differs from its key, outside `memory_limit`. So `approx_top_k` no longer has bounded memory for
-those. A window has only DuckDB's segment tree.
+The map has each distinct value that differs from its key. At first it held `Value` objects outside `memory_limit`: a running median
+took 4.2 GB with a limit of 1 GB, and `approx_top_k` of 5 million distinct intervals did not end in 16 s (stock: 0.6 s and 71 MB). It now
+holds encoded values in memory that counts toward the limit. `approx_top_k` of intervals also removes the values that are not in its
+current result, and takes 2.3 s and 89 MB. A value that enters its result only when states are combined can therefore be normalized.
+
+A `VARIANT` cannot be computed from its key, so its map keeps about 300 bytes for each distinct value. With 3 million of them, these
+aggregates take over 10 s instead of 1 s, and `approx_top_k` exceeds a limit of 1 GB. A window has only DuckDB's segment tree.
+
+The key of an `ARRAY` is a list, for which a histogram has a bin of other values. That bin is omitted, as for an `ARRAY` in stock DuckDB.
 
 **Constraints:** each write's plan gets corrected `CHECK` expressions. Stock DuckDB can later accept or reject other rows of that file.
 

@@ -51,6 +51,7 @@ AGGREGATES = {
     "median({'transit': transit}) FILTER (id IN (1, 2, 4))": "{'transit': '30:00:00'}",
     "len(approx_top_k(MAP {1: transit}, 9) FILTER (id < 5))": "3",
     "median(union_value(time := transit)) FILTER (id IN (1, 2, 4))": "30:00:00",
+    "map_values(histogram([transit]::INTERVAL[1], [[INTERVAL 25 HOUR]::INTERVAL[1]]))": "[2]",
     "list_median(list([transit]) FILTER (id IN (1, 2, 4)))": "['30:00:00']",
 }
 WINDOWS = {
@@ -136,6 +137,24 @@ def test_aggregates_of_many_groups_and_frames_agree_with_those_of_numbers(attach
         """,
     ]:
         assert set(writer.execute(query).fetchall()) == {(True,)}
+
+
+def test_most_frequent_intervals_need_constant_memory(attach):
+    """No value is normalized, and the most frequent one is only in the first rows."""
+    writer = attach("writer", writer=True, config={"threads": 1}).execute("""
+        SET memory_limit = '40MB';
+        SELECT approx_top_k(if(range < 300_000, INTERVAL 30 DAY, to_hours(range)), 1)::TEXT
+        FROM range(800_000)
+    """)
+    assert writer.fetchall() == [("[30 days]",)]
+
+
+def test_original_values_count_toward_the_memory_limit(attach):
+    """Stock DuckDB's own state for this input is within the limit."""
+    writer = attach("writer", writer=True, config={"threads": 1})
+    writer.execute("SET memory_limit = '20MB'")
+    with pytest.raises(duckdb.OutOfMemoryException):
+        writer.execute("SELECT approx_top_k(range::VARIANT, 1) FROM range(400_000)").fetchall()
 
 
 @pytest.mark.parametrize(

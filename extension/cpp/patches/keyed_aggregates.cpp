@@ -15,17 +15,59 @@
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "duckdb/planner/expression_binder.hpp"
 
+#include <memory_resource>
+
 namespace pailfs {
 namespace {
 
-// Maps the encoded key of each value that differs from its key to that value.
-using OriginalValues = unordered_map<string, Value>;
+const OrderModifiers ENCODING_ORDER {OrderType::ASCENDING, OrderByNullType::NULLS_LAST};
+
+constexpr idx_t FIRST_ARENA_BYTES = 256;
+constexpr idx_t MAX_INFREQUENT_COUNT = 50000;
+
+// Allocates memory that counts toward `memory_limit`.
+class LimitedMemory : public std::pmr::memory_resource {
+public:
+	explicit LimitedMemory(ClientContext &context) : allocator(BufferAllocator::Get(context)) {
+	}
+
+private:
+	void *do_allocate(size_t size, size_t) override {
+		return allocator.AllocateData(size);
+	}
+	void do_deallocate(void *pointer, size_t size, size_t) override {
+		allocator.FreeData(data_ptr_cast(pointer), size);
+	}
+	bool do_is_equal(const memory_resource &other) const noexcept override {
+		return this == &other;
+	}
+
+	Allocator &allocator;
+};
+
+// The values that differ from their keys. Both are encoded.
+class OriginalValues {
+public:
+	explicit OriginalValues(ClientContext &context)
+	    : memory(context), arena(FIRST_ARENA_BYTES, &memory), values_by_key(&arena) {
+	}
+
+	void AddValue(const string_t &key, const string_t &value) {
+		values_by_key.try_emplace({key.GetData(), key.GetSize()}, value.GetData(), value.GetSize());
+	}
+
+	LimitedMemory memory;
+	std::pmr::monotonic_buffer_resource arena;
+	std::pmr::unordered_map<std::pmr::string, std::pmr::string> values_by_key;
+	// The size of `values_by_key` above which `approx_top_k` removes its infrequent values.
+	idx_t max_count = MAX_INFREQUENT_COUNT;
+};
 
 // The state of the stock aggregate follows.
 struct KeyedState {
-	OriginalValues &GetOriginals() {
+	OriginalValues &GetOriginals(ClientContext &context) {
 		if (!originals) {
-			originals = make_uniq<OriginalValues>();
+			originals = make_uniq<OriginalValues>(context);
 		}
 		return *originals;
 	}
@@ -70,12 +112,20 @@ Vector GetStockStates(const Vector &states, idx_t count) {
 
 Vector EncodeValues(const Vector &values, idx_t count) {
 	Vector result(LogicalType::BLOB, count);
-	CreateSortKeyHelpers::CreateSortKey(values, count, {OrderType::ASCENDING, OrderByNullType::NULLS_LAST}, result);
+	CreateSortKeyHelpers::CreateSortKey(values, count, ENCODING_ORDER, result);
 	return result;
 }
 
 string EncodeValue(const Value &value) {
 	return StringValue::Get(EncodeValues(Vector(value, count_t(1)), 1).GetValue(0));
+}
+
+Value DecodeValue(const std::pmr::string &bytes, const LogicalType &type) {
+	Vector result(type, 1);
+	FlatVector::SetSize(result, 1);
+	CreateSortKeyHelpers::DecodeSortKey(string_t(bytes.data(), NumericCast<uint32_t>(bytes.size())), result, 0,
+	                                    ENCODING_ORDER);
+	return result.GetValue(0);
 }
 
 idx_t GetStateSize(AggregateStateInput &input) {
@@ -126,33 +176,54 @@ void CompleteKeys(Vector &keys, idx_t count) {
 	}
 }
 
-void RecordValues(const Vector &values, const Vector &keys, const Vector &states, idx_t count) {
+void RecordValues(ClientContext &context, const Vector &values, const Vector &keys, const Vector &states, idx_t count) {
 	auto encoded_values = EncodeValues(values, count);
 	auto encoded_keys = EncodeValues(keys, count);
 	auto value_bytes = encoded_values.Values<string_t>();
 	auto key_bytes = encoded_keys.Values<string_t>();
 	for (idx_t row = 0; row < count; row++) {
 		if (value_bytes[row].GetValue() != key_bytes[row].GetValue()) {
-			auto [entry, is_new] =
-			    GetState(states, row).GetOriginals().try_emplace(key_bytes[row].GetValue().GetString());
-			if (is_new) {
-				entry->second = values.GetValue(row);
-			}
+			GetState(states, row)
+			    .GetOriginals(context)
+			    .AddValue(key_bytes[row].GetValue(), value_bytes[row].GetValue());
 		}
 	}
 }
 
-void RecordBins(const Vector &bin_lists, const Vector &key_lists, const Vector &states, idx_t count) {
+void RecordBins(ClientContext &context, const Vector &bin_lists, const Vector &key_lists, const Vector &states,
+                idx_t count) {
 	for (idx_t row = 0; row < count; row++) {
 		auto &state = GetState(states, row);
 		if (auto bins = state.originals ? Value() : bin_lists.GetValue(row); !bins.IsNull()) {
 			auto keys = key_lists.GetValue(row);
 			for (idx_t index = 0; index < ListValue::GetChildren(bins).size(); index++) {
-				state.GetOriginals().try_emplace(EncodeValue(ListValue::GetChildren(keys)[index]),
-				                                 ListValue::GetChildren(bins)[index]);
+				state.GetOriginals(context).AddValue(EncodeValue(ListValue::GetChildren(keys)[index]),
+				                                     EncodeValue(ListValue::GetChildren(bins)[index]));
 			}
 		}
 	}
+}
+
+// `approx_top_k` needs constant memory, so this removes the originals that are not in its current result. The next
+// row with such a value adds it again. Until then its key, which is an equal interval, would replace it in a result.
+void RemoveInfrequentValues(const KeyedBindData &data, AggregateInputData &input, KeyedState &state) {
+	auto &call = data.GetCall();
+	Vector stock_states(Value::POINTER(CastPointerToValue(&state + 1)), count_t(1));
+	stock_states.Flatten();
+	AggregateFinalizeInputData stock_input(call, input.allocator);
+	Vector result(call.GetReturnType(), 1);
+	FlatVector::SetSize(result, 1);
+	call.Function().GetStateFinalizeCallback()(stock_states, stock_input, result, 1, 0);
+	auto keys = result.GetValue(0);
+	auto originals = std::move(state.originals);
+	auto &retained = state.GetOriginals(data.context);
+	for (auto &key : ListValue::GetChildren(keys)) {
+		if (auto entry = originals->values_by_key.find(std::pmr::string(EncodeValue(key)));
+		    entry != originals->values_by_key.end()) {
+			retained.values_by_key.insert(*entry);
+		}
+	}
+	retained.max_count = MAX_INFREQUENT_COUNT + 2 * ListValue::GetChildren(keys).size();
 }
 
 void UpdateStates(Vector inputs[], AggregateInputData &input, idx_t input_count, Vector &states, idx_t count) {
@@ -173,10 +244,20 @@ void UpdateStates(Vector inputs[], AggregateInputData &input, idx_t input_count,
 	for (auto &column : keys.data) {
 		CompleteKeys(column, count);
 	}
+	// A VARIANT cannot be computed from its key.
+	if (call.Function().GetName() == "approx_top_k" &&
+	    !TypeVisitor::Contains(inputs[0].GetType(), LogicalTypeId::VARIANT)) {
+		for (idx_t row = 0; row < count; row++) {
+			if (auto &state = GetState(states, row);
+			    state.originals && state.originals->values_by_key.size() > state.originals->max_count) {
+				RemoveInfrequentValues(data, input, state);
+			}
+		}
+	}
 	if (data.has_bins) {
-		RecordBins(arguments.data.back(), keys.data.back(), states, count);
+		RecordBins(data.context, arguments.data.back(), keys.data.back(), states, count);
 	} else {
-		RecordValues(arguments.data[0], keys.data[0], states, count);
+		RecordValues(data.context, arguments.data[0], keys.data[0], states, count);
 	}
 	AggregateInputData stock_input(call, input.allocator);
 	auto stock_states = GetStockStates(states, count);
@@ -184,12 +265,14 @@ void UpdateStates(Vector inputs[], AggregateInputData &input, idx_t input_count,
 }
 
 void CombineStates(Vector &sources, Vector &targets, AggregateInputData &input, idx_t count) {
+	auto &data = input.bind_data->Cast<KeyedBindData>();
 	for (idx_t row = 0; row < count; row++) {
 		if (auto &originals = GetState(sources, row).originals) {
-			GetState(targets, row).GetOriginals().insert(originals->begin(), originals->end());
+			auto &values = originals->values_by_key;
+			GetState(targets, row).GetOriginals(data.context).values_by_key.insert(values.begin(), values.end());
 		}
 	}
-	auto &call = input.bind_data->Cast<KeyedBindData>().GetCall();
+	auto &call = data.GetCall();
 	AggregateInputData stock_input(call, input.allocator, input.combine_type);
 	auto stock_sources = GetStockStates(sources, count);
 	auto stock_targets = GetStockStates(targets, count);
@@ -203,11 +286,14 @@ Value RestoreValues(const Value &result, const LogicalType &key_type, const Logi
 		return Value(type);
 	}
 	if (result.type() == key_type) {
-		auto entry = originals.find(EncodeValue(result));
-		// The bin of a histogram's other values has no original, and a VARIANT has no such bin.
-		return entry != originals.end()              ? entry->second
-		       : type.id() == LogicalTypeId::VARIANT ? Value(type)
-		                                             : result.DefaultCastAs(type);
+		auto entry = originals.values_by_key.find(std::pmr::string(EncodeValue(result)));
+		if (entry != originals.values_by_key.end()) {
+			return DecodeValue(entry->second, type);
+		}
+		string error;
+		// The bin of a histogram's other values has no original, and a VARIANT or an ARRAY has no such bin.
+		return type.id() == LogicalTypeId::VARIANT ? Value(type)
+		                                           : result.DefaultTryCastAs(type, &error).value_or(Value(type));
 	}
 	vector<Value> values;
 	if (type.id() == LogicalTypeId::LIST) {
@@ -237,7 +323,7 @@ void FinalizeStates(Vector &states, AggregateFinalizeInputData &input, Vector &r
 	Vector stock_result(call.GetReturnType(), count);
 	FlatVector::SetSize(stock_result, count);
 	call.Function().GetStateFinalizeCallback()(stock_states, stock_input, stock_result, count, 0);
-	const OriginalValues no_originals;
+	const OriginalValues no_originals(input.bind_data->Cast<KeyedBindData>().context);
 	for (idx_t row = 0; row < count; row++) {
 		auto &originals = GetState(states, row).originals;
 		result.SetValue(offset + row, RestoreValues(stock_result.GetValue(row), call.GetChildren()[0]->GetReturnType(),

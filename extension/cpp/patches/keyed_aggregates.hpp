@@ -1,6 +1,7 @@
 // Runs an aggregate that compares the stored bytes of intervals or VARIANTs on their comparison keys instead.
 //
-// The result has values of the input, since a key would turn 30 days into a month.
+// The result has values of the input, since a key would turn 30 days into a month. Only `approx_top_k` of very
+// many distinct intervals can return a key.
 //
 // Reproduction: journal/duckdb-faults/functions_compare_interval_fields.py
 #pragma once
