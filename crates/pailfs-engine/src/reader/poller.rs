@@ -67,7 +67,7 @@ pub(super) struct PollState {
     pub store_error: Option<StoreError>,
     /// When and why a poll last failed to renew the lease.
     pub renewal_failure: Option<(Duration, Error)>,
-    /// Whether the store has refused the last PUT of the lease for lack of space.
+    /// Whether the store has refused the lease for lack of space, and it has not been stored since.
     pub is_store_full: bool,
     /// Until this time, the lease from before that refusal still protects each provisional term.
     pub lease_ends_at: Duration,
@@ -258,6 +258,8 @@ impl Poller {
         let (is_store_full, lease_ends_at) = {
             let mut state = self.state.lock();
             (state.answered_count, state.failed_count) = (state.answered_count + 1, 0);
+            // The periodic renewal can have stored the lease.
+            state.is_store_full &= term.is_none();
             (state.is_store_full, state.lease_ends_at)
         };
         let mut outcome = Ok(false);
@@ -267,7 +269,7 @@ impl Poller {
             if newest.version > head.snapshot.get_manifest().version {
                 head.snapshot.get_provisional_term().inspect(|term| term.limit_end(lease_ends_at));
             }
-            let term = if is_store_full && term.is_none() {
+            let term = if is_store_full {
                 Ok(Some(head.snapshot.confirm_provisionally(newest.version, sent_at)))
             } else if has_lease {
                 Ok(term)

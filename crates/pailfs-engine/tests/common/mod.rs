@@ -46,6 +46,8 @@ pub struct MemoryBackend {
     pub get_delay: Mutex<Duration>,
     pub is_throttling_gets: AtomicBool,
     pub has_empty_first_page: AtomicBool,
+    /// The text of the error for each PUT of a lease.
+    pub lease_refusal: Mutex<Option<&'static str>>,
 }
 
 impl MemoryBackend {
@@ -82,6 +84,9 @@ impl Backend for MemoryBackend {
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: &Condition) -> Result<ETag> {
+        if let Some(cause) = self.lease_refusal.lock().filter(|_| key.starts_with("leases/")) {
+            return Err(StoreError::Rejected(format!("{cause} for {key}")));
+        }
         let (objects, key, condition) = (self.objects.clone(), key.to_owned(), condition.clone());
         let delay =
             key.split('/').next().and_then(|name| self.put_delays.lock().get(name).copied());
