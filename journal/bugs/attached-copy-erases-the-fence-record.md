@@ -26,3 +26,9 @@ keep the bug for 16 takeovers, so such an attach needs `takeover=true`.
 
 **Test:** `test_fenced_process_fences_no_successor_after_it_opens_a_clone`, `..._a_copy_in_another_store` and
 `test_own_takeover_through_another_endpoint_name_outlasts_its_record` in `tests/extension/test_standby_restarts.py`.
+
+**Third trigger:** two AWS profiles selected the two stores. An address had only the `AWS_ENDPOINT_URL` variables, so the copy had the
+original's address and erased the record. The process then fenced its successor with the unchanged `ATTACH`.
+
+**Third fix:** an address also has the profile, the configuration file, and Azure's account and endpoint. It has no keys, which rotate. A
+store that is swapped behind unchanged variables is still not recognized. The test is `..._a_copy_through_a_profile`.

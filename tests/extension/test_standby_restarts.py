@@ -186,6 +186,42 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_in_another_sto
     assert successor.read_line() == "committed"
 
 
+def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_profile(
+    store, url, start_python, monkeypatch, cleanup, tmp_path
+):
+    """Both stores have the same URL, and no variable names an endpoint."""
+
+    def attach_writer(profile):
+        with monkeypatch.context() as patch:
+            patch.delenv("AWS_ENDPOINT_URL")
+            patch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+            patch.setenv("AWS_PROFILE", profile)
+            return attach_volume(url, tmp_path / profile, writer=True)
+
+    other_store = cleanup.enter_context(Store(latency_ms=(0, 0)))
+    (tmp_path / "config").write_text(
+        f"[profile original]\nendpoint_url = {store.get_endpoint()}\n"
+        f"[profile copy]\nendpoint_url = {other_store.get_endpoint()}\n"
+    )
+    attach_writer("original").execute("CREATE TABLE items AS SELECT 0 AS id").close()
+    with attach_writer("original"):
+        for key in store.list_objects():
+            other_store.put_object(key, store.get_object(key))
+        attach_writer("copy").close()
+        successor = start_python("""
+            writer = pailfs.open_writer(url)
+            print("open")
+            input()
+            writer.execute("INSERT INTO items VALUES (1)")
+            print("committed")
+        """)
+        assert successor.read_line() == "open"
+    with pytest.raises(duckdb.IOException, match="takeover=true"):
+        attach_writer("original")
+    successor.send_line()
+    assert successor.read_line() == "committed"
+
+
 def test_own_takeover_through_another_endpoint_name_outlasts_its_record(attach):
     """A manifest records only 16 replaced writers."""
     with attach("old", writer=True):

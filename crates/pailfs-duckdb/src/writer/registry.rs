@@ -27,6 +27,16 @@ type VolumeKey = u128;
 /// Set once the writer has opened.
 type SharedIdentity = Arc<OnceLock<WriterIdentity>>;
 
+/// The variables that can select another store for one URL. A profile can name an endpoint.
+const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 6] = [
+    b"AWS_ENDPOINT_URL",
+    b"AWS_PROFILE",
+    b"AWS_CONFIG_FILE",
+    b"AZURE_STORAGE_ACCOUNT",
+    b"AZURE_STORAGE_CONNECTION_STRING",
+    b"AZURE_STORAGE_SERVICE_ENDPOINT",
+];
+
 static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::new());
 
 #[derive(Default)]
@@ -76,8 +86,9 @@ impl Registration {
         session: Arc<Session>,
     ) -> Result<Self> {
         let variables = options.command.environment.iter();
-        let endpoints =
-            variables.filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_ENDPOINT_URL"));
+        let endpoints = variables.filter(|(name, _)| {
+            ENDPOINT_VARIABLE_PREFIXES.iter().any(|p| name.as_encoded_bytes().starts_with(p))
+        });
         let url = &options.command.url;
         let address = (
             resolve_links(url).unwrap_or_else(|| url.clone()),
