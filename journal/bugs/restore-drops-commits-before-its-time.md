@@ -20,3 +20,7 @@ Such a restore is therefore refused, with the command that selects the point by 
 **Cost.** No request: the selection had read the manifest already.
 
 **Test.** `tests/e2e/test_history_gaps.py`. The simulation of damage checks that a listed time has no gap.
+
+**Second trigger.** The time is still in the future, the volume is idle at the selection, and its writer commits before the takeover. `restore`
+dropped that commit without a warning. The takeover's own check of the manifest now repeats the test, so a refusal still fences no one.
+`test_commit_just_before_the_takeover_is_a_gap` covers it.

@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 import pailfs
-from e2e.commands import export_files, run_expecting_error, run_successfully
+from e2e.commands import export_files, run_expecting_error, run_successfully, start_command
 from e2e.support import wait_until, write_file
 from testkit.mount import run_pailfs
 
@@ -85,6 +85,22 @@ def test_idle_volume_has_no_gap(url, point_time, start_mount):
     result = run_pailfs("restore", url, "--at", (point_time + timedelta(hours=1)).isoformat())
     assert result.returncode == 0, result.stderr
     assert "lacks" not in result.stderr
+
+
+def test_commit_just_before_the_takeover_is_a_gap(
+    store, url, point_time, start_mount, cleanup, monkeypatch, tmp_path
+):
+    mount = start_mount("second", writer=True, options=["--maintenance-interval=24h"])
+    monkeypatch.setenv("AWS_ENDPOINT_URL", store.get_endpoint("restore"))
+    at = point_time + timedelta(hours=1)
+    with store.add_rule("pause", client="restore", method="PUT", key_contains="manifest") as rule:
+        process = start_command(cleanup, "restore", url, "--at", at.isoformat(), "--fence-writer")
+        rule.wait_until_triggered()
+        write_file(mount.latest / "x.bin", b"second")
+    assert "--allow-earlier" in process.communicate()[1]
+    assert process.returncode == 1
+    assert export_files(url, tmp_path / "out") == {"x.bin": b"second"}
+    write_file(mount.latest / "x.bin", b"third")
 
 
 def test_rolled_back_manifest_does_not_pass_for_an_idle_volume(store, url, point_time, start_mount):

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use pailfs_engine::format::{Format, TableRef};
+use pailfs_engine::format::{Format, Manifest, TableRef};
 use pailfs_engine::{
     ChunkKey, Error, HistoryGap, LostManifest, Reader, ResetSource, RestorePoint, Result, Snapshot,
     VersionSelector, Volume, Writer,
@@ -73,11 +73,11 @@ impl Recovery {
         &self,
         selector: &VersionSelector,
         fences_writer: bool,
-        check_gap: impl FnOnce(HistoryGap) -> Result<()>,
+        check_gap: impl Fn(HistoryGap) -> Result<()>,
         progress: &impl Progress,
     ) -> Result<RestoreReport> {
         let volume = &self.sessions.volume;
-        let (reader, gap) = match selector {
+        let (reader, mut gap) = match selector {
             VersionSelector::At(time) => Reader::open_at(volume, *time).await?,
             _ => (Reader::open_version(volume, selector).await?, None),
         };
@@ -85,7 +85,7 @@ impl Recovery {
         let mut previous_point = None;
         let publish = async {
             let lost = volume.find_lost_manifest().await?;
-            gap.filter(|gap| !gap.is_volume_idle || lost.is_some()).map(check_gap).transpose()?;
+            gap.take_if(|gap| !gap.is_volume_idle || lost.is_some()).map(&check_gap).transpose()?;
             if let Some(lost) = lost {
                 if let Some((_, newest)) = self.sessions.open_newest_stored().await? {
                     RestoreSource::record_lost_commits(&source, newest).await?;
@@ -93,7 +93,12 @@ impl Recovery {
                 return self.replace_lost_manifest(&lost, &source).await;
             }
             self.check_source(&source).await?;
-            let writer = self.sessions.open_writer(fences_writer).await?;
+            // A volume that was idle can get a commit until the takeover.
+            let check_still_idle = |manifest: &Manifest| match &gap {
+                Some(gap) if gap.sync_version != manifest.sync_version => check_gap(gap.clone()),
+                _ => Ok(()),
+            };
+            let writer = self.sessions.open_writer(fences_writer, check_still_idle).await?;
             writer.restore_newest_settings().await?;
             previous_point = self.store_previous_point(&writer).await?;
             RestoreSource::record_lost_commits(&source, writer.get_snapshot()).await?;

@@ -152,7 +152,7 @@ impl Recovery {
         let sessions = &self.sessions;
         let plan = RepairPlan::build(sessions, snapshot, verification).await?;
         let Some(mut source) = plan.into_source(sessions, verification) else { return Ok(false) };
-        let writer = sessions.open_writer(fences_writer).await?;
+        let writer = sessions.open_writer(fences_writer, |_| Ok(())).await?;
         let current = writer.get_snapshot();
         // The takeover is one version. Any other may have changed the index since the check.
         if current.get_manifest().version.0 > snapshot.get_manifest().version.0 + 1 {

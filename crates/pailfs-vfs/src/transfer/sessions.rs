@@ -52,11 +52,16 @@ impl Sessions {
         self.writer.lock().insert(Arc::new(writer)).clone()
     }
 
-    /// Opens the writer of an existing volume. A running one is refused unless `fences_writer`.
-    pub async fn open_writer(&self, fences_writer: bool) -> Result<Arc<Writer>> {
+    /// Opens the writer of an existing volume, if `check_version` accepts the manifest that it replaces.
+    /// A running one is refused unless `fences_writer`.
+    pub async fn open_writer(
+        &self,
+        fences_writer: bool,
+        check_version: impl Fn(&Manifest) -> Result<()>,
+    ) -> Result<Arc<Writer>> {
         let check_manifest = |manifest: &Manifest| match manifest.epoch.0 {
             0 => Err(Error::VolumeNotFound),
-            _ => Namespace::decode(manifest).map(drop),
+            _ => Namespace::decode(manifest).and_then(|_| check_version(manifest)),
         };
         Ok(self.set_writer(match fences_writer {
             true => Writer::open_if(&self.volume, check_manifest).await?,
