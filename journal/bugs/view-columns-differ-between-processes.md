@@ -19,15 +19,11 @@ lookup callback ends the binding at a table function that could open a file.
 
 **Cost:** listing 500 simple views takes 17 to 34 ms instead of 4 to 8 ms, on a loaded machine.
 
-**Views of a table and a file:** the binding continues past such a function if a table can have outdated the view: the view reads a table
-of its catalog, and has a `*` or `COLUMNS`, or a column with another type than that table's column of the same name. Each listing then
-opens the view's files and URLs. If that fails, it keeps the last binding. Comparing the names alone would miss a dropped column.
+**Open:** a view that reaches such a function keeps its last binding, since a listing must not wait for every URL.
 
-That made each listing wait for the files of a union of a table and its archive, even without a schema change. So a `*` no longer counts
-if the view has exactly the table's column names. Comparing the timestamps of the view and the table would also have exempted joins, but
-a reader then missed a dropped column. A listing that includes a `SELECT *` join of a table and a file still waits for that file.
+**Failed attempt:** the binding continued past such a function if the view also read a table and had a `*` (90fa004, e4cea6b). The columns
+were right, but `information_schema.columns` then blocked on a slow file, without any schema change. Comparing the timestamps of the view
+and the table avoided that, but a reader then missed a dropped column. Both commits were reverted.
 
-**Open:** any other view with an external source keeps its last binding, since a listing must not wait for every URL. That includes one
-whose file has changed, and one that reads its table only through a macro.
-
-**Tests:** `test_view_has_the_columns_of_the_listing_transaction`, and `test_view_of_a_table_and_a_file_has_the_current_columns`.
+**Test:** `test_view_has_the_columns_of_the_listing_transaction`, and the expected failure
+`test_catalog_lists_a_new_column_of_a_view_that_also_reads_a_file`.

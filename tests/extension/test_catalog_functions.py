@@ -131,46 +131,6 @@ def test_listing_keeps_the_columns_of_an_invalid_view_and_reads_no_file(attach, 
     writer.execute("DROP VIEW by_view; COMMIT")
 
 
-@pytest.mark.parametrize(
-    ("query", "change"),
-    [
-        ("FROM notes, '{}'", "ADD COLUMN title TEXT"),
-        ("FROM read_csv('{}'), app.all_notes", "DROP COLUMN body"),
-        ("WITH codes AS (FROM '{}') SELECT COLUMNS('d') FROM codes, notes", "RENAME id TO key"),
-        ("SELECT id, code FROM notes, '{}'", "ALTER id TYPE BIGINT"),
-    ],
-    ids=["added", "dropped", "renamed", "converted"],
-)
-def test_view_of_a_table_and_a_file_has_the_current_columns(attach, tmp_path, query, change):
-    path = tmp_path / "codes.csv"
-    writer = attach("writer", writer=True).execute(f"""
-        {VIEWS}; ALTER TABLE notes ADD COLUMN body TEXT; COPY (SELECT 1 AS code) TO '{path}';
-        CREATE VIEW joined AS {query.format(path)}; ALTER TABLE notes {change}
-    """)
-    listing = "SELECT column_name, data_type FROM duckdb_columns() WHERE table_name = 'joined'"
-    clients = (writer, attach("reader", alias="other"))
-    listed_columns = [client.execute(listing).fetchall() for client in clients]
-    columns = [row[:2] for row in writer.execute("DESCRIBE FROM joined").fetchall()]
-    assert listed_columns == [columns, columns]
-    path.unlink()
-    assert writer.execute(listing).fetchall() == columns
-
-
-def test_listing_reads_no_file_of_a_view_that_has_the_columns_of_its_table(attach, tmp_path):
-    path = tmp_path / "archive.csv"
-    path.write_text("id,code\n1,2\n")
-    writer = attach("writer", writer=True).execute(f"""
-        CREATE TABLE notes (id BIGINT, code BIGINT);
-        CREATE VIEW joined AS FROM notes UNION ALL BY NAME FROM '{path}'
-    """)
-    path.write_text("id,changed\n1,2\n")
-    listing = "SELECT column_name FROM duckdb_columns() WHERE table_name = 'joined'"
-    for client in (writer, attach("reader", alias="other")):
-        assert client.execute(listing).fetchall() == [("id",), ("code",)]
-    writer.execute("ALTER TABLE notes DROP COLUMN code")
-    assert writer.execute(listing).fetchall() == [("id",), ("changed",)]
-
-
 @pytest.mark.parametrize("source", ["range(nextval('ids'))", "range(draw_id())", "list_ids()"])
 def test_listing_advances_no_sequence(attach, source):
     writer = attach("writer", writer=True).execute(f"""

@@ -141,3 +141,14 @@ def test_plan_of_an_outer_asof_join_can_be_serialized(attach):
     query = "SELECT t.id FROM t ASOF RIGHT JOIN t u ON t.id > u.id"
     writer.execute(f"SELECT json_serialize_plan('{query}', optimize := true) ->> 'error'")
     check_result(writer.fetchall(), expected=[("false",)], symptom=[("true",)])
+
+
+def test_catalog_lists_a_new_column_of_a_view_that_also_reads_a_file(attach, tmp_path):
+    """A listing opens no file, so it has the columns of the view's last binding."""
+    writer = attach("writer", writer=True).execute(f"""
+        COPY (SELECT 1 AS code) TO '{tmp_path}/codes.csv'; CREATE TABLE items (id INT);
+        CREATE VIEW all_items AS FROM items, '{tmp_path}/codes.csv';
+        ALTER TABLE items ADD COLUMN note TEXT
+    """)
+    query = "SELECT count(*) FROM duckdb_columns() WHERE table_name = 'all_items'"
+    check_result(fetch_row(writer, query), expected=(3,), symptom=(2,))

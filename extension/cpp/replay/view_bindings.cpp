@@ -4,13 +4,10 @@
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
-#include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/view_catalog_entry.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
-#include "duckdb/parser/expression/star_expression.hpp"
-#include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/parser/tableref/basetableref.hpp"
 #include "private_members.hpp"
 #include "replay/replay_manager.hpp"
@@ -47,96 +44,23 @@ ViewCatalogEntry &GetPrivateCopy(ClientContext &context, CatalogEntry &view) {
 	return copy->Cast<ViewCatalogEntry>();
 }
 
-// The binding of a table function's argument can advance a sequence.
-void RefuseSequence(CatalogEntry &entry) {
-	if (entry.type == CatalogType::SEQUENCE_ENTRY) {
-		throw BinderException("a listing must not advance sequence %s", entry.name);
-	}
-}
-
-bool CanReadExternalSource(CatalogEntry &entry) {
+// The binding of any other table function can open a file or a URL, and that of its argument can advance a sequence.
+void RefuseExternalSource(CatalogEntry &entry) {
 	auto names = {"generate_series", "json_each", "json_tree", "range", "repeat", "repeat_row", "unnest"};
-	return entry.type == CatalogType::TABLE_FUNCTION_ENTRY &&
-	       std::none_of(names.begin(), names.end(), [&](const char *name) { return entry.name == name; });
-}
-
-// The tables and views that a view can read. A name matches in each schema of that view's catalog.
-struct ViewSources {
-	void AddView(ClientContext &context, ViewCatalogEntry &view) {
-		auto add_expression = [&](unique_ptr<ParsedExpression> &expression) {
-			ParsedExpressionIterator::VisitExpression<StarExpression>(*expression,
-			                                                          [&](const StarExpression &) { has_star = true; });
-		};
-		auto add_source = [&](TableRef &source) {
-			if (source.type != TableReferenceType::BASE_TABLE) {
-				return;
-			}
-			for (SchemaCatalogEntry &schema : view.ParentCatalog().GetSchemas(context)) {
-				auto entry = schema.GetEntry(schema.GetCatalogTransaction(context), CatalogType::TABLE_ENTRY,
-				                             source.Cast<BaseTableRef>().GetQualifiedName().Name());
-				if (entry && entries.insert(*entry).second && entry->type == CatalogType::VIEW_ENTRY) {
-					AddView(context, entry->Cast<ViewCatalogEntry>());
-				}
-			}
-		};
-		ParsedExpressionIterator::EnumerateQueryNodeChildren(*view.GetQuery().node->Copy(), add_expression, add_source);
+	if (entry.type == CatalogType::SEQUENCE_ENTRY ||
+	    (entry.type == CatalogType::TABLE_FUNCTION_ENTRY &&
+	     std::none_of(names.begin(), names.end(), [&](const char *name) { return entry.name == name; }))) {
+		throw BinderException("%s can read an external source", entry.name);
 	}
-
-	reference_set_t<CatalogEntry> entries;
-	bool has_star = false;
-};
-
-bool HasOtherColumnType(const ViewColumnInfo &view_columns, const ColumnList &table_columns) {
-	for (idx_t index = 0; index < view_columns.names.size(); index++) {
-		auto &name = view_columns.names[index];
-		if (table_columns.ColumnExists(name) && table_columns.GetColumn(name).Type() != view_columns.types[index]) {
-			return true;
-		}
-	}
-	return false;
-}
-
-// That is the case for a union of a table and its archived files.
-bool HasSameColumnNames(const ViewColumnInfo &view_columns, const ColumnList &table_columns) {
-	vector<Identifier> names;
-	for (auto &column : table_columns.Logical()) {
-		names.push_back(column.Name());
-	}
-	return std::equal(names.begin(), names.end(), view_columns.names.begin(), view_columns.names.end(),
-	                  [](auto &left, auto &right) { return left.GetIdentifierName() == right.GetIdentifierName(); });
-}
-
-// Returns whether a change of a table can have outdated the last binding of `view`.
-bool CanHaveOutdatedColumns(ClientContext &context, ViewCatalogEntry &view) {
-	ViewSources sources;
-	sources.AddView(context, view);
-	auto columns = view.GetColumnInfo();
-	return std::any_of(sources.entries.begin(), sources.entries.end(), [&](CatalogEntry &entry) {
-		if (entry.type != CatalogType::TABLE_ENTRY) {
-			return false;
-		}
-		auto &table_columns = entry.Cast<TableCatalogEntry>().GetColumns();
-		return (sources.has_star && !(columns && HasSameColumnNames(*columns, table_columns))) ||
-		       (columns && HasOtherColumnType(*columns, table_columns));
-	});
 }
 
 // Returns a private copy of `view` with the columns that it has in the transaction of `context`. Returns `view` if it
-// is invalid or uses a sequence, or if it has an external source and no columns that a table can have outdated.
+// is invalid, or uses an external source or a sequence.
 CatalogEntry &BindListedView(ClientContext &context, CatalogEntry &view) {
 	BaseTableRef source;
 	source.SetQualifiedName(view.ParentSchema().GetQualifiedName(view.name));
 	auto binder = Binder::CreateBinder(context);
-	bool has_external_source = false;
-	binder->SetCatalogLookupCallback([&](CatalogEntry &entry) {
-		RefuseSequence(entry);
-		if (!has_external_source && CanReadExternalSource(entry)) {
-			if (!CanHaveOutdatedColumns(context, view.Cast<ViewCatalogEntry>())) {
-				throw BinderException("%s can read an external source", entry.name);
-			}
-			has_external_source = true;
-		}
-	});
+	binder->SetCatalogLookupCallback(RefuseExternalSource);
 	try {
 		auto columns = binder->Bind(static_cast<TableRef &>(source));
 		auto &copy = GetPrivateCopy(context, view);
@@ -144,9 +68,7 @@ CatalogEntry &BindListedView(ClientContext &context, CatalogEntry &view) {
 		return copy;
 	} catch (std::exception &exception) {
 		auto type = ErrorData(exception).Type();
-		// A missing file makes the view invalid, as a dropped table does.
-		if (type == ExceptionType::INTERRUPT || (type == ExceptionType::IO && !has_external_source) ||
-		    type == ExceptionType::OUT_OF_MEMORY) {
+		if (type == ExceptionType::INTERRUPT || type == ExceptionType::IO || type == ExceptionType::OUT_OF_MEMORY) {
 			throw;
 		}
 		return view;
