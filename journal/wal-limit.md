@@ -59,4 +59,6 @@ The commit that reaches the limit waits up to 10 s, and new transactions of the 
 pause for each cancellation. Under 14 connections with slow transactions, new ones then joined the blockers, and were cancelled when under 1 s old.
 It waits not at all for a blocker that has been idle for 5 s. Below the limit, each commit reads one setting.
 
+A second version still ended the pause for the rollback of a schema change, and so [starved commits](bugs/repeated-schema-changes-starve-commits.md).
+
 **Tests:** `tests/extension/test_wal_limit.py`.

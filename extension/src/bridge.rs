@@ -470,6 +470,7 @@ pub(crate) mod ffi {
         fn should_attempt(self: &CheckpointWait) -> bool;
         fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
         fn start_pause(self: &mut CheckpointWait);
+        fn limit_pause(self: &mut CheckpointWait);
         fn pause_clients(self: &mut CheckpointWait);
         fn end_pause(self: &mut CheckpointWait);
     }

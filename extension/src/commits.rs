@@ -176,6 +176,10 @@ impl CheckpointWait {
         self.0.pause_clients();
     }
 
+    pub fn limit_pause(&mut self) {
+        self.0.limit_pause();
+    }
+
     pub fn end_pause(&mut self) {
         self.0.end_pause();
     }

@@ -3,6 +3,7 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import duckdb
 import pytest
@@ -170,6 +171,33 @@ def test_chain_of_overlapping_transactions_keeps_the_limit(sql_writer):
     for index in range(COMMIT_COUNT):
         connections[index % 2].execute("ROLLBACK; BEGIN; FROM notes").fetchall()
         commit_within_limit(sql_writer, commit_count=1)
+
+
+def test_repeated_schema_changes_do_not_starve_commits(sql_writer):
+    """Each client repeats its cancelled transaction, which must wait for the checkpoint."""
+    is_finished = threading.Event()
+
+    def repeat_transaction(index, has_started):
+        connection = open_connection(sql_writer, "USE db")
+        while not is_finished.is_set():
+            with suppress(duckdb.Error):
+                fetch_row(connection, f"BEGIN; CREATE TABLE model_{index} (id INT); SELECT 1")
+                has_started.set()
+                while not is_finished.wait(0.1):
+                    fetch_row(connection, "SELECT count(*) FROM notes")
+            connection.rollback()
+
+    with ThreadPoolExecutor(3) as pool:
+        try:
+            for index in range(3):
+                pool.submit(repeat_transaction, index, has_started := threading.Event())
+                assert has_started.wait(60)
+                # With different ages, the transactions are cancelled one at a time.
+                time.sleep(0.5)
+            commit_within_limit(sql_writer, commit_count=9)
+        finally:
+            is_finished.set()
+    assert get_status(sql_writer)["writer"]["cancelled_transaction_count"] == 3
 
 
 def test_one_commit_above_the_limit_cancels_its_blocker(sql_writer):

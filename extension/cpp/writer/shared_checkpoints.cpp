@@ -171,7 +171,7 @@ void SharedCheckpoints::CancelBlockers(CheckpointWait &wait, const rust::Vec<Blo
 		}
 		// The rollback of a schema change waits for the commit permit, whose holder can start a transaction.
 		if (running_transactions.HasCatalogChanges(blocker.transaction_id)) {
-			wait.end_pause();
+			wait.limit_pause();
 		}
 		if (running_transactions.CancelTransaction(blocker.transaction_id, message)) {
 			writer.record_cancellation(message);

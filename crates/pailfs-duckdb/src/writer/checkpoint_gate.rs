@@ -28,6 +28,8 @@ struct State {
     start_count: u64,
     pause_count: u64,
     client_pause_count: u64,
+    /// Each of these pauses ends at its time, or with its permit.
+    pause_deadlines: Vec<Instant>,
     /// Counts the starts and the ends of the WAL's syncs, so it is odd during one.
     sync_event_count: u64,
     /// The lowest ticket has the commit permit, and the others wait for it.
@@ -40,6 +42,7 @@ enum Role {
     Start,
     Pause,
     ClientPause,
+    TimedPause { deadline: Instant },
     Sync,
     Commit { ticket: u64, requested_at: Instant },
 }
@@ -62,6 +65,7 @@ impl CheckpointGate {
         let sync_end_count = self.state.lock().sync_event_count.next_multiple_of(2);
         let may_start = |state: &State| {
             state.pause_count == 0
+                && state.pause_deadlines.iter().all(|deadline| *deadline <= Instant::now())
                 && state.sync_event_count >= sync_end_count
                 && (state.client_pause_count == 0 || is_inside_task)
         };
@@ -79,6 +83,13 @@ impl CheckpointGate {
     pub(super) fn pause_clients(self: &Arc<Self>) -> Permit {
         self.state.lock().client_pause_count += 1;
         Permit { gate: self.clone(), role: Role::ClientPause }
+    }
+
+    /// Delays new transactions for at most `timeout`, since the caller may come to wait for one.
+    pub(super) fn pause_starts_for(self: &Arc<Self>, timeout: Duration) -> Permit {
+        let deadline = Instant::now() + timeout;
+        self.state.lock().pause_deadlines.push(deadline);
+        Permit { gate: self.clone(), role: Role::TimedPause { deadline } }
     }
 
     /// Makes new transactions wait here for the caller's sync, instead of at DuckDB's transaction
@@ -172,6 +183,10 @@ impl Drop for Permit {
             Role::Start => state.start_count -= 1,
             Role::Pause => state.pause_count -= 1,
             Role::ClientPause => state.client_pause_count -= 1,
+            Role::TimedPause { deadline } => {
+                let index = state.pause_deadlines.iter().position(|other| *other == deadline);
+                index.map(|index| state.pause_deadlines.swap_remove(index));
+            }
             Role::Sync => state.sync_event_count += 1,
             Role::Commit { ticket, .. } => drop(state.commit_tickets.remove(&ticket)),
         }
@@ -201,6 +216,16 @@ mod tests {
             assert!(gate.enter_transaction(true).is_err());
             drop(pause);
         }
+        assert!(gate.enter_transaction(false).is_ok());
+    }
+
+    #[test]
+    fn ends_a_timed_pause_at_its_timeout_or_with_its_permit() {
+        let gate = create_interrupted_gate();
+        let _expired_pause = gate.pause_starts_for(Duration::ZERO);
+        let pause = gate.pause_starts_for(Duration::from_secs(3600));
+        assert!(gate.enter_transaction(true).is_err());
+        drop(pause);
         assert!(gate.enter_transaction(false).is_ok());
     }
 

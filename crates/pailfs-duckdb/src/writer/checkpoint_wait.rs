@@ -28,6 +28,8 @@ const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 const IDLE_BLOCKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// An `ALTER` does not wait for a blocker that has been idle for this long. Its commit then does.
 const ALTER_IDLE_LIMIT: Duration = Duration::from_millis(100);
+/// A pause lasts this long into the rollback of a cancelled schema change.
+const ROLLBACK_PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a checkpoint is requested.
 #[derive(Debug, Clone, Copy)]
@@ -137,6 +139,14 @@ impl CheckpointWait {
     /// Replaces the pause by one for an executing `ALTER`, which DuckDB's tasks pass.
     pub fn pause_clients(&mut self) {
         self.pause = Some(self.gate.pause_clients());
+    }
+
+    /// Gives the pause, if any, a timeout until the next retry. A gap in it would admit new
+    /// blockers, such as the repetition of a cancelled transaction.
+    pub fn limit_pause(&mut self) {
+        if self.pause.is_some() {
+            self.pause = Some(self.gate.pause_starts_for(ROLLBACK_PAUSE_TIMEOUT));
+        }
     }
 
     /// Lets new transactions start, as they can during a checkpoint that contains no unsaved commit.
