@@ -227,6 +227,9 @@ PAILFS_EXPOSE_MEMBER(ActiveHeader, SingleFileBlockManager, active_header, uint8_
 PAILFS_EXPOSE_MEMBER(CheckpointKey, DuckTransaction, checkpoint_lock, unique_ptr<StorageLockKey>)
 PAILFS_EXPOSE_MEMBER(FinishedTransactions, DuckTransactionManager, recently_committed_transactions,
                      vector<unique_ptr<DuckTransaction>>)
+PAILFS_EXPOSE_MEMBER(CleanupQueueLock, DuckTransactionManager, cleanup_queue_lock, mutex)
+PAILFS_EXPOSE_MEMBER(CleanupQueue, DuckTransactionManager, cleanup_queue, queue<unique_ptr<DuckCleanupInfo>>)
+PAILFS_EXPOSE_MEMBER(QueueEntries, std::queue<unique_ptr<DuckCleanupInfo>>, c, std::deque<unique_ptr<DuckCleanupInfo>>)
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
 
 // writer/running_transactions.cpp, which reads both atomically while another thread can write them

@@ -36,6 +36,21 @@ bool IsDestructive(DuckTransaction &transaction) {
 	       (properties.has_dropped_entries && !ListDroppedEntries(transaction, CatalogType::TABLE_ENTRY).empty());
 }
 
+// DuckDB ignores the error of a cleanup, and repeats it at the end of each later transaction. That of a commit up to
+// `destructive_commit` can refer to segments that a checkpoint frees.
+void FinishCleanups(DuckTransactionManager &manager, transaction_t destructive_commit) {
+	(manager.*GetQueuedCleanup())();
+	lock_guard<mutex> guard(GetCleanupQueueLock(manager));
+	for (auto &cleanup : GetQueueEntries(GetCleanupQueue(manager))) {
+		for (auto &transaction : cleanup->transactions) {
+			if (transaction->commit_id != 0 && transaction->commit_id <= destructive_commit) {
+				throw IOException("pailfs: the cleanup of a committed transaction has failed, and must precede a "
+				                  "checkpoint; raise memory_limit, and check that temp_directory is readable");
+			}
+		}
+	}
+}
+
 } // namespace
 
 CheckpointScope::CheckpointScope() {
@@ -173,6 +188,7 @@ ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_require
 	}
 	try {
 		CheckpointScope scope;
+		FinishCleanups(manager, last_destructive_commit);
 		storage.CreateCheckpoint(context, options);
 		manager.retained_columns.ReleaseColumns();
 		// DuckDB returns silently if the instance is invalidated, or an index cannot be bound.

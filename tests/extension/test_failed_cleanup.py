@@ -1,0 +1,35 @@
+"""No checkpoint frees the segments to which a failed cleanup of an UPDATE still refers."""
+
+import os
+
+import duckdb
+import pytest
+
+from extension.attachments import create_attach_function, fetch_row  # noqa: F401
+
+
+def test_commit_by_checkpoint_fails_if_an_undo_buffer_is_unreadable(attach, tmp_path):
+    spill_directory = tmp_path / "spills"
+    config = {"threads": 1, "temp_directory": str(spill_directory)}
+    writer = attach("writer", writer=True, config=config).execute("""
+        CREATE TABLE items AS SELECT range AS id FROM range(1_000_000);
+        CREATE TABLE counters AS SELECT 0 AS value FROM range(10); CREATE TABLE notes (id INT);
+        CHECKPOINT; SET memory_limit = '40MB'
+    """)
+    # This snapshot delays the cleanup of the next commit.
+    connection = writer.cursor()
+    fetch_row(connection, "USE db; BEGIN; INSERT INTO notes VALUES (1)")
+    # `filler` spills that commit's undo buffer, and the query reloads only the UPDATE's part.
+    statements = """
+        BEGIN; DELETE FROM items WHERE id % 2 = 0; UPDATE counters SET value = 1; COMMIT;
+        CREATE TEMPORARY TABLE filler AS SELECT hash(range) FROM range(10_000_000);
+        DROP TABLE filler; SET pailfs_max_wal_size = '1B'; SELECT sum(value) FROM counters
+    """
+    assert fetch_row(writer, statements) == (10,)
+    for path in spill_directory.iterdir():
+        os.truncate(path, 0)
+    with pytest.raises(duckdb.TransactionException, match=r"cleanup.*temp_directory.*not saved"):
+        connection.execute("COMMIT")
+    query = "SELECT sum(value), (SELECT count(*) FROM items), (SELECT count(*) FROM notes)"
+    successor = attach("successor", writer=True)
+    assert fetch_row(successor, f"{query} FROM counters") == (10, 500_000, 0)
