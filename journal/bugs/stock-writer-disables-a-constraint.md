@@ -14,13 +14,19 @@ still lacks it. Refusing a checkpoint with an end that names no child killed the
 **Cost.** A table with a foreign key cannot be renamed, unless its transaction also drops it. In stock DuckDB, that rename makes each `DELETE` from the parent fail.
 With an index on an expression, each verification lists the functions; not measured.
 
-**A rename that commits by a checkpoint** passed, for the reason of the second attempt. The repair now also tags each name of an end that no child has. The mount refuses a
-checkpoint that has a new such name, if that was a child before and its parent has a new one. A cascading drop adds no child.
+**A rename that commits by a checkpoint** passed, for the reason of the second attempt. The index of a foreign key keeps the name with which its table was created. The repair
+now also tags each child whose index has another name, if its parent has an end that names no child. The mount refuses such a child unless it had its name before, since the
+extension's valid renames keep that index name too.
+
+**Failed attempt.** The first version took an end that names a former child, beside a new child, for a rename. A tester (a model) found that it killed the client whose
+commit by checkpoint drops a child through `DROP SEQUENCE` or `DROP TYPE` with `CASCADE`, and creates another.
 
 **Failed attempt.** Tagging each removed end would cover a new child that takes the old name. But a replay of `CREATE TABLE` adds the end twice, so the tag was never new.
 
-**Still open.** One transaction that renames a child, creates another under its name, and commits by a checkpoint. One that drops a child by a cascade and creates another in
-such a commit gets its client killed.
+**Still open.** One transaction that renames a child, creates another under its name, and commits by a checkpoint. Every end then names a child. The index name alone would
+show it, but then only the previous catalog would protect a child that the extension has renamed. A checkpoint that gives such a child its first name back passes too:
+its catalog equals that of a cascading drop and a creation.
 
-**Tests.** `test_rename_of_a_child_table_is_refused`, `test_rename_of_a_child_table_by_a_checkpoint_is_refused`, `test_checkpoints_can_replace_and_drop_child_tables` and
+**Tests.** `test_rename_of_a_child_table_is_refused`, `test_rename_of_a_child_table_by_a_checkpoint_is_refused`, `test_checkpoints_can_replace_and_drop_child_tables`,
+`test_checkpoint_can_drop_a_child_table_by_a_cascade_and_create_another` and
 `test_macro_that_changes_the_keys_of_an_index_is_refused` in `tests/reports/test_mount_verification.py`.

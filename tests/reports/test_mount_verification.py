@@ -276,6 +276,25 @@ def test_checkpoints_can_replace_and_drop_child_tables(start_safe_writer):
     assert start_safe_writer("new")[1].run_query("FROM notes") == [(1,)]
 
 
+@pytest.mark.parametrize(
+    ("column", "dependency"),
+    [("number INT DEFAULT nextval('ids')", "SEQUENCE ids"), ("state states", "TYPE states")],
+    ids=["sequence", "type"],
+)
+def test_checkpoint_can_drop_a_child_table_by_a_cascade_and_create_another(
+    open_writer, start_safe_writer, column, dependency
+):
+    """The extension's valid rename leaves a sibling whose index has the dropped table's name."""
+    with open_writer(database=DATABASE_NAME) as extension_writer:
+        extension_writer.execute(f"{FAMILY}; ALTER TABLE children RENAME TO archive")
+    _, writer = start_safe_writer("old")
+    writer.run_query(f"""CREATE SEQUENCE ids; CREATE TYPE states AS ENUM ('open');
+        CREATE TABLE children (id INT REFERENCES parents, {column}); {WITHOUT_WAL};
+        BEGIN; DROP {dependency} CASCADE; CREATE TABLE "Orders_2" (id INT REFERENCES parents);
+        INSERT INTO orders_2 VALUES (1); COMMIT""")
+    assert start_safe_writer("new")[1].run_query("FROM orders_2, archive") == [(1, 1)]
+
+
 @pytest.mark.parametrize("version", ["v1.0.0", "v2.0.0"])
 def test_macro_that_changes_the_keys_of_an_index_is_refused(start_safe_writer, version):
     mount, writer = start_safe_writer("old", None, f"STORAGE_VERSION '{version}'")

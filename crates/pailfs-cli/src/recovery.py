@@ -64,10 +64,14 @@ ENTRY_QUERY = """
     SELECT 'Child', path || [referenced_table], table_name
     FROM duckdb_constraints() NATURAL JOIN schemas WHERE constraint_type = 'FOREIGN KEY'
     UNION ALL
-    SELECT DISTINCT kind, [], unnest([tags[key] FOR key IN map_keys(tags) IF key ^@ prefix])
-    FROM duckdb_databases() JOIN schemas USING (database_oid), (VALUES
-        ('DetachedChild', 'pailfs_detached_child '), ('FormerChild', 'pailfs_former_child ')
-    ) AS kinds (kind, prefix)"""
+    SELECT 'RenamedChild', schemas.path || [referenced_table], table_name
+    FROM duckdb_constraints() NATURAL JOIN schemas JOIN duckdb_databases() USING (database_oid)
+    WHERE constraint_type = 'FOREIGN KEY'
+        AND map_contains(tags, 'pailfs_renamed_child ' || table_oid)
+    UNION ALL
+    SELECT DISTINCT 'DetachedChild', [], unnest([
+        tags[key] FOR key IN map_keys(tags) IF key ^@ 'pailfs_detached_child '
+    ]) FROM duckdb_databases() JOIN schemas USING (database_oid)"""
 # Only the text of an expression that is not a column has parentheses.
 EXPRESSION_INDEX_QUERY = "FROM duckdb_indexes() NATURAL JOIN schemas WHERE '(' IN expressions"
 # A function has only its innermost schema, so some of these macros can be absent. Each name follows
@@ -737,17 +741,6 @@ def check_shadowed_fields(
                 )
 
 
-def has_new_sibling(name: str, entries: list[Entry], old_entries: list[Entry]) -> bool:
-    """Whether a parent of the table `name` in `old_entries` has a new child in `entries`.
-
-    A checkpoint shows a child's rename only in this way. A cascading drop leaves its name too.
-    """
-    parents = [path for kind, path, child in old_entries if (kind, child) == ("Child", name)]
-    return any(
-        own[0] == "Child" and own[1] in parents and own not in old_entries for own in entries
-    )
-
-
 def check_new_entries(
     connection: duckdb.DuckDBPyConnection,
     alias: str,
@@ -765,8 +758,9 @@ def check_new_entries(
             continue
         if kind == "Definition":
             check_definition(connection, alias, entry)
-        elif kind in ("DetachedChild", "FormerChild"):
-            if kind == "DetachedChild" or has_new_sibling(name, entries, old_entries):
+        elif kind in ("DetachedChild", "RenamedChild"):
+            # The load of a checkpoint hides a detached child. An old child's rename can be valid.
+            if kind == "DetachedChild" or ["Child", schemas, name] not in old_entries:
                 raise duckdb.Error(
                     f"stock DuckDB keeps the old name of {name} in its foreign key, and would "
                     "check another table or fail; create a table with the new name, and copy the "

@@ -4,6 +4,9 @@
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "duckdb/execution/operator/schema/physical_drop.hpp"
+#include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/table/data_table_info.hpp"
+#include "duckdb/storage/table/index_entry.hpp"
 #include "duckdb/transaction/local_storage.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "patches/table_renames.hpp"
@@ -70,21 +73,30 @@ void TagDetachedChild(TableCatalogEntry &parent, const Identifier &child_name) {
 	parent.ParentCatalog().GetAttached().tags["pailfs_detached_child " + path] = path;
 }
 
-void TagFormerChildren(TableCatalogEntry &parent, const vector<unique_ptr<ForeignKeyConstraint>> &expected_ends) {
-	for (auto end : ListEnds(parent, ForeignKeyType::FK_TYPE_PRIMARY_KEY_TABLE)) {
-		auto has_name = [&](auto &expected) { return expected->info.table == end->info.table; };
-		if (std::none_of(expected_ends.begin(), expected_ends.end(), has_name)) {
-			const auto &name = end->info.table.GetIdentifierName();
-			parent.ParentCatalog().GetAttached().tags["pailfs_former_child " + name] = name;
-		}
+// The index of a foreign key keeps the name `FOREIGN_<table>_<number>` from the creation of its table.
+bool IsRenamed(DuckTableEntry &child, const ForeignKeyConstraint &key) {
+	auto &indexes = child.GetStorage().GetDataTableInfo()->GetIndexes();
+	auto index = indexes.FindForeignKeyIndex(key.info.fk_keys, key.info.type);
+	if (!index) {
+		return false;
 	}
+	auto name = index->GetName().GetIdentifierName();
+	return !StringUtil::CIEquals(name.substr(0, name.rfind('_')), "FOREIGN_" + child.name.GetIdentifierName());
+}
+
+// Whether an end of `parent` has a name that none of `expected_ends` has.
+bool HasDanglingEnd(TableCatalogEntry &parent, const vector<unique_ptr<ForeignKeyConstraint>> &expected_ends) {
+	auto ends = ListEnds(parent, ForeignKeyType::FK_TYPE_PRIMARY_KEY_TABLE);
+	return std::any_of(ends.begin(), ends.end(), [&](auto end) {
+		return std::none_of(expected_ends.begin(), expected_ends.end(),
+		                    [&](auto &expected) { return expected->info.table == end->info.table; });
+	});
 }
 
 // Keeps the ends of `parent` that are in `expected_ends`, at their positions, and appends the missing ones.
 // Returns whether it has changed any.
 bool SetParentEnds(TableCatalogEntry &parent, vector<unique_ptr<ForeignKeyConstraint>> expected_ends) {
 	auto &constraints = const_cast<vector<unique_ptr<Constraint>> &>(parent.GetConstraints());
-	TagFormerChildren(parent, expected_ends);
 	bool has_removed = false;
 	for (auto end : ListEnds(parent, ForeignKeyType::FK_TYPE_PRIMARY_KEY_TABLE)) {
 		auto match = std::find_if(expected_ends.begin(), expected_ends.end(), [&](auto &expected) {
@@ -120,10 +132,14 @@ bool RepairForeignKeys(AttachedDatabase &database) {
 	CatalogTransaction view(database.GetDatabase(), MAX_TRANSACTION_ID, VisibilityBound::AllCommitted());
 	auto tables = ListCommittedTables(database);
 	std::map<CatalogEntry *, vector<unique_ptr<ForeignKeyConstraint>>> parent_ends;
+	std::map<CatalogEntry *, vector<idx_t>> renamed_child_oids;
 	for (DuckTableEntry &table : tables) {
 		for (auto key : ListEnds(table, ForeignKeyType::FK_TYPE_FOREIGN_KEY_TABLE)) {
 			auto parent = table.schema.GetEntry(view, CatalogType::TABLE_ENTRY, key->info.table);
 			parent_ends[parent.get()].push_back(CreateParentEnd(table, *key));
+			if (IsRenamed(table, *key)) {
+				renamed_child_oids[parent.get()].push_back(table.oid);
+			}
 		}
 		for (auto key : ListEnds(table, ForeignKeyType::FK_TYPE_SELF_REFERENCE_TABLE)) {
 			if (key->info.table != table.name) {
@@ -134,6 +150,11 @@ bool RepairForeignKeys(AttachedDatabase &database) {
 	}
 	bool has_changes = false;
 	for (DuckTableEntry &table : tables) {
+		if (HasDanglingEnd(table, parent_ends[&table])) {
+			for (auto oid : renamed_child_oids[&table]) {
+				database.tags["pailfs_renamed_child " + to_string(oid)] = "true";
+			}
+		}
 		has_changes |= SetParentEnds(table, std::move(parent_ends[&table]));
 	}
 	return has_changes;

@@ -28,8 +28,8 @@ pub enum EntryType {
     DetachedChild,
     /// A child table. Its schemas are followed by its parent.
     Child,
-    /// A name that a parent has for a child, and that no child has. It has no schemas.
-    FormerChild,
+    /// A [`Self::Child`] that has ever been renamed, if a parent has a name that no child has.
+    RenamedChild,
     /// A probe of a table's structs. Its schemas are followed by that table, and the name is what one action of the recovery passes to the next.
     Struct,
 }
