@@ -23,7 +23,8 @@ count was 1 instead of 2 before, and the `ATTACH` fails now.
 A mount that ends during an `ATTACH` leaves the file, so `rmdir` fails, and an earlier release refuses that mountpoint. Outside the PID namespace the mount cannot tell whose
 WAL has been opened, so there the file exists while any client has a database with a WAL open.
 
-**Still open.** A mountpoint that the mount cannot write, as on a read-only file system. It has only the 5 s.
+**Still open.** A mountpoint that the mount cannot write, as on a read-only file system. It has only the 5 s. Also an `ATTACH` that is paused until the next mount, which
+removes the file, has ended too. That mount cannot see the dead mount's descriptors, so it could only keep the file for a guessed time, and its clean unmount would leave it.
 
 **Tests.** `test_wal_of_a_dead_reader_mount_is_not_reported_as_absent`, `test_wal_of_a_detached_reader_mount_is_not_reported_as_absent` and
 `test_wal_of_an_ending_reader_mount_is_not_reported_as_absent` in `tests/reports/test_mount_clients.py`.
