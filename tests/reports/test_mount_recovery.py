@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -232,14 +233,40 @@ def test_concurrent_read_only_clients_share_one_recovery(crashed_mount, start_cl
     assert count_recoveries(crashed_mount) == 1
 
 
-def test_descriptor_that_starts_a_recovery_has_the_new_size(start_writer):
+@pytest.mark.parametrize("has_lookup", [True, False], ids=["lookup", "cached_size"])
+def test_descriptor_that_starts_a_recovery_has_the_new_size(start_writer, has_lookup):
+    """The kernel caches the old size if the last lookup precedes the client's release."""
     mount, writer = start_writer()
     writer.run_query(CREATE_TABLES)
     path = mount.latest / DATABASE_NAME
-    old_size = path.stat().st_size
-    crash_after_query(writer, "SELECT 1")
-    with path.open("rb", buffering=0) as file:
-        assert old_size < os.fstat(file.fileno()).st_size == len(file.readall())
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        old_size = os.fstat(descriptor).st_size
+        crash_after_query(writer, "SELECT 1")
+        opened_path = path if has_lookup else Path(f"/proc/self/fd/{descriptor}")
+        with opened_path.open("rb", buffering=0) as file:
+            assert old_size < os.fstat(file.fileno()).st_size == len(file.readall())
+    finally:
+        os.close(descriptor)
+
+
+def test_stat_skips_only_the_database_whose_recovery_has_failed(
+    python_wrapper, start_writer, tmp_path
+):
+    python_wrapper()
+    mount, writer = start_writer()
+    failed_path, other_path = mount.latest / DATABASE_NAME, mount.latest / "other.duckdb"
+    query = f"{CREATE_TABLES}; ATTACH '{other_path}' AS o; CREATE TABLE o.items AS FROM range(9)"
+    crash_after_query(writer, query)
+    wait_until(lambda: mount.get_status()["open_files"] == 0)
+    attempt_log = tmp_path / "attempts"
+    python_wrapper(f"echo failed >> '{attempt_log}'; exit 1")
+    for _ in range(2):
+        failed_path.stat()
+    assert attempt_log.read_text() == "failed\n"
+    python_wrapper()
+    assert other_path.stat().st_size == len(other_path.read_bytes())
+    assert count_recoveries(mount) == 1
 
 
 def test_wal_of_a_live_client_is_left_alone(start_writer, start_client):

@@ -25,7 +25,7 @@ use crate::spill::SpillTree;
 use crate::startup_guard::StartupGuard;
 use crate::supervisor::Supervisor;
 use crate::verification::Verifications;
-use crate::wal_recovery::{RecoveryLocks, RestoredDatabases};
+use crate::wal_recovery::{FailedRecoveries, RecoveryLocks, RestoredDatabases};
 use crate::write_guard::GuardedHandles;
 
 /// A running mount.
@@ -39,6 +39,7 @@ pub struct Mount {
     pub(crate) handles: Mutex<HashMap<u64, Handle>>,
     pub(crate) next_handle: AtomicU64,
     pub(crate) recovery_locks: RecoveryLocks,
+    pub(crate) failed_recoveries: FailedRecoveries,
     pub(crate) restored_databases: RestoredDatabases,
     pub(crate) startup_guard: StartupGuard,
     pub(crate) attach_marker: AttachMarker,
@@ -75,6 +76,7 @@ impl Mount {
             handles: Mutex::default(),
             next_handle: AtomicU64::new(1),
             recovery_locks: RecoveryLocks::default(),
+            failed_recoveries: FailedRecoveries::default(),
             restored_databases: RestoredDatabases::default(),
             startup_guard: StartupGuard::new(),
             attach_marker,

@@ -109,6 +109,24 @@ impl RestoredDatabases {
     }
 }
 
+/// The revisions that the failed recovery of each database has left.
+#[derive(Default)]
+pub(crate) struct FailedRecoveries(Mutex<HashMap<String, Revisions>>);
+
+impl FailedRecoveries {
+    fn record_failure(&self, directory: &WritableDirectory, database: &str) {
+        let mut databases = self.0.lock();
+        databases.retain(|name, _| has_wal(directory, name));
+        databases.insert(database.to_owned(), list_revisions(directory, database));
+    }
+
+    /// Whether a recovery of `database` has failed, and its files have not changed since.
+    fn has_failure(&self, directory: &WritableDirectory, database: &str) -> bool {
+        let revisions = list_revisions(directory, database);
+        self.0.lock().get(database) == Some(&revisions)
+    }
+}
+
 /// Returns the revisions of `database` and its WALs.
 fn list_revisions(directory: &WritableDirectory, database: &str) -> Revisions {
     let mut files = directory.list_files();
@@ -278,7 +296,7 @@ impl Mount {
         }
     }
 
-    /// Recovers `database`, unless it is open, a restore has changed it, or a recovery has failed.
+    /// Recovers `database`, unless it is open, a restore has changed it, or its recovery has failed.
     async fn recover_closed_database(
         &self,
         directory: &Arc<WritableDirectory>,
@@ -287,8 +305,7 @@ impl Mount {
     ) {
         // A running recovery has the database open.
         drop(self.recovery_locks.lock_database(database).await);
-        let errors = self.get_volume().get_task_errors();
-        if errors.get(RECOVERY_TASK_NAME).is_none_or(|error| error.recovered)
+        if !self.failed_recoveries.has_failure(directory, database)
             && directory.find_file(database).is_ok_and(|own| !self.is_file_open(own.id))
             && !self.restored_databases.has_change(directory, database)
         {
@@ -350,6 +367,8 @@ impl Mount {
         if result.is_ok() {
             let duration = self.get_volume().get_time() - started_at;
             tracing::info!(file_name, ?duration, "recovered a WAL");
+        } else {
+            self.failed_recoveries.record_failure(directory, file_name);
         }
         self.record_recovery(file_name, result);
         for (name, old_file) in old_files {
