@@ -76,8 +76,9 @@ impl Scan {
         self.announced_count > chunk_count && now.saturating_sub(self.used_at) < ACTIVITY_TIMEOUT
     }
 
-    /// Returns the chunks to download now, for a window of `window_count` chunks.
-    fn advance_window(&mut self, window_count: u64) -> Vec<u64> {
+    /// Returns the chunks to download now, for a window of `window_count` chunks. The cache can hold
+    /// `capacity_count` of them until they are read.
+    fn advance_window(&mut self, window_count: u64, capacity_count: u64) -> Vec<u64> {
         if let Some(position) = self.reread_position.take() {
             // Each of DuckDB's threads has such a window.
             return self.rereads.advance_window(position, window_count / 2);
@@ -89,7 +90,10 @@ impl Scan {
             return Vec::new();
         }
         let indexes = self.queue.drain(..self.queue.len().min(free_count as usize));
-        indexes.filter(|index| self.unread.contains_key(index)).collect()
+        let mut indexes: Vec<_> = indexes.filter(|index| self.unread.contains_key(index)).collect();
+        // A read that arrives before those of earlier chunks moves the window past them. Any beyond
+        // `capacity_count` would be evicted before their reads, and downloaded twice.
+        indexes.split_off(indexes.len().saturating_sub(capacity_count as usize))
     }
 }
 
@@ -188,9 +192,10 @@ impl Scans {
         let is_sharing = |scan: &&Scan| scan.is_long(total_count, now);
         let is_long = self.0.get(&id).iter().any(is_sharing);
         let sharing_count = if is_long { self.0.values().filter(is_sharing).count() } else { 1 };
-        let window_count = (total_count / sharing_count as u64).min(MAX_WINDOW_CHUNK_COUNT);
+        let capacity_count = total_count / sharing_count as u64;
+        let window_count = capacity_count.min(MAX_WINDOW_CHUNK_COUNT);
         let scan = self.0.get_mut(&id).expect("the caller has just used the scan");
-        let download_indexes = scan.advance_window(window_count);
+        let download_indexes = scan.advance_window(window_count, capacity_count);
         if scan.cancellation.is_cancelled() {
             scan.cancellation = CancellationToken::new();
         }
@@ -272,6 +277,15 @@ mod tests {
             assert!(((index + 75).min(1000)..=index + 101).contains(&(downloads.len() as u64)));
         }
         assert_eq!(downloads, Vec::from_iter(0..1000));
+    }
+
+    #[test]
+    fn read_far_beyond_the_window_starts_no_more_downloads_than_the_cache_holds() {
+        let mut scans = Scans::default();
+        announce_range(&mut scans, (1, 1), 0..1000);
+        let id = scans.record_read(1, FILE_ID, 400..408, Duration::ZERO).unwrap();
+        let downloads = scans.advance_scan(id, WINDOW_COUNT, Duration::ZERO).download_indexes;
+        assert_eq!(downloads, Vec::from_iter(408..508));
     }
 
     #[test]
