@@ -56,8 +56,10 @@ def build_sidecar_arguments(url, directory):
     [sidecar] = manifest["spec"]["template"]["spec"]["initContainers"]
 
     def localize_arguments(arguments):
-        for old, new in [("/mnt", directory), ("/var", directory), ("s3://bucket/shipments", url)]:
-            arguments = [argument.replace(old, str(new)) for argument in arguments]
+        arguments = [
+            re.sub("/mnt|/var", str(directory), argument).replace("s3://bucket/shipments", url)
+            for argument in arguments
+        ]
         # Only root may use --allow-other without a change to /etc/fuse.conf.
         return [item for item in arguments if item != "--allow-other" or os.geteuid() == 0]
 

@@ -359,6 +359,8 @@ def test_outage_after_the_listings_does_not_skip_the_check(store, url, cleanup, 
     run_successfully("import", tmp_path / "x.duckdb", url, "--replace")
     run_successfully("snapshot", "create", url, "newer")
     store.put_object(MANIFEST_KEY, older_manifest)
+    # The last writer's heartbeat would show the rollback too.
+    store.delete_object("volume/heartbeat")
     rule = store.add_rule("error", operation="GetObject", key_contains="snapshots/newer")
     process = start_command(cleanup, "verify", url)
     rule.wait_until_triggered()
