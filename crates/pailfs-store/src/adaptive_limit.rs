@@ -8,7 +8,7 @@
 //! - **Converging**, it falls by one for each throttled request, and rises by one for 7 to 20
 //!   successes. So 1.05 to 1.15 times the store's limit is sent. Below one, requests are paced.
 //! - **Growing**, it rises by one for each success. This follows if paced requests are throttled
-//!   too, and ends like the state without a limit.
+//!   too, or after 30 s of converging, and ends like the state without a limit.
 //!
 //! `journal/store-policy.md` has the alternatives.
 //!
@@ -38,6 +38,10 @@ const PACING_INTERVAL: Duration = Duration::from_millis(250);
 const LOW_PRIORITY_PACING_INTERVAL: Duration = Duration::from_secs(2);
 /// After this time without throttling, the limit is removed.
 const RECOVERY_DELAY: Duration = Duration::from_secs(10);
+/// Only a higher rate shows whether the throttling that remains depends on the rate.
+const MAX_CONVERGING_DURATION: Duration = Duration::from_secs(30);
+/// The score after that duration, so that a few throttled requests confirm an overload.
+const RETEST_SCORE: f64 = 20.0;
 const QUEUE_COUNT: usize = 3;
 
 pub(crate) struct AdaptiveLimit {
@@ -112,6 +116,9 @@ impl AdaptiveLimit {
         let mut state = self.state.lock();
         if state.throttled_at.elapsed() >= RECOVERY_DELAY {
             (state.limit, state.converging_since, state.score) = (f64::INFINITY, None, 0.0);
+        }
+        if state.converging_since.take_if(|at| at.elapsed() >= MAX_CONVERGING_DURATION).is_some() {
+            (state.limit, state.score) = (state.limit.max(1.0), RETEST_SCORE);
         }
         state
     }

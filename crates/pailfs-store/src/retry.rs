@@ -387,6 +387,7 @@ mod tests {
                 break;
             }
         }
+        assert!(executor.read_limit.is_converging());
         let [background, foreground] = [Priority::Background, Priority::Foreground].map(Into::into);
         let start_background_read =
             |_| executor.execute(describe_read(&background), pending::<Result<()>>);

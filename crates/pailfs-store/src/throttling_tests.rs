@@ -5,14 +5,16 @@ use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::retry::{Call, Executor};
-use crate::{Platform, Priority, Result, RetryPolicy, StoreError};
+use crate::{Platform, Priority, Result, RetryPolicy, SharedPriority, StoreError};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -36,13 +38,9 @@ fn create_executor(seed: u64) -> Executor {
     Executor::new(Arc::new(SeededPlatform(Instant::now(), StdRng::seed_from_u64(seed).into())))
 }
 
-async fn execute_call<F: Future<Output = Result<()>>>(
-    executor: &Executor,
-    (priority, is_write): (Priority, bool),
-    send: impl Fn() -> F,
-) -> Result<()> {
-    let call = Call {
-        priority: &priority.into(),
+fn describe_call(priority: &SharedPriority, is_write: bool) -> Call<'_> {
+    Call {
+        priority,
         reservation: None,
         policy: RetryPolicy::persist_for(60 * SECOND),
         is_policy_deferred: false,
@@ -50,8 +48,15 @@ async fn execute_call<F: Future<Output = Result<()>>>(
         may_hedge: true,
         expected_bytes: 0,
         has_exact_size: true,
-    };
-    executor.execute(call, send).await
+    }
+}
+
+async fn execute_call<F: Future<Output = Result<()>>>(
+    executor: &Executor,
+    (priority, is_write): (Priority, bool),
+    send: impl Fn() -> F,
+) -> Result<()> {
+    executor.execute(describe_call(&priority.into(), is_write), send).await
 }
 
 const LOOKUP: (Priority, bool) = (Priority::Foreground, false);
@@ -163,6 +168,45 @@ async fn throttling_that_is_independent_of_the_rate_costs_only_retries() {
     store.run_reads(&executor, Priority::Foreground, 32, 90).await;
     let durations = store.run_reads(&executor, Priority::Foreground, 32, 10).await;
     assert!(durations[durations.len() * 99 / 100] < SECOND * 7 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn throughput_recovers_from_a_burst_although_some_throttling_remains() {
+    for probability in [0.08, 0.12, 0.16, 0.2] {
+        let (store, executor) = (ModelStore::new(1e9, probability), create_executor(0));
+        let count_calls = async |probability, seconds| {
+            store.throttling_probability.set(probability);
+            store.run_reads(&executor, Priority::Foreground, 32, seconds).await.len()
+        };
+        let expected_count = count_calls(probability, 10).await;
+        count_calls(1.0, 3).await;
+        count_calls(probability, 32).await;
+        let call_count = count_calls(probability, 10).await;
+        assert!(call_count > expected_count * 9 / 10, "{call_count} of {expected_count} calls");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_lowers_the_limit_once_and_suspends_hedging_until_it_ends() {
+    let executor = create_executor(0);
+    let is_hedged = async || {
+        let is_first = Cell::new(true);
+        let stall_first_request = async || if is_first.take() { pending().await } else { Ok(()) };
+        timeout(SECOND, execute_call(&executor, LOOKUP, stall_first_request)).await.is_ok()
+    };
+    let limit = executor.get_adaptive_limit(describe_call(&LOOKUP.0.into(), false));
+    let acquire_permits =
+        |count| unconstrained(join_all((0..count).map(|_| limit.acquire(LOOKUP.0))));
+    for permit in acquire_permits(100).await {
+        permit.record_throttling(&StoreError::Throttled("503".into()));
+    }
+    assert!(acquire_permits(1).now_or_never().is_some());
+    assert!(acquire_permits(2).now_or_never().is_none());
+    assert!(!is_hedged().await);
+
+    sleep(10 * SECOND).await;
+    assert!(acquire_permits(100).now_or_never().is_some());
+    assert!(is_hedged().await);
 }
 
 #[tokio::test(start_paused = true)]
