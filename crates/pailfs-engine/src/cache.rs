@@ -28,6 +28,8 @@ const COMPRESSED_CACHE_BYTES: u64 = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// How long each step of a shutdown waits for a disk that is known to be slow.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for any other disk, which can have become slow since its last read.
+const DISK_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub(crate) struct SizeWeighter;
@@ -112,12 +114,10 @@ pub(crate) fn to_disk_key(hash: ContentHash) -> u128 {
     u128::from_le_bytes(hash.0)
 }
 
-/// Waits for `operation`, but only briefly if `disk` is known to be slow.
+/// Waits for `operation` up to a timeout, which is short if `disk` is known to be slow.
 pub(crate) async fn wait_unless_slow(disk: &DiskCache, operation: impl Future<Output = ()>) {
-    match disk.is_dropping_values() {
-        true => timeout(SLOW_DISK_TIMEOUT, operation).await.unwrap_or(()),
-        false => operation.await,
-    }
+    let limit = if disk.is_dropping_values() { SLOW_DISK_TIMEOUT } else { DISK_SHUTDOWN_TIMEOUT };
+    timeout(limit, operation).await.unwrap_or(());
 }
 
 impl ChunkCache {
@@ -278,5 +278,22 @@ impl ChunkCache {
         if let Some(disk) = &self.disk {
             wait_unless_slow(disk, disk.close()).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pailfs_disk_cache::CacheOwner;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shutdown_stops_waiting_for_a_disk_that_is_not_known_to_be_slow() {
+        let directory = tempfile::tempdir().unwrap();
+        let owner = CacheOwner { volume: "volume".into(), role: "writer" };
+        let disk = DiskCache::open(directory.path(), owner, 1 << 20).await.unwrap();
+        assert!(!disk.is_dropping_values());
+        let wait = wait_unless_slow(&disk, std::future::pending());
+        timeout(Duration::from_secs(20), wait).await.expect("the wait has a timeout");
     }
 }
