@@ -46,9 +46,15 @@ Their rotation separates the three passes of the largest test in time. Deleting 
   machine. See [the bug](bugs/reader-mount-recoveries-queue-up.md). The first fix changed only the test, and failed 2 of 20 runs.
 - **The concurrent-commit tests** slept until a transaction had its rows, and their negative control took three trials at a race. A
   writer now holds each `COMMIT` at a gate. The first version held only the large one, and failed on MinIO: a small commit's manifest
-  write preceded the fault, so its sync succeeded. The control's commit is one statement that outlasts the other's failure.
+  write preceded the fault, so its sync succeeded. The second version's control was one statement that outlasted the other's failure, so
+  it did not show that the positive tests' order loses data. The control now has that order, and `debug_force_commit_revert_failure`
+  makes the failed commit invalidate DuckDB while it still holds the transaction lock. Without that setting, 8 of 8 runs lost the commit too.
 - **The freshness-control test** needed an outage to be detected within its 6 s. That usually takes 2.5 to 3.9 s, but a reply to any
-  other request restarts the detection, and one run took 5.4 s for the first of its two refusals. The interval now starts at that refusal.
+  other request restarts the detection, and one run took 5.4 s for the first of its two refusals. The test was wrong: it cuts off only polls and probes,
+  and a store that serves downloads is reachable. Starting the interval at the first refusal left that refusal without a bound. Both
+  refusals are now due 6 s after the store's last reply, and the other three faults keep their start and their 6 s. With eight copies on two cores,
+  the last download ended up to 3.9 s after the fault's start, and the refusals came 6.4 s after that start. On MinIO, each poll also read
+  `owner` successfully, so the store alternated between reachable and unreachable. That key is now cut off too.
 - **SIGSTOP is asynchronous.** Most tests that continued at once now wait until every thread has stopped.
 
 Most remaining sleeps are the duration of a fault, or give a wrong result time to appear. Under load the latter test less, but cannot fail.

@@ -23,6 +23,9 @@ from zinfandel.history import read_clock, select_successes
 
 # Only the two depots that never update, so that nothing prevents a checkpoint.
 INSERTS_ONLY = ("--depots=2", "--commit-interval=3600")
+# A failed commit then invalidates DuckDB before it releases the lock for which the next one waits.
+# Otherwise, that invalidation races with the next commit's checkpoint.
+EARLY_INVALIDATION = "--set=debug_force_commit_revert_failure=true"
 OUTAGE_SECONDS = 20
 
 
@@ -67,10 +70,10 @@ def kill_mount(cluster, writer):
     os.kill(writer.wait_for_record("open")["mount_pid"], signal.SIGKILL)
 
 
-def fail_sync_during_large_commit(writers, name, fault, **environment):
+def fail_sync_during_large_commit(writers, name, fault):
     """Holds a small commit's sync until a large commit waits for it, and then makes it fail."""
     directory = writers.cluster.directory
-    environment |= {"GATE_DIRECTORY": str(directory)} | build_import_environment(TESTS_DIRECTORY)
+    environment = {"GATE_DIRECTORY": str(directory)} | build_import_environment(TESTS_DIRECTORY)
     writer = writers.start_writer(name, environment=environment, module="faults.gated_writer")
     wait_for_depot_commit(writer, BULK_DEPOT, read_clock())
     bulk_gate, small_gate = CommitGate(directory, BULK_DEPOT), CommitGate(directory, SMALL_DEPOT)
@@ -104,8 +107,8 @@ def test_large_commit_fails_with_the_sync_that_it_waits_for(cluster, writers, fa
 
 def test_checker_detects_the_commit_that_duckdb_loses_without_the_recipe(cluster):
     """The loss needs the failed sync to invalidate DuckDB before the large commit's checkpoint."""
-    writers = Writers(cluster, "sql", INSERTS_ONLY)
-    fail_sync_during_large_commit(writers, "ingest", "takeover", IS_AUTOCOMMIT="true")
+    writers = Writers(cluster, "sql", (*INSERTS_ONLY, EARLY_INVALIDATION))
+    fail_sync_during_large_commit(writers, "ingest", "takeover")
     cluster.audit_volume()
     violations = find_violations(cluster.read_records())
     assert re.match(rf"depot {BULK_DEPOT}: \S+ opened at commit", violations["durability"][0])

@@ -27,9 +27,9 @@ from zinfandel.process import is_running
 REQUIREMENTS = (None, "max_staleness", "min_version")
 # The rule for the polls of each reader. The mount of `paused` gets SIGSTOP instead.
 POLL_FAULTS = {
-    "cut_off": {"action": "reset"},
     "slow": {"action": "delay_response", "delay_ms": 3000},
     "throttled": {"action": "error", "status": 503, "probability": 0.7},
+    "cut_off": {"action": "reset"},
     "paused": None,
 }
 
@@ -85,8 +85,19 @@ class Client:
             self.run_request(requirement)
 
 
-def has_refusal(cluster, name):
-    return any(record["error"] for record in read_histories([cluster.directory / f"{name}.jsonl"]))
+def wait_through_outage(store, client):
+    """Returns once `store` has sent no reply to `client` for `FAULT_SECONDS`.
+
+    A store that replies to any request, such as a download, is reachable.
+    """
+    started_at = replied_at = time.monotonic()
+    last_replies = None
+    while time.monotonic() < replied_at + FAULT_SECONDS:
+        replies = {row for row in store.get_counters(client=client) if row.status}
+        if replies != last_replies:
+            last_replies, replied_at = replies, time.monotonic()
+            assert replied_at < started_at + FRESHNESS_BOUND_SECONDS, "the outage did not start"
+        time.sleep(0.05)
 
 
 def check_required_and_reported_freshness(records):
@@ -128,7 +139,7 @@ def test_freshness_control_and_held_cursors_while_the_writer_forks(cluster):
     held_relation = held_cursor.sql("SELECT count(hash(document)) FROM shipments")
 
     stop_event = threading.Event()
-    with ThreadPoolExecutor(len(clients) * len(REQUIREMENTS)) as pool, ExitStack() as stack:
+    with ThreadPoolExecutor(len(clients) * len(REQUIREMENTS) + 1) as pool, ExitStack() as stack:
         stack.callback(stop_event.set)
         futures = [
             pool.submit(client.run_requests, requirement, stop_event)
@@ -136,21 +147,22 @@ def test_freshness_control_and_held_cursors_while_the_writer_forks(cluster):
             for requirement in REQUIREMENTS
         ]
         cluster.start_fault("unreachable", "cut_off")
-        with ExitStack() as faults:
-            # A failed poll is an outage only if its probe fails too.
-            faults.enter_context(
-                cluster.store.add_rule("reset", client="cut_off", key_contains="probes/")
-            )
-            for name, settings in POLL_FAULTS.items():
-                faults.enter_context(
-                    cluster.store.add_rule(**settings, client=name, key_contains="manifest")
-                    if settings
-                    else pause_mount(clients[name].reader)
+        with ExitStack() as outage:
+            # A failed poll is an outage only if its probe, and on MinIO its read of `owner`, fail.
+            for key in ("probes/", "owner"):
+                outage.enter_context(
+                    cluster.store.add_rule("reset", client="cut_off", key_contains=key)
                 )
-                if name == "cut_off":
-                    # The reply to any other request, such as a download, delays the outage's start.
-                    wait_until(lambda: has_refusal(cluster, "cut_off"), FRESHNESS_BOUND_SECONDS)
-            time.sleep(FAULT_SECONDS)
+            with ExitStack() as faults:
+                for name, settings in POLL_FAULTS.items():
+                    (outage if name == "cut_off" else faults).enter_context(
+                        cluster.store.add_rule(**settings, client=name, key_contains="manifest")
+                        if settings
+                        else pause_mount(clients[name].reader)
+                    )
+                outage_future = pool.submit(wait_through_outage, cluster.store, "cut_off")
+                time.sleep(FAULT_SECONDS)
+            outage_future.result()
         cluster.wait_for_progress(ingest)
     for future in futures:
         future.result()
