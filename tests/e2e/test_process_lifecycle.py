@@ -14,7 +14,7 @@ from e2e.support import (
     get_daemon_pid,
     wait_until,
 )
-from testkit.mount import get_pailfs_binary
+from testkit.mount import get_pailfs_binary, pause_process
 from zinfandel.process import is_running
 
 
@@ -67,7 +67,7 @@ def test_readers_recover_from_a_killed_mount(writer, open_reader, has_checkpoint
     readers = [open_reader(), open_reader()]
     pid = get_daemon_pid(readers[0])
     cursor = open_reader().cursor()
-    os.kill(pid, signal.SIGSTOP)
+    pause_process(pid)
     if has_checkpointed:
         writer.execute("CREATE TABLE other AS FROM range(3)").checkpoint()
     os.kill(pid, signal.SIGKILL)

@@ -1,5 +1,6 @@
 """An index lookup, and a checkpoint, have all of their independent reads in flight at once."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -47,7 +48,7 @@ def database_path(tmp_path_factory):
         connection.execute(f"ATTACH '{path}' AS db (STORAGE_VERSION 'latest'); USE db")
         connection.execute(CREATE_TABLES)
     yield path
-    path.unlink()
+    shutil.rmtree(path.parent)
 
 
 @pytest.fixture

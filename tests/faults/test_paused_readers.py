@@ -5,14 +5,16 @@ import signal
 import time
 
 from faults.held_snapshot import HeldSnapshot
+from testkit.mount import pause_process
 
 PAUSE_SECONDS = 25
 
 
 def pause_processes(pids):
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    """A client must precede its mount in `pids`: it cannot stop while it waits for a paused one."""
     try:
+        for pid in pids:
+            pause_process(pid)
         time.sleep(PAUSE_SECONDS)
     finally:
         for pid in pids:
