@@ -9,8 +9,8 @@
 
 Class 2, a fault that occurs through the extension, is not the mount's.
 
-Each proof is a script in [`journal/duckdb-faults/`](../duckdb-faults/) that runs stock DuckDB without pailfs. Those marked * are in its directory `without-extension/`, which no
-test runs. Each script below was run on a local file, the in-memory ones by giving `duckdb.connect` a default path, and each printed its wrong result.
+Each proof is a script in [`journal/duckdb-faults/`](../duckdb-faults/) that runs stock DuckDB without pailfs. Those marked * are in its directory `without-extension/`.
+`scripts/follow-duckdb` runs both kinds. Each script below was run on a local file, the in-memory ones by giving `duckdb.connect` a default path, and each printed its wrong result.
 `tests/known_issues/test_stock_duckdb.py` has the same faults on a mount, where a replay gives the client's own wrong value.
 
 ## Class 3

@@ -3,7 +3,8 @@
 A script exits with 0, and prints one line that starts with `expected:` and one that starts with
 `actual:`. They differ while DuckDB has the fault. Its header has a `# Workaround: PATH` line for
 each file that prevents the fault, and that file has the script's path in a comment. A fault that
-nothing prevents has `# Workaround: none`.
+nothing prevents has `# Workaround: none`. The scripts in without-extension/ show faults of a client
+that has no extension, and have no such line.
 """
 
 import os
@@ -16,10 +17,14 @@ import pytest
 
 from testkit.mount import REPOSITORY_ROOT
 
-SCRIPTS = [
-    str(path.relative_to(REPOSITORY_ROOT))
-    for path in sorted(REPOSITORY_ROOT.glob("journal/duckdb-faults/*.py"))
-]
+
+def list_scripts(directory):
+    paths = sorted(REPOSITORY_ROOT.glob(f"{directory}/*.py"))
+    return [str(path.relative_to(REPOSITORY_ROOT)) for path in paths]
+
+
+SCRIPTS = list_scripts("journal/duckdb-faults")
+SCRIPTS_WITHOUT_EXTENSION = list_scripts("journal/duckdb-faults/without-extension")
 # A header and its source file are one workaround.
 WORKAROUNDS = sorted(
     {
@@ -40,7 +45,7 @@ def list_reproductions(*paths):
 
 
 @pytest.mark.stock_duckdb
-@pytest.mark.parametrize("script", SCRIPTS, ids=os.path.basename)
+@pytest.mark.parametrize("script", SCRIPTS + SCRIPTS_WITHOUT_EXTENSION, ids=os.path.basename)
 def test_stock_duckdb_still_has_the_fault(script):
     """Not an `xfail`, which would also accept a script that fails for another reason."""
     result = subprocess.run(
