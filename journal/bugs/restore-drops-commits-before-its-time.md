@@ -24,3 +24,8 @@ Such a restore is therefore refused, with the command that selects the point by 
 **Second trigger.** The time is still in the future, the volume is idle at the selection, and its writer commits before the takeover. `restore`
 dropped that commit without a warning. The takeover's own check of the manifest now repeats the test, so a refusal still fences no one.
 `test_commit_just_before_the_takeover_is_a_gap` covers it.
+
+**Third trigger.** A typed whole second equaled the time of a restore point, so it counted as that point's name. The point's upload had been
+delayed, and `restore` dropped a commit from 4 s earlier. A point's time is now 100 µs after the store's, so no rounded time equals it. The store's
+time still selects that point, because earlier releases print it, but it has a gap. An offset of 1 ns was rejected, because Python's `datetime` drops it.
+`test_rounded_time_is_not_the_time_of_a_point` covers it.

@@ -70,6 +70,17 @@ def test_commands_of_a_refusal_restore_both_ends_of_the_gap(url, point_time, sta
         assert export_files(url, tmp_path / content.decode()) == {"x.bin": content}
 
 
+def test_rounded_time_is_not_the_time_of_a_point(url, point_time, start_second_writer, tmp_path):
+    """The store cannot show whether the second commit completed during the point's upload."""
+    _, rule = start_second_writer()
+    at = point_time.replace(microsecond=point_time.microsecond // 1000 * 1000)
+    message = run_expecting_error("restore", url, "--at", at.isoformat(), "--fence-writer")
+    assert "between the start of its upload and" in message
+    pailfs.restore(url, at=point_time, fence_writer=True)
+    rule.release_requests()
+    assert export_files(url, tmp_path / "out") == {"x.bin": b"first"}
+
+
 def test_age_is_refused_and_now_is_accepted(url, point_time, start_second_writer, tmp_path):
     _, rule = start_second_writer()
     assert "--allow-earlier" in run_expecting_error("restore", url, "--at=1ms")

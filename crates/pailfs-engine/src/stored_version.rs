@@ -44,11 +44,14 @@ pub struct HistoryGap {
 
 impl fmt::Display for HistoryGap {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let start = match self.end_time {
+            Some(end_time) if end_time < self.point.time => "the start of its upload".into(),
+            _ => format_time(self.point.time),
+        };
         write!(
             formatter,
-            "the selected restore point has version {}, and lacks any commit between {} and {}",
+            "the selected restore point has version {}, and lacks any commit between {start} and {}",
             self.sync_version,
-            format_time(self.point.time),
             self.end_time.map_or("now".into(), format_time)
         )
     }
@@ -194,13 +197,16 @@ impl Volume {
         };
         let is_absolute = matches!(selector, TimeSelector::Absolute(_));
         // After a backward step of the store's clock, a newer point can have an earlier time.
-        let listed = points.iter().position(|point| Some(point.time) == time);
+        let listed = points
+            .iter()
+            .position(|point| [point.time, point.get_earliest_time()].map(Some).contains(&time));
         let listed = listed.or_else(|| {
             points
                 .iter()
                 .rposition(|point| Some(point.get_latest_time()) == time.filter(|_| is_absolute))
         });
-        let index = listed.or_else(|| points.iter().rposition(|point| Some(point.time) <= time));
+        let index = listed
+            .or_else(|| points.iter().rposition(|point| Some(point.get_earliest_time()) <= time));
         index.map(|index| (index, time)).ok_or_else(|| {
             Error::InvalidArgument(format!(
                 "there is no restore point at or before {selector}; the oldest is at {}",

@@ -40,6 +40,9 @@ use crate::{Epoch, Result, Version, Volume};
 pub(crate) const PENDING_BYTES: usize = 8;
 /// Separates restore points that the store lists with one time, so that each can be selected.
 pub(crate) const SAME_TIME_STEP: Duration = Duration::from_micros(1);
+/// Added to the store's time, which has whole seconds or milliseconds, so that a time that a user has
+/// rounded never equals that of a restore point.
+pub(crate) const POINT_TIME_OFFSET: Duration = Duration::from_micros(100);
 const MARK_BODY: Bytes = Bytes::from_static(b"mark\n");
 const PIN_BODY: Bytes = Bytes::from_static(b"pin\n");
 /// Precedes the name of the restore point in the name of its pin.
@@ -54,11 +57,16 @@ pub struct RestorePoint {
     pub version: Version,
     /// The epoch of the manifest.
     pub epoch: Epoch,
-    /// When it was stored, on the store's clock. It has no later commit.
+    /// When it was stored, on the store's clock. It has no later commit, and can lack earlier ones.
     pub time: SystemTime,
 }
 
 impl RestorePoint {
+    /// Returns the earliest time that selects this restore point, which earlier releases print for it.
+    pub fn get_earliest_time(&self) -> SystemTime {
+        self.time - POINT_TIME_OFFSET
+    }
+
     /// Returns the time that selects the newest of the restore points that the store lists with this
     /// one's time. Unlike `time`, it does not depend on how many older ones there are.
     pub fn get_latest_time(&self) -> SystemTime {
@@ -138,7 +146,7 @@ impl History {
         let mut counts_by_time = BTreeMap::<SystemTime, u32>::new();
         let describe = |Entry { key, origin, time, .. }: &Entry| {
             let count = counts_by_time.entry(*time).or_default();
-            let time = *time + SAME_TIME_STEP * replace(count, *count + 1);
+            let time = *time + POINT_TIME_OFFSET + SAME_TIME_STEP * replace(count, *count + 1);
             RestorePoint { key: key.clone(), version: origin.version, epoch: origin.epoch, time }
         };
         self.list_entries(EntryKind::RestorePoint).map(describe).collect()

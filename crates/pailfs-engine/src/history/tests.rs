@@ -270,6 +270,7 @@ fn restore_points_with_one_listed_time_get_distinct_times() {
     timeline.step_store_clock(MINUTE * 2, false);
     timeline.commit_after(MINUTE);
     let points = timeline.history.list_restore_points();
-    let offsets = points.iter().map(|point| point.time.duration_since(timeline.now).ok());
+    let first_time = timeline.now + POINT_TIME_OFFSET;
+    let offsets = points.iter().map(|point| point.time.duration_since(first_time).ok());
     assert_eq!(Vec::from_iter(offsets), [Duration::ZERO, MINUTE, SAME_TIME_STEP].map(Some));
 }

@@ -156,7 +156,7 @@ impl Recovery {
         let (pinned, store_time) =
             join(volume.pin_restore_point(&point), volume.get_store().read_store_time()).await;
         pinned?;
-        let delay = point.time.duration_since(store_time?);
+        let delay = point.get_earliest_time().duration_since(store_time?);
         tokio::time::sleep(delay.unwrap_or_default().min(TIMESTAMP_RESOLUTION)).await;
         Ok(Some(RestorePoint { time: point.get_latest_time(), ..point }))
     }
