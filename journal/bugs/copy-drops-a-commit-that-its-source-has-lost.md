@@ -38,3 +38,16 @@ it is gone by then. A field of the manifest: format 1 has none, and an earlier r
 **Cost.** `restore` downloads the dropped chunks while it is the writer, besides the restored ones. `copy` makes one or two more GETs.
 
 **Test.** `test_backup_keeps_a_commit_that_damage_has_taken`.
+
+## A recovery by `--replace`
+
+`import --replace` and `copy --replace` recorded nothing, so the next copy reverted the backup to the older export or copy that they had published.
+
+**Fix.** Both already read the version that they replace. If it is damaged, they record its commits as lost. An unmodified copy of the same
+volume shows which commits it has, and those are exempt. Local files do not, so after an import every target needs one `--replace`.
+
+**Limit.** `copy --replace --no-verify` does not find a corrupt object of the right size.
+
+**Cost.** Two or three requests, and only for a damaged version.
+
+**Test.** `test_backup_follows_only_the_replacement_of_an_intact_version`.

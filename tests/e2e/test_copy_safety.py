@@ -385,6 +385,34 @@ def test_backup_keeps_a_commit_that_damage_has_taken(store, url, tmp_path, damag
     assert export_files(current_url, tmp_path / "replaced") == later_files
 
 
+@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.parametrize("command", ["import", "copy"])
+def test_backup_follows_only_the_replacement_of_an_intact_version(
+    store, url, tmp_path, command, is_damaged
+):
+    current_url, older_url = store.get_url("current"), store.get_url("older")
+    older_files = {"x.duckdb": import_generated_file(url, tmp_path, 8)}
+    run_successfully("copy", url, older_url)
+    older_keys = set(list_log_keys(store))
+    (path := tmp_path / "x.duckdb").write_bytes(content := generate_database_bytes(8, seed=7))
+    run_successfully("import", path, url, "--replace")
+    run_successfully("copy", url, current_url)
+    for key in set(list_log_keys(store)) - older_keys if is_damaged else []:
+        store.delete_object(key)
+    path.write_bytes(older_files[path.name])
+    run_successfully(command, path if command == "import" else older_url, url, "--replace")
+
+    if is_damaged:
+        assert "was damaged" in run_expecting_error("copy", url, current_url)
+        assert export_files(current_url, tmp_path / "refused") == {path.name: content}
+        run_successfully("copy", url, current_url, "--replace")
+    run_successfully("copy", url, current_url)
+    assert export_files(current_url, tmp_path / "out") == older_files
+    if command == "copy":
+        # This target has no lost commit.
+        run_successfully("copy", url, older_url)
+
+
 @pytest.mark.without_history
 def test_repeat_distinguishes_one_url_in_two_stores(store, url, tmp_path):
     target_url = (tmp_path / "target").as_uri()

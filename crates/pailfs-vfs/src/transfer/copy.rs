@@ -45,7 +45,7 @@ const DIVERGED_SOURCE_CAUSE: &str = "the source does not continue from the versi
     copied, or no longer shows it: its manifest was lost or rolled back, or it is a byte copy of that \
     volume";
 const LOST_COMMIT_CAUSE: &str = "the source does not continue from the version that was last copied: \
-    that version was damaged, and `pailfs restore` has replaced it with an earlier one";
+    that version was damaged, and `restore`, `import --replace` or `copy --replace` has replaced it";
 const OLDER_SOURCE_CAUSE: &str = "the source's files differ from the target's, and were last modified \
     before an earlier release made the last copy, so the source can be an older byte copy (the \
     original is accepted after its next commit)";
@@ -158,6 +158,15 @@ fn list_source_versions(source: &Manifest) -> Result<Vec<u64>> {
     let earlier_versions = Namespace::decode(source)?.source_versions;
     let versions = [source.sync_version.0].into_iter().chain(earlier_versions);
     Ok(versions.take(MAX_SOURCE_VERSIONS).collect())
+}
+
+/// Returns the version of the volume `original` of which `backup` is an unmodified copy.
+async fn find_copied_version(backup: &Snapshot, original: &Manifest) -> Option<Version> {
+    let (record, _) = CopyRecord::read_record(backup.get_volume()).await.ok()?;
+    let manifest = backup.get_manifest();
+    let version = *Namespace::decode(manifest).ok()?.source_versions.first()?;
+    (record.source_id == original.volume_id.0 && record.has_digest_of(manifest))
+        .then_some(Version(version))
 }
 
 fn find_last_modification(manifest: &Manifest) -> Result<u64> {
@@ -342,7 +351,7 @@ impl CopySource {
             false => keep_database_name(&mut files, &Namespace::decode(target)?),
         };
         let source_origin = snapshot.get_manifest().format_origin();
-        let source = RestoreSource::new(snapshot)?;
+        let source = RestoreSource::new(snapshot.clone())?;
         let replacement =
             Replacement::upload_changes(&source, &files, writer, &current, progress).await?;
         if replacement.has_changed_files {
@@ -354,6 +363,11 @@ impl CopySource {
         let digests =
             states.map(|metadata| compute_digest(metadata, self.get_source_id())).collect();
         self.store_record(writer, digests, kept_name.is_none(), source_origin).await?;
+        // Without `may_replace`, the source has every commit of the target.
+        if self.may_replace && current.has_damaged_logs() && replacement.has_changed_files {
+            let kept_version = find_copied_version(&snapshot, target).await;
+            current.record_lost_commits(kept_version.unwrap_or(Version(0))).await?;
+        }
         let copied_bytes = replacement.commit().await?;
         writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
         Ok(ReplacementReport { copied_bytes, kept_name })

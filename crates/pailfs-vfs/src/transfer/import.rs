@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use pailfs_duckdb::file_names::strip_wal_suffix;
-use pailfs_engine::Writer;
 use pailfs_engine::format::Manifest;
+use pailfs_engine::{Version, Writer};
 
 use super::chunk_output::ChunkOutput;
 use super::database_name::keep_database_name;
@@ -78,6 +78,10 @@ impl ImportSource {
         let replacement =
             Replacement::upload_changes(self, &files, writer, &current, progress).await?;
         self.files.iter().try_for_each(SourceFile::check_unmodified)?;
+        if current.has_damaged_logs() && replacement.has_changed_files {
+            // Local files do not show which of the volume's commits they have.
+            current.record_lost_commits(Version(0)).await?;
+        }
         let copied_bytes = replacement.commit().await?;
         writer.limit_compaction(copied_bytes / COMPACTION_DIVISOR);
         Ok(ReplacementReport { copied_bytes, kept_name })

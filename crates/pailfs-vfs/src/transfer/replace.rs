@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pailfs_duckdb::version_series::is_same_series;
 use pailfs_engine::format::{ChunkRef, Format, Manifest, ObjectId};
-use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Writer};
+use pailfs_engine::{Error, FileId, Snapshot, SortedBatch, Version, Writer};
 
 use super::Progress;
 use super::chunk_output::ChunkOutput;
@@ -51,6 +51,20 @@ impl ReplacedVersion {
             _ => error,
         })?;
         Ok(Self { snapshot, damaged_logs })
+    }
+
+    pub fn has_damaged_logs(&self) -> bool {
+        !self.damaged_logs.is_empty()
+    }
+
+    /// Records that damage has taken the commits after `kept_version`, so that a repeated copy keeps
+    /// them in its target.
+    pub async fn record_lost_commits(&self, kept_version: Version) -> Result<(), Error> {
+        let replaced_version = self.snapshot.get_manifest().sync_version;
+        if replaced_version <= kept_version {
+            return Ok(());
+        }
+        self.snapshot.get_volume().record_lost_versions(kept_version, replaced_version).await
     }
 
     pub fn is_damaged(&self, chunk: &ChunkRef) -> bool {
