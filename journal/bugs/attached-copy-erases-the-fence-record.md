@@ -32,3 +32,6 @@ original's address and erased the record. The process then fenced its successor 
 
 **Third fix:** an address also has the profile, the configuration file, and Azure's account and endpoint. It has no keys, which rotate. A
 store that is swapped behind unchanged variables is still not recognized. The test is `..._a_copy_through_a_profile`.
+
+**Fourth trigger:** a credentials file can name an endpoint too, so its variable is now part of an address. Two values of `HOME` have the same
+effect, and remain a known issue.

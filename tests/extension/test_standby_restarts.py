@@ -186,8 +186,9 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_in_another_sto
     assert successor.read_line() == "committed"
 
 
+@pytest.mark.parametrize("variable", ["AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE"])
 def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_profile(
-    store, url, start_python, monkeypatch, cleanup, tmp_path
+    store, url, start_python, monkeypatch, cleanup, tmp_path, variable
 ):
     """Both stores have the same URL, and no variable names an endpoint."""
 
@@ -195,7 +196,8 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_prof
         with monkeypatch.context() as patch:
             patch.delenv("AWS_ENDPOINT_URL")
             patch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
-            patch.setenv("AWS_PROFILE", profile)
+            path = tmp_path / f"{profile}.credentials"
+            patch.setenv(variable, profile if variable == "AWS_PROFILE" else str(path))
             return attach_volume(url, tmp_path / profile, writer=True)
 
     other_store = cleanup.enter_context(Store(latency_ms=(0, 0)))
@@ -203,6 +205,9 @@ def test_fenced_process_fences_no_successor_after_it_opens_a_copy_through_a_prof
         f"[profile original]\nendpoint_url = {store.get_endpoint()}\n"
         f"[profile copy]\nendpoint_url = {other_store.get_endpoint()}\n"
     )
+    for profile, profile_store in [("original", store), ("copy", other_store)]:
+        content = f"[default]\nendpoint_url = {profile_store.get_endpoint()}\n"
+        (tmp_path / f"{profile}.credentials").write_text(content)
     attach_writer("original").execute("CREATE TABLE items AS SELECT 0 AS id").close()
     with attach_writer("original"):
         for key in store.list_objects():

@@ -28,10 +28,11 @@ type VolumeKey = u128;
 type SharedIdentity = Arc<OnceLock<WriterIdentity>>;
 
 /// The variables that can select another store for one URL. A profile can name an endpoint.
-const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 6] = [
+const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 7] = [
     b"AWS_ENDPOINT_URL",
     b"AWS_PROFILE",
     b"AWS_CONFIG_FILE",
+    b"AWS_SHARED_CREDENTIALS_FILE",
     b"AZURE_STORAGE_ACCOUNT",
     b"AZURE_STORAGE_CONNECTION_STRING",
     b"AZURE_STORAGE_SERVICE_ENDPOINT",
