@@ -14,3 +14,6 @@ A new volume's URL must have no invisible character, which a paste from a web pa
 **Cost.** None. What an earlier release's `ATTACH`, Python or `copy` stored for `sales /` is at `sales`.
 
 **Test.** `tests/e2e/test_urls.py`, and the round trip in `crates/pailfs-url`.
+
+**A missing volume.** A reader printed a URL with an invisible character as if it were the right one. Its error now names that character, as a
+writer's does. The test is `test_missing_volume_names_an_invisible_character`.

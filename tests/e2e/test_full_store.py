@@ -131,6 +131,10 @@ def test_lower_retention_makes_room_for_itself(store, full_url, quota, tmp_path)
     assert export_files(full_url, tmp_path / "out") == NEWEST_FILES
 
 
+def test_retention_that_frees_nothing_names_the_remedy(full_url):
+    assert "pailfs retention URL 0s" in run_expecting_error("retention", full_url, "1h")
+
+
 def test_delete_makes_room_for_its_tombstone(store, full_url):
     run_successfully("delete", full_url, "--yes")
     assert list(store.list_objects()) == ["volume/manifest"]

@@ -58,6 +58,13 @@ def test_command_and_writer_name_the_same_cause(store, url, open_writer, tmp_pat
             open_writer(mistyped_url)
 
 
+def test_missing_volume_names_an_invisible_character(url, open_reader):
+    pasted_url = f"{url}\N{ZERO WIDTH SPACE}"
+    assert "U+200B" in run_expecting_error("verify", pasted_url)
+    with pytest.raises(pailfs.MountError, match=r"does not exist.*U\+200B"):
+        open_reader(pasted_url)
+
+
 def test_reader_takes_no_option_from_the_name_of_its_volume(url, open_reader, tmp_path):
     """In the path of an ATTACH, `%3F` before an option starts the query."""
     literal_url = f"{url}%3Fwriter=true"

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use pailfs_engine::{DiskCache, Options, Volume};
+use pailfs_engine::{DiskCache, Error, Options, Volume};
 use pailfs_store::{RetryPolicy, Store, StoreConnection, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::retention::parse_retention;
+use crate::start_mode::find_engine_error;
 
 const INITIAL_RETENTION_VARIABLE: &str = "PAILFS_INITIAL_RETENTION";
 /// For requests on manifests, leases and listings. Transfers of data wait for the sync timeout.
@@ -19,6 +20,15 @@ const COMMAND_RETRY_POLICY: RetryPolicy =
 /// Parses a URL without echoing it in the error, since a malformed one can hold credentials.
 pub fn parse_url(text: &str) -> Result<VolumeUrl> {
     Ok(text.parse()?)
+}
+
+/// Formats `error`. If a volume does not exist, names an invisible character of a URL argument.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let mut urls = std::env::args_os().filter_map(|text| parse_url(text.to_str()?).ok());
+    match (find_engine_error(error), urls.find_map(|url| url.describe_invisible_character())) {
+        (Some(Error::VolumeNotFound), Some(cause)) => format!("{error:#}; {cause}"),
+        _ => format!("{error:#}"),
+    }
 }
 
 /// Resolves the store's configuration, and loads the credentials. Sends no request to the store.

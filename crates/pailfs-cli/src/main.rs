@@ -166,7 +166,7 @@ fn main() -> ExitCode {
         Ok(exit_code) => exit_code,
         Err(error) => {
             // `eprintln` panics if standard error is a closed pipe.
-            drop(writeln!(io::stderr(), "error: {error:#}"));
+            drop(writeln!(io::stderr(), "error: {}", connection::format_error(&error)));
             match error.is::<WriterReplaced>() {
                 true => WRITER_REPLACED_EXIT_CODE.into(),
                 false => ExitCode::FAILURE,

@@ -77,6 +77,12 @@ impl VolumeUrl {
         Some(Self { prefix: self.prefix[..length].to_owned(), ..self.clone() })
     }
 
+    /// Returns an error text that names the first invisible character of the prefix, if there is one.
+    pub fn describe_invisible_character(&self) -> Option<String> {
+        let code_point = u32::from(self.prefix.chars().find(|c| is_invisible(*c))?);
+        Some(format!("its URL contains the invisible character U+{code_point:04X}; remove it"))
+    }
+
     /// Fails if the prefix looks like a query or a file name, or has an invisible character.
     /// Parsing accepts those, because a volume with such a name may exist.
     pub fn check_new_volume(&self) -> Result<(), UrlError> {
@@ -86,9 +92,8 @@ impl VolumeUrl {
             "its URL contains '?' or '#', but a volume URL has no query or fragment; set options \
              with variables such as AWS_REGION and AWS_ENDPOINT_URL"
                 .to_owned()
-        } else if let Some(character) = self.prefix.chars().find(|c| is_invisible(*c)) {
-            let code_point = u32::from(character);
-            format!("its URL contains the invisible character U+{code_point:04X}; remove it")
+        } else if let Some(cause) = self.describe_invisible_character() {
+            cause
         } else if let Some(extension) = extension
             && FILE_EXTENSIONS.iter().any(|known| known.eq_ignore_ascii_case(extension))
         {

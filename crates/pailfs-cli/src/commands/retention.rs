@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use humantime::format_duration;
 use pailfs_duration::{has_ambiguous_unit, parse_duration};
+use pailfs_engine::Error;
 use pailfs_engine::format::{Manifest, Settings};
 use serde_json::json;
 
@@ -65,8 +66,15 @@ pub async fn run_retention(Arguments { url, duration, min_age, json }: Arguments
             .await
             .and_then(|manifest| manifest.require_format_2("history").map(|()| manifest)),
     };
-    let Settings { retention, min_age, .. } =
-        manifest.with_context(|| format!("cannot {action} the retention of {url}"))?.settings;
+    let is_full = manifest.as_ref().is_err_and(Error::is_out_of_space);
+    let manifest = manifest.with_context(|| format!("cannot {action} the retention of {url}"));
+    let Settings { retention, min_age, .. } = match manifest {
+        Err(error) if is_full && duration != Some(Duration::ZERO) => bail!(
+            "{error:#}; restore points may not expire in a full store, so raise the quota, or \
+                 delete all of them with `pailfs retention URL 0s`"
+        ),
+        result => result?.settings,
+    };
     if json {
         let (retention, min_age) = (retention.as_secs_f64(), min_age.as_secs_f64());
         let fields = json!({"retention_seconds": retention, "min_age_seconds": min_age});

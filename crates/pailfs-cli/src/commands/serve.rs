@@ -24,7 +24,7 @@ use tokio::net::UnixListener;
 use tokio::task::JoinHandle;
 
 use super::daemon_arguments::DaemonArguments;
-use crate::connection::{create_volume, parse_url};
+use crate::connection::{create_volume, format_error, parse_url};
 use crate::election::{Election, elect_daemon, list_shared_addresses};
 use crate::metrics;
 use crate::output::format_json;
@@ -114,8 +114,9 @@ pub async fn run_serve(arguments: Arguments) -> Result<()> {
 fn describe_failure(error: &anyhow::Error) -> String {
     match find_engine_error(error) {
         Some(pailfs_engine::Error::VolumeNotFound) => format!(
-            "{error:#}; only a writer creates one: call open_writer, or end the path with \
-             ?writer=true (in a SQLAlchemy URL, %3Fwriter=true)"
+            "{}; only a writer creates one: call open_writer, or end the path with \
+             ?writer=true (in a SQLAlchemy URL, %3Fwriter=true)",
+            format_error(error)
         ),
         _ => format!("{error:#}"),
     }
