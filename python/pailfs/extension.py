@@ -10,7 +10,7 @@ import duckdb
 
 from .errors import MountError
 from .forking import FORK_LOCK
-from .sql import SettingValue, parse_boolean, quote_string
+from .sql import SettingValue, parse_boolean, quote_identifier, quote_string
 
 _EXTENSION_FILE_NAME = "pailfs.duckdb_extension"
 # Evaluated under the import lock, because the first use of `sysconfig` is not thread-safe.
@@ -41,9 +41,14 @@ def connect_with_extension(
     extension_path: str, config: Mapping[str, SettingValue]
 ) -> duckdb.DuckDBPyConnection:
     """Returns a new in-memory instance, which allows unsigned extensions only if `config` does."""
+    # DuckDB knows the extension's settings only after the LOAD.
+    own_names = [name for name in config if name.startswith("pailfs_")]
+    stock_config = {name: value for name, value in config.items() if name not in own_names}
     with FORK_LOCK:
-        root = duckdb.connect(":memory:", config={**config, "allow_unsigned_extensions": True})
+        root = duckdb.connect(":memory:", config=stock_config | {"allow_unsigned_extensions": True})
         root.execute(f"LOAD {quote_string(extension_path)}")
+    for name in own_names:
+        root.execute(f"SET GLOBAL {quote_identifier(name)} = {quote_string(str(config[name]))}")
     if not parse_boolean(root, config.get("allow_unsigned_extensions", False)):
         root.execute("SET allow_unsigned_extensions = false")
     return root

@@ -122,6 +122,13 @@ def test_async_threads_follow_threads(open_writer, open_reader, config, expected
         assert result.fetchall() == [(expected_count,)]
 
 
+def test_config_can_have_a_setting_of_the_extension(open_writer, open_reader):
+    config = {"PAILFS_max_wal_size": "1GB", "lock_configuration": True}
+    for connection in (open_writer(config=config).cursor(), open_reader(config=config)):
+        result = connection.execute("SELECT current_setting('pailfs_max_wal_size')")
+        assert result.fetchall() == [("1GB",)]
+
+
 def test_close_ends_all_threads_although_a_hook_keeps_its_connection(writer, start_python):
     process = start_python("""
         def count_threads():

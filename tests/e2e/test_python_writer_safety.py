@@ -112,7 +112,13 @@ def test_setting_that_skips_the_sync_or_the_wal_loses_no_commit(
 
 @pytest.mark.parametrize(
     "config",
-    [{"memory_limit": "many"}, {"access_mode": "READ_ONLY"}, {"lock_configuration": "maybe"}],
+    [
+        {"memory_limit": "many"},
+        {"access_mode": "READ_ONLY"},
+        {"lock_configuration": "maybe"},
+        {"pailfs_max_wal_size": "many"},
+        {"pailfs_unknown": 1},
+    ],
     ids=lambda config: next(iter(config)),
 )
 def test_invalid_config_fences_no_writer(writer, open_writer, open_reader, config):
