@@ -1,14 +1,18 @@
 #include "common/cancellation.hpp"
 
 #include "common/background_references.hpp"
+#include "common/thread_values.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/settings.hpp"
 
 namespace pailfs {
 namespace {
 
-thread_local weak_ptr<ClientContext> running_context;
-// A thread of DuckDB's pool works for `running_context` only during a task of it.
+weak_ptr<ClientContext> &GetRunningContext() {
+	return GetThreadValue<weak_ptr<ClientContext>, struct RunningContext>();
+}
+
+// A thread of DuckDB's pool works for that context only during a task of it.
 thread_local bool is_client_thread = false;
 thread_local idx_t task_depth = 0;
 thread_local idx_t exemption_depth = 0;
@@ -18,7 +22,7 @@ struct CancellationState : ClientContextState {
 		return *context.registered_state->GetOrCreate<CancellationState>("pailfs_cancellation");
 	}
 	void QueryBegin(ClientContext &context) override {
-		running_context = context.shared_from_this();
+		GetRunningContext() = context.shared_from_this();
 		is_client_thread = true;
 		initial_sigint_count = install_sigint_observer();
 	}
@@ -30,7 +34,7 @@ struct CancellationState : ClientContextState {
 		}
 	}
 	void OnTaskStart(ClientContext &context) override {
-		running_context = context.shared_from_this();
+		GetRunningContext() = context.shared_from_this();
 		task_depth++;
 	}
 	void OnTaskStop(ClientContext &) override {
@@ -51,7 +55,7 @@ void RegisterCancellationState(ClientContext &context) {
 }
 
 void EnableCancellation(ClientContext &context) {
-	running_context = context.shared_from_this();
+	GetRunningContext() = context.shared_from_this();
 	is_client_thread |= task_depth == 0;
 	install_sigint_observer();
 }
@@ -61,7 +65,7 @@ bool IsInsideTask() {
 }
 
 shared_ptr<ClientContext> FindRunningContext() {
-	return is_client_thread || task_depth > 0 ? running_context.lock() : nullptr;
+	return is_client_thread || task_depth > 0 ? GetRunningContext().lock() : nullptr;
 }
 
 bool IsRunningTask() {
@@ -87,7 +91,7 @@ bool IsQueryInterrupted() {
 	if (IsBackgroundWorkAbandoned()) {
 		return true;
 	}
-	auto context = running_context.lock();
+	auto context = GetRunningContext().lock();
 	return context &&
 	       (context->IsInterrupted() || count_sigints() > CancellationState::Get(*context).initial_sigint_count);
 }

@@ -2,6 +2,7 @@
 
 #include "common/adbc_statements.hpp"
 #include "common/host_calls.hpp"
+#include "common/thread_values.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "patches/adbc_scripts.hpp"
 #include "patches/adbc_streams.hpp"
@@ -29,7 +30,9 @@ atomic<decltype(ArrowArrayStream::get_next)> read_bound_batch;
 // `StatementSetSqlQuery` passes its statement to no function. But it releases that statement's stream between its calls
 // of the next two, so the first gives a stream to each statement, and the second finds the one without.
 // This is a stack, because the release of a stream can run another query.
-thread_local vector<DuckDBAdbcConnectionWrapper *> preparing_connections;
+auto &GetPreparingConnections() {
+	return GetThreadValue<vector<DuckDBAdbcConnectionWrapper *>, struct PreparingConnections>();
+}
 
 void ReleasePlaceholder(ArrowArrayStream *stream) {
 	stream->release = nullptr;
@@ -38,7 +41,7 @@ void ReleasePlaceholder(ArrowArrayStream *stream) {
 void MaterializeStreams(DuckDBAdbcConnectionWrapper *connection) {
 	reinterpret_cast<decltype(&MaterializeStreams)>(stock_materialization.load())(connection);
 	if (IsAddressInFunction(__builtin_return_address(0), SET_QUERY_SYMBOL_PREFIX)) {
-		preparing_connections.push_back(connection);
+		GetPreparingConnections().push_back(connection);
 		ScanStatements(*connection, [](AdbcStatementLayout &statement) {
 			if (!statement.bound_stream.release) {
 				statement.bound_stream.release = ReleasePlaceholder;
@@ -69,10 +72,13 @@ struct PreparingStatement {
 };
 
 // The statements that must have a query once the driver has destroyed the key.
-thread_local unordered_map<duckdb_extracted_statements, PreparingStatement> preparing_statements;
+auto &GetPreparingStatements() {
+	return GetThreadValue<unordered_map<duckdb_extracted_statements, PreparingStatement>, struct PreparingStatements>();
+}
 
 idx_t ExtractStatements(duckdb_connection connection, const char *query, duckdb_extracted_statements *statements) {
 	PreparingStatement current;
+	auto &preparing_connections = GetPreparingConnections();
 	if (!preparing_connections.empty() && IsAddressInFunction(__builtin_return_address(0), SET_QUERY_SYMBOL_PREFIX)) {
 		current.connection = preparing_connections.back();
 		ScanStatements(*current.connection, [&](AdbcStatementLayout &statement) {
@@ -90,7 +96,7 @@ idx_t ExtractStatements(duckdb_connection connection, const char *query, duckdb_
 	if (current.statement && duckdb_extract_statements_error(*statements)) {
 		SetFailedQuery(*current.statement);
 	} else if (current.statement && statement_count > 1) {
-		preparing_statements[*statements] = current;
+		GetPreparingStatements()[*statements] = current;
 	}
 	if (current.statement) {
 		RecordAdbcQuery(*current.connection, *current.statement,
@@ -100,7 +106,7 @@ idx_t ExtractStatements(duckdb_connection connection, const char *query, duckdb_
 }
 
 void DestroyExtractedStatements(duckdb_extracted_statements *statements) {
-	if (auto entry = preparing_statements.extract(statements ? *statements : nullptr)) {
+	if (auto entry = GetPreparingStatements().extract(statements ? *statements : nullptr)) {
 		ScanStatements(*entry.mapped().connection, [&](AdbcStatementLayout &statement) {
 			if (&statement == entry.mapped().statement && !statement.query) {
 				SetFailedQuery(statement);

@@ -1,5 +1,6 @@
 #include "patches/segment_flushes.hpp"
 
+#include "common/thread_values.hpp"
 #include "common/volume_files.hpp"
 #include "duckdb/storage/checkpoint/string_checkpoint_state.hpp"
 #include "duckdb/storage/statistics/numeric_stats.hpp"
@@ -56,7 +57,7 @@ struct CompressionWrapper {
 	                                                          unique_ptr<AnalyzeState> analysis) {
 		if (HasPailfsStorage(data.GetStorageManager().GetAttached())) {
 			// A thread finishes the compression of a column before it starts another.
-			thread_local unique_ptr<SegmentForwarder> forwarder;
+			auto &forwarder = GetThreadValue<unique_ptr<SegmentForwarder>, CompressionWrapper>();
 			forwarder = make_uniq<SegmentForwarder>(data.GetCheckpointState());
 			data = ColumnDataCheckpointData(*forwarder, data.GetColumnData(), data.GetDatabase(), data.GetRowGroup(),
 			                                data.GetStorageManager());

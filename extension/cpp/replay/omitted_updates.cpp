@@ -1,5 +1,6 @@
 #include "replay/omitted_updates.hpp"
 
+#include "common/thread_values.hpp"
 #include "common/undo_entries.hpp"
 #include "duckdb/transaction/update_info.hpp"
 #include "private_members.hpp"
@@ -18,7 +19,7 @@ atomic<UpdateSegment::statistics_update_function_t> update_string_statistics;
 idx_t CopyUpdatedStrings(UpdateSegment *segment, SegmentStatistics &statistics, UnifiedVectorFormat &update,
                          idx_t count, SelectionVector &selection) {
 	auto valid_count = update_string_statistics.load()(segment, statistics, update, count, selection);
-	thread_local vector<string_t> copies;
+	auto &copies = GetThreadValue<vector<string_t>, struct UpdatedStrings>();
 	for (idx_t index = 0; index < valid_count; index++) {
 		auto row = update.sel->get_index(selection.get_index(index));
 		copies.resize(MaxValue<idx_t>(copies.size(), row + 1));

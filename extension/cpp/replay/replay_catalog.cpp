@@ -1,6 +1,7 @@
 #include "replay/replay_catalog.hpp"
 
 #include "common/tables.hpp"
+#include "common/thread_values.hpp"
 #include "duckdb/catalog/catalog_entry/duck_table_entry.hpp"
 #include "duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
@@ -14,7 +15,9 @@ namespace pailfs {
 namespace {
 
 // The volumes in whose catalogs this thread has found an entry since it last bound a statement.
-thread_local identifier_set_t used_catalogs;
+identifier_set_t &GetUsedCatalogs() {
+	return GetThreadValue<identifier_set_t, struct UsedCatalogs>();
+}
 
 SchemaCatalogEntry &GetSystemSchema(DatabaseInstance &instance) {
 	return Catalog::GetSystemCatalog(instance).GetSchema(CatalogTransaction::GetSystemTransaction(instance),
@@ -38,12 +41,12 @@ bool HasUnboundIndex(AttachedDatabase &database) {
 
 void ReplayCatalog::RecordCatalogUse(optional_ptr<CatalogEntry> entry) {
 	if (entry && !entry->internal && !ReplayManager::GetReplayedDatabase()) {
-		used_catalogs.insert(entry->ParentCatalog().GetName());
+		GetUsedCatalogs().insert(entry->ParentCatalog().GetName());
 	}
 }
 
 void ReplayCatalog::RequireRebindIfUnregistered(StatementProperties &properties) {
-	for (auto &name : std::exchange(used_catalogs, {})) {
+	for (auto &name : std::exchange(GetUsedCatalogs(), {})) {
 		if (properties.read_databases.count(name) + properties.modified_databases.count(name) == 0) {
 			properties.always_require_rebind = true;
 		}
