@@ -15,13 +15,14 @@ memory, and the writer's state stayed `ok`. An independent tester (a model) foun
 | Stop commits at the limit until the blocker ends | A forgotten connection stops the ingest for good, and a program with one thread waits for itself |
 | Cancel every blocker at the limit at once | Two connections that each load a large table would cancel each other |
 | Check the limit after the commit, in the automatic checkpoint | One large commit, or the commits of other connections during the wait, pass it |
-| **Check before each commit, wait for young blockers, and cancel the others** | Chosen |
+| **Check before each commit, wait for running blockers, and then cancel them** | Chosen |
 
 A commit that would exceed the limit commits by a checkpoint, so the bound does not depend on a successful cancellation. If a blocker
 ignores its interrupt, or an unbound index prevents checkpoints, that commit fails. Concurrent commits can each pass the check, so the WAL
 can exceed the limit by one commit for each connection.
 
-The grace period is 10 s, since an unfetched result gets 5 s and then 3 s to complete into a larger buffer. A commit above
+The grace period of a query is 10 s, since an unfetched result gets 5 s and then 3 s to complete into a larger buffer. That of a write
+transaction is [30 s](bugs/parallel-backfill-cancels-itself.md). Both count from the start of the commit's wait. A commit above
 `checkpoint_threshold` waits 60 s for running statements. It does not wait for ever, because the statement can be a function that waits for it.
 
 ## Which size
@@ -55,7 +56,7 @@ exists because a backfill beside a fast ingest cannot finish below any fixed lim
 
 ## Cost
 
-The commit that reaches the limit waits up to 10 s, and new transactions of the writer wait with it. A first version ended that
+The commit that reaches the limit waits up to 10 s for a query and 30 s for a write transaction, and new transactions of the writer wait with it. A first version ended that
 pause for each cancellation. Under 14 connections with slow transactions, new ones then joined the blockers, and were cancelled when under 1 s old.
 It waits not at all for a blocker that has been idle for 5 s. Below the limit, each commit reads one setting.
 

@@ -173,6 +173,22 @@ def test_chain_of_overlapping_transactions_keeps_the_limit(sql_writer):
         commit_within_limit(sql_writer, commit_count=1)
 
 
+def test_old_write_transaction_can_commit_while_another_commit_waits(attach, sql_writer):
+    """As in a parallel backfill. It runs for longer than a query could."""
+    connection = open_connection(sql_writer, "BEGIN; UPDATE items SET id = -1 WHERE id = 5")
+    with ThreadPoolExecutor() as pool:
+        updates = pool.submit(open_connection, sql_writer, f"{UPDATE};" * COMMIT_COUNT)
+        deadline = time.monotonic() + 13
+        while time.monotonic() < deadline:
+            fetch_row(connection, "SELECT sleep_ms(100)")
+        assert not updates.done()
+        connection.commit()
+        updates.result()
+    wait_for_writer(reader := attach("reader"), sql_writer)
+    query = "SELECT min(value), (SELECT min(id) FROM items) FROM counters"
+    assert fetch_row(reader, query) == (COMMIT_COUNT, -1)
+
+
 def test_repeated_schema_changes_do_not_starve_commits(sql_writer):
     """Each client repeats its cancelled transaction, which must wait for the checkpoint."""
     is_finished = threading.Event()
@@ -183,7 +199,7 @@ def test_repeated_schema_changes_do_not_starve_commits(sql_writer):
             with suppress(duckdb.Error):
                 fetch_row(connection, f"BEGIN; CREATE TABLE model_{index} (id INT); SELECT 1")
                 has_started.set()
-                while not is_finished.wait(0.1):
+                while not is_finished.wait(6):
                     fetch_row(connection, "SELECT count(*) FROM notes")
             connection.rollback()
 
@@ -192,8 +208,8 @@ def test_repeated_schema_changes_do_not_starve_commits(sql_writer):
             for index in range(3):
                 pool.submit(repeat_transaction, index, has_started := threading.Event())
                 assert has_started.wait(60)
-                # With different ages, the transactions are cancelled one at a time.
-                time.sleep(0.5)
+                # With different idle times, each is repeated before the next one's cancellation.
+                time.sleep(2)
             commit_within_limit(sql_writer, commit_count=9)
         finally:
             is_finished.set()

@@ -17,8 +17,11 @@ const LIMIT_THRESHOLD_COUNT: u64 = 4;
 const MIN_DEFAULT_LIMIT_BYTES: u64 = 64 << 20;
 /// An explicit transaction that has been idle for this long is cancelled without a wait.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
-/// A transaction can reach this age. It exceeds the time that `idle_results` gives a result.
+/// A commit waits this long for a running blocker, whatever its age. It exceeds the time that
+/// `idle_results` gives a result.
 const GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// The grace period of a write transaction, which cannot run on a reader instead.
+const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(30);
 /// The grace period beside a commit above `checkpoint_threshold`, whose latency matters less.
 const LARGE_COMMIT_GRACE_PERIOD: Duration = Duration::from_secs(60);
 /// A commit is refused if a blocker still runs this long after the grace period.
@@ -43,6 +46,11 @@ impl LimitedCommit {
         if self.is_large { LARGE_COMMIT_GRACE_PERIOD } else { GRACE_PERIOD }
     }
 
+    fn get_blocker_timeout(self, blocker: &Blocker) -> Duration {
+        let minimum = if blocker.is_read_only { GRACE_PERIOD } else { WRITE_GRACE_PERIOD };
+        self.get_grace_period().max(minimum)
+    }
+
     /// Whether new transactions wait whatever the age of the blockers, which they would join.
     pub(super) fn should_pause(self, waited: Duration) -> bool {
         waited + GRACE_PERIOD >= self.get_grace_period()
@@ -52,10 +60,7 @@ impl LimitedCommit {
     pub(super) fn find_cancellation(self, waited: Duration, blocker: &Blocker) -> Option<Error> {
         let has_expired =
             blocker.is_between_statements && blocker.idle_duration >= MAX_IDLE_DURATION;
-        // A result that waits for a fetch can still complete into a larger buffer.
-        let should_wait =
-            (self.is_large || blocker.has_open_result) && waited < self.get_grace_period();
-        let is_too_old = blocker.age >= GRACE_PERIOD && !should_wait;
+        let is_too_old = blocker.age >= GRACE_PERIOD && waited >= self.get_blocker_timeout(blocker);
         (!blocker.is_ending && (has_expired || is_too_old)).then(|| {
             let message = format!(
                 "{} was cancelled, and none of its changes is saved, because it prevented a checkpoint \
@@ -71,7 +76,7 @@ impl LimitedCommit {
 
     /// Returns the commit's own error, if `blocker` has not ended although it has been cancelled.
     pub(super) fn find_refusal(self, waited: Duration, blocker: &Blocker) -> Option<Error> {
-        let is_timed_out = waited >= self.get_grace_period() + CANCELLATION_TIMEOUT;
+        let is_timed_out = waited >= self.get_blocker_timeout(blocker) + CANCELLATION_TIMEOUT;
         (is_timed_out && blocker.age >= CANCELLATION_TIMEOUT).then(|| {
             let message = format!(
                 "this commit would exceed the WAL's limit of {}, and {} prevents a checkpoint, and has \
@@ -150,6 +155,10 @@ mod tests {
     const LARGE_COMMIT: LimitedCommit = LimitedCommit { is_large: true, ..SMALL_COMMIT };
 
     fn create_statement(age_seconds: u64) -> Blocker {
+        Blocker { is_read_only: true, ..create_change(age_seconds) }
+    }
+
+    fn create_change(age_seconds: u64) -> Blocker {
         Blocker { age: Duration::from_secs(age_seconds), ..Blocker::default() }
     }
 
@@ -171,8 +180,12 @@ mod tests {
             (SMALL_COMMIT, 0, idle(4), false),
             (SMALL_COMMIT, 0, idle(5), true),
             (LARGE_COMMIT, 0, idle(5), true),
-            (SMALL_COMMIT, 9, create_statement(9), false),
-            (SMALL_COMMIT, 0, create_statement(10), true),
+            (SMALL_COMMIT, 0, Blocker { is_read_only: false, ..idle(5) }, true),
+            (SMALL_COMMIT, 9, create_statement(600), false),
+            (SMALL_COMMIT, 10, create_statement(10), true),
+            (SMALL_COMMIT, 29, create_change(600), false),
+            (SMALL_COMMIT, 30, create_change(30), true),
+            (LARGE_COMMIT, 59, create_change(600), false),
             (SMALL_COMMIT, 10, create_statement(9), false),
             (SMALL_COMMIT, 9, result(), false),
             (SMALL_COMMIT, 10, result(), true),
@@ -194,6 +207,10 @@ mod tests {
         let cases =
             [(SMALL_COMMIT, 19), (SMALL_COMMIT, 20), (LARGE_COMMIT, 69), (LARGE_COMMIT, 70)];
         assert_eq!(cases.map(is_refused), [false, true, false, true]);
+        let refusals = [39, 40].map(|seconds| {
+            SMALL_COMMIT.find_refusal(Duration::from_secs(seconds), &create_change(600)).is_some()
+        });
+        assert_eq!(refusals, [false, true]);
     }
 
     #[test]
