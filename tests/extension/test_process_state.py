@@ -33,7 +33,8 @@ def test_forked_child_of_an_idle_attachment_exits_normally(
 
 
 def test_close_during_a_blocked_replay_unlocks_local_files(store, attach, key_writer, tmp_path):  # noqa: F811
-    path = tmp_path / "local.duckdb"
+    """The cancelled replay logs nothing: the CLI's log storage crashes after the shell's end."""
+    path, log_path = tmp_path / "local.duckdb", tmp_path / "log.csv"
     source = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'a'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
 
     def is_unlocked():
@@ -41,6 +42,10 @@ def test_close_during_a_blocked_replay_unlocks_local_files(store, attach, key_wr
         return subprocess.run(command, capture_output=True).returncode == 0
 
     reader = attach_reader(attach).execute(f"ATTACH '{path}' AS scratch")
+    reader.execute(
+        f"CALL enable_logging(level = 'warning', storage_path = '{log_path}', "
+        "storage_buffer_size = 0); SELECT write_log('before the close', level := 'warning')"
+    ).fetchall()
     assert not is_unlocked()
     with block_replay(store, key_writer):
         [(version,)] = key_writer.execute("SELECT pailfs_version('db')").fetchall()
@@ -50,6 +55,8 @@ def test_close_during_a_blocked_replay_unlocks_local_files(store, attach, key_wr
             reader.execute(f"SELECT pailfs_wait_for_version('db', {version})").fetchall()
         reader.close()
         wait_until(is_unlocked, timeout=20)
+    log = log_path.read_text()
+    assert "before the close" in log and "advancing the reader" not in log
 
 
 def test_other_copy_of_the_extension_does_not_take_a_volume_back(

@@ -254,7 +254,10 @@ uint64_t ReplicaPool::GetMemoryLimit() const {
 }
 
 void ReplicaPool::LogWarning(rust::Str message) const {
-	DUCKDB_LOG_WARNING(instance, "%s", string(message));
+	// A host's log storage, such as the CLI's, can refer to state that the host destroys with its instance.
+	if (!IsBackgroundWorkAbandoned()) {
+		DUCKDB_LOG_WARNING(instance, "%s", string(message));
+	}
 }
 
 } // namespace pailfs

@@ -147,9 +147,12 @@ impl Worker {
         state.consecutive_failure_count =
             if result.is_ok() { 0 } else { state.consecutive_failure_count + 1 };
         state.last_error = result.clone().err();
+        // A stop fails the running round, and an exiting host may have destroyed its log.
+        let may_warn = !state.is_stopped;
         drop(state);
         self.follower.state_changed.notify_all();
-        if read_clock() >= self.next_warning_at
+        if may_warn
+            && read_clock() >= self.next_warning_at
             && let Ok(Some(warning)) = self.follower.find_warning()
         {
             self.next_warning_at = read_clock() + WARNING_INTERVAL;
