@@ -24,7 +24,9 @@ serial phases with 16 workers, although the tests mostly wait, and it compiled D
 ## Measurements
 
 All are from a machine with 32 cores that seven other builds and test runs kept saturated, at a load average of 100 to 190. They
-show what the gate withstands. Its time on an idle machine was not measured here.
+show what the gate withstands.
+
+On the idle machine, two whole runs from a clean clone took 18:48 and 19:37, with 320 and 334 CPU-minutes. The first used 30 GB of disk at its peak.
 
 | Step | Result |
 |---|---|
@@ -55,6 +57,11 @@ Their rotation separates the three passes of the largest test in time. Deleting 
   refusals are now due 6 s after the store's last reply, and the other three faults keep their start and their 6 s. With eight copies on two cores,
   the last download ended up to 3.9 s after the fault's start, and the refusals came 6.4 s after that start. On MinIO, each poll also read
   `owner` successfully, so the store alternated between reachable and unreachable. That key is now cut off too.
+- **The scan-isolation test** had found [a fault of the prefetch](bugs/scan-downloads-blocks-twice.md), which needed saturated cores.
+- **The test of an outage in `verify`** assumed one record of the rollback. The heartbeat had become a second, whose check raced the outage.
+  Delaying that read failed the test. It now deletes the heartbeat.
+- **The test of a snapshot without a lease** polled a path below the snapshot that it expects to expire, and once got that `EIO` early. It had
+  passed 20 rounds. Polling without a pause failed 9 of 12 runs. It now polls the status, and passed 60 of 60.
 - **SIGSTOP is asynchronous.** Most tests that continued at once now wait until every thread has stopped.
 
 Most remaining sleeps are the duration of a fault, or give a wrong result time to appear. Under load the latter test less, but cannot fail.
@@ -62,6 +69,7 @@ Waiting for two polls of a damaged manifest was tried, and is wrong: a reader th
 
 ## What remains
 
+- On two cores, the gate's CPU time alone takes over 160 minutes (computed).
 - A test can still observe another test's processes: `pailfs status` waits 5 s for each paused mount of the machine.
 - Debian's packages are not pinned, nor are the build requirements of the wheel.
 - Under contention for the disk, the longest test has a margin of only 130 s.

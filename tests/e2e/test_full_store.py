@@ -90,10 +90,16 @@ def test_snapshot_without_a_lease_expires_when_it_is_superseded(
     wait_until(lambda: reader.get_status()["epoch"] == VERSION_COUNT + 1)
     with (reader.latest / "x.duckdb").open("rb", buffering=0) as stream:
         write_file(writer.latest / "other", b"content")
-        wait_until(lambda: (reader.latest / "other").exists())
+        # A lookup below `latest` could race the expiry, and fail too.
+        wait_until(lambda: "other" in reader.get_status()["files"])
         with pytest.raises(OSError, match="Input/output error"):
             stream.readall()
     assert "has expired" in reader.get_status()["last_read_error"]
+    # Each further version would expire the newest snapshot too.
+    writer.unmount()
+    last_version = get_status(full_url)["manifest_version"]
+    wait_until(lambda: reader.get_status()["manifest_version"] == last_version)
+    assert (reader.latest / "other").read_bytes() == b"content"
     assert (reader.latest / "x.duckdb").read_bytes() == NEWEST_FILES["x.duckdb"]
 
 
