@@ -63,3 +63,9 @@ It waits not at all for a blocker that has been idle for 5 s. Below the limit, e
 A second version still ended the pause for the rollback of a schema change, and so [starved commits](bugs/repeated-schema-changes-starve-commits.md).
 
 **Tests:** `tests/extension/test_wal_limit.py`.
+
+## Open: the grace period restarts with each commit
+
+A client that interrupted each commit after 8 s never reached the grace period, so a running blocker survived and 7 of 7 commits failed, in three
+runs. Counting from the blocker's own start had let about 800 succeed, but cancelled a parallel backfill. The wait should count from the first
+commit that has reached the limit since the last checkpoint. That is not built.

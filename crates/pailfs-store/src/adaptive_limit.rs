@@ -6,7 +6,8 @@
 //! is no limit until about half of the requests are throttled, and the limit has two modes:
 //!
 //! - **Converging**, it falls by one for each throttled request, and rises by one for 7 to 20
-//!   successes. So 1.05 to 1.15 times the store's limit is sent. Below one, requests are paced.
+//!   successes. So 1.05 to 1.15 times the store's limit is sent, and up to 1.5 times with the
+//!   periodic tests of a higher rate. Below one, requests are paced.
 //! - **Growing**, it rises by one for each success. This follows if paced requests are throttled
 //!   too, or after 30 s of converging, and ends like the state without a limit.
 //!
