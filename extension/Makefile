@@ -32,9 +32,10 @@ INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/
 LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*/*.cpp))
-# ThreadSanitizer must see the bridge's reference counting, so this object overrides Cargo's.
+BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs)
+# ThreadSanitizer must see the bridges' reference counting, so these objects override Cargo's.
 ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
-OBJECTS += $(BUILD)/generated-bridge.o
+OBJECTS += $(BRIDGES:%=$(BUILD)/generated/%.o)
 endif
 
 # Appends the metadata that DuckDB checks before it loads a file: eight fields, and no signature.
@@ -70,13 +71,13 @@ $(OUTPUT)/pailfs.inputs: FORCE
 	mkdir -p $(@D)
 	echo $(DUCKDB_VERSION) $(BUILD) | cmp --silent - $@ || echo $(DUCKDB_VERSION) $(BUILD) >$@
 
-$(BUILD)/%.o: cpp/%.cpp src/bridge.rs $(DUCKDB_MARKER) | $(RUST_LIBRARY)
+$(BUILD)/%.o: cpp/%.cpp $(BRIDGES) $(DUCKDB_MARKER) | $(RUST_LIBRARY)
 	mkdir -p $(@D)
 	$(COMPILE) -Wall -Wno-deprecated-declarations $(INCLUDES) -MD -MP -c $< -o $@
 
-$(BUILD)/generated-bridge.o: $(RUST_LIBRARY)
+$(BUILD)/generated/%.o: $(RUST_LIBRARY)
 	mkdir -p $(@D)
-	$(COMPILE) $(INCLUDES) -c $(CARGO_TARGET_DIR)/cxxbridge/pailfs-extension/src/bridge.rs.cc -o $@
+	$(COMPILE) $(INCLUDES) -c $(CARGO_TARGET_DIR)/cxxbridge/pailfs-extension/$*.cc -o $@
 
 # An empty library whose long name the loader replaces with the host's path.
 $(BUILD)/placeholder.so:
