@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 11;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -154,6 +154,12 @@ pub enum Request {
     },
     /// Returns once the file's writes are durable in the bucket.
     Sync {
+        /// The file.
+        handle: u64,
+    },
+    /// Leaves the file's writes to the next sync of any file, as a close does. So no version has a
+    /// later change without them.
+    Flush {
         /// The file.
         handle: u64,
     },

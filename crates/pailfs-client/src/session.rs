@@ -43,8 +43,8 @@ pub struct Session {
 }
 
 fn is_file_change(request: &Request) -> bool {
-    use Request::{Close, SetSize, Sync, Write};
-    matches!(request, Write { .. } | SetSize { .. } | Sync { .. } | Close { .. })
+    use Request::{Close, Flush, SetSize, Sync, Write};
+    matches!(request, Write { .. } | Flush { .. } | SetSize { .. } | Sync { .. } | Close { .. })
 }
 
 fn create_hello(address: &DaemonAddress, session_id: Option<u64>) -> Request {

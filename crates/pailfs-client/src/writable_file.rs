@@ -97,6 +97,12 @@ impl WritableFile {
         self.send_change(&Request::Sync { handle: self.handle })
     }
 
+    /// Orders the writes so far before every later change of the volume, and waits for no upload.
+    pub fn flush(&self) -> Result<()> {
+        self.send_appends(&mut self.end.lock())?;
+        self.send_change(&Request::Flush { handle: self.handle })
+    }
+
     fn send_appends(&self, end: &mut FileEnd) -> Result<()> {
         let unsent_bytes = std::mem::take(&mut end.unsent_bytes);
         self.send_write(end.sent_size, &unsent_bytes)

@@ -90,6 +90,11 @@ pub trait File: Send + Sync {
     fn sync(&self) -> Result<()> {
         report_read_only()
     }
+
+    /// Makes the next sync of any file publish the writes so far, in the same version as its own.
+    fn flush(&self) -> Result<()> {
+        report_read_only()
+    }
 }
 
 /// A position for buffered sequential reads of a file that does not change meanwhile.

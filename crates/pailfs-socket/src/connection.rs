@@ -172,10 +172,16 @@ impl Connection {
 }
 
 fn is_change(request: &Request) -> bool {
-    use Request::{Close, CloseWriter, Fence, SetSize, Sync, Write};
+    use Request::{Close, CloseWriter, Fence, Flush, SetSize, Sync, Write};
     matches!(
         request,
-        Fence { .. } | Write { .. } | SetSize { .. } | Sync { .. } | Close { .. } | CloseWriter
+        Fence { .. }
+            | Write { .. }
+            | SetSize { .. }
+            | Sync { .. }
+            | Flush { .. }
+            | Close { .. }
+            | CloseWriter
     )
 }
 
@@ -256,6 +262,7 @@ async fn run_request(
         }
         Request::SetSize { handle, size } => change_file(handle, FileChange::SetSize(size)).await,
         Request::Sync { handle } => change_file(handle, FileChange::Sync).await,
+        Request::Flush { handle } => change_file(handle, FileChange::Flush).await,
         Request::RemoveFile { name } => writer::remove_file(server, &name).into(),
         Request::RenameFile { name, new_name } => {
             writer::rename_file(server, &name, &new_name).into()

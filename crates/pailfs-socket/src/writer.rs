@@ -20,6 +20,7 @@ pub(crate) enum FileChange {
     Write(u64, Bytes),
     SetSize(u64),
     Sync,
+    Flush,
 }
 
 impl FileChange {
@@ -28,6 +29,7 @@ impl FileChange {
             Self::Write(offset, data) => file.write_at(offset, data).await,
             Self::SetSize(size) => file.set_size(size).await,
             Self::Sync => file.sync().await,
+            Self::Flush => file.flush().await,
         };
         result.map_err(convert_error)
     }

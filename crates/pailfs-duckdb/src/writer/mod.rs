@@ -202,6 +202,10 @@ impl File for WritableFile {
     fn sync(&self) -> Result<()> {
         WritableFile::sync(self)
     }
+
+    fn flush(&self) -> Result<()> {
+        WritableFile::flush(self)
+    }
 }
 
 /// The writer's files before DuckDB opens them. No position is ever compared with them.

@@ -88,6 +88,10 @@ impl File for VerifiedFile {
     fn sync(&self) -> Result<()> {
         self.file.sync()
     }
+
+    fn flush(&self) -> Result<()> {
+        self.file.flush()
+    }
 }
 
 fn describe_failure(error: Error) -> Error {

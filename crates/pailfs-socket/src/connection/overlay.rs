@@ -141,7 +141,10 @@ impl OverlayServer {
             Request::PrefetchLookup { file: ScannedFile::Writable { name }, offsets } => {
                 self.prefetch_blocks(&name, None, &offsets)
             }
-            Request::Sync { .. } | Request::Close { .. } | Request::CloseWriter => acknowledge(()),
+            Request::Sync { .. }
+            | Request::Flush { .. }
+            | Request::Close { .. }
+            | Request::CloseWriter => acknowledge(()),
             _ => Result::<()>::Err(describe_invalid_request("an overlay has only files")).into(),
         })
     }
