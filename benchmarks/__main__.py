@@ -46,10 +46,19 @@ from benchmarks import (
 )
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report, print_targets
+from benchmarks.traffic import measure as traffic
+from benchmarks.traffic.options import (
+    add_traffic_arguments,
+    build_traffic_options,
+    parse_positive_number,
+)
 from testkit.mount import REPOSITORY_ROOT
 
 BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "dashboard": dashboard.measure_dashboard,
+    "tenants": traffic.measure_tenants,
+    "sliding": traffic.measure_sliding,
+    "rollups": traffic.measure_rollups,
     "cache-miss": cache_miss.measure_cache_miss,
     "shared-cache": shared_cache.measure_shared_cache,
     "peer-throughput": peer_throughput.measure_peer_throughput,
@@ -82,6 +91,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "reader-overhead": reader_overhead.measure_reader_overhead,
 }
 _GROUPS = {
+    "traffic": ["tenants", "sliding", "rollups"],
     "cache": ["cache-miss", "shared-cache", "peer-throughput"],
     "readers": [
         "database-shape",
@@ -101,12 +111,6 @@ def _parse_name(text: str) -> str:
     return text
 
 
-def _parse_scale(text: str) -> float:
-    if not float(text) > 0:
-        raise argparse.ArgumentTypeError(f"expected a positive number, got {text!r}")
-    return float(text)
-
-
 def _parse_arguments() -> argparse.Namespace:
     summaries = [
         f"  {name:12} {(function.__doc__ or '').splitlines()[0]}"
@@ -121,8 +125,8 @@ def _parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     work_directory = REPOSITORY_ROOT / "target/benchmark"
     add("names", metavar="NAME", nargs="*", type=_parse_name, help="default: all")
-    add("--scale", type=_parse_scale, help="multiplies data sizes")
-    add("--time-scale", type=_parse_scale, help="multiplies durations and sample counts")
+    add("--scale", type=parse_positive_number, help="multiplies data sizes")
+    add("--time-scale", type=parse_positive_number, help="multiplies durations and sample counts")
     add("--quick", action="store_true", help=f"both scales default to {_QUICK_SCALE}, not 1")
     add("--repeats", type=int, default=3, help="runs of each single-shot measurement (default: 3)")
     add(
@@ -138,6 +142,7 @@ def _parse_arguments() -> argparse.Namespace:
     add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")
     add("--store-dir", type=Path, help="the store's objects (default: the scratch directory)")
     add("--output-dir", type=Path, help="results.json and histories (default: WORK_DIR/results)")
+    add_traffic_arguments(parser)
     return parser.parse_args()
 
 
@@ -156,6 +161,7 @@ def _build_options(arguments: argparse.Namespace) -> Options:
         scratch_directory=arguments.scratch_dir.resolve(),
         store_directory=(arguments.store_dir or arguments.scratch_dir).resolve(),
         output_directory=(arguments.output_dir or arguments.work_dir / "results").resolve(),
+        traffic=build_traffic_options(arguments),
     )
 
 
@@ -199,6 +205,8 @@ def main() -> int:
     if len(reports) > 1:
         print_targets(reports)
     print(f"Wrote {results_path}", file=sys.stderr)
+    for summary in filter(None, (report.summary for report in reports)):
+        print(summary)
     return 1 if any(report.error for report in reports) else 0
 
 

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from benchmarks.traffic.options import TrafficOptions
 from testkit.mount import Mount
 from testkit.store import Store
 from zinfandel.checker import find_wrong_answers
@@ -43,6 +44,7 @@ class Options:
     scratch_directory: Path
     store_directory: Path
     output_directory: Path
+    traffic: TrafficOptions
 
     def scale_size(self, size: int) -> int:
         """Return `size` times `scale`, at least 1."""

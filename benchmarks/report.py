@@ -43,6 +43,8 @@ class Report:
     targets: list[Target] = field(default_factory=list)
     details: dict[str, Any] = field(default_factory=dict)
     error: str | None = None
+    # The main figure, in one line.
+    summary: str | None = None
 
     def add_sample(self, metric: str, subject: str, value: float, unit: str) -> None:
         """Record one run's value of a figure."""

@@ -11,9 +11,9 @@ from testkit.mount import REPOSITORY_ROOT
 pytestmark = pytest.mark.release
 
 
-def run_benchmark(tmp_path, name, metric):
+def run_benchmark(tmp_path, name, metric, *arguments):
     command = [sys.executable, "-m", "benchmarks", name, "--no-peers", "--repeats=1"]
-    command += ["--scale=0.002", "--time-scale=0.03"]
+    command += ["--scale=0.002", "--time-scale=0.03", *arguments]
     command += [f"--work-dir={tmp_path}", f"--scratch-dir={tmp_path / 'scratch'}"]
     result = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
@@ -57,3 +57,21 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
 )
 def test_benchmark_reports_each_subject(tmp_path, name, metric, subjects):
     assert run_benchmark(tmp_path, name, metric)["measurements"][metric].keys() >= subjects
+
+
+@pytest.mark.parametrize("name", ["tenants", "sliding", "rollups"])
+def test_traffic_benchmark_checks_both_interfaces(tmp_path, name):
+    report = run_benchmark(tmp_path, name, "CPU per request", "--rate=20", "--readers=2")
+    assert report["measurements"]["request p99"].keys() == {"pailfs Python", "pailfs ATTACH"}
+    assert report["parameters"]["answers_checked"] > 0
+
+
+def test_traffic_benchmark_alternates_variants_without_repeats(tmp_path):
+    variants = ["--variant=base", f"--variant=small python={sys.executable} threads=1"]
+    arguments = ["--unique-queries", "--interface=ATTACH", "--rate=20", "--readers=1", *variants]
+    report = run_benchmark(tmp_path, "tenants", "of base)", *arguments)
+    repeats = report["measurements"]["repeated queries"]
+    assert {subject: figure["value"] for subject, figure in repeats.items()} == {
+        "base ATTACH": 0,
+        "small ATTACH": 0,
+    }
