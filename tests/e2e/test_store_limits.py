@@ -62,3 +62,13 @@ def test_probe_does_not_repeat_every_write_under_a_limit_for_each_key(store, ope
     open_writer().execute("CREATE TABLE items AS SELECT 1")
     # Each of 6 races needs one refused write. With all racers, there are 42.
     assert store.count_requests(key_contains="probes/", status=412) < 21
+
+
+@pytest.mark.emulator_only
+def test_probe_finds_non_atomic_conditions_under_a_limit_for_each_key(store, open_writer):
+    """The limit admits one of the simultaneous racers, so these never overlap."""
+    store.set_network(key_write_rate=1)
+    store.set_conditions("non_atomic")
+    with pytest.raises(Exception, match="condition of a PUT atomically"):
+        open_writer()
+    assert store.list_objects("volume/manifest") == {}

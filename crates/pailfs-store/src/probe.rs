@@ -6,9 +6,11 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::remote::body::delay_request_body;
 use crate::{Condition, ETag, Object, Result, RetryPolicy, Store, StoreError};
 
 /// Holds short-lived objects only. One that outlives its process can be deleted.
@@ -19,6 +21,11 @@ const RACE_COUNT: usize = 3;
 const RACER_COUNT: usize = 8;
 /// Some stores check the condition and then receive the body, so a larger body widens the race.
 const RACER_BODY_BYTES: usize = 16 << 10;
+/// The time between two writes that a limit of one write a second to a key admits.
+const KEY_WRITE_INTERVAL: Duration = Duration::from_millis(1050);
+/// The time from the headers of the second racer of a spaced race to the bodies of both.
+const SPACED_BODY_DELAY: Duration = Duration::from_millis(100);
+const SPACED_RACER_TIMEOUT: Duration = Duration::from_secs(6);
 /// After this time without a reply, [`Store::get_first_object`] tests another key.
 const BLOCKED_READ_DELAY: Duration = Duration::from_secs(2);
 /// MinIO blocks the reads of a key for 30 s if a client stops in the middle of a conditional PUT.
@@ -35,6 +42,16 @@ fn describe_rejection(header: &str, racer_count: usize) -> StoreError {
     StoreError::Unsupported(format!(
         "it rejects a PUT whose {header} condition is true \
          (0 of {racer_count} conflicting conditional writes succeeded)"
+    ))
+}
+
+fn describe_non_atomic_condition(header: &str) -> String {
+    format!("does not apply the {header} condition of a PUT atomically")
+}
+
+fn describe_race(winner_count: usize, racer_count: usize, fault: &str) -> StoreError {
+    StoreError::Unsupported(format!(
+        "it {fault} ({winner_count} of {racer_count} conflicting conditional writes succeeded)"
     ))
 }
 
@@ -97,16 +114,43 @@ impl Store {
     /// Races conditional writes, and fails unless exactly one of them wins.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         // Each race has its own key, since some stores accept only one write a second to a key.
-        let keys: Vec<String> = (0..2 * RACE_COUNT).map(|_| self.generate_probe_key()).collect();
+        let mut keys: Vec<String> =
+            (0..2 * RACE_COUNT).map(|_| self.generate_probe_key()).collect();
         let store = self.with_opening_policy();
-        let (creations, replacements) = join(
-            join_all(keys[..RACE_COUNT].iter().map(|key| store.race_creations(key, RACER_COUNT))),
-            join_all(keys[RACE_COUNT..].iter().map(|key| store.race_replacements(key))),
-        )
-        .await;
+        let throttling = CancellationToken::new();
+        let has_ended = CancellationToken::new();
+        let run_races = async {
+            let _guard = has_ended.clone().drop_guard();
+            let race_creations = |key| store.race_creations(key, RACER_COUNT, &throttling);
+            let race_replacements = |key| store.race_replacements(key, &throttling);
+            let (creations, replacements) = join(
+                join_all(keys[..RACE_COUNT].iter().map(String::as_str).map(race_creations)),
+                join_all(keys[RACE_COUNT..].iter().map(String::as_str).map(race_replacements)),
+            )
+            .await;
+            creations.into_iter().map(|result| result.map(drop)).chain(replacements).collect()
+        };
+        let mut spaced_keys = Vec::new();
+        let run_spaced_races = async {
+            tokio::select! {
+                biased;
+                () = throttling.cancelled() => {}
+                () = has_ended.cancelled() => return Ok(()),
+            }
+            spaced_keys = vec![self.generate_probe_key(), self.generate_probe_key()];
+            let (creation, replacement) = join(
+                store.race_spaced_writes(&spaced_keys[0], &Condition::IfAbsent, "If-None-Match"),
+                store.race_spaced_replacements(&spaced_keys[1], &throttling),
+            )
+            .await;
+            creation.and(replacement)
+        };
+        // Inline, this future would exceed the compiler's depth limit in its callers.
+        let races = Box::pin(join(run_races, run_spaced_races));
+        let (result, spaced_result): (Result<()>, _) = races.await;
+        keys.append(&mut spaced_keys);
         self.start_probe_delete(keys);
-        let result: Result<()> =
-            creations.into_iter().map(|result| result.map(drop)).chain(replacements).collect();
+        let result = result.and(spaced_result);
         if result.is_err() {
             self.backend.set_omits_etag_quotes(false);
             drop(self.wait_for_probe_deletes().await);
@@ -132,20 +176,58 @@ impl Store {
         Ok(true)
     }
 
-    async fn race_creations(&self, key: &str, racer_count: usize) -> Result<ETag> {
-        let etag =
-            self.race_writes(key, &Condition::IfAbsent, "If-None-Match", racer_count).await?;
+    async fn race_creations(
+        &self,
+        key: &str,
+        racer_count: usize,
+        throttling: &CancellationToken,
+    ) -> Result<ETag> {
+        let etag = self
+            .race_writes(key, &Condition::IfAbsent, "If-None-Match", racer_count, throttling)
+            .await?;
         etag.ok_or_else(|| describe_rejection("If-None-Match", racer_count))
     }
 
-    async fn race_replacements(&self, key: &str) -> Result<()> {
-        let condition = Condition::IfMatch(self.race_creations(key, 1).await?);
-        if self.race_writes(key, &condition, "If-Match", RACER_COUNT).await?.is_some() {
+    async fn race_replacements(&self, key: &str, throttling: &CancellationToken) -> Result<()> {
+        let condition = Condition::IfMatch(self.race_creations(key, 1, throttling).await?);
+        if self.race_writes(key, &condition, "If-Match", RACER_COUNT, throttling).await?.is_some() {
             return Ok(());
         }
         self.backend.set_omits_etag_quotes(true);
-        let etag = self.race_writes(key, &condition, "If-Match", RACER_COUNT).await?;
+        let etag = self.race_writes(key, &condition, "If-Match", RACER_COUNT, throttling).await?;
         etag.map(drop).ok_or_else(|| describe_rejection("If-Match", RACER_COUNT))
+    }
+
+    async fn race_spaced_replacements(
+        &self,
+        key: &str,
+        throttling: &CancellationToken,
+    ) -> Result<()> {
+        let condition = Condition::IfMatch(self.race_creations(key, 1, throttling).await?);
+        sleep(KEY_WRITE_INTERVAL).await;
+        self.race_spaced_writes(key, &condition, "If-Match").await
+    }
+
+    /// A store that admits one write a second to a key throttles all simultaneous racers but one.
+    /// These two start a second apart, and overlap because they send their bodies together. They
+    /// are not retried, since a retry would be in no race.
+    async fn race_spaced_writes(
+        &self,
+        key: &str,
+        condition: &Condition,
+        header: &str,
+    ) -> Result<()> {
+        let body_time = Instant::now() + KEY_WRITE_INTERVAL + SPACED_BODY_DELAY;
+        let try_write = async |delay| {
+            sleep(delay).await;
+            let write = self.backend.put(key, self.generate_racer_body(), condition);
+            let reply = timeout(SPACED_RACER_TIMEOUT, delay_request_body(body_time, write)).await;
+            matches!(reply, Ok(Ok(_)))
+        };
+        match join(try_write(Duration::ZERO), try_write(KEY_WRITE_INTERVAL)).await {
+            (true, true) => Err(describe_race(2, 2, &describe_non_atomic_condition(header))),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the ETag of the only write that succeeded, or `None` if none did.
@@ -155,21 +237,20 @@ impl Store {
         condition: &Condition,
         header: &str,
         racer_count: usize,
+        throttling: &CancellationToken,
     ) -> Result<Option<ETag>> {
         let bodies: Vec<Bytes> = (0..racer_count).map(|_| self.generate_racer_body()).collect();
         let has_loser = AtomicBool::new(false);
-        let racers = bodies.iter().map(|body| self.try_write(key, body, condition, &has_loser));
+        let racers =
+            bodies.iter().map(|body| self.try_write(key, body, condition, &has_loser, throttling));
         let mut winners: Vec<ETag> = try_join_all(racers).await?.into_iter().flatten().collect();
         if winners.len() > 1 {
             let (body, has_loser) = (self.generate_racer_body(), AtomicBool::new(false));
-            let fault = match self.try_write(key, &body, condition, &has_loser).await? {
-                Some(_) => format!("it ignores the {header} condition of a PUT"),
-                None => format!("it does not apply the {header} condition of a PUT atomically"),
+            let fault = match self.try_write(key, &body, condition, &has_loser, throttling).await? {
+                Some(_) => format!("ignores the {header} condition of a PUT"),
+                None => describe_non_atomic_condition(header),
             };
-            let count = winners.len();
-            return Err(StoreError::Unsupported(format!(
-                "{fault} ({count} of {racer_count} conflicting conditional writes succeeded)"
-            )));
+            return Err(describe_race(winners.len(), racer_count, &fault));
         }
         if let Some(etag) = winners.pop() {
             return Ok(Some(etag));
@@ -186,15 +267,23 @@ impl Store {
 
     /// Returns `None` if the write has lost, or is throttled once the race `has_loser`. Its retry
     /// would be in no race, and some stores accept only one write a second to a key.
+    /// A throttled attempt cancels `throttling`, which starts the spaced races.
     async fn try_write(
         &self,
         key: &str,
         body: &Bytes,
         condition: &Condition,
         has_loser: &AtomicBool,
+        throttling: &CancellationToken,
     ) -> Result<Option<ETag>> {
         let send = || async {
-            match self.backend.put(key, body.clone(), condition).await {
+            let result = self.backend.put(key, body.clone(), condition).await;
+            // S3 answers 409 to racers that have overlapped, which needs no spaced race.
+            if matches!(&result, Err(StoreError::Throttled(cause)) if !cause.starts_with("HTTP 409 "))
+            {
+                throttling.cancel();
+            }
+            match result {
                 Err(StoreError::Throttled(_)) if has_loser.load(Relaxed) => {
                     Err(StoreError::PreconditionFailed(key.into()))
                 }

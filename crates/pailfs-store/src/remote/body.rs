@@ -1,10 +1,21 @@
-//! An HTTP body that reports how much of it has been consumed.
+//! An HTTP body that reports how much of it has been consumed, and that can be delayed.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+tokio::task_local! {
+    static BODY_START_TIME: Instant;
+}
+
+/// Runs `request`, which sends its headers immediately, and its body at `start_time`. A backend
+/// without HTTP is not delayed.
+pub(crate) async fn delay_request_body<F: Future>(start_time: Instant, request: F) -> F::Output {
+    BODY_START_TIME.scope(start_time, request).await
+}
 
 pub(super) struct MeteredBody<B> {
     inner: B,
@@ -13,6 +24,7 @@ pub(super) struct MeteredBody<B> {
     max_frame_bytes: usize,
     offset: u64,
     report_offset: Box<dyn Fn(u64) + Send + Sync>,
+    delay: Option<Pin<Box<Sleep>>>,
 }
 
 impl<B> MeteredBody<B> {
@@ -23,7 +35,20 @@ impl<B> MeteredBody<B> {
         report_offset: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let report_offset = Box::new(report_offset);
-        Self { inner, remainder: Bytes::new(), max_frame_bytes, offset: 0, report_offset }
+        Self {
+            inner,
+            remainder: Bytes::new(),
+            max_frame_bytes,
+            offset: 0,
+            report_offset,
+            delay: None,
+        }
+    }
+
+    /// Applies the enclosing [`delay_request_body`], if there is one.
+    pub fn with_task_delay(self) -> Self {
+        let delay = BODY_START_TIME.try_with(|time| Box::pin(sleep_until(*time))).ok();
+        Self { delay, ..self }
     }
 }
 
@@ -35,6 +60,9 @@ impl<B: Body<Data = Bytes> + Unpin> Body for MeteredBody<B> {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
+        if let Some(delay) = &mut self.delay {
+            ready!(delay.as_mut().poll(context));
+        }
         if self.remainder.is_empty() {
             let Some(frame) = ready!(Pin::new(&mut self.inner).poll_frame(context)?) else {
                 return Poll::Ready(None);

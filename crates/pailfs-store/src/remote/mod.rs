@@ -1,6 +1,6 @@
 //! The [`Backend`] for stores that `object_store` reaches over HTTP.
 
-mod body;
+pub(crate) mod body;
 mod classify;
 mod connector;
 pub(crate) mod contained_panic;

@@ -145,8 +145,8 @@ impl HttpService for Transport {
             if is_pooled { route.get_pooled_client() } else { create_client(&route.connector) };
         let upload = transfer.clone();
         let report_sent = move |offset| upload.iter().for_each(|item| item.record_sent(offset));
-        let mut request =
-            request.map(|body| MeteredBody::new(body, UPLOAD_FRAME_BYTES, report_sent));
+        let mut request = request
+            .map(|body| MeteredBody::new(body, UPLOAD_FRAME_BYTES, report_sent).with_task_delay());
         let capture = capture_connection(&mut request);
         let response = client.request(request).await;
         let has_failed = response.as_ref().map_or(true, is_server_failure);
