@@ -12,9 +12,13 @@ stack. DuckDB first completes the rollback, and notifies its other observers. No
 
 **Cost:** each such rollback reads the call stack.
 
-**Open:** a program that links DuckDB statically and exports no symbols still gets no error, since DuckDB passes the same arguments for
-`Connection::Rollback`. It must send `COMMIT`. This is from the source, and has no test. `RunTransactionStatementInternal` changes only
-a local variable, and then runs the code of a rollback, so no hook sees a difference. Three designs were read and rejected:
+**Without symbols:** a program that links DuckDB statically need not export that method, and no hook's arguments differ from those of
+`Connection::Rollback`. But the method's `TransactionInfo` is still on the stack. The hook's `error` is a local variable two frames below it,
+so the unwinder gives that frame's bounds, and the object is recognized by its virtual table. Only that frame is searched, since others can
+hold a stale object. The test hides the symbol in the Python package's library; no static program was built.
+
+**Open:** link-time optimization can inline both methods into one function. A frame that has both objects counts as a rollback, so that
+no `Rollback` throws. Three designs were read and rejected:
 
 - Failing both methods there would make the usual `catch` block with `Rollback` throw.
 - Keeping the transaction valid, to refuse its commit later, needs a hook after `ValidChecker::Invalidate`, and DuckDB has none.

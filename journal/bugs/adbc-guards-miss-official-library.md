@@ -13,11 +13,10 @@ error, instead of in `duckdb_destroy_extracted`.
 
 **Test:** `tests/clients/test_adbc.py`, run once with that library as its `driver`. The regular tests use only the Python package's.
 
-**Open:** a library that is linked with `-Bsymbolic` has no such slots. Neither of these two builds is. By the source, no guard exists that
-needs no redirection:
+A library that is linked with `-Bsymbolic` has no such slots, and has [its own fix](adbc-guards-miss-direct-calls.md). By the source, no guard
+exists that needs no redirection:
 
 - No hook gets the driver's statement or its stream. An ingestion of parameters, or of a failed stream, sends the SQL of a correct one.
   [The inference](adbc-ingested-parameters.md) from the call stack and earlier statements failed in five ways.
 - The repetition of a query that has failed to parse calls no function of the engine.
 - Refusing each ingestion and script with such a library would refuse correct programs.
-- Rewriting the library's call instructions needs writable code, a decoder for each architecture, and a build of DuckDB to test it.

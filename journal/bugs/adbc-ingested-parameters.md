@@ -41,7 +41,7 @@ inference is gone, except for [one refusal](adbc-repeated-query-replaces-table.m
 twice would lose the second batch.
 
 **Its cost.** The redirection affects every database of the process, and depends on a layout that no header declares. A library that is
-linked with `-Bsymbolic` has no such entries, and gets no protection. See [the other libraries](adbc-guards-miss-official-library.md).
+linked with `-Bsymbolic` has no such entries, and needs [another redirection](adbc-guards-miss-direct-calls.md).
 
 **After a rejected ingestion.** An `adbc_ingest` that raises before it binds its data has set a target, and Python's cursor does not set a
 repeated query again. The driver then gets exactly the calls of an ingestion. Python's own parameters are refused by their column name `0`.

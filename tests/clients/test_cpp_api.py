@@ -2,6 +2,7 @@
 
 import ctypes
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import _duckdb
 import pytest
@@ -12,8 +13,12 @@ from e2e.daemons import create_unique_url  # noqa: F401
 
 # A `duckdb_connection` is a `Connection *`. The function returns its error, or an empty string.
 CLIENT_SOURCE = """
+#include <dlfcn.h>
+#include <elf.h>
 #include <stdexcept>
 #include <string>
+#include <sys/mman.h>
+#include <unistd.h>
 
 namespace duckdb {
 struct Connection {
@@ -30,6 +35,18 @@ extern "C" const char *end_transaction(duckdb::Connection *connection, int shoul
     } catch (std::exception &error) {
         return (message = error.what()).c_str();
     }
+}
+
+// `dladdr` finds no symbol of size 0, as in a program that exports none. Returns the previous size.
+extern "C" int exchange_commit_symbol_size(int size) {
+    Dl_info info;
+    Elf64_Sym *symbol;
+    dladdr1((void *)&duckdb::Connection::Commit, &info, (void **)&symbol, RTLD_DL_SYMENT);
+    auto page = (char *)&symbol->st_size - (size_t)&symbol->st_size % getpagesize();
+    mprotect(page, getpagesize(), PROT_READ | PROT_WRITE | PROT_EXEC);
+    int previous_size = symbol->st_size;
+    symbol->st_size = size;
+    return previous_size;
 }
 """
 CONFIG = {b"allow_unsigned_extensions": b"true", b"autoinstall_known_extensions": b"false"}
@@ -57,6 +74,10 @@ class CppClient:
     def end_transaction(self, *, should_commit):
         return self._library.end_transaction(self._connection, should_commit).decode()
 
+    def hide_commit_symbol(self, exit_stack):
+        exchange_size = self._library.exchange_commit_symbol_size
+        exit_stack.callback(exchange_size, exchange_size(0))
+
     def close(self):
         self._library.duckdb_disconnect(ctypes.byref(self._connection))
         self._library.duckdb_close(ctypes.byref(self._database))
@@ -74,15 +95,28 @@ def open_client(store, url, cleanup, tmp_path):  # noqa: F811
     return client
 
 
-def test_only_the_commit_of_aborted_changes_of_a_volume_fails(client, open_reader, url):  # noqa: F811
+@pytest.mark.parametrize("has_symbol", [True, False])
+def test_only_the_commit_of_aborted_changes_of_a_volume_fails(
+    client,
+    open_reader,  # noqa: F811
+    url,
+    cleanup,  # noqa: F811
+    has_symbol,
+):
+    if not has_symbol:
+        client.hide_commit_symbol(cleanup)
+    # Each thread caches the symbols that it has found.
+    executor = cleanup.enter_context(ThreadPoolExecutor(1))
+
     def end_aborted_transaction(statement, should_commit):
         assert client.try_query(f"BEGIN; {statement}")
         assert not client.try_query("SELECT error('failed')")
-        return client.end_transaction(should_commit=should_commit)
+        return executor.submit(client.end_transaction, should_commit=should_commit).result()
 
     insert = "INSERT INTO db.items VALUES (1)"
-    assert "the commit is not saved" in end_aborted_transaction(insert, should_commit=True)
-    assert end_aborted_transaction(insert, should_commit=False) == ""
+    for _ in range(2):
+        assert "the commit is not saved" in end_aborted_transaction(insert, should_commit=True)
+        assert end_aborted_transaction(insert, should_commit=False) == ""
     for statement in ("FROM db.items", "INSERT INTO memory.items VALUES (1)"):
         assert end_aborted_transaction(statement, should_commit=True) == ""
     assert client.try_query("BEGIN; INSERT INTO db.items VALUES (2)")

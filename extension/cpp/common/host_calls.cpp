@@ -1,5 +1,7 @@
 #include "common/host_calls.hpp"
 
+#include "common/direct_calls.hpp"
+
 #include <array>
 #include <dlfcn.h>
 #include <execinfo.h>
@@ -13,6 +15,9 @@ namespace pailfs {
 namespace {
 
 constexpr int MAX_FRAME_COUNT = 32;
+// The code of the ADBC driver is one translation unit of about 100 KB, which contains this function.
+constexpr const char *DRIVER_SYMBOL = "duckdb_adbc_init";
+constexpr Elf64_Addr MAX_DRIVER_BYTES = 256 << 10;
 
 struct Library {
 	// Returns the segment of `type` that contains `address`, or the first one of `type` if `address` is 0.
@@ -34,6 +39,8 @@ struct Library {
 
 	Elf64_Addr base;
 	vector<Elf64_Phdr> segments;
+	// Empty for the executable.
+	string path;
 };
 
 struct CallSlot {
@@ -62,7 +69,7 @@ vector<Library> ListLibraries() {
 	vector<Library> libraries;
 	auto add_library = [](dl_phdr_info *info, size_t, void *output) {
 		static_cast<vector<Library> *>(output)->push_back(
-		    {info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phdr + info->dlpi_phnum}});
+		    {info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phdr + info->dlpi_phnum}, info->dlpi_name});
 		return 0;
 	};
 	dl_iterate_phdr(add_library, &libraries);
@@ -120,6 +127,37 @@ void WriteCallSlot(const Library &library, Elf64_Addr address, void *function) {
 	}
 }
 
+// Returns 0 unless the shared `library` exports `symbol_name`.
+Elf64_Addr FindExportedFunction(const Library &library, const char *symbol_name) {
+	auto handle = library.path.empty() ? nullptr : dlopen(library.path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+	if (!handle) {
+		return 0;
+	}
+	auto address = reinterpret_cast<Elf64_Addr>(dlsym(handle, symbol_name));
+	dlclose(handle);
+	return address != 0 && library.FindSegment(PT_LOAD, address) ? address : 0;
+}
+
+void RedirectDriverCalls(const Library &library, const vector<CallRedirection> &redirections) {
+	auto driver = FindExportedFunction(library, DRIVER_SYMBOL);
+	if (driver == 0) {
+		return;
+	}
+	vector<DirectCallRedirection> calls;
+	for (auto &redirection : redirections) {
+		auto function = FindExportedFunction(library, redirection.symbol_name);
+		if (function == 0 || !redirection.original) {
+			return;
+		}
+		*redirection.original = reinterpret_cast<void *>(function);
+		calls.push_back({function, reinterpret_cast<uintptr_t>(redirection.replacement)});
+	}
+	auto &segment = *library.FindSegment(PT_LOAD, driver);
+	auto segment_start = library.base + segment.p_vaddr;
+	RedirectDirectCalls(std::max(segment_start, driver - MAX_DRIVER_BYTES),
+	                    std::min(segment_start + segment.p_memsz, driver + MAX_DRIVER_BYTES), calls);
+}
+
 } // namespace
 
 void RedirectHostCalls(DatabaseInstance &instance, const vector<CallRedirection> &redirections) {
@@ -132,7 +170,11 @@ void RedirectHostCalls(DatabaseInstance &instance, const vector<CallRedirection>
 			continue;
 		}
 		auto slots = FindCallSlots(library, redirections);
-		for (idx_t index = 0; slots.size() == redirections.size() && index < slots.size(); index++) {
+		if (slots.size() != redirections.size()) {
+			RedirectDriverCalls(library, redirections);
+			continue;
+		}
+		for (idx_t index = 0; index < slots.size(); index++) {
 			if (auto original = redirections[index].original) {
 				*original = slots[index].function;
 			}
@@ -158,6 +200,24 @@ bool IsInsideFunction(const char *symbol_prefix) {
 	auto frame_count = backtrace(addresses.data(), MAX_FRAME_COUNT);
 	return std::any_of(addresses.begin(), addresses.begin() + frame_count,
 	                   [&](void *address) { return IsAddressInFunction(address, symbol_prefix); });
+}
+
+bool IsVirtualTableOf(uintptr_t vtable, const std::type_info &type) {
+	auto libraries = ListLibraries();
+	auto is_readable = [&](Elf64_Addr address, size_t size) {
+		return address != 0 && std::any_of(libraries.begin(), libraries.end(), [&](const Library &library) {
+			       auto segment = library.FindSegment(PT_LOAD, address);
+			       return segment && (segment->p_flags & PF_R) &&
+				          segment == library.FindSegment(PT_LOAD, address + size - 1);
+		       });
+	};
+	auto read_pointer = [&](Elf64_Addr address) {
+		return is_readable(address, sizeof(address)) ? Load<Elf64_Addr>(reinterpret_cast<data_ptr_t>(address)) : 0;
+	};
+	// In the Itanium ABI, a pointer to the `type_info` precedes the table, and its second word points to the name.
+	auto name = read_pointer(read_pointer(vtable - sizeof(vtable)) + sizeof(vtable));
+	auto name_size = strlen(type.name()) + 1;
+	return is_readable(name, name_size) && memcmp(reinterpret_cast<void *>(name), type.name(), name_size) == 0;
 }
 
 } // namespace pailfs

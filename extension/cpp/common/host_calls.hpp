@@ -14,7 +14,8 @@ struct CallRedirection {
 };
 
 // Writes each replacement, in order, to the global offset table of the library that has created `instance`. That
-// affects all its instances. Writes none if the library calls one of the functions directly, as a static link does.
+// affects all its instances. If a shared library calls the functions directly, as after a link with `-Bsymbolic`, only
+// the calls of its ADBC driver are redirected. Redirects none if a function has no such call, as in a static link.
 void RedirectHostCalls(DatabaseInstance &instance, const vector<CallRedirection> &redirections);
 
 // Whether `address` is in an exported function whose symbol starts with `symbol_prefix`.
@@ -22,5 +23,8 @@ bool IsAddressInFunction(void *address, const char *symbol_prefix);
 
 // Whether such a function is among this thread's innermost callers.
 bool IsInsideFunction(const char *symbol_prefix);
+
+// Whether `vtable`, which can be any value, is the virtual table of a class that has the name of `type`.
+bool IsVirtualTableOf(uintptr_t vtable, const std::type_info &type);
 
 } // namespace pailfs

@@ -14,8 +14,8 @@
 
 namespace pailfs {
 
-// Whether the calling thread is inside `Connection::Commit` of DuckDB's C++ API.
-bool IsInsideCommitMethod();
+// Whether `Connection::Commit` of DuckDB's C++ API has started the calling rollback hook, which has these arguments.
+bool IsInsideCommitMethod(MetaTransaction &transaction, ClientContext &context, optional_ptr<ErrorData> error);
 
 // Makes `Connection::Commit` of DuckDB's C++ API fail for an aborted transaction, as the statement does.
 void RegisterAbortedCommitCheck(ClientContext &context);

@@ -74,10 +74,12 @@ void TransactionCancellation::TransactionCommit(MetaTransaction &, ClientContext
 	}
 }
 
-void TransactionCancellation::TransactionRollback(MetaTransaction &transaction, ClientContext &) {
+void TransactionCancellation::TransactionRollback(MetaTransaction &transaction, ClientContext &context,
+                                                  optional_ptr<ErrorData> error) {
 	auto cause = ExchangeError({});
 	is_replaced = false;
-	if (cause.HasError() && ValidChecker::IsInvalidated(transaction) && IsInsideCommitMethod()) {
+	if (cause.HasError() && ValidChecker::IsInvalidated(transaction) &&
+	    IsInsideCommitMethod(transaction, context, error)) {
 		cause.Throw();
 	}
 }

@@ -27,7 +27,8 @@ public:
 	void StatementBegin(ClientContext &context) override;
 	void StatementEnd(ClientContext &context, optional_ptr<ErrorData> statement_error) override;
 	void TransactionCommit(MetaTransaction &transaction, ClientContext &context) override;
-	void TransactionRollback(MetaTransaction &transaction, ClientContext &context) override;
+	void TransactionRollback(MetaTransaction &transaction, ClientContext &context,
+	                         optional_ptr<ErrorData> error) override;
 
 private:
 	ErrorData GetError() override;
