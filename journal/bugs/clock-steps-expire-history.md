@@ -23,13 +23,13 @@ that collector, and it would also refuse that release's writers during a rolling
 
 ## Why this release cannot protect against an earlier collector
 
-This is an argument from that collector's code; none of the options was built. It takes the present time and every age from the store, and no
+This is an argument from that collector's code; [two options were tried later](../earlier-releases.md). It takes the present time and every age from the store, and no
 process of this release need run between its rounds. So its inputs after two steps of 30 days equal its inputs after 60 real days, whatever
 this release has stored before. Any record that keeps the history in the first case keeps it forever in the second.
 
 | Option | Effect on the earlier release |
 |---|---|
 | A required feature for collectors | Its writers refuse the volume too, which ends a rolling update |
-| An undecodable record under `snapshots/` | It collects nothing at all, so the bucket grows without a bound |
+| An undecodable record under `snapshots/` | `217cbbd` collects nothing at all, and `b5c6ab1` still expires the history |
 | An unlimited retention, with the real one in a new field | Its writer drops that field, and the history then never expires |
 | A named snapshot for each restore point | It still deletes the points, lists the snapshots as the user's, and never frees them |

@@ -23,7 +23,7 @@ has format 1, or its manifest is an earlier release's.
 
 ## Why the open case has no fix
 
-This is an argument, not an experiment. Take two runs of an earlier release's writer, with no process of this release beside it:
+This is an argument; [the trials](../earlier-releases.md) came later. Take two runs of an earlier release's writer, with no process of this release beside it:
 
 1. It publishes version N, uploads a log object, publishes N + 1, and is killed. The manifest is lost, and a late request stores N again.
 2. It uploads the same log object while the PUT of N is slow. That PUT lands, and the writer is killed before its next sync.
