@@ -12,3 +12,24 @@ their keys, windows, changes and ways of passing values. [The benchmarks' page](
   commit instead. An answer that is one commit stale passes only if its request overlaps the 0.2 s in which the reader advanced.
 - **The oracle's results are stored,** keyed by the dataset, the text of all earlier commits, and the query. Otherwise checking costs as much as the run itself.
 - **The data's clock is fast.** A commit of `sliding` moves the windows by 6.5 minutes, so every window's edge is new in each second.
+
+## Baseline: `217cbbd`
+
+One run of `--time-scale 0.3` each, on shared cores of a 32-core VM with a load average of 20 to 57. Every answer matched.
+Each cell has the Python package, and then plain `ATTACH`.
+
+| Benchmark | CPU per request, ms | p50, ms | p99, ms | Staleness p99, s | Reader's RSS, MiB | Repeats; on one commit; also in one process |
+|---|---|---|---|---|---|---|
+| `tenants` | 13.1; 14.8 | 9.6; 9.4 | 87; 60 | 0.5; 1.1 | 306; 312 | 76%; 7 to 10%; 3% |
+| `rollups` | 14.0; 14.0 | 15; 15 | 76; 59 | 0.9; 1.0 | 281; 312 | 78%; 11%; 5% |
+| `rollups --unique-queries` | 17.0; 16.7 | 66; 47 | 648; 256 | 1.1; 0.8 | 281; 303 | None |
+| `sliding` | 409; 378 | 66; 45 | 488; 364 | 0.2; 1.1 | 827; 854 | 28%; 5 to 7%; 2 to 5% |
+
+- In `sliding`, the local file needs 259 ms of CPU for a request, and its time over ours is 0.54 and 0.74. Its floor has no ingest, no queueing and no cold buffers after a checkpoint.
+  Other runs gave 0.21 to 1.15.
+- **Only CPU times of alternating variants are usable on such a machine.** Two builds with the same read path gave 16.9 and 16.7 ms in one run of `tenants`, but p99s of 28 and 93 ms.
+  Between runs, its CPU time ranged from 12.6 to 16.9 ms.
+- **The rate search needs quiet cores.** One disturbed step caps its result. It found 27.5 requests a second for each of four cores in one run of `tenants`, and no passing rate
+  on two cores in another. Neither is a baseline.
+
+Not covered: the metadata of 2 TB, and a cache smaller than the database.

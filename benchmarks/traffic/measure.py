@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import statistics
+import time
 import timeit
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -17,6 +18,7 @@ from benchmarks.traffic.deployment import Deployment
 from benchmarks.traffic.figures import CPU_METRIC, SPEEDUP_METRIC
 from benchmarks.traffic.options import TrafficOptions
 from benchmarks.traffic.oracle import check_answers
+from benchmarks.traffic.queries import Query
 from benchmarks.traffic.rollups import RollupWorkload
 from benchmarks.traffic.schedule import Scheduler
 from benchmarks.traffic.sliding import SlidingWorkload
@@ -54,22 +56,21 @@ def _measure_workload(
         Deployment(context, workload, variant, f"variant-{index}")
         for index, variant in enumerate(traffic.variants)
     ]
-    local_seconds = None
-    if main_metric == SPEEDUP_METRIC:
-        local_seconds = _time_local_panels(workload, traffic, source)
     with contextlib.ExitStack() as stack:
         with ThreadPoolExecutor() as pool:
             volumes = [deployment.open_volume(source) for deployment in deployments]
             list(pool.map(stack.enter_context, volumes))
-        rounds = itertools.product(range(options.repeat_count), traffic.interfaces, deployments)
-        for seed, interface, deployment in rounds:
-            trial = Trial(options, workload, deployment, seed)
-            trial.measure_interface(report, interface, local_seconds)
+        for seed in range(options.repeat_count):
+            local_seconds = None
+            if main_metric == SPEEDUP_METRIC:
+                probes = Scheduler(workload, traffic, seed).draw_probes(0)
+                local_seconds = _measure_local_file(report, source, probes)
+            for interface, deployment in itertools.product(traffic.interfaces, deployments):
+                trial = Trial(options, workload, deployment, seed)
+                trial.measure_interface(report, interface, local_seconds)
     answers = [answer for deployment in deployments for answer in deployment.answers]
     check_answers(workload, source, context.directory / source.name, answers)
 
-    for panel, seconds in (local_seconds or {}).items():
-        report.add_sample(f"p50 of {panel}", "local", 1000 * seconds, "ms")
     report.parameters |= {
         "row_count": workload.row_count,
         "request_rate": trial.request_rate,
@@ -77,23 +78,27 @@ def _measure_workload(
         "duration_seconds": trial.seconds,
         "answers_checked": len(answers),
     }
-    for subject in report.measurements[CPU_METRIC]:
+    for subject in report.measurements["request p99"]:
         report.add_limit_target("request p99", 1000 * P99_LIMIT_SECONDS, subject)
     _summarize_metric(report, traffic, RATE_METRIC if traffic.search_cpu_count else main_metric)
 
 
-def _time_local_panels(
-    workload: Workload, options: TrafficOptions, source: Path
-) -> dict[str, float]:
-    """The floor is an idle process with warm buffers, on a checkpointed file that never changes."""
+def _measure_local_file(report: Report, source: Path, probes: list[Query]) -> dict[str, float]:
+    """Returns each panel's seconds with warm buffers and no queueing, on a checkpointed file."""
+    seconds = {}
     with duckdb.connect(source, read_only=True, config={"threads": DUCKDB_THREAD_COUNT}) as local:
-        seconds = {}
-        for query in Scheduler(workload, options, 0).draw_probes(0):
+        for query in probes:
             query.fetch_rows(local)
+        cpu_seconds = time.process_time()
+        for query in probes:
             fetch_rows = partial(query.fetch_rows, local)
             samples = timeit.repeat(fetch_rows, repeat=_LOCAL_EXECUTION_COUNT, number=1)
             seconds[query.panel] = statistics.median(samples)
-        return seconds
+        cpu_seconds = (time.process_time() - cpu_seconds) / len(probes) / _LOCAL_EXECUTION_COUNT
+    report.add_sample(CPU_METRIC, "local", 1000 * cpu_seconds, "ms")
+    for panel, median in seconds.items():
+        report.add_sample(f"p50 of {panel}", "local", 1000 * median, "ms")
+    return seconds
 
 
 def _summarize_metric(report: Report, options: TrafficOptions, metric: str) -> None:

@@ -59,7 +59,7 @@ class Trial:
         deployment, (first, *others) = self._deployment, readers.processes
         probes = self._scheduler.draw_probes(deployment.commit_number)
         passes = [deployment.run_queries([first], probes) for _ in range(2)]
-        deployment.run_queries(others, probes)
+        deployment.run_queries(others, probes * 2)
         return [sum(answer.latency_seconds for answer in answers) for answers in passes]
 
     def _run_phase(self, readers: Readers, rate: float) -> Phase:
