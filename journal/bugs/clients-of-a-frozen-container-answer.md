@@ -13,4 +13,9 @@ reader of a pipe, whose write ends have `O_ASYNC` with SIGSTOP for each client. 
 
 **Still open.** An idle fork has no such pipe, because the mount is not told of it. The test uses SIGSTOP; no cgroup freezer was tried, and that of cgroup v1 defers SIGKILL.
 
+**Failed attempt.** [`track-idle-forks.patch`](../patches/track-idle-forks.patch) lists `/proc` once a second, and gives each fork the pipes of a client. A fork that preceded
+the freeze was then stopped, and killed after a takeover. One that started during the freeze still ran after the takeover: no process of the mount runs then, so no search is complete.
+And without a takeover, the valid fork had exited after the thaw in 3 of 53 runs. All three were concurrent, in a detached background job, and the two logs that were read show no
+kill. 32 further runs did not repeat it, and its cause is unknown, so the patch is not applied.
+
 **Test.** `test_client_is_stopped_while_the_supervisor_is_frozen_too` in `tests/reports/test_mount_supervision.py`.

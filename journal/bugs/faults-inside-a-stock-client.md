@@ -66,7 +66,7 @@ both the last and the next value of a sequence also refuses a first order with t
 | An `ATTACH` overlaps a reader mount's kill, unmount or replacement | [Fixed](restarted-reader-mount-hides-the-wal.md), if the mountpoint is writable |
 | An `ATTACH` overlaps a reader mount's start | [Fixed](attach-during-reader-mount-start-mixes-snapshots.md) inside the PID namespace, and narrowed outside it |
 | A DuckDB 1.4 reader outside the PID namespace | [Fixed](duckdb-1-4-reader-never-advances.md), unless another client's requests overlap its `ATTACH` |
-| A truncated archive after a crash | [Fixed](archive-after-a-crash-is-truncated.md), except beside an idle fork, a restore or a failed recovery |
+| A truncated archive after a crash | [Fixed](archive-after-a-crash-is-truncated.md), except after a restore or a failed recovery |
 | An unsaved commit after `umount -f` | [A race remains](clients-outlive-a-paused-mount.md). The kernel fails the calls itself, the lost commit makes none, and the abort's only signal is also that of every request |
 | An idle fork answers while the supervisor is frozen | [No complete fix is possible](clients-of-a-frozen-container-answer.md). A fork makes no request, and can start after the freeze. Stopping the process group would stop the client's shell script too |
 | The check of a checkpoint's structs kills a valid client | [It equals the loss](wider-struct-check-kills-and-delays-valid-clients.md), which is worse. No commit that has returned is lost |

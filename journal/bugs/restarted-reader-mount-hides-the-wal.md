@@ -23,8 +23,15 @@ count was 1 instead of 2 before, and the `ATTACH` fails now.
 A mount that ends during an `ATTACH` leaves the file, so `rmdir` fails, and an earlier release refuses that mountpoint. Outside the PID namespace the mount cannot tell whose
 WAL has been opened, so there the file exists while any client has a database with a WAL open.
 
-**Still open.** A mountpoint that the mount cannot write, as on a read-only file system. It has only the 5 s. Also an `ATTACH` that is paused until the next mount, which
-removes the file, has ended too. That mount cannot see the dead mount's descriptors, so it could only keep the file for a guessed time, and its clean unmount would leave it.
+**Third fix.** The next mount removed the file, so an `ATTACH` that was paused until that mount had ended too found no WAL. The guess that a mount cannot see the dead one's
+descriptors was wrong: their links in `/proc` still have the directory's name. A mount now removes an old marker, at its start and at its end, only if no link has that name.
 
-**Tests.** `test_wal_of_a_dead_reader_mount_is_not_reported_as_absent`, `test_wal_of_a_detached_reader_mount_is_not_reported_as_absent` and
+**Cost.** Two searches of `/proc` for each old marker. The marker stays while any such descriptor is open, also one of a finished `ATTACH`, and a later mount removes it.
+
+**Still open.** A mountpoint that the mount cannot write, as on a read-only file system. It has only the 5 s. Also an `ATTACH` that is paused until the next mount, which
+removes the file, has ended too, if that mount cannot inspect the client: one outside its PID namespace, or another user's. Not built: the dead mount's entry in `/sys/class/bdi`
+would cover those, but any mount namespace with a copy of that mount also keeps it.
+
+**Tests.** `test_wal_is_not_reported_as_absent_after_the_next_reader_mount`,
+`test_wal_of_a_dead_reader_mount_is_not_reported_as_absent`, `test_wal_of_a_detached_reader_mount_is_not_reported_as_absent` and
 `test_wal_of_an_ending_reader_mount_is_not_reported_as_absent` in `tests/reports/test_mount_clients.py`.

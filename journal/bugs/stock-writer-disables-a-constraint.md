@@ -23,10 +23,14 @@ commit by checkpoint drops a child through `DROP SEQUENCE` or `DROP TYPE` with `
 
 **Failed attempt.** Tagging each removed end would cover a new child that takes the old name. But a replay of `CREATE TABLE` adds the end twice, so the tag was never new.
 
+**A rename to the name of a dropped child** passed in a commit by checkpoint, because a child had had that name before. The repair now tags each renamed child with its first
+name, and the mount compares that too. A child keeps its first name, and a new one has no tag, so only a rename changes the pair.
+
 **Still open.** One transaction that renames a child, creates another under its name, and commits by a checkpoint. Every end then names a child. The index name alone would
 show it, but then only the previous catalog would protect a child that the extension has renamed. A checkpoint that gives such a child its first name back passes too:
 its catalog equals that of a cascading drop and a creation.
 
-**Tests.** `test_rename_of_a_child_table_is_refused`, `test_rename_of_a_child_table_by_a_checkpoint_is_refused`, `test_checkpoints_can_replace_and_drop_child_tables`,
+**Tests.** `test_rename_of_a_child_table_to_a_dropped_one_by_a_checkpoint_is_refused`,
+`test_rename_of_a_child_table_is_refused`, `test_rename_of_a_child_table_by_a_checkpoint_is_refused`, `test_checkpoints_can_replace_and_drop_child_tables`,
 `test_checkpoint_can_drop_a_child_table_by_a_cascade_and_create_another` and
 `test_macro_that_changes_the_keys_of_an_index_is_refused` in `tests/reports/test_mount_verification.py`.

@@ -1,8 +1,6 @@
 """A default mount accepts commits of stock DuckDB that a replay changes, or cannot apply."""
 
 import signal
-import subprocess
-import sys
 
 import pytest
 
@@ -15,7 +13,6 @@ from known_issues.symptoms import (
     report_symptom_if,
 )
 from reports.sql_client import DUCKDB_2_0_0
-from reports.test_mount_clients import CREATE_ITEMS, DAEMON_SCRIPT
 from reports.test_mount_replays import (
     ADD_NOTE,
     APPEND_STRUCT,
@@ -32,16 +29,6 @@ pytestmark = KNOWN_ISSUE
 def kill_client(mount, client):
     client.terminate_abruptly()
     wait_until(lambda: mount.get_status()["open_files"] == 0)
-
-
-def test_listed_size_of_a_database_with_an_idle_fork_is_that_of_its_open(mount):
-    """Only an open kills the fork, and recovers the WAL."""
-    path = mount.latest / "x.duckdb"
-    command = [sys.executable, "-c", DAEMON_SCRIPT, path, CREATE_ITEMS]
-    with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
-        assert process.wait(60) == 0
-        sizes = {own: own.stat().st_size for own in mount.latest.iterdir()}
-        report_symptom_if(len(path.read_bytes()) > sizes[path], "the open has enlarged the file")
 
 
 def test_commit_without_a_wal_is_saved(mount, start_stock_writer, attach):

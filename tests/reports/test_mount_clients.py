@@ -15,7 +15,13 @@ from pathlib import Path
 import pytest
 
 from e2e.support import wait_until
-from reports.sql_client import DATABASE_NAME, DUCKDB_2_0_0, QueryError
+from reports.sql_client import (
+    DATABASE_NAME,
+    DUCKDB_1_5,
+    DUCKDB_2_0_0,
+    QueryError,
+    get_package_directory,
+)
 from reports.test_mount_sharing import WAL_NAME, mount, run_and_close  # noqa: F401
 from reports.test_safe_mounts import REFUSED, check_refusal
 from testkit.mount import run_pailfs
@@ -131,6 +137,52 @@ def test_archive_without_a_listing_has_every_commit(crashed_mount, start_client,
             archive.add(crashed_mount.latest / name, name)
     subprocess.run(["tar", "--extract", "--file", archive.name], cwd=tmp_path, check=True)
     assert run_and_close(start_client(), tmp_path, "FROM items") == [(1,)]
+
+
+@pytest.fixture
+def idle_fork(mount, start_client):
+    """The parent has exited without a checkpoint. Its fork has the pipes, and makes no request."""
+    path = mount.latest / DATABASE_NAME
+    start_client().run_query(f"ATTACH '{path}' (STORAGE_VERSION 'v1.5.0'); DETACH x")
+    command = [sys.executable, "-c", DAEMON_SCRIPT, path, CREATE_ITEMS]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, **pipes) as process:
+        assert process.wait(60) == 0
+        yield process
+
+
+def test_archive_beside_an_idle_fork_has_every_commit(mount, idle_fork, start_client, tmp_path):
+    archive = shutil.make_archive(tmp_path / "backup", "tar", mount.latest)
+    subprocess.run(["tar", "--extract", "--file", archive], cwd=tmp_path, check=True)
+    assert run_and_close(start_client(), tmp_path, "FROM items") == [(1,)]
+    print("FROM items", file=idle_fork.stdin, flush=True)
+    assert idle_fork.stdout.readline() == "[(1,)]\n"
+
+
+@pytest.mark.parametrize(
+    ("packages", "options"),
+    [
+        (None, "READ_WRITE"),
+        (None, "TYPE duckdb"),
+        (None, "READ_ONLY"),
+        (None, "TYPE duckdb, READ_ONLY"),
+        (DUCKDB_2_0_0, "READ_WRITE"),
+        (DUCKDB_1_5, "READ_ONLY"),
+    ],
+)
+def test_attach_after_a_stat_recovers_the_database_of_an_idle_fork(
+    mount, idle_fork, packages, options
+):
+    path = mount.latest / DATABASE_NAME
+    source = f"""if True:
+        import os, duckdb
+        connection = duckdb.connect(config=dict(threads=1, autoinstall_known_extensions=False))
+        os.stat("{path}")
+        assert connection.execute("ATTACH '{path}' ({options}); FROM x.items").fetchall() == [(1,)]
+    """
+    environment = {"PYTHONPATH": str(get_package_directory(packages))} if packages else {}
+    subprocess.run([sys.executable, "-c", source], env=os.environ | environment, check=True)
+    assert "recovered a WAL" in mount.read_log()
 
 
 def test_size_in_an_outage_is_that_of_the_later_open(store, crashed_mount):
@@ -281,11 +333,30 @@ def test_wal_of_a_detached_reader_mount_is_not_reported_as_absent(
         with suppress(OSError):
             os.close(descriptor)
 
+    client.close_database()
     successor = start_mount("reader", accepts_duckdb_faults=False)
     assert client.open_database(successor.latest, read_only=True).run_query("FROM items") == [(1,)]
     successor.kill()
     assert run_pailfs("unmount", successor.mountpoint).returncode == 0
     assert not list(successor.mountpoint.iterdir())
+
+
+@pytest.mark.parametrize("is_attach_paused", [True, False])
+def test_wal_is_not_reported_as_absent_after_the_next_reader_mount(
+    crashed_mount, start_mount, is_attach_paused
+):
+    """The open file stands for an `ATTACH`. Once it is closed, the next mount leaves no marker."""
+    reader_mount = start_mount("reader", accepts_duckdb_faults=False)
+    path = (reader_mount.latest / DATABASE_NAME).resolve(strict=True)
+    with path.open("rb") as file:
+        reader_mount.kill()
+        assert run_pailfs("unmount", reader_mount.mountpoint).returncode == 0
+        successor = start_mount("reader", accepts_duckdb_faults=False)
+        if not is_attach_paused:
+            file.close()
+        successor.unmount()
+        with pytest.raises(NotADirectoryError if is_attach_paused else FileNotFoundError):
+            path.with_name(WAL_NAME).read_bytes()
 
 
 def test_wal_of_an_ending_reader_mount_is_not_reported_as_absent(crashed_mount, start_mount):

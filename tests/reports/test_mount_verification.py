@@ -264,6 +264,24 @@ def test_rename_of_a_child_table_by_a_checkpoint_is_refused(start_safe_writer):
         start_safe_writer("new")[1].run_query("DELETE FROM parents")
 
 
+@pytest.mark.parametrize("is_first_name", [True, False])
+def test_rename_of_a_child_table_to_a_dropped_one_by_a_checkpoint_is_refused(
+    open_writer, start_safe_writer, is_first_name
+):
+    name = "children" if is_first_name else "archive"
+    with open_writer(database=DATABASE_NAME) as extension_writer:
+        extension_writer.execute(f"{FAMILY}; CREATE TABLE staging (id INT REFERENCES parents)")
+        if not is_first_name:
+            extension_writer.execute(f"ALTER TABLE children RENAME TO {name}")
+    mount, writer = start_safe_writer("old")
+    writer.run_query(f"{WITHOUT_WAL}; BEGIN; DROP TABLE {name}")
+    with pytest.raises(ChildError, match=f"exited with code {-signal.SIGKILL}"):
+        writer.run_query(f"ALTER TABLE staging RENAME TO {name}; COMMIT")
+    check_refusal(mount, "in its foreign key")
+    with pytest.raises(QueryError, match="ConstraintException"):
+        start_safe_writer("new")[1].run_query("DELETE FROM parents")
+
+
 def test_checkpoints_can_replace_and_drop_child_tables(start_safe_writer):
     _, writer = start_safe_writer("old")
     columns = "(id INT REFERENCES parents DEFAULT nextval('ids'))"

@@ -61,13 +61,12 @@ ENTRY_QUERY = """
     SELECT 'Column', path || [table_name, column_name], data_type
     FROM duckdb_columns() NATURAL JOIN schemas
     UNION ALL
-    SELECT 'Child', path || [referenced_table], table_name
-    FROM duckdb_constraints() NATURAL JOIN schemas WHERE constraint_type = 'FOREIGN KEY'
-    UNION ALL
-    SELECT 'RenamedChild', schemas.path || [referenced_table], table_name
-    FROM duckdb_constraints() NATURAL JOIN schemas JOIN duckdb_databases() USING (database_oid)
+    SELECT kind, schemas.path
+        || [referenced_table, coalesce(tags['pailfs_first_name ' || table_oid], '')], table_name
+    FROM duckdb_constraints() NATURAL JOIN schemas JOIN duckdb_databases() USING (database_oid),
+        (VALUES ('Child'), ('RenamedChild')) AS kinds (kind)
     WHERE constraint_type = 'FOREIGN KEY'
-        AND map_contains(tags, 'pailfs_renamed_child ' || table_oid)
+        AND (kind = 'Child' OR map_contains(tags, 'pailfs_renamed_child ' || table_oid))
     UNION ALL
     SELECT DISTINCT 'DetachedChild', [], unnest([
         tags[key] FOR key IN map_keys(tags) IF key ^@ 'pailfs_detached_child '

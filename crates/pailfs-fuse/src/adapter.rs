@@ -119,7 +119,9 @@ impl Adapter {
 /// Without cached attributes, a `stat` sends its own request, which an open or an unlink does not.
 fn choose_attribute_ttl(mount: &Mount, number: INodeNo) -> Duration {
     let node = mount.inodes.lock().get_node(number);
-    let is_unrecovered = node.is_ok_and(|node| mount.find_unrecovered_name(node).is_some());
+    let is_unrecovered = node.is_ok_and(|node| {
+        mount.find_unrecovered_name(node).is_some() || mount.find_abandoned_database(node).is_some()
+    });
     if is_unrecovered { Duration::ZERO } else { ATTRIBUTE_TTL }
 }
 
@@ -167,7 +169,9 @@ impl Filesystem for Adapter {
                         mount.startup_guard.record_access(parent, thread_id);
                     }
                 }
-                mount.register_node(mount.find_child(parent, &name, thread_id)?)
+                let node = mount.find_child(parent, &name, thread_id)?;
+                mount.size_reports.record_lookup(node, thread_id);
+                mount.register_node(node)
             };
             send_entry(&mount, reply, parent, result.await);
         });
@@ -185,6 +189,7 @@ impl Filesystem for Adapter {
             let result = async {
                 let node = node?;
                 mount.prepare_stat(node, thread_id).await;
+                mount.record_stat(node, thread_id);
                 mount.get_attributes(number, node)
             };
             send_reply!(reply, result.await, attributes => reply.attr(&ATTRIBUTE_TTL, &attributes));

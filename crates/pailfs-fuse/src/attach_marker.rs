@@ -6,15 +6,17 @@
 //! directory of snapshots, so that open fails with `ENOTDIR` once the mount is detached.
 //!
 //! Invariant, unless the user accepts DuckDB's faults or the hidden directory is not writable: the
-//! marker exists while an `ATTACH` can have yet to open a WAL.
+//! marker exists while an `ATTACH` can have yet to open a WAL. A later mount keeps it while a
+//! process that it can inspect has a descriptor in that directory of snapshots.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
 
+use crate::client_process::{list_descriptors, list_process_ids};
 use crate::{Mount, Role};
 
 /// The start of the name of each reader mount's directory of snapshots.
@@ -29,11 +31,25 @@ pub(crate) fn is_marker_name(name: &OsStr) -> bool {
 pub(crate) struct AttachMarker {
     hidden_directory: File,
     is_present: Mutex<bool>,
+    /// The markers that earlier mounts have left.
+    old_names: Vec<OsString>,
 }
 
 impl AttachMarker {
-    pub fn new(hidden_directory: File) -> Self {
-        Self { hidden_directory, is_present: Mutex::new(false) }
+    pub fn new(hidden_directory: File, old_names: Vec<OsString>) -> Self {
+        Self { hidden_directory, is_present: Mutex::new(false), old_names }
+    }
+
+    /// Removes each of `old_names` that is not in the path of an open descriptor.
+    pub fn remove_unused_markers(&self) {
+        for name in &self.old_names {
+            let links = list_process_ids().flat_map(list_descriptors);
+            let mut paths = links.filter_map(|link| link.path().read_link().ok());
+            if !paths.any(|path| path.iter().any(|component| component == name)) {
+                // A mount needs no right to write below itself.
+                self.remove_file(name).unwrap_or(());
+            }
+        }
     }
 
     fn create_file(&self, name: &str) -> io::Result<()> {
@@ -41,7 +57,7 @@ impl AttachMarker {
         Ok(openat(&self.hidden_directory, name, flags, Mode::RUSR).map(drop)?)
     }
 
-    pub fn remove_file(&self, name: &OsStr) -> io::Result<()> {
+    fn remove_file(&self, name: &OsStr) -> io::Result<()> {
         Ok(unlinkat(&self.hidden_directory, name, AtFlags::empty())?)
     }
 }

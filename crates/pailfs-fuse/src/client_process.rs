@@ -74,10 +74,19 @@ fn is_descriptor_of(link: &Path, files: &[MountedFile]) -> bool {
         .any(|file| read_cached_status(link).is_ok_and(|own| Some(get_device(&own)) == file.device))
 }
 
+pub(crate) fn list_process_ids() -> impl Iterator<Item = u32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// Returns the links in /proc to the open files of `thread_id`.
+pub(crate) fn list_descriptors(thread_id: u32) -> impl Iterator<Item = fs::DirEntry> {
+    fs::read_dir(format!("/proc/{thread_id}/fd")).into_iter().flatten().flatten()
+}
+
 /// Returns the processes for which [`has_writable_descriptor`] holds, and that can be killed.
 pub(crate) fn find_writing_processes(files: &[MountedFile]) -> Vec<ClientProcess> {
-    let entries = fs::read_dir("/proc").into_iter().filter(|_| !files.is_empty());
-    let ids = entries.flatten().flatten().filter_map(|own| own.file_name().to_str()?.parse().ok());
+    let ids = list_process_ids().take_while(|_| !files.is_empty());
     ids.filter_map(|id| open_writing_process(id, files)).collect()
 }
 
@@ -90,8 +99,8 @@ pub(crate) fn open_writing_process(id: u32, files: &[MountedFile]) -> Option<Cli
 
 /// Whether the process of `thread_id` has one of `files` open for writing.
 pub(crate) fn has_writable_descriptor(thread_id: u32, files: &[MountedFile]) -> bool {
-    let links = fs::read_dir(format!("/proc/{thread_id}/fd")).into_iter().flatten().flatten();
-    let mut links = links.filter(|link| is_descriptor_of(&link.path(), files));
+    let mut links =
+        list_descriptors(thread_id).filter(|link| is_descriptor_of(&link.path(), files));
     // The mode of such a link is the access mode of its descriptor.
     *IS_PROC_USABLE
         && links.any(|link| link.metadata().is_ok_and(|own| !own.permissions().readonly()))

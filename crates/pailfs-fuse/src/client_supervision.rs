@@ -9,12 +9,12 @@
 
 use std::io;
 
-use pailfs_engine::FileId;
 use pailfs_vfs::WritableDirectory;
 use tokio::time::sleep;
 
 use crate::client_process::{MountedFile, find_writing_processes, has_writable_descriptor};
 use crate::error::FuseResult;
+use crate::inodes::Node;
 use crate::supervisor::HEARTBEAT_INTERVAL;
 use crate::{Mount, Role};
 
@@ -40,14 +40,14 @@ impl Mount {
         Ok(())
     }
 
-    /// Kills the processes that have inherited the database `file_id`, if none of them has used it
+    /// Kills the processes that have inherited the database `name`, if none of them has used it
     /// and its opener is gone. Returns whether there were any.
-    pub(crate) fn kill_idle_forks(&self, directory: &WritableDirectory, file_id: FileId) -> bool {
-        let is_abandoned = self.guarded_handles.list_databases().get(&file_id) == Some(&false);
-        let Some(name) = directory.find_name(file_id).filter(|_| is_abandoned) else {
+    pub(crate) fn kill_idle_forks(&self, directory: &WritableDirectory, name: &str) -> bool {
+        let file_id = directory.find_file(name).ok().map(|file| file.id);
+        if file_id.and_then(|id| self.find_abandoned_database(Node::WriterFile(id))).is_none() {
             return false;
-        };
-        let forks = find_writing_processes(&[self.identify_file(&name)]);
+        }
+        let forks = find_writing_processes(&[self.identify_file(name)]);
         for fork in &forks {
             let result = fork.kill_process();
             tracing::warn!(

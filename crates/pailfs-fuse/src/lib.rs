@@ -28,6 +28,7 @@ mod recovered_snapshots;
 mod release_guard;
 mod replay_guard;
 mod session;
+mod size_reports;
 mod snapshot_links;
 mod spill;
 mod startup_guard;

@@ -114,6 +114,7 @@ impl Mount {
                 let has_no_attach = |_: &Usage| !self.read_handles.has_unopened_wal();
                 drop(timeout(ATTACH_TIMEOUT, self.wait_for_usage(has_no_attach)).await);
             }
+            self.attach_marker.remove_unused_markers();
             self.get_role().close().await;
             self.get_volume().close_cache().await;
             result

@@ -20,6 +20,7 @@ use crate::open_databases::ReadWriteHandles;
 use crate::recovered_snapshots::RecoveredSnapshots;
 use crate::release_guard::ReleaseGuard;
 use crate::replay_guard::ReadHandles;
+use crate::size_reports::SizeReports;
 use crate::snapshot_links::SnapshotLinks;
 use crate::spill::SpillTree;
 use crate::startup_guard::StartupGuard;
@@ -41,6 +42,7 @@ pub struct Mount {
     pub(crate) recovery_locks: RecoveryLocks,
     pub(crate) failed_recoveries: FailedRecoveries,
     pub(crate) restored_databases: RestoredDatabases,
+    pub(crate) size_reports: SizeReports,
     pub(crate) startup_guard: StartupGuard,
     pub(crate) attach_marker: AttachMarker,
     pub(crate) notifier: Notifier,
@@ -78,6 +80,7 @@ impl Mount {
             recovery_locks: RecoveryLocks::default(),
             failed_recoveries: FailedRecoveries::default(),
             restored_databases: RestoredDatabases::default(),
+            size_reports: SizeReports::default(),
             startup_guard: StartupGuard::new(),
             attach_marker,
             notifier,

@@ -45,6 +45,12 @@ struct History {
     direct_open: Option<DirectOpen>,
 }
 
+impl History {
+    fn follows_access(&self) -> bool {
+        matches!(self.request, PathRequest::Access) && self.lookup_count <= 2 * LOOKUPS_PER_PATH
+    }
+}
+
 struct DirectOpen {
     number: FileHandle,
     /// Whether DuckDB has read the header through this handle, or through its predecessor.
@@ -88,9 +94,7 @@ impl ReleaseGuard {
         let mut histories = self.histories.lock();
         let Some(history) = histories.get_mut(&thread_id) else { return };
         let is_direct = match history.request {
-            PathRequest::Access => {
-                access_mode == OpenAccMode::O_RDWR && history.lookup_count <= 2 * LOOKUPS_PER_PATH
-            }
+            PathRequest::Access => access_mode == OpenAccMode::O_RDWR && history.follows_access(),
             PathRequest::ReadLink => history.lookup_count == LOOKUPS_PER_PATH,
         };
         let previous_open = history.direct_open.take();
@@ -107,6 +111,11 @@ impl ReleaseGuard {
         if is_direct && (has_predecessor || thread_id != 0) {
             self.direct_opens.lock().insert(number, history.request);
         }
+    }
+
+    /// Whether `thread_id` has called `access`, and has resolved at most two paths since.
+    pub fn follows_access(&self, thread_id: u32) -> bool {
+        self.histories.lock().get(&thread_id).is_some_and(History::follows_access)
     }
 
     /// Whether the open of `number` has read a link to a snapshot itself.

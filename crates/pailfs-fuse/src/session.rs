@@ -3,7 +3,6 @@
 //! The mountpoint is claimed before the volume is opened, so that a mount that cannot start fences
 //! no one. Requests are served only afterwards, so no file is visible before the epoch is raised.
 
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
@@ -55,8 +54,6 @@ pub struct PendingMount {
     session: Session<Adapter>,
     supervisor: Supervisor,
     attach_marker: AttachMarker,
-    /// The markers that earlier mounts have left.
-    old_marker_names: Vec<OsString>,
     mount: Arc<OnceLock<Arc<Mount>>>,
 }
 
@@ -137,8 +134,8 @@ impl PendingMount {
             Supervisor::new(session.as_fd().try_clone_to_owned().map_err(MountError::Device)?);
         directory.unlock().map_err(fail("unlock"))?;
         let (attachment, attach_marker) =
-            (Attachment { path, device }, AttachMarker::new(directory));
-        Ok(Self { attachment, session, supervisor, attach_marker, old_marker_names, mount })
+            (Attachment { path, device }, AttachMarker::new(directory, old_marker_names));
+        Ok(Self { attachment, session, supervisor, attach_marker, mount })
     }
 
     /// Starts to serve requests. The receiver completes when the mount is unmounted externally.
@@ -147,10 +144,7 @@ impl PendingMount {
         config: MountConfig,
     ) -> (Arc<Mount>, Attachment, oneshot::Receiver<io::Result<()>>) {
         let (notifier, device) = (self.session.notifier(), self.attachment.device);
-        // This mount answers `EIO` for those names. It needs no right to write below itself.
-        for name in &self.old_marker_names {
-            self.attach_marker.remove_file(name).unwrap_or(());
-        }
+        self.attach_marker.remove_unused_markers();
         let create_mount =
             || Arc::new(Mount::new(config, notifier, self.supervisor, self.attach_marker, device));
         let mount = self.mount.get_or_init(create_mount).clone();

@@ -8,7 +8,8 @@
 //! - So do a listing and a `stat`, since an archiver copies as many bytes as a file had before its
 //!   open. They skip files that a restore has changed, whose next step can replace or remove one.
 //! - No recovery runs while the database or a WAL is open. The kernel keeps the file locks, so any
-//!   handle can belong to a live client. Processes that have only inherited one are killed first.
+//!   handle can belong to a live client. Processes that have only inherited one are killed first,
+//!   unless the open is an archiver's, which then gets the database and its WAL as they are.
 //! - A process that has opened the database for writing without a recovery cannot open its WAL.
 //! - A thread that may have read the header before a recovery cannot open the database after it.
 
@@ -135,7 +136,7 @@ fn list_revisions(directory: &WritableDirectory, database: &str) -> Revisions {
 }
 
 /// DuckDB reads its other WAL files only if this one refers to them.
-fn has_wal(directory: &WritableDirectory, database: &str) -> bool {
+pub(crate) fn has_wal(directory: &WritableDirectory, database: &str) -> bool {
     directory.find_file(&format!("{database}{WAL_SUFFIX}")).is_ok_and(|file| file.size > 0)
 }
 
@@ -192,6 +193,7 @@ impl Mount {
                 file_name,
                 arrived_at.saturating_sub(HEADER_REUSE_TIMEOUT),
             );
+        let is_archiver = self.take_size_report(request);
         match state.0.remove(thread_id).filter(is_reused) {
             Some(HeaderRead { is_outdated: true, .. }) => {
                 tracing::warn!(file_name, "refused an open that has overlapped a recovery");
@@ -204,8 +206,7 @@ impl Mount {
                 let is_busy = || has_wal(directory, file_name) && self.is_database_open(request);
                 self.wait_for_release(|_| !is_busy()).await;
                 state = self.recovery_locks.lock_database(file_name).await;
-                if is_busy() && self.kill_idle_forks(directory, directory.find_file(file_name)?.id)
-                {
+                if is_busy() && !is_archiver && self.kill_idle_forks(directory, file_name) {
                     drop(timeout(EXIT_TIMEOUT, self.wait_for_usage(|_| !is_busy())).await);
                 }
                 if has_wal(directory, file_name) && !self.is_database_open(request) {
@@ -218,7 +219,7 @@ impl Mount {
             && is_database_header(
                 &read_header(directory, directory.find_file(file_name)?.id).await?,
             );
-        if is_unrecovered && *access_mode == OpenAccMode::O_RDONLY {
+        if is_unrecovered && *access_mode == OpenAccMode::O_RDONLY && !is_archiver {
             let now = self.get_volume().get_time();
             state.0.retain(|_, read| now < read.opened_at + HEADER_READ_RETENTION);
             state.0.insert(*thread_id, HeaderRead { opened_at: now, is_outdated: false });

@@ -74,14 +74,15 @@ void TagDetachedChild(TableCatalogEntry &parent, const Identifier &child_name) {
 }
 
 // The index of a foreign key keeps the name `FOREIGN_<table>_<number>` from the creation of its table.
-bool IsRenamed(DuckTableEntry &child, const ForeignKeyConstraint &key) {
+string GetFirstName(DuckTableEntry &child, const ForeignKeyConstraint &key) {
 	auto &indexes = child.GetStorage().GetDataTableInfo()->GetIndexes();
 	auto index = indexes.FindForeignKeyIndex(key.info.fk_keys, key.info.type);
 	if (!index) {
-		return false;
+		return child.name.GetIdentifierName();
 	}
-	auto name = index->GetName().GetIdentifierName();
-	return !StringUtil::CIEquals(name.substr(0, name.rfind('_')), "FOREIGN_" + child.name.GetIdentifierName());
+	const string name = index->GetName().GetIdentifierName();
+	auto start = name.find('_') + 1;
+	return name.substr(start, name.rfind('_') - start);
 }
 
 // Whether an end of `parent` has a name that none of `expected_ends` has.
@@ -137,7 +138,9 @@ bool RepairForeignKeys(AttachedDatabase &database) {
 		for (auto key : ListEnds(table, ForeignKeyType::FK_TYPE_FOREIGN_KEY_TABLE)) {
 			auto parent = table.schema.GetEntry(view, CatalogType::TABLE_ENTRY, key->info.table);
 			parent_ends[parent.get()].push_back(CreateParentEnd(table, *key));
-			if (IsRenamed(table, *key)) {
+			auto first_name = GetFirstName(table, *key);
+			if (!StringUtil::CIEquals(first_name, table.name.GetIdentifierName())) {
+				database.tags["pailfs_first_name " + to_string(table.oid)] = first_name;
 				renamed_child_oids[parent.get()].push_back(table.oid);
 			}
 		}

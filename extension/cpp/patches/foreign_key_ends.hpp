@@ -18,7 +18,8 @@ PhysicalOperator &ReplaceDrop(PhysicalPlanGenerator &planner, PhysicalOperator &
 // Derives the parents' ends from the children in `database`, which has been loaded and is not in use yet. Returns
 // whether that has changed a parent, which no replay would repeat. Adds a tag `pailfs_detached_child PATH` to
 // `database` for each child that its parent has known by another name, and a tag `pailfs_renamed_child OID` for each
-// child that has ever been renamed, if an end of its parent names no child. A mount's recovery reads those.
+// child that has ever been renamed, if an end of its parent names no child. Each renamed child also gets a tag
+// `pailfs_first_name OID`, whose value is the name at its creation. A mount's recovery reads those.
 bool RepairForeignKeys(AttachedDatabase &database);
 
 } // namespace pailfs

@@ -26,7 +26,8 @@ pub enum EntryType {
     Type,
     /// A child table that its parent knows by another name. It has its whole path as the name.
     DetachedChild,
-    /// A child table. Its schemas are followed by its parent.
+    /// A child table. Its schemas are followed by its parent, and by its first name or, if it still
+    /// has that, an empty one.
     Child,
     /// A [`Self::Child`] that has ever been renamed, if a parent has a name that no child has.
     RenamedChild,
