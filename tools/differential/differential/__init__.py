@@ -15,5 +15,6 @@
 | `executor` | Runs each statement on both, and checks each commit |
 | `readers` | The kinds of reader |
 | `history` | One seed's sequence of statements, checkpoints, takeovers and restores |
+| `reuse` | Other histories, which repeat dashboard queries and compare with stock DuckDB |
 | `__main__` | `python -m differential --help` |
 """

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from differential.history import History, HistoryOptions
+from differential.reuse.history import ReuseHistory
 from differential.routes import ROUTES, StorageOptions
 from differential.steps import EXCLUDABLE_STEPS, OFFSET_PROBES
 from testkit.child_process import ChildError, ChildProcess
@@ -50,6 +51,11 @@ def _parse_arguments() -> argparse.Namespace:
         type=int,
         metavar="ROWS",
         help="default: 122880 for even seeds, 2048 for odd ones",
+    )
+    add(
+        "--reuse",
+        action="store_true",
+        help="repeat dashboard queries across changes, on the route python or sql",
     )
     add("--encrypt", action="store_true", help="encrypt the databases")
     add("--latency", type=int, default=0, metavar="MS", help="the store's highest latency")
@@ -134,8 +140,9 @@ class _Run:
             self._directory / f"seed-{seed}.sql",
         )
         options.log_path.touch()
+        history_type = ReuseHistory if self._arguments.reuse else History
         try:
-            with ChildProcess(History, options, environment=_ALLOCATOR_SETTINGS) as child:
+            with ChildProcess(history_type, options, environment=_ALLOCATOR_SETTINGS) as child:
                 child.start_call("run_steps")
                 wait_for_reply(child, options.log_path, _PROGRESS_TIMEOUT_SECONDS)
                 answer_count, local_error = child.receive_result(0)
