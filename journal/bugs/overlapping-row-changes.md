@@ -8,9 +8,9 @@ concurrent update. An update of a row that another connection had deleted report
 **Cause:** DuckDB compares an update only with those of the same segment, and values and validity have separate ones. It never
 compares an update with a delete. `RowConflicts` covered only a delete in a table into which the transaction also inserted.
 
-**Fix:** `RowConflicts` fails the later commit of any two overlapping changes of one row.
+**Fix:** `RowConflicts` fails the later commit of two overlapping changes of one row, unless both update [different columns](../column-conflicts.md) in place.
 
-**Cost:** overlapping updates of different columns of a row, and an update beside a plain delete, now conflict too. One
-existing test asserted that the latter commit; it now asserts that only for different rows.
+**Cost:** an update beside a plain delete now conflicts too. One
+existing test asserted that those commit; it now asserts that only for different rows.
 
-**Test:** `test_any_two_changes_of_a_row_conflict` in `tests/extension/test_transaction_conflicts.py`.
+**Test:** `test_changes_that_would_lose_an_update_conflict` in `tests/extension/test_transaction_conflicts.py`.

@@ -60,11 +60,10 @@ def test_later_change_of_a_row_conflicts(
         (IN_PLACE_UPDATE, UPDATE_TO_NULL, [(3000, 1, [0])]),
         (IN_PLACE_UPDATE, DELETE, [(3000, 1, [0])]),
         (DELETE, IN_PLACE_UPDATE, []),
-        (UPDATE_TO_NULL, "UPDATE items SET id = id WHERE id = {}", [(3000, None, [0])]),
     ],
-    ids=["update_to_null", "delete", "update_of_deleted_row", "other_column"],
+    ids=["update_to_null", "delete", "update_of_deleted_row"],
 )
-def test_any_two_changes_of_a_row_conflict(writer, attach, winner, loser, expected_rows):
+def test_changes_that_would_lose_an_update_conflict(writer, attach, winner, loser, expected_rows):
     cursor = begin_transaction(writer)
     run_statement(writer, winner.format(3000))
     with pytest.raises(duckdb.TransactionException, match='the same row of table "items"'):

@@ -2,6 +2,7 @@
 
 #include "common/thread_values.hpp"
 #include "common/undo_entries.hpp"
+#include "duckdb/storage/table/standard_column_data.hpp"
 #include "duckdb/transaction/update_info.hpp"
 #include "private_members.hpp"
 
@@ -10,6 +11,23 @@ namespace {
 
 idx_t SelectAllUpdates(UnifiedVectorFormat &, row_t *, idx_t count, SelectionVector &, Vector &, idx_t) {
 	return count;
+}
+
+// Omits only the rows that are and stay valid, for which the values' segment has an undo entry.
+idx_t SelectNullUpdates(UnifiedVectorFormat &update, row_t *row_ids, idx_t count, SelectionVector &selection,
+                        Vector &stored_values, idx_t first_row_id) {
+	auto &stored_validity = FlatVector::ValidityMutable(stored_values);
+	SelectionVector null_rows(count);
+	idx_t null_count = 0;
+	for (idx_t index = 0; index < count; index++) {
+		auto row = selection.get_index(index);
+		if (!update.validity.RowIsValid(update.sel->get_index(row)) ||
+		    !stored_validity.RowIsValid(NumericCast<idx_t>(row_ids[row]) - first_row_id)) {
+			null_rows.set_index(null_count++, row);
+		}
+	}
+	selection.Initialize(null_rows);
+	return null_count;
 }
 
 atomic<UpdateSegment::statistics_update_function_t> update_string_statistics;
@@ -79,16 +97,7 @@ void AddAmbiguousRows(UpdateInfo &update, vector<AmbiguousUpdate> &updates) {
 	}
 }
 
-} // namespace
-
-void DisableUpdateOmission(ColumnData &column) {
-	// A validity bit has one representation, so its omission is exact.
-	if (column.type.InternalType() == PhysicalType::STRUCT) {
-		for (auto &field : GetStructFields(column.Cast<StructColumnData>())) {
-			DisableUpdateOmission(*field);
-		}
-		return;
-	}
+void SetUpdateSelector(ColumnData &column, UpdateSegment::get_effective_updates_t select_updates) {
 	lock_guard<mutex> guard(GetUpdateLock(column));
 	auto &segment = GetUpdates(column);
 	if (!segment) {
@@ -97,7 +106,21 @@ void DisableUpdateOmission(ColumnData &column) {
 			update_string_statistics = std::exchange(GetStatisticsUpdater(*segment), CopyUpdatedStrings);
 		}
 	}
-	GetUpdateSelector(*segment) = SelectAllUpdates;
+	GetUpdateSelector(*segment) = select_updates;
+}
+
+} // namespace
+
+void DisableUpdateOmission(ColumnData &column) {
+	if (column.type.InternalType() == PhysicalType::STRUCT) {
+		SetUpdateSelector(*GetStructValidity(column.Cast<StructColumnData>()), SelectNullUpdates);
+		for (auto &field : GetStructFields(column.Cast<StructColumnData>())) {
+			DisableUpdateOmission(*field);
+		}
+		return;
+	}
+	SetUpdateSelector(column.Cast<StandardColumnData>().GetValidityData(), SelectNullUpdates);
+	SetUpdateSelector(column, SelectAllUpdates);
 }
 
 vector<AmbiguousUpdate> ListAmbiguousUpdates(DuckTransaction &transaction) {

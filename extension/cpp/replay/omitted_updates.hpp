@@ -12,7 +12,8 @@
 
 namespace pailfs {
 
-// Makes the later updates of `column`, which is a column of one row group, omit no value.
+// Makes the later updates of `column`, which is a column of one row group, omit no value and no NULL. So each
+// updated row has an undo entry, from which writer/row_conflicts.hpp detects conflicts.
 void DisableUpdateOmission(ColumnData &column);
 
 // The rows of one vector whose new values a replay could omit, although their bits differ from the stored ones.

@@ -46,52 +46,79 @@ bool IsReplaced(DuckTransaction &transaction, DuckTableEntry &table) {
 	       (HasAddedTableOrColumn(transaction) || HasCopiedTable(*transaction.context.lock(), table.GetStorage()));
 }
 
-} // namespace
+uint64_t GetTableId(DataTable &table) {
+	return CastPointerToValue(table.GetDataTableInfo().get());
+}
 
-RowConflicts::ChangedRows RowConflicts::ListChangedRows(DuckTransaction &transaction) {
-	ChangedRows rows;
+// VisibilityBound offers only comparisons.
+transaction_t GetFirstHiddenId(VisibilityBound bound) {
+	static_assert(sizeof(bound) == sizeof(transaction_t));
+	return Load<transaction_t>(const_data_ptr_cast(&bound));
+}
+
+// Adds the physical indexes of the columns from which `column` is computed, or its own.
+void AddStoredColumns(const ColumnList &columns, const ColumnDefinition &column, unordered_set<string> &visited_names,
+                      vector<uint64_t> &stored_columns) {
+	if (!column.Generated()) {
+		stored_columns.push_back(column.Physical().index);
+		return;
+	}
+	vector<string> names;
+	column.GetListOfDependencies(names);
+	for (auto &name : names) {
+		if (visited_names.insert(name).second) {
+			AddStoredColumns(columns, columns.GetColumn(Identifier(name)), visited_names, stored_columns);
+		}
+	}
+}
+
+void AddGeneratedColumns(DuckTableEntry &table, ChangedRows &rows) {
+	for (auto &column : table.GetColumns().Logical()) {
+		if (column.Generated()) {
+			unordered_set<string> visited_names;
+			vector<uint64_t> stored_columns;
+			AddStoredColumns(table.GetColumns(), column, visited_names, stored_columns);
+			rows.add_generated_column(GetTableId(table.GetStorage()), {stored_columns.data(), stored_columns.size()});
+		}
+	}
+}
+
+// Only a dropped column changes the indexes of others, and CheckDroppedData fails that transaction.
+rust::Box<ChangedRows> ListChangedRows(DuckTransaction &transaction) {
+	auto rows = create_changed_rows();
+	unordered_set<DuckTableEntry *> updated_tables;
 	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
 		if (type == UndoFlags::UPDATE_TUPLE) {
 			auto &update = *reinterpret_cast<UpdateInfo *>(payload);
 			auto first_row = update.row_group_start + update.vector_index * STANDARD_VECTOR_SIZE;
-			auto &flags = rows.updated[{update.table->GetStorage().GetDataTableInfo().get(), first_row}];
-			std::for_each_n(update.GetTuples(), update.N, [&](sel_t row) { flags.set(row); });
+			rows->add_update(GetTableId(update.table->GetStorage()), first_row, update.column_index,
+			                 {update.GetTuples(), update.N});
+			if (updated_tables.insert(update.table).second) {
+				AddGeneratedColumns(*update.table, *rows);
+			}
 		} else if (type == UndoFlags::DELETE_TUPLE) {
 			auto &deletion = *reinterpret_cast<DeleteInfo *>(payload);
-			auto &flags = rows.deleted[{deletion.table->GetStorage().GetDataTableInfo().get(), deletion.base_row}];
-			for (idx_t index = 0; index < deletion.count; index++) {
-				flags.set(deletion.is_consecutive ? index : deletion.GetRows()[index]);
+			auto table_id = GetTableId(deletion.table->GetStorage());
+			if (deletion.is_consecutive) {
+				rows->add_prefix_delete(table_id, deletion.base_row, deletion.count);
+			} else {
+				rows->add_delete(table_id, deletion.base_row, {deletion.GetRows(), deletion.count});
 			}
 		}
 	});
-	for (auto set : {&rows.updated, &rows.deleted}) {
-		for (auto &entry : *set) {
-			rows.tables.insert(entry.first.first);
-		}
-	}
 	for (auto &local_table : GetLocalTables(transaction.GetLocalStorage()).GetEntries()) {
-		rows.tables.insert(local_table->table_ref.get().GetDataTableInfo().get());
+		rows->add_table(GetTableId(local_table->table_ref));
 	}
 	return rows;
 }
 
-void RowConflicts::CheckDisjoint(const RowSet &own_rows, const RowSet &other_rows) {
-	for (auto &[vector, flags] : other_rows) {
-		if (auto own = own_rows.find(vector); own != own_rows.end() && (own->second & flags).any()) {
-			throw TransactionException("pailfs: conflict on update: another transaction has changed the same row of "
-			                           "table %s, and one of the changes would be lost; repeat this transaction",
-			                           vector.first->GetTableName());
-		}
-	}
-}
-
-void RowConflicts::CheckDroppedData(DuckTransaction &transaction, const std::set<DataTableInfo *> &changed_tables) {
+void CheckDroppedData(DuckTransaction &transaction, const rust::Vec<uint64_t> &changed_tables) {
 	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
 		if (old_entry.type != CatalogType::TABLE_ENTRY) {
 			return;
 		}
 		auto &table = old_entry.Cast<DuckTableEntry>().GetStorage();
-		if (changed_tables.count(table.GetDataTableInfo().get()) &&
+		if (std::count(changed_tables.begin(), changed_tables.end(), GetTableId(table)) > 0 &&
 		    IsReplaced(transaction, old_entry.Cast<DuckTableEntry>()) &&
 		    HasScannedTable(*transaction.context.lock(), table)) {
 			throw TransactionException(
@@ -102,34 +129,28 @@ void RowConflicts::CheckDroppedData(DuckTransaction &transaction, const std::set
 	});
 }
 
+} // namespace
+
 void RowConflicts::BeginCommit(DuckTransaction &transaction) {
-	auto rows = ListChangedRows(transaction);
-	auto lowest_bound = transaction.GetTransactionManager().LowestVisibilityBound();
-	lock_guard<mutex> guard(lock);
-	while (!commits.empty() && commits.begin()->first < lowest_bound) {
-		commits.erase(commits.begin());
+	auto overlap = commits->begin_commit(transaction.GetTransactionId(), ListChangedRows(transaction),
+	                                     GetFirstHiddenId(transaction.view.visibility_bound),
+	                                     GetFirstHiddenId(transaction.GetTransactionManager().LowestVisibilityBound()));
+	if (overlap.conflicting_table != 0) {
+		auto &table = *reinterpret_cast<DataTableInfo *>(cast_uint64_to_pointer(overlap.conflicting_table));
+		throw TransactionException("pailfs: conflict on update: another transaction has changed the same row of "
+		                           "table %s, and one of the changes would be lost; repeat this transaction",
+		                           table.GetTableName());
 	}
-	auto bound = transaction.view.visibility_bound;
-	std::set<DataTableInfo *> changed_tables;
-	for (auto other = commits.rbegin(); other != commits.rend() && other->first >= bound; ++other) {
-		CheckDisjoint(rows.updated, other->second.updated);
-		CheckDisjoint(rows.updated, other->second.deleted);
-		CheckDisjoint(rows.deleted, other->second.updated);
-		// A commit that has only begun fails itself if its table has been dropped or altered.
-		if (other->first < TRANSACTION_ID_START) {
-			changed_tables.insert(other->second.tables.begin(), other->second.tables.end());
-		}
+	try {
+		CheckDroppedData(transaction, overlap.changed_tables);
+	} catch (...) {
+		EndCommit(transaction.GetTransactionId(), 0);
+		throw;
 	}
-	CheckDroppedData(transaction, changed_tables);
-	commits.emplace(transaction.GetTransactionId(), std::move(rows));
 }
 
 void RowConflicts::EndCommit(transaction_t transaction_id, transaction_t commit_id) {
-	lock_guard<mutex> guard(lock);
-	if (auto commit = commits.extract(transaction_id); commit && commit_id != 0) {
-		commit.key() = commit_id;
-		commits.insert(std::move(commit));
-	}
+	commits->end_commit(transaction_id, commit_id);
 }
 
 } // namespace pailfs

@@ -1,4 +1,4 @@
-// Makes the later commit of two overlapping changes of one row fail.
+// Makes the later commit of two conflicting changes of one row fail. `pailfs_duckdb::row_conflicts` has the rules.
 //
 // DuckDB compares deletes only with deletes, and an update only with those of the same column's values, or of its
 // validity. An update would be lost beside an update to NULL, or beside a delete that moves or replaces its row.
@@ -12,10 +12,7 @@
 
 #include "common.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
-
-#include <bitset>
-#include <map>
-#include <set>
+#include "pailfs-extension/src/row_conflicts/bridge.rs.h"
 
 namespace pailfs {
 
@@ -27,23 +24,7 @@ public:
 	void EndCommit(transaction_t transaction_id, transaction_t commit_id);
 
 private:
-	// The changed rows of each vector, by its table and its first row id.
-	using RowSet = std::map<std::pair<DataTableInfo *, idx_t>, std::bitset<STANDARD_VECTOR_SIZE>>;
-	struct ChangedRows {
-		RowSet updated;
-		RowSet deleted;
-		// Every table with an inserted, updated or deleted row.
-		std::set<DataTableInfo *> tables;
-	};
-
-	static ChangedRows ListChangedRows(DuckTransaction &transaction);
-	static void CheckDroppedData(DuckTransaction &transaction, const std::set<DataTableInfo *> &changed_tables);
-	static void CheckDisjoint(const RowSet &own_rows, const RowSet &other_rows);
-
-	mutex lock;
-	// The key is the transaction id during a commit, and then the commit id. Transaction ids sort after all commit ids,
-	// so no snapshot sees them.
-	std::map<transaction_t, ChangedRows> commits;
+	rust::Box<RecentCommits> commits = create_recent_commits();
 };
 
 } // namespace pailfs
