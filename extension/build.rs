@@ -9,4 +9,5 @@ fn main() {
     cxx_build::bridges(bridges).include("cpp").std("c++17").compile("pailfs-bridge");
     println!("cargo::rerun-if-changed=src");
     println!("cargo::rerun-if-changed=cpp/host.hpp");
+    println!("cargo::rerun-if-changed=cpp/reuse/reuse_host.hpp");
 }

@@ -7,6 +7,7 @@ mod interrupts;
 mod options;
 mod prefetch;
 mod reader;
+mod reuse;
 mod row_conflicts;
 mod spill;
 mod timeouts;

@@ -5,7 +5,7 @@ import re
 from testkit.mount import REPOSITORY_ROOT
 
 # A directory may include itself and the later ones.
-LAYERS = ["adapter", "writer", "patches", "replay", "tuning", "common"]
+LAYERS = ["adapter", "reuse", "writer", "patches", "replay", "tuning", "common"]
 
 
 def test_no_directory_includes_an_earlier_layer():

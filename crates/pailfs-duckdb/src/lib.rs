@@ -10,6 +10,7 @@ mod files;
 pub mod index_policy;
 pub mod lookup_prefetch;
 pub mod reader;
+pub mod reuse;
 pub mod row_conflicts;
 mod scan_window;
 mod secret;

@@ -25,6 +25,8 @@
 #include "patches/segment_flushes.hpp"
 #include "patches/string_bounds.hpp"
 #include "replay/retained_columns.hpp"
+#include "reuse/levers.hpp"
+#include "reuse/name_lookups.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "tuning/wal_limit.hpp"
@@ -172,6 +174,8 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RegisterIgnoredConflicts(instance);
 	RegisterStatementPreparation(instance);
 	RegisterWalLimitSetting(instance);
+	RegisterReuseSettings(instance);
+	ObserveVariableReads(instance);
 	RegisterStatementHooks(instance);
 	RegisterScanOptimizer(instance);
 	InterceptSegmentFlushes(instance);

@@ -8,6 +8,7 @@
 #include "common/cancellation.hpp"
 #include "duckdb/execution/expression_executor_state.hpp"
 #include "duckdb/main/database_manager.hpp"
+#include "reuse/reuse_cache.hpp"
 
 namespace pailfs {
 namespace {
@@ -122,7 +123,8 @@ Value ReleaseSnapshot(const Call &call) {
 
 Value GetStatus(const Call &call) {
 	auto writer = call.FindWriter();
-	return Value(string(writer ? writer->render_status() : call.GetProxy().reader->render_status()));
+	auto status = string(writer ? writer->render_status() : call.GetProxy().reader->render_status());
+	return Value(status.insert(status.size() - 1, R"(, "reuse": )" + RenderReuseStatus(*call.context.db)));
 }
 
 ScalarFunction CreateFunction(const char *name, vector<LogicalType> types, const LogicalType &result_type,

@@ -1,0 +1,45 @@
+//! Counts recent requests by key in constant memory, so that a lever can ignore keys that never
+//! repeat.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use super::Key;
+
+const SLOT_COUNT: usize = 1 << 16;
+const COUNT_MASK: u32 = 0xff;
+
+/// Each slot has 24 bits of its last key, and that key's count.
+pub(super) struct RequestCounts(Box<[AtomicU32]>);
+
+impl RequestCounts {
+    pub fn new() -> Self {
+        Self((0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect())
+    }
+
+    /// Counts a request, and returns the count of `key`, at most 255. Another key of the same slot
+    /// resets it.
+    pub fn count_request(&self, key: Key) -> u32 {
+        let slot = &self.0[key as usize % SLOT_COUNT];
+        let tag = (key >> 64) as u32 & !COUNT_MASK;
+        let previous = slot.load(Relaxed);
+        let previous_count = if previous & !COUNT_MASK == tag { previous & COUNT_MASK } else { 0 };
+        let count = COUNT_MASK.min(previous_count + 1);
+        slot.store(tag | count, Relaxed);
+        count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_saturates_and_another_key_of_the_slot_resets_it() {
+        let counts = RequestCounts::new();
+        let (key, other_key) = (7 | 1 << 80, 7 | 2 << 80);
+        let observed: Vec<_> = (0..300).map(|_| counts.count_request(key)).collect();
+        assert_eq!((observed[0], observed[1], observed[299]), (1, 2, 255));
+        assert_eq!(counts.count_request(other_key), 1);
+        assert_eq!(counts.count_request(key), 1);
+    }
+}
