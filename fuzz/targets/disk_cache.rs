@@ -21,7 +21,7 @@ fn write_slab(directory: &Path, slot_bytes: u32, (records, file_lengths): &Slab)
     let mut index = Vec::new();
     for (slot_number, (key, length, flipped_bits)) in (0..).zip(records) {
         let key_hash = xxh3_64(&u128::from(key % KEY_COUNT).to_le_bytes());
-        let fields = [&key_hash.to_le_bytes()[..], &length.to_le_bytes()].concat();
+        let fields = [&key_hash.to_le_bytes()[..], &[0; 8], &length.to_le_bytes()].concat();
         let checksum = xxh3_64_with_seed(&fields, slot_number) as u32 ^ flipped_bits.unwrap_or(0);
         index.extend(fields.into_iter().chain(checksum.to_le_bytes()));
     }
@@ -33,21 +33,21 @@ fn write_slab(directory: &Path, slot_bytes: u32, (records, file_lengths): &Slab)
 }
 
 async fn open_cache(directory: &Path) -> DiskCache {
-    let owner = CacheOwner { volume: "volume".into(), role: "reader" };
+    let owner = CacheOwner { volume: "volume".into(), bucket: None, role: "reader" };
     DiskCache::open(directory, owner, CAPACITY_BYTES).await.unwrap()
 }
 
 /// The caller verifies values, so a wrong one is allowed until it has been replaced.
 async fn check_cache(directory: &Path) {
     let cache = open_cache(directory).await;
-    for key in 0..KEY_COUNT {
-        let found = cache.get(key.into()).await;
+    for key in 0..u128::from(KEY_COUNT) {
+        let found = cache.get(key).await;
         assert!(found.is_none_or(|value| value.len() <= SLOT_SIZES[1] as usize));
-        let expected = Bytes::from(vec![key; 10_000 * usize::from(key + 1)]);
-        cache.remove(key.into());
+        let expected = Bytes::from(vec![key as u8; 10_000 * (key as usize + 1)]);
+        cache.remove(key);
         cache.run_maintenance().await;
-        cache.insert(key.into(), expected.clone()).await;
-        assert!(cache.get(key.into()).await.is_none_or(|value| value == expected));
+        cache.insert(key, expected.clone()).await;
+        assert!(cache.get(key).await.is_none_or(|value| value == expected));
     }
     cache.close().await;
 }

@@ -5,7 +5,8 @@ use pailfs_client::protocol::{
     FileInfo, Freshness, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Request, SnapshotInfo,
     WriterIdentity, decode_frame_prefix, decode_message, encode_frame,
 };
-use pailfs_client::{DaemonAddress, Result};
+use pailfs_client::Result;
+use pailfs_client::opening::{DaemonRequest, ElectedDaemon, OpenReply};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,7 +26,9 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
         assert!(message_length <= MAX_MESSAGE_BYTES && payload_length <= MAX_PAYLOAD_BYTES);
     }
     check_round_trip::<Request>(message);
-    check_round_trip::<Result<DaemonAddress>>(message);
+    check_round_trip::<DaemonRequest>(message);
+    check_round_trip::<Result<ElectedDaemon>>(message);
+    check_round_trip::<Result<OpenReply>>(message);
     check_round_trip::<Result<Freshness>>(message);
     check_round_trip::<Result<Option<SnapshotInfo>>>(message);
     check_round_trip::<Result<Vec<FileInfo>>>(message);

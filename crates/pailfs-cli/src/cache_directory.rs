@@ -12,6 +12,7 @@ use pailfs_store::VolumeUrl;
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 use rustix::system::sysinfo;
+use sha2::{Digest, Sha256};
 
 use crate::commands::daemon_arguments::{DaemonArguments, MIN_MEMORY_LIMIT};
 
@@ -90,21 +91,34 @@ fn choose_cache_size(
     cache_bytes
 }
 
+/// Identifies the cached data. It includes the selected version, whose sweep would otherwise remove
+/// the chunks of all other versions.
+pub fn format_cache_name(url: &VolumeUrl, arguments: &DaemonArguments) -> String {
+    match arguments.version.get_selector() {
+        VersionSelector::Named(name) => format!("{url}\n{name}"),
+        VersionSelector::At(_) => format!("{url}\n/history"),
+        VersionSelector::Latest => url.to_string(),
+    }
+}
+
+/// Returns the disk cache's partition for a process's open volume `index` with `cache_name`. The hash
+/// is cryptographic, so that no one can choose a URL that has another volume's partition.
+pub fn compute_partition(cache_name: &str, index: u32) -> u64 {
+    let hash = Sha256::new_with_prefix(index.to_le_bytes()).chain_update(cache_name).finalize();
+    u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
 /// Opens the disk cache, and reduces `options.memory_limit` if the cache counts toward it.
 pub async fn open_disk_cache(
     cache_directory: &Path,
     url: &VolumeUrl,
+    bucket: Option<String>,
     arguments: &DaemonArguments,
     options: &mut Options,
 ) -> Result<DiskCache> {
     let owner = CacheOwner {
-        // The key includes the selected version, or its mount would sweep the chunks of all other
-        // versions from a shared cache.
-        volume: match arguments.version.get_selector() {
-            VersionSelector::Named(name) => format!("{url}\n{name}"),
-            VersionSelector::At(_) => format!("{url}\n/history"),
-            VersionSelector::Latest => url.to_string(),
-        },
+        volume: format_cache_name(url, arguments),
+        bucket,
         role: if arguments.writer { "writer" } else { "reader" },
     };
     let capacity_bytes = choose_cache_size(cache_directory, arguments, options);

@@ -86,7 +86,7 @@ pub fn read_initial_retention() -> Result<Option<Duration>> {
     text.map(|text| parse_retention(&text)).transpose().context(INITIAL_RETENTION_VARIABLE)
 }
 
-fn describe_process() -> String {
+pub fn describe_process() -> String {
     let system = rustix::system::uname();
     format!("{} pid {}", system.nodename().to_string_lossy(), std::process::id())
 }

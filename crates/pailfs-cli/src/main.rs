@@ -8,6 +8,7 @@ mod daemon;
 mod election;
 mod exported_wals;
 mod local_path;
+mod local_resources;
 mod log_thread;
 mod logging;
 mod metrics;
@@ -16,6 +17,8 @@ mod output;
 mod overlay_recovery;
 mod peers;
 mod recovery;
+mod runtime;
+mod serving;
 mod session;
 mod single_file;
 mod socket_table;
@@ -36,9 +39,6 @@ use commands::{
     snapshot, unmount, upgrade, verify,
 };
 use writer_id_file::{WRITER_REPLACED_EXIT_CODE, WriterReplaced};
-
-/// More threads than this add memory and no throughput.
-const MAX_WORKER_THREADS: usize = 16;
 
 /// Keeps a DuckDB database file in an S3 bucket: one fenced writer, many snapshot readers.
 ///
@@ -97,7 +97,7 @@ enum Command {
     ExtensionPath,
     /// Put the DuckDB extension where DuckDB finds it by name; repeat after each upgrade
     InstallExtension(install_extension::Arguments),
-    /// Serve a volume on a Unix socket; the extension runs this command
+    /// Serve volumes on Unix sockets; the extension runs this command
     #[command(hide = true)]
     Serve(serve::Arguments),
     /// Stop or kill the clients of a paused or dead mount; a writer mount runs this command
@@ -141,20 +141,11 @@ fn run_in_runtime(command: Command) -> anyhow::Result<ExitCode> {
         return daemon::spawn_socket_daemon().map(|()| ExitCode::SUCCESS);
     }
     let thread_count = match command {
-        Command::SuperviseClients => 1,
-        _ => std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREADS),
+        // `serve` starts more once it has become the daemon.
+        Command::SuperviseClients | Command::Serve(_) => 1,
+        _ => runtime::count_worker_threads()?,
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_keep_alive(std::time::Duration::MAX)
-        .enable_all()
-        .build()?;
-    // At the thread limit, a blocking pool without a thread would panic.
-    runtime.spawn_blocking(|| ());
-    let result = runtime.block_on(run_command(command));
-    // FUSE threads can still be using the runtime, and end with the process.
-    std::mem::forget(runtime);
-    result
+    runtime::start_runtime(thread_count)?.block_on(run_command(command))
 }
 
 fn main() -> ExitCode {

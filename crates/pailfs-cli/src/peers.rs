@@ -38,16 +38,28 @@ fn parse_address(text: &str) -> Result<SocketAddr> {
 }
 
 impl PeerArguments {
+    pub fn is_enabled(&self) -> bool {
+        self.peer_address.is_some()
+    }
+
     /// Listens on `--peer-address`, if it is given. `store` must not be that of `volume`, so that a
-    /// policy that denies access to peers/ does not make the volume count as unreachable.
+    /// policy that denies access to peers/ does not make the volume count as unreachable. With
+    /// `is_port_optional`, a port that is in use is only reported in the status.
     pub async fn bind_listener(
         &self,
         volume: &Arc<Volume>,
         store: Store,
+        is_port_optional: bool,
     ) -> Result<Option<Arc<SharedCache>>> {
         let Some(address) = self.peer_address else { return Ok(None) };
         let context = || format!("cannot listen on --peer-address {address}");
-        let listener = bind_port(address).await.with_context(context)?;
+        let listener = match bind_port(address).await.with_context(context) {
+            Err(error) if is_port_optional => {
+                volume.record_outcome("listen", &Err::<(), _>(format!("{error:#}")));
+                return Ok(None);
+            }
+            result => result?,
+        };
         let config = GroupConfig {
             store,
             name: self.peer_group.clone(),

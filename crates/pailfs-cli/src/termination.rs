@@ -38,7 +38,8 @@ pub fn reset_child_signal() {
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
-/// Makes a panic on any thread end the process, before it unwinds.
+/// Makes a panic on any thread end the process before it unwinds, or only the task group of a
+/// daemon's volume.
 ///
 /// The protocol tolerates a crash at any step, but not the loss of one task: the readers of its
 /// download would wait forever, and a sync could publish the completed part of its write.
@@ -46,7 +47,7 @@ pub fn install_panic_handler() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         print_panic(info);
-        if !pailfs_store::is_panic_contained() {
+        if !pailfs_store::is_panic_contained() && !pailfs_store::end_current_task_group() {
             process::exit(PANIC_EXIT_CODE);
         }
     }));

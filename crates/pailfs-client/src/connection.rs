@@ -13,11 +13,10 @@ use rustix::net::{
     AddressFamily, RecvFlags, SendAncillaryBuffer, SendFlags, SocketAddrUnix, SocketFlags,
     SocketType, connect, recv, sendmsg, socket_with, sockopt,
 };
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::protocol::{
-    FRAME_PREFIX_BYTES, Request, decode_frame_prefix, decode_message, encode_frame,
-};
+use crate::protocol::{FRAME_PREFIX_BYTES, decode_frame_prefix, decode_message, encode_frame};
 use crate::{Error, ErrorKind, Result};
 
 /// How often a blocked call checks whether it should end.
@@ -89,7 +88,7 @@ impl Connection {
 
     pub fn send_request(
         &self,
-        request: &Request,
+        request: &impl Serialize,
         payload: &[u8],
         check_wait: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<()> {
@@ -143,7 +142,7 @@ impl Connection {
     /// Sends a request without a payload, and returns its reply.
     pub fn call_daemon<T: DeserializeOwned>(
         &self,
-        request: &Request,
+        request: &impl Serialize,
         check_wait: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<T> {
         self.send_request(request, &[], check_wait)?;

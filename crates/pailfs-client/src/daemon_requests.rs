@@ -1,8 +1,10 @@
 //! The requests that need no session, and whose daemon may be paused. Each has a timeout.
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use crate::connection::Connection;
+use crate::opening::{Access, DaemonRequest, OpenReply, VolumeRequest};
 use crate::protocol::Request;
 use crate::{DaemonAddress, Error, ErrorKind, Result};
 
@@ -28,15 +30,43 @@ pub fn request_status(name: &str, timeout: Duration) -> Result<String> {
     Connection::connect_to_daemon(name)?.call_daemon(&Request::GetStatus, &limit_wait(timeout))
 }
 
-/// Fails unless the daemon at `address` can serve a client that has read `volume_id` by itself.
-/// Returns false while that daemon is starting.
-pub fn check_sharing(address: &DaemonAddress, volume_id: u64) -> Result<bool> {
-    let request = Request::CheckSharing { token: address.token.clone(), volume_id };
+/// Fails unless the daemon at `address` answers, and accepts its token. Returns false while that
+/// daemon is starting or exiting.
+pub fn check_daemon(address: &DaemonAddress) -> Result<bool> {
+    let request = DaemonRequest { token: address.token.clone(), volume: None };
     Connection::connect_to_daemon(&address.name)?
         .call_daemon(&request, &limit_wait(SHARING_TIMEOUT))
 }
 
-/// Ends a session. If it was the daemon's last, returns once the daemon writes no more files.
+/// Returns the address of the open volume, or `None` if the client must use another daemon.
+pub(crate) fn open_volume(
+    connection: &Connection,
+    token: String,
+    request: VolumeRequest,
+    check_wait: &dyn Fn(Duration) -> Result<()>,
+) -> Result<Option<DaemonAddress>> {
+    let (is_shared, is_paused) = (request.access != Access::Starter, Cell::new(false));
+    let started_at = Instant::now();
+    let check_reply_wait = |blocked_for| {
+        check_wait(started_at.elapsed())?;
+        let result = if is_shared { limit_wait(SHARING_TIMEOUT)(blocked_for) } else { Ok(()) };
+        result.inspect_err(|_| is_paused.set(true))
+    };
+    let request = DaemonRequest { token, volume: Some(request) };
+    let mut reply = connection.call_daemon(&request, &check_reply_wait);
+    loop {
+        match reply {
+            Ok(OpenReply::Pending) => {
+                reply = connection.receive_reply(&mut [], &check_reply_wait).flatten();
+            }
+            Ok(OpenReply::Opened(address)) => return Ok(Some(address)),
+            Err(error) if !is_paused.get() => return Err(error),
+            Ok(OpenReply::Refused) | Err(_) => return Ok(None),
+        }
+    }
+}
+
+/// Ends a session. If it was the volume's last, returns once the daemon has closed the volume.
 pub(crate) fn end_session(address: &DaemonAddress, session_id: u64) -> Result<()> {
     let connection = Connection::connect_to_daemon(&address.name)?;
     let request = Request::EndSession { token: address.token.clone(), session_id };

@@ -1,8 +1,8 @@
-//! Finds or starts a daemon, by running `pailfs serve`.
+//! Finds or starts a daemon by running `pailfs serve`, and opens a volume in it.
 //!
 //! That command resolves the store's configuration as this process would, and decides whether a
 //! running daemon may be shared. Its standard input is a socket, on which it sends one frame: a
-//! `Result<DaemonAddress>`.
+//! `Result<ElectedDaemon>`. A new daemon keeps running for this client until that socket is closed.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -19,24 +19,28 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Connection;
+use crate::daemon_requests::open_volume;
+use crate::known_daemons::connect_or_elect;
+use crate::opening::{ElectedDaemon, FIRST_NAME_ARGUMENT, VolumeRequest, WRITER_GROUP_ARGUMENT};
 use crate::pinned_binary::Binary;
-use crate::protocol::{RESTART_ARGUMENT, Request, TOKEN_VARIABLE, get_socket_name_prefix};
+use crate::protocol::{RESTART_ARGUMENT, SnapshotSource, TOKEN_VARIABLE, get_socket_name_prefix};
 use crate::reaper::reap_if_adopted;
+use crate::writer_group::GroupMembership;
 use crate::{Error, ErrorKind, InterruptCheck, Result, Session, Snapshot};
 
-/// An attempt fails if its daemon is killed, or loses its last other client, before the session
-/// starts.
+/// An attempt fails if its daemon is killed, refuses it, or loses its last other client before the
+/// session starts.
 const MAX_START_ATTEMPTS: usize = 10;
 
-/// Where a daemon listens, and what it accepts.
+/// Where a daemon or one of its volumes listens, and what it accepts.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DaemonAddress {
     /// The abstract socket name, which every process can list.
     pub name: String,
     /// The secret of [`crate::protocol::Request::Hello`].
     pub token: String,
-    /// The version of the files that `pailfs serve` has read from the store, if it chose a running
-    /// daemon. It includes every commit that completed before the command started.
+    /// The version of the files that was read from the store for this client, if the volume was
+    /// open already. It includes every commit that completed before the client asked.
     pub stored_version: Option<u64>,
 }
 
@@ -59,14 +63,14 @@ impl DaemonAddress {
     }
 }
 
-/// What a daemon serves.
+/// How a daemon opens a volume.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DaemonRole {
-    /// Follows the newest version. Clients with the same store and rights share the daemon.
+    /// Follows the newest version. Clients with the same store and rights share the volume.
     Reader,
     /// Shows one named snapshot. Not shared by default, since the name can move to another version.
     NamedSnapshot(String),
-    /// Shows the restore point at this time or age. Clients share its daemon only if they have the
+    /// Shows the restore point at this time or age. Clients share it only if they have the
     /// same `sharing_key`.
     RestorePoint(String),
     /// Writes, for one client.
@@ -82,7 +86,7 @@ pub struct DaemonCommand {
     pub url: String,
     /// What the daemon serves.
     pub role: DaemonRole,
-    /// Lets the clients of a named snapshot or a restore point share a daemon, and so its version,
+    /// Lets the clients of a named snapshot or a restore point share its version,
     /// if they have one key.
     pub sharing_key: Option<String>,
     /// Further arguments of `pailfs serve`.
@@ -99,9 +103,7 @@ pub struct DaemonCommand {
 impl DaemonCommand {
     /// Returns a session with a daemon for this command, and starts one if there is none.
     pub fn open_session(&self, check_interrupt: InterruptCheck) -> Result<Arc<Session>> {
-        self.connect_session(check_interrupt, |binary| {
-            self.find_daemon(binary, None, &check_interrupt)
-        })
+        self.clone().connect_session(None, check_interrupt, &check_interrupt)
     }
 
     /// Like [`Self::open_session`], after the daemon has exited. The next one waits through faults
@@ -113,18 +115,17 @@ impl DaemonCommand {
         check_interrupt: InterruptCheck,
         check_wait: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<Arc<Session>> {
-        let request = stored_snapshot.map(Snapshot::create_reopen_request).transpose()?;
+        let stored_source = stored_snapshot.map(Snapshot::get_source).transpose()?;
         let mut command = self.clone();
         command.arguments.push(RESTART_ARGUMENT.into());
-        self.connect_session(check_interrupt, |binary| {
-            command.find_daemon(binary, request.as_ref(), check_wait)
-        })
+        command.connect_session(stored_source, check_interrupt, check_wait)
     }
 
     fn connect_session(
-        &self,
+        mut self,
+        stored_source: Option<SnapshotSource>,
         check_interrupt: InterruptCheck,
-        find_daemon: impl Fn(&Binary) -> Result<DaemonAddress>,
+        check_wait: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<Arc<Session>> {
         if let Some(name) = self.socket.clone() {
             let token = self.environment.get(&OsString::from(TOKEN_VARIABLE));
@@ -134,46 +135,99 @@ impl DaemonCommand {
                 check_interrupt,
             );
         }
-        let connect = || {
-            let binary = Binary::find(self);
-            let session = Session::connect(&find_daemon(&binary)?, check_interrupt)?;
-            binary.pin_file();
-            Ok::<_, Error>(session)
-        };
-        for _ in 1..MAX_START_ATTEMPTS {
-            match connect() {
-                Err(error) if error.kind == ErrorKind::Disconnected => {}
-                result => return result,
+        let is_writer = self.role == DaemonRole::Writer;
+        let membership = is_writer.then(|| GroupMembership::join_group(&self.url)).transpose()?;
+        self.arguments.extend(
+            membership.iter().map(|membership| {
+                format!("{WRITER_GROUP_ARGUMENT}={}", membership.group_name).into()
+            }),
+        );
+        let (mut first_name_index, mut attempt_count) = (0, 1);
+        let session = loop {
+            let source = stored_source.clone();
+            match self.attempt_session(&mut first_name_index, source, check_interrupt, check_wait) {
+                Err(Error { kind: ErrorKind::Disconnected, .. })
+                    if attempt_count < MAX_START_ATTEMPTS =>
+                {
+                    attempt_count += 1
+                }
+                result => break result?,
             }
-        }
-        connect()
+        };
+        *session.membership.lock() = membership;
+        Ok(session)
     }
 
-    /// Returns the address of a daemon that is ready.
-    fn find_daemon(
+    /// Raises `first_name_index` past a daemon that refuses.
+    fn attempt_session(
+        &self,
+        first_name_index: &mut u8,
+        stored_source: Option<SnapshotSource>,
+        check_interrupt: InterruptCheck,
+        check_wait: &dyn Fn(Duration) -> Result<()>,
+    ) -> Result<Arc<Session>> {
+        let mut launch = None;
+        let (daemon, connection) = connect_or_elect(self, *first_name_index, check_wait, || {
+            let binary = Binary::find(self);
+            let (daemon, connection) = self.elect_daemon(&binary, *first_name_index, check_wait)?;
+            launch = Some((binary, connection));
+            Ok(daemon)
+        })?;
+        let arguments = self.list_arguments();
+        let request = VolumeRequest { arguments, access: daemon.access, stored_source };
+        let session = open_volume(&connection, daemon.address.token, request, check_wait).and_then(
+            |address| {
+                let address = address.ok_or_else(|| {
+                    *first_name_index = daemon.name_index.saturating_add(1);
+                    Error::new(ErrorKind::Disconnected, "the daemon has refused this client")
+                })?;
+                Session::connect(&address, check_interrupt)
+            },
+        );
+        connection.shut_down();
+        if let Some((binary, _)) = launch.filter(|_| session.is_ok()) {
+            binary.pin_file();
+        }
+        session
+    }
+
+    /// Returns the arguments of `pailfs serve`.
+    fn list_arguments(&self) -> Vec<OsString> {
+        let role = match &self.role {
+            DaemonRole::Reader => None,
+            DaemonRole::NamedSnapshot(name) => Some(format!("--snapshot={name}")),
+            DaemonRole::RestorePoint(time) => Some(format!("--at={time}")),
+            DaemonRole::Writer => Some("--writer".into()),
+        };
+        let sharing_key = self.sharing_key.iter().map(|key| format!("--sharing-key={key}"));
+        let volume = sharing_key.chain(role).chain(["--".into(), self.url.clone()]);
+        self.arguments.iter().cloned().chain(volume.map(Into::into)).collect()
+    }
+
+    /// Returns a daemon that is ready, and the connection that keeps a new one running.
+    fn elect_daemon(
         &self,
         binary: &Binary,
-        request: Option<&Request>,
+        first_name_index: u8,
         check_wait: &dyn Fn(Duration) -> Result<()>,
-    ) -> Result<DaemonAddress> {
-        let (connection, mut child) = self.spawn_serve(binary).map_err(|error| {
-            let remedy = match error.kind() {
-                io::ErrorKind::NotFound => "; put it on PATH, or set PAILFS_BINARY",
-                io::ErrorKind::WouldBlock => {
-                    "; the limit on processes and threads is reached (ulimit -u, or pids.max)"
-                }
-                _ => "",
-            };
-            let message = format!("cannot run the pailfs binary {:?}: {error}", self.binary);
-            Error::new(ErrorKind::DaemonFailed, message + remedy)
-        })?;
+    ) -> Result<(ElectedDaemon, Connection)> {
+        let (connection, mut child) =
+            self.spawn_serve(binary, first_name_index).map_err(|error| {
+                let remedy = match error.kind() {
+                    io::ErrorKind::NotFound => "; put it on PATH, or set PAILFS_BINARY",
+                    io::ErrorKind::WouldBlock => {
+                        "; the limit on processes and threads is reached (ulimit -u, or pids.max)"
+                    }
+                    _ => "",
+                };
+                let message = format!("cannot run the pailfs binary {:?}: {error}", self.binary);
+                Error::new(ErrorKind::DaemonFailed, message + remedy)
+            })?;
         // The child exits as soon as it has started a background copy of itself. A host that
         // ignores SIGCHLD gets no exit status, which the reply makes unnecessary.
         drop(child.wait());
         child.stdout.take().into_iter().for_each(reap_if_adopted);
-        let sent =
-            request.map_or(Ok(()), |request| connection.send_request(request, &[], check_wait));
-        match sent.and_then(|()| connection.receive_reply(&mut [], check_wait)) {
+        match connection.receive_reply(&mut [], check_wait) {
             Err(error) if error.kind == ErrorKind::Disconnected => {
                 // An invalid argument, a panic or a signal has ended the command without a reply.
                 let output = child.stderr.take().and_then(|pipe| io::read_to_string(pipe).ok());
@@ -185,26 +239,26 @@ impl DaemonCommand {
                 };
                 Err(Error::new(kind, cause))
             }
-            result => result?,
+            result => Ok((result??, connection)),
         }
     }
 
-    fn spawn_serve(&self, binary: &Binary) -> io::Result<(Connection, Child)> {
+    fn spawn_serve(
+        &self,
+        binary: &Binary,
+        first_name_index: u8,
+    ) -> io::Result<(Connection, Child)> {
         let (stream, child_stream) = UnixStream::pair()?;
         let connection = Connection::from_stream(stream)?;
         let mut command = Command::new(match binary {
             Binary::Replaced(pinned_path) => pinned_path,
             _ => &self.binary,
         });
-        command.arg0(&self.binary).arg("serve").args(&self.arguments);
-        command.args(self.sharing_key.iter().map(|key| format!("--sharing-key={key}")));
-        match &self.role {
-            DaemonRole::Reader => &mut command,
-            DaemonRole::NamedSnapshot(name) => command.arg(format!("--snapshot={name}")),
-            DaemonRole::RestorePoint(time) => command.arg(format!("--at={time}")),
-            DaemonRole::Writer => command.arg("--writer"),
-        };
-        command.args(["--", &self.url]).env_clear().envs(&self.environment);
+        command
+            .arg0(&self.binary)
+            .arg("serve")
+            .arg(format!("{FIRST_NAME_ARGUMENT}={first_name_index}"));
+        command.args(self.list_arguments()).env_clear().envs(&self.environment);
         // An absent or forbidden directory would fail the spawn, although it is rarely needed.
         let is_searchable = |path: &&PathBuf| access(*path, Access::EXEC_OK).is_ok();
         if let Some(directory) = self.working_directory.as_ref().filter(is_searchable) {

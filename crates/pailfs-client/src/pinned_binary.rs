@@ -19,7 +19,7 @@ use crate::DaemonCommand;
 /// A lower descriptor would be replaced by a child's standard stream.
 const MIN_DESCRIPTOR: RawFd = 3;
 /// A forked child can inherit a lock that no thread will release.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A device and an inode.
 type FileId = (u64, u64);

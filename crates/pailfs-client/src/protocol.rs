@@ -1,4 +1,4 @@
-//! The messages on the daemon's socket.
+//! The messages on the socket of an open volume.
 //!
 //! A frame is two little-endian `u32` lengths, a postcard message, and a payload of raw bytes. A
 //! connection starts with [`Request::Hello`], and then carries one request and its reply at a
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -26,13 +26,12 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// The environment variable that has the token for [`crate::DaemonCommand::socket`].
 pub const TOKEN_VARIABLE: &str = "PAILFS_SOCKET_TOKEN";
 
-/// The argument of `pailfs serve` for a daemon that replaces one that has exited. For a named
-/// snapshot or a restore point, a [`Request::ReopenSnapshot`] follows on its standard input.
+/// The argument of `pailfs serve` for a daemon that replaces one that has exited.
 pub const RESTART_ARGUMENT: &str = "--restart";
 /// The argument of `pailfs serve` for a writer that waits until no other is active.
 pub const STANDBY_ARGUMENT: &str = "--standby";
 
-/// Returns what the abstract socket names of all daemons of this user start with.
+/// Returns what the abstract socket names of all open volumes of this user start with.
 pub fn get_socket_name_prefix() -> String {
     format!("pailfs/{}/", rustix::process::geteuid().as_raw())
 }
@@ -51,16 +50,9 @@ pub enum Request {
         /// The session to join.
         session_id: Option<u64>,
     },
-    /// Fails if the daemon cannot serve a further client. Returns a `bool`, which is false while it
-    /// is still opening the volume. Needs no [`Request::Hello`].
-    CheckSharing {
-        /// As in [`Request::Hello`].
-        token: String,
-        /// The volume that the client has read with its own credentials.
-        volume_id: u64,
-    },
     /// Ends a session. Needs no [`Request::Hello`]. Returns whether it was the last, as a `bool`.
-    /// In that case the daemon exits, and closes this connection once it writes no more files.
+    /// In that case the daemon closes the volume, and then this connection. After its last volume it
+    /// writes no more files by then.
     EndSession {
         /// As in [`Request::Hello`].
         token: String,

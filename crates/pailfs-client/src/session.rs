@@ -11,6 +11,7 @@ use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
+use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 
 /// How long a change waits for an idle connection, or a file descriptor for a new one.
@@ -40,6 +41,8 @@ pub struct Session {
     /// Once set, every call fails with it.
     failure: OnceLock<Error>,
     check_interrupt: InterruptCheck,
+    /// Of a writer, until the session is closed.
+    pub(crate) membership: Mutex<Option<GroupMembership>>,
 }
 
 fn is_file_change(request: &Request) -> bool {
@@ -74,6 +77,7 @@ impl Session {
             pending_writes: Mutex::default(),
             failure: OnceLock::new(),
             check_interrupt,
+            membership: Mutex::default(),
         }))
     }
 
@@ -113,14 +117,20 @@ impl Session {
         failure
     }
 
-    /// Ends the session and its blocked calls. The daemon's last session also ends the daemon.
+    /// Ends the session and its blocked calls. A volume's last session also closes the volume.
     pub fn close(&self) {
         let is_first_failure = self.failure.set(Error::create_detach_error()).is_ok();
         let is_fenced = self.failure.get().is_some_and(|error| error.kind == ErrorKind::Fenced);
-        if (is_first_failure || is_fenced) && !self.is_inherited() {
-            // The error is ignored: an exited daemon has no session, and a paused one later detects
-            // the disconnection.
-            end_session(&self.address, self.id).unwrap_or(());
+        if self.is_inherited() {
+            return;
+        }
+        let membership = self.membership.lock().take();
+        // An exited daemon has no session, and a paused one later detects the disconnection.
+        if (is_first_failure || is_fenced)
+            && let Err(Error { kind: ErrorKind::DaemonFailed, .. }) =
+                end_session(&self.address, self.id)
+        {
+            membership.into_iter().for_each(GroupMembership::exclude_successors);
         }
         self.disconnect();
     }

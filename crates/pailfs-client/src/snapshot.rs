@@ -118,7 +118,9 @@ impl Snapshot {
             return Ok(old_handle);
         }
         let version = self.info.version;
-        let new_handle = match session.call_daemon(&self.create_reopen_request()?) {
+        let request =
+            Request::ReopenSnapshot { version: self.info.version, source: self.get_source()? };
+        let new_handle = match session.call_daemon(&request) {
             Ok(info @ SnapshotInfo { volume_id, writer_id, .. }) if !self.has_content_of(&info) => {
                 Err(format!(
                     "the volume has been replaced: version {version} now belongs to volume {volume_id:016x} and writer {writer_id:016x}"
@@ -155,10 +157,9 @@ impl Snapshot {
         })
     }
 
-    /// Returns the request that reopens the snapshot in a later daemon.
-    pub(crate) fn create_reopen_request(&self) -> Result<Request> {
-        let source = self.handle.lock().clone()?.source.lock().clone();
-        Ok(Request::ReopenSnapshot { version: self.info.version, source })
+    /// Returns what a later daemon needs to reopen the snapshot.
+    pub(crate) fn get_source(&self) -> Result<SnapshotSource> {
+        Ok(self.handle.lock().clone()?.source.lock().clone())
     }
 
     /// Fills `buffer` from `offset` of `file`.

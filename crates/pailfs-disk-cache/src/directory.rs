@@ -1,6 +1,6 @@
 //! Exclusive ownership of one subdirectory of a shared cache directory.
 //!
-//! A subdirectory is named `<hash of the volume>-<role>-<number>`. Its owner holds an exclusive
+//! A subdirectory is named `<hash of its first volume>-<role>-<number>`. Its owner holds an exclusive
 //! `flock` on it. Other processes take a shared one while they inspect or truncate it, so an owner
 //! that is starting can tell them from a running owner.
 
@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) const MARKER_SUFFIX: &str = ".bucket";
 const MAX_SUBDIRECTORY_COUNT: u32 = 4096;
 /// A starting owner waits 2 s for the shared locks of other processes.
 const MAX_LOCK_ATTEMPT_COUNT: u32 = 200;
@@ -25,10 +26,20 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Selects the subdirectory of a cache, so that a restarted process finds its previous contents.
 #[derive(Clone)]
 pub struct CacheOwner {
-    /// Identifies the cached data. Caches of different volumes never use the same subdirectory.
+    /// Identifies the first volume whose data is cached.
     pub volume: String,
+    /// Identifies the further volumes that the cache can get. `None` if it gets no other.
+    pub bucket: Option<String>,
     /// Distinguishes processes of one volume that read different parts of it.
     pub role: &'static str,
+}
+
+impl CacheOwner {
+    /// Returns the name of the empty file that marks a subdirectory with several volumes.
+    fn format_marker_name(&self) -> Option<String> {
+        let hash = xxh3_64(format!("{} {}", self.bucket.as_ref()?, self.role).as_bytes());
+        Some(format!("{hash:016x}{MARKER_SUFFIX}"))
+    }
 }
 
 /// A `flock` on a subdirectory, held until this value is dropped or the process exits.
@@ -38,8 +49,8 @@ pub(crate) struct LockedDirectory {
 }
 
 impl LockedDirectory {
-    /// Locks a free subdirectory of `owner` in `parent`. If there is none, adopts a free one of
-    /// another role of the same volume, or creates one.
+    /// Locks a free subdirectory of `owner` in `parent`, preferably one with several volumes. If there
+    /// is none, adopts a free one of another role of the same volume, or creates one.
     pub(crate) fn lock_for_owner(parent: &Path, owner: &CacheOwner) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
         let volume_prefix = format!("{:016x}-", xxh3_64(owner.volume.as_bytes()));
@@ -48,8 +59,14 @@ impl LockedDirectory {
             (0..MAX_SUBDIRECTORY_COUNT).map(|number| parent.join(format!("{role_prefix}{number}")));
 
         let mut names = list_subdirectories(parent)?;
-        names.retain(|name| name.starts_with(&volume_prefix));
-        names.sort_by_key(|name| (!name.starts_with(&role_prefix), name.clone()));
+        let marker_name = owner.format_marker_name();
+        let has_marker = |name: &String| {
+            marker_name.as_ref().is_some_and(|marker| parent.join(name).join(marker).exists())
+        };
+        names.retain(|name| name.starts_with(&volume_prefix) || has_marker(name));
+        names.sort_by_cached_key(|name| {
+            (!has_marker(name), !name.starts_with(&role_prefix), name.clone())
+        });
         for name in names {
             let Some(mut directory) = Self::lock_exclusive(parent.join(&name))? else { continue };
             // If the rename fails, the subdirectory is equally usable under its current name.
@@ -102,6 +119,10 @@ impl LockedDirectory {
             std::thread::sleep(LOCK_RETRY_INTERVAL);
         }
         Ok(None)
+    }
+
+    pub(crate) fn create_bucket_marker(&self, owner: &CacheOwner) -> io::Result<()> {
+        owner.format_marker_name().map_or(Ok(()), |name| self.open_file(&name, 0).map(drop))
     }
 
     /// Returns whether `path` still refers to the locked directory.

@@ -6,8 +6,9 @@
 //! | Bytes  | Field                                            |
 //! |--------|--------------------------------------------------|
 //! | 0..8   | key hash                                         |
-//! | 8..12  | value length                                     |
-//! | 12..16 | low half of XXH3 of bytes 0..12, seeded with `n` |
+//! | 8..16  | partition                                        |
+//! | 16..20 | value length                                     |
+//! | 20..24 | low half of XXH3 of bytes 0..20, seeded with `n` |
 //!
 //! A write clears the record, writes the value and then writes the record, so a killed process
 //! never leaves a valid record for a partial value. Nothing is synced: after a power loss a record
@@ -24,13 +25,14 @@ use rustix::fs::{Advice, FallocateFlags, FsWord, fadvise, fallocate, fstatfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::CacheKey;
 use crate::directory::{LockedDirectory, is_number};
 use crate::index::{Entry, Index, StoredSlot};
 
 /// Linux serializes buffered writes to one file, so consecutive slots are in different files.
 pub(crate) const STRIPE_COUNT: u32 = 4;
-const RECORD_BYTES: u64 = 16;
-const RELEASED_ENTRY: Entry = Entry { key_hash: 0, length: u32::MAX };
+const RECORD_BYTES: u64 = 24;
+const RELEASED_ENTRY: Entry = Entry { key: CacheKey { partition: 0, hash: 0 }, length: u32::MAX };
 pub(crate) const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 /// Whether a read may wait for the disk.
@@ -155,14 +157,20 @@ pub(crate) fn is_index_file(name: &str) -> bool {
     name.strip_suffix(".index").is_some_and(is_number)
 }
 
-fn encode_record(number: u32, entry: Entry) -> [u8; RECORD_BYTES as usize] {
-    let fields = u128::from(entry.key_hash) | u128::from(entry.length) << 64;
-    let checksum = xxh3_64_with_seed(&fields.to_le_bytes()[..12], number.into()) as u32;
-    (fields | u128::from(checksum) << 96).to_le_bytes()
+fn encode_record(number: u32, Entry { key, length }: Entry) -> [u8; RECORD_BYTES as usize] {
+    let mut record = [0; RECORD_BYTES as usize];
+    record[..8].copy_from_slice(&key.hash.to_le_bytes());
+    record[8..16].copy_from_slice(&key.partition.to_le_bytes());
+    record[16..20].copy_from_slice(&length.to_le_bytes());
+    let checksum = xxh3_64_with_seed(&record[..20], number.into()) as u32;
+    record[20..].copy_from_slice(&checksum.to_le_bytes());
+    record
 }
 
 fn decode_record(number: u32, record: [u8; RECORD_BYTES as usize]) -> Option<Entry> {
-    let fields = u128::from_le_bytes(record);
-    let entry = Entry { key_hash: fields as u64, length: (fields >> 64) as u32 };
+    let (key, rest) = record.split_first_chunk()?;
+    let key = u128::from_le_bytes(*key);
+    let key = CacheKey { hash: key as u64, partition: (key >> 64) as u64 };
+    let entry = Entry { key, length: u32::from_le_bytes(*rest.first_chunk()?) };
     (encode_record(number, entry) == record).then_some(entry)
 }

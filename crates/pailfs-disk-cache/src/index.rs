@@ -9,20 +9,22 @@
 //! Transient entries are evicted first, oldest first, but one of them displaces another class only
 //! while they have less than an eighth of the entries. Retained entries are evicted last. The others
 //! use CLOCK with a saturating frequency counter. Their newest quarter is exempt, so a burst of
-//! inserts can be read back even if all older entries are read frequently.
+//! inserts can be read back even if all older entries are read frequently. So are the entries of an
+//! open partition that has at most its equal share of half the cache.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use hashbrown::HashTable;
 
-use crate::{Admission, TRANSIENT_SHARE_DIVISOR};
+use crate::key::RetainedKeyMap;
+use crate::{Admission, CacheKey, TRANSIENT_SHARE_DIVISOR};
 
 const MAX_FREQUENCY: u8 = 3;
 
-/// The 64-bit hash of a key, and the length of its value.
+/// A key, and the length of its value.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Entry {
-    pub(crate) key_hash: u64,
+    pub(crate) key: CacheKey,
     pub(crate) length: u32,
 }
 
@@ -43,10 +45,10 @@ enum SlotState {
     Retained,
 }
 
-/// The fields of `Entry` are inlined because its padding would add 8 bytes to these 16.
+/// The fields of `Entry` are inlined because its padding would add 8 bytes to these 24.
 #[derive(Default)]
 struct Slot {
-    key_hash: u64,
+    key: CacheKey,
     length: u32,
     pin_count: u16,
     frequency: u8,
@@ -57,7 +59,7 @@ struct Slot {
 pub(crate) struct Index {
     /// Grows on demand.
     slots: Vec<Slot>,
-    /// Slot numbers, hashed by `Slot::key_hash`.
+    /// Slot numbers, hashed by `Slot::key`.
     table: HashTable<u32>,
     free_slots: Vec<u32>,
     released_slots: Vec<u32>,
@@ -67,6 +69,8 @@ pub(crate) struct Index {
     transient_slots: VecDeque<u32>,
     transient_count: usize,
     retained_count: usize,
+    /// The number of entries of each partition that has any.
+    partition_sizes: HashMap<u64, usize>,
     clock_hand: usize,
 }
 
@@ -78,7 +82,7 @@ impl Index {
             let mut slot = Slot::default();
             match stored_slot {
                 StoredSlot::Entry(entry) => {
-                    (slot.key_hash, slot.length) = (entry.key_hash, entry.length);
+                    (slot.key, slot.length) = (entry.key, entry.length);
                     slot.state = SlotState::Evictable;
                 }
                 StoredSlot::Free => index.free_slots.push(number),
@@ -94,7 +98,7 @@ impl Index {
             if slot.state == SlotState::Unindexed {
                 continue;
             }
-            if index.find_slot(slot.key_hash).is_some() {
+            if index.find_slot(slot.key).is_some() {
                 index.slots[number as usize].state = SlotState::Unindexed;
                 index.free_slots.push(number);
             } else {
@@ -113,26 +117,26 @@ impl Index {
         self.slots.len() - self.released_slots.len()
     }
 
-    pub(crate) fn list_key_hashes(&self) -> Vec<u64> {
+    pub(crate) fn list_keys(&self, partition: u64) -> Vec<CacheKey> {
         let indexed_slots = self.slots.iter().filter(|slot| slot.state != SlotState::Unindexed);
-        indexed_slots.map(|slot| slot.key_hash).collect()
+        indexed_slots.map(|slot| slot.key).filter(|key| key.partition == partition).collect()
     }
 
-    /// Returns the key hash of the first entry from a random slot on.
-    pub(crate) fn choose_key_hash(&self) -> Option<u64> {
+    /// Returns the key of the first entry from a random slot on.
+    pub(crate) fn choose_key(&self) -> Option<CacheKey> {
         let (head, tail) = self.slots.split_at(rand::random_range(0..=self.slots.len()));
         let slot = tail.iter().chain(head).find(|slot| slot.state != SlotState::Unindexed)?;
-        Some(slot.key_hash)
+        Some(slot.key)
     }
 
-    pub(crate) fn find_slot(&self, key_hash: u64) -> Option<u32> {
-        let has_key = |number: &u32| self.slots[*number as usize].key_hash == key_hash;
-        self.table.find(key_hash, has_key).copied()
+    pub(crate) fn find_slot(&self, key: CacheKey) -> Option<u32> {
+        let has_key = |number: &u32| self.slots[*number as usize].key == key;
+        self.table.find(key.hash, has_key).copied()
     }
 
-    /// Returns the pinned slot of `key_hash` and the length of its value.
-    pub(crate) fn pin_entry(&mut self, key_hash: u64) -> Option<(u32, u32)> {
-        let number = self.find_slot(key_hash)?;
+    /// Returns the pinned slot of `key` and the length of its value.
+    pub(crate) fn pin_entry(&mut self, key: CacheKey) -> Option<(u32, u32)> {
+        let number = self.find_slot(key)?;
         let slot = &mut self.slots[number as usize];
         slot.pin_count = slot.pin_count.checked_add(1)?;
         Some((number, slot.length))
@@ -185,11 +189,15 @@ impl Index {
 
     /// Evicts an entry for a new one with `admission`, and returns its slot, pinned. Returns `None`
     /// if no entry is evictable.
-    pub(crate) fn evict_entry(&mut self, admission: Admission) -> Option<u32> {
+    pub(crate) fn evict_entry(
+        &mut self,
+        admission: Admission,
+        open_partitions: &RetainedKeyMap,
+    ) -> Option<u32> {
         let may_grow = admission == Admission::Transient
             && self.transient_count < self.table.len() / TRANSIENT_SHARE_DIVISOR as usize;
         let transient_slot = if may_grow { None } else { self.take_oldest_transient_slot() };
-        let number = transient_slot.or_else(|| self.advance_clock())?;
+        let number = transient_slot.or_else(|| self.advance_clock(open_partitions))?;
         self.remove_entry(number);
         self.pin_free_slot()
     }
@@ -205,18 +213,24 @@ impl Index {
 
     /// Returns the next slot to evict. Retained entries are candidates only if they fill the slab,
     /// as they can after it has shrunk.
-    fn advance_clock(&mut self) -> Option<u32> {
+    fn advance_clock(&mut self, open_partitions: &RetainedKeyMap) -> Option<u32> {
         if self.table.is_empty() {
             return None;
         }
         self.expire_recent_slots();
         let is_mostly_retained = self.retained_count * 8 > self.table.len() * 7;
+        let ordinary_count = self.table.len() - self.transient_count - self.retained_count;
+        let protected_count = ordinary_count / 2 / open_partitions.len().max(1);
+        let is_protected = |partition| {
+            open_partitions.contains_key(&partition)
+                && self.partition_sizes[&partition] <= protected_count
+        };
         for _ in 0..self.slots.len() * usize::from(MAX_FREQUENCY + 1) {
             self.clock_hand = (self.clock_hand + 1) % self.slots.len();
             let slot = &mut self.slots[self.clock_hand];
             let is_candidate = slot.state == SlotState::Evictable
                 || (slot.state == SlotState::Retained && is_mostly_retained);
-            if !is_candidate || slot.pin_count > 0 {
+            if !is_candidate || slot.pin_count > 0 || is_protected(slot.key.partition) {
                 continue;
             }
             if slot.frequency == 0 {
@@ -230,7 +244,7 @@ impl Index {
     /// Indexes the allocated slot `number`. The key of `entry` must not be in the index.
     pub(crate) fn add_entry(&mut self, number: u32, entry: Entry, admission: Admission) {
         let slot = &mut self.slots[number as usize];
-        (slot.key_hash, slot.length) = (entry.key_hash, entry.length);
+        (slot.key, slot.length) = (entry.key, entry.length);
         slot.frequency = 0;
         self.link_slot(number);
         if admission == Admission::Normal {
@@ -272,9 +286,13 @@ impl Index {
 
     /// Removes the entry in slot `number`, if there is one.
     pub(crate) fn remove_entry(&mut self, number: u32) {
-        let key_hash = self.slots[number as usize].key_hash;
-        if let Ok(entry) = self.table.find_entry(key_hash, |other| *other == number) {
+        let key = self.slots[number as usize].key;
+        if let Ok(entry) = self.table.find_entry(key.hash, |other| *other == number) {
             entry.remove();
+            match self.partition_sizes.get_mut(&key.partition) {
+                Some(size) if *size > 1 => *size -= 1,
+                _ => drop(self.partition_sizes.remove(&key.partition)),
+            }
             self.set_state(number, SlotState::Unindexed);
             self.free_slot_if_unused(number);
         }
@@ -286,7 +304,8 @@ impl Index {
     }
 
     fn link_slot(&mut self, number: u32) {
-        let get_hash = |number: &u32| self.slots[*number as usize].key_hash;
+        *self.partition_sizes.entry(self.slots[number as usize].key.partition).or_default() += 1;
+        let get_hash = |number: &u32| self.slots[*number as usize].key.hash;
         self.table.insert_unique(get_hash(&number), number, get_hash);
     }
 
@@ -302,20 +321,21 @@ impl Index {
 mod tests {
     use super::*;
 
-    fn make_index(key_hashes: &[u64]) -> Index {
-        let to_stored_slot = |&key_hash| StoredSlot::Entry(Entry { key_hash, length: 1 });
-        Index::new(key_hashes.iter().map(to_stored_slot))
+    fn make_index(keys: &[u128]) -> Index {
+        let to_stored_slot =
+            |&key| StoredSlot::Entry(Entry { key: CacheKey::new(0, key), length: 1 });
+        Index::new(keys.iter().map(to_stored_slot))
     }
 
     fn pin_only_slot(index: &mut Index) -> Option<u32> {
         let unused_slot = index.pin_free_slot().or_else(|| index.allocate_slot(1));
-        unused_slot.or_else(|| index.evict_entry(Admission::Normal))
+        unused_slot.or_else(|| index.evict_entry(Admission::Normal, &RetainedKeyMap::new()))
     }
 
     #[test]
     fn a_pinned_slot_is_not_allocated_even_after_its_entry_is_removed() {
         let mut index = make_index(&[7]);
-        let (number, _) = index.pin_entry(7).unwrap();
+        let (number, _) = index.pin_entry(7.into()).unwrap();
         assert_eq!(pin_only_slot(&mut index), None);
         index.remove_entry(number);
         assert_eq!(pin_only_slot(&mut index), None);
@@ -328,7 +348,7 @@ mod tests {
     fn a_duplicate_key_is_indexed_once() {
         let mut index = make_index(&[7, 7]);
         assert_eq!(index.count_entries(), 1);
-        index.remove_entry(index.find_slot(7).unwrap());
-        assert_eq!(index.find_slot(7), None);
+        index.remove_entry(index.find_slot(7.into()).unwrap());
+        assert_eq!(index.find_slot(7.into()), None);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The caller must verify each returned value against its key. Values have no checksum here, so
 //! damaged files, a power loss or a collision of 64-bit key hashes can return incorrect bytes.
+//! Those are never the value of a key in another partition.
 //!
 //! Each open cache locks one subdirectory. It holds two slabs of fixed-size slots, one for values
 //! of up to 32 KiB and one for values of up to 256 KiB. `quota.rs` describes how caches share
@@ -11,6 +12,7 @@ mod claim;
 mod directory;
 mod files;
 mod index;
+mod key;
 mod latency;
 mod neighbors;
 mod pool;
@@ -29,13 +31,14 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use directory::CacheOwner;
 use files::{ReadMode, STRIPE_COUNT, TMPFS_MAGIC};
+pub use key::CacheKey;
+use key::OpenPartitions;
 use latency::{LatencyMonitor, MonitoredRead};
 use pool::ThreadPool;
-use slab::{RetainedKeys, Slab};
+use slab::Slab;
 use storage::Storage;
 
 const MIN_CAPACITY_BYTES: u64 = 1 << 20;
@@ -88,16 +91,16 @@ pub struct DiskCache {
     write_permits: Arc<Semaphore>,
     monitor: Arc<LatencyMonitor>,
     last_error: Arc<Mutex<Option<io::Error>>>,
-    retained_keys: Arc<RetainedKeys>,
+    partitions: Arc<OpenPartitions>,
 }
 
 /// The keys that a cache held at one time.
-pub struct KeySet(HashSet<u64>);
+pub struct KeySet(HashSet<CacheKey>);
 
 impl KeySet {
     /// Removes `key` from the set, if it is present.
-    pub fn remove_key(&mut self, key: u128) {
-        self.0.remove(&hash_key(key));
+    pub fn remove_key(&mut self, key: impl Into<CacheKey>) {
+        self.0.remove(&key.into());
     }
 }
 
@@ -124,7 +127,7 @@ impl DiskCache {
             read_permits: Arc::new(Semaphore::new(MAX_QUEUED_READ_COUNT)),
             monitor: Arc::default(),
             last_error: Arc::default(),
-            retained_keys: Arc::default(),
+            partitions: Arc::default(),
         };
         if !cache.is_enabled() {
             return Ok(cache);
@@ -157,39 +160,59 @@ impl DiskCache {
     }
 
     /// Returns the value of `key`, or `None` on a miss or a read error.
-    pub async fn get(&self, key: u128) -> Option<Bytes> {
+    pub async fn get(&self, key: impl Into<CacheKey>) -> Option<Bytes> {
+        let key = key.into();
         self.record_access(key);
         self.peek(key).await
     }
 
     /// Counts a read of `key` toward keeping its entry, which is then no longer transient.
-    pub fn record_access(&self, key: u128) {
-        self.list_slabs().for_each(|slab| slab.record_access(hash_key(key)));
+    pub fn record_access(&self, key: impl Into<CacheKey>) {
+        let key = key.into();
+        self.list_slabs().for_each(|slab| slab.record_access(key));
     }
 
-    /// Replaces the keys that are evicted last, whether they are present or inserted later.
-    pub fn set_retained_keys(&self, keys: impl IntoIterator<Item = u128>) {
-        let key_hashes: Arc<HashSet<u64>> = Arc::new(keys.into_iter().map(hash_key).collect());
-        let previous = std::mem::replace(&mut *self.retained_keys.write(), key_hashes.clone());
-        for &key_hash in key_hashes.symmetric_difference(&previous) {
-            self.list_slabs().for_each(|slab| slab.refresh_retention(key_hash));
+    /// Replaces the keys of `partition` that are evicted last, whether they are present or inserted
+    /// later. Until [`Self::close_partition`], the partition also has its share of the cache.
+    pub fn set_retained_keys(&self, partition: u64, keys: impl IntoIterator<Item = u128>) {
+        let keys = keys.into_iter().map(|key| CacheKey::new(partition, key));
+        let keys: Arc<HashSet<CacheKey>> = Arc::new(keys.collect());
+        let previous = self.partitions.0.write().insert(partition, keys.clone());
+        for &key in keys.symmetric_difference(&previous.unwrap_or_default()) {
+            self.list_slabs().for_each(|slab| slab.refresh_retention(key));
         }
     }
 
+    /// Ends the retention and the share of `partition`. Its entries stay until they are evicted.
+    pub fn close_partition(&self, partition: u64) {
+        self.set_retained_keys(partition, []);
+        self.partitions.0.write().remove(&partition);
+    }
+
+    /// Makes a later cache with the same [`CacheOwner::bucket`] and role prefer this subdirectory,
+    /// whichever volume it starts with.
+    pub fn mark_as_shared(&self) {
+        let (storage, owner) = (self.storage.read().clone(), self.owner.clone());
+        // Without the marker, the next cache only starts empty.
+        self.write_pool.spawn_job(move || {
+            storage.map(|storage| storage.quota.directory.create_bucket_marker(&owner))
+        });
+    }
+
     /// Like `get`, without an effect on eviction.
-    pub async fn peek(&self, key: u128) -> Option<Bytes> {
+    pub async fn peek(&self, key: impl Into<CacheKey>) -> Option<Bytes> {
         self.read_value(key, ReadWait::Unlimited).await
     }
 
     /// Like `peek`. A limited `wait` also returns `None` if the disk is slow.
-    pub async fn read_value(&self, key: u128, wait: ReadWait) -> Option<Bytes> {
+    pub async fn read_value(&self, key: impl Into<CacheKey>, wait: ReadWait) -> Option<Bytes> {
         tokio::task::coop::consume_budget().await;
-        let key_hash = hash_key(key);
-        let slab = self.find_slab(key_hash)?;
+        let key = key.into();
+        let slab = self.find_slab(key)?;
         // Copying from the page cache takes less time than a round trip to another thread. Such a
         // read can start readahead, which blocks while the queue of a slow device is full.
         if !self.is_bypassed()
-            && let Ok(value) = slab.read_value(key_hash, ReadMode::NonBlocking)
+            && let Ok(value) = slab.read_value(key, ReadMode::NonBlocking)
         {
             return value;
         }
@@ -197,7 +220,7 @@ impl DiskCache {
         tokio::select! {
             biased;
             () = self.monitor.wait_for_hedge(&read), if wait == ReadWait::UntilHedge => None,
-            value = self.read_in_pool(slab, key_hash, Arc::clone(&read)) => value,
+            value = self.read_in_pool(slab, key, Arc::clone(&read)) => value,
         }
     }
 
@@ -230,8 +253,8 @@ impl DiskCache {
     }
 
     /// Returns whether `key` is present. Does no I/O.
-    pub fn contains(&self, key: u128) -> bool {
-        self.find_slab(hash_key(key)).is_some()
+    pub fn contains(&self, key: impl Into<CacheKey>) -> bool {
+        self.find_slab(key.into()).is_some()
     }
 
     /// Returns whether the cache was opened with a capacity of at least 1 MiB.
@@ -252,36 +275,42 @@ impl DiskCache {
         self.list_slabs().map(|slab| slab.count_keys()).sum()
     }
 
-    /// Returns the keys whose values have been written.
-    pub fn list_keys(&self) -> KeySet {
-        KeySet(self.list_slabs().flat_map(|slab| slab.list_key_hashes()).collect())
+    /// Returns the keys of `partition` whose values have been written.
+    pub fn list_keys(&self, partition: u64) -> KeySet {
+        KeySet(self.list_slabs().flat_map(|slab| slab.list_keys(partition)).collect())
     }
 
     /// Queues `value` for writing, and waits while the queue is full. The value is readable when
     /// this returns. Has no effect if `key` is present or `value` is longer than 256 KiB.
-    pub async fn insert(&self, key: u128, value: Bytes) {
+    pub async fn insert(&self, key: impl Into<CacheKey>, value: Bytes) {
         self.insert_with_admission(key, value, Admission::Normal).await;
     }
 
     /// Like `insert`, for a value that can be transient.
-    pub async fn insert_with_admission(&self, key: u128, value: Bytes, admission: Admission) {
-        let key_hash = hash_key(key);
-        if self.find_slab(key_hash).is_some() {
+    pub async fn insert_with_admission(
+        &self,
+        key: impl Into<CacheKey>,
+        value: Bytes,
+        admission: Admission,
+    ) {
+        let key = key.into();
+        if self.find_slab(key).is_some() {
             return;
         }
         let Ok(permit) = self.write_permits.clone().acquire_owned().await else { return };
-        self.queue_write(key_hash, value, admission, permit);
+        self.queue_write(key, value, admission, permit);
     }
 
     /// Like `insert_with_admission`, but drops `value` if the disk is slow. After one timeout, no
     /// call waits for the queue until the writes are fast again.
-    pub async fn offer_value(&self, key: u128, value: Bytes, admission: Admission) {
+    pub async fn offer_value(&self, key: impl Into<CacheKey>, value: Bytes, admission: Admission) {
+        let key = key.into();
         if self.is_bypassed() || self.contains(key) {
             return;
         }
         if self.monitor.are_writes_stalled() {
             if let Ok(permit) = self.write_permits.clone().try_acquire_owned() {
-                self.queue_write(hash_key(key), value, admission, permit);
+                self.queue_write(key, value, admission, permit);
             }
             return;
         }
@@ -297,20 +326,20 @@ impl DiskCache {
 
     fn queue_write(
         &self,
-        key_hash: u64,
+        key: CacheKey,
         value: Bytes,
         admission: Admission,
         permit: OwnedSemaphorePermit,
     ) {
         let Some(slab) = self.select_slab(value.len()) else { return };
-        let Some(value) = slab.queue_value(key_hash, value) else { return };
+        let Some(value) = slab.queue_value(key, value) else { return };
         let (last_error, monitor) = (self.last_error.clone(), self.monitor.clone());
         self.write_pool.spawn_job(move || {
             let started_at = Instant::now();
             if monitor.is_bypassed() {
-                slab.discard_queued_value(key_hash, &value);
+                slab.discard_queued_value(key, &value);
             } else {
-                let result = slab.write_queued_value(key_hash, &value, admission);
+                let result = slab.write_queued_value(key, &value, admission);
                 *last_error.lock() = result.err();
             }
             monitor.record_write(started_at.elapsed());
@@ -322,14 +351,15 @@ impl DiskCache {
 
     /// Removes `key`, for example after its value failed verification. Does no I/O: the removal
     /// becomes persistent with the next `run_maintenance`.
-    pub fn remove(&self, key: u128) {
-        self.list_slabs().for_each(|slab| slab.remove_key(hash_key(key)));
+    pub fn remove(&self, key: impl Into<CacheKey>) {
+        let key = key.into();
+        self.list_slabs().for_each(|slab| slab.remove_key(key));
     }
 
     /// Removes each of `keys`, as `remove` does.
     pub fn remove_keys(&self, keys: &KeySet) {
         for slab in self.list_slabs() {
-            keys.0.iter().for_each(|&key_hash| slab.remove_key(key_hash));
+            keys.0.iter().for_each(|&key| slab.remove_key(key));
         }
     }
 
@@ -348,7 +378,7 @@ impl DiskCache {
     async fn read_in_pool(
         &self,
         slab: Arc<Slab>,
-        key_hash: u64,
+        key: CacheKey,
         read: Arc<MonitoredRead>,
     ) -> Option<Bytes> {
         let permit = self.read_permits.clone().acquire_owned().await.ok()?;
@@ -356,7 +386,7 @@ impl DiskCache {
         self.read_pool.spawn_job(move || {
             if !sender.is_closed() {
                 // The closure drops `slab`, so that the job has no directory lock after its reply.
-                let read_value = move || slab.read_value(key_hash, ReadMode::Blocking);
+                let read_value = move || slab.read_value(key, ReadMode::Blocking);
                 drop(sender.send(monitor.run_read(&read, read_value)));
             }
             drop(permit);
@@ -379,10 +409,10 @@ impl DiskCache {
 
     async fn open_storage(&self) -> io::Result<()> {
         let (parent, owner) = (self.directory.clone(), self.owner.clone());
-        let (capacity_bytes, retained_keys) = (self.capacity_bytes, self.retained_keys.clone());
+        let (capacity_bytes, partitions) = (self.capacity_bytes, self.partitions.clone());
         let job = self
             .read_pool
-            .spawn_job(move || Storage::open(&parent, &owner, capacity_bytes, &retained_keys));
+            .spawn_job(move || Storage::open(&parent, &owner, capacity_bytes, &partitions));
         let storage = job.await??;
         *self.storage.write() = Some(storage);
         *self.last_error.lock() = None;
@@ -419,8 +449,8 @@ impl DiskCache {
         slabs.into_iter().flatten()
     }
 
-    fn find_slab(&self, key_hash: u64) -> Option<Arc<Slab>> {
-        self.storage.read().as_ref()?.slabs.iter().find(|slab| slab.contains_key(key_hash)).cloned()
+    fn find_slab(&self, key: CacheKey) -> Option<Arc<Slab>> {
+        self.storage.read().as_ref()?.slabs.iter().find(|slab| slab.contains_key(key)).cloned()
     }
 
     /// Selects the slab with the smallest sufficient slots, or a larger one if that avoids an
@@ -435,10 +465,6 @@ impl DiskCache {
     fn format_error(&self, error: &impl Display) -> String {
         format!("cache directory {}: {error}", self.directory.display())
     }
-}
-
-fn hash_key(key: u128) -> u64 {
-    xxh3_64(&key.to_le_bytes())
 }
 
 /// Returns whether `error` means that the disk of `path` is full or has failed.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use crate::claim::{CLAIM_FILE_NAME, Claim, get_file_age};
-use crate::directory::{LockedDirectory, is_cache_name, list_subdirectories};
+use crate::directory::{LockedDirectory, MARKER_SUFFIX, is_cache_name, list_subdirectories};
 use crate::files::{STRIPE_COUNT, is_data_file, is_index_file};
 use crate::{LARGE_SLOT_BYTES, MIN_CAPACITY_BYTES};
 
@@ -110,7 +110,10 @@ fn truncate_idle_cache(path: &Path, max_bytes: u64) -> io::Result<()> {
 fn list_cache_files(path: &Path) -> io::Result<Vec<(String, Metadata)>> {
     let describe_file = |entry: fs::DirEntry| {
         let name = entry.file_name().into_string().ok()?;
-        let is_cache_file = name == CLAIM_FILE_NAME || is_data_file(&name) || is_index_file(&name);
+        let is_cache_file = name == CLAIM_FILE_NAME
+            || is_data_file(&name)
+            || is_index_file(&name)
+            || name.ends_with(MARKER_SUFFIX);
         let metadata = entry.metadata().ok()?;
         (is_cache_file && metadata.is_file()).then_some((name, metadata))
     };

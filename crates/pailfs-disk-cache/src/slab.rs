@@ -2,48 +2,46 @@
 //!
 //! The state mutex is never held during I/O. A key is queued or indexed, never both.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use crate::files::{ReadMode, SlabFiles};
 use crate::index::{Entry, Index};
+use crate::key::OpenPartitions;
 use crate::quota::Quota;
-use crate::{Admission, FIXED_OVERHEAD_BYTES, SMALL_SLOT_BYTES};
+use crate::{Admission, CacheKey, FIXED_OVERHEAD_BYTES, SMALL_SLOT_BYTES};
 
 const MAX_SMALL_SLAB_BYTES: u64 = 16 << 30;
 /// Capacity reserved for the record and the file system's extents of each slot.
 const SLOT_OVERHEAD_BYTES: u64 = 128;
 
-/// The hashes of the keys that are exempt from eviction. Locked after a slab's state, never before.
-pub(crate) type RetainedKeys = RwLock<Arc<HashSet<u64>>>;
-
 pub(crate) struct Slab {
     files: SlabFiles,
     state: Mutex<SlabState>,
     quota: Arc<Quota>,
-    retained_keys: Arc<RetainedKeys>,
+    partitions: Arc<OpenPartitions>,
 }
 
 struct SlabState {
     index: Index,
     /// Values that are not written yet. The `Arc` identifies the insert, because a key can be
     /// removed and queued again while its previous value is being written.
-    queued_values: HashMap<u64, Arc<Bytes>>,
+    queued_values: HashMap<CacheKey, Arc<Bytes>>,
 }
 
 impl SlabState {
-    fn contains_key(&self, key_hash: u64) -> bool {
-        self.queued_values.contains_key(&key_hash) || self.index.find_slot(key_hash).is_some()
+    fn contains_key(&self, key: CacheKey) -> bool {
+        self.queued_values.contains_key(&key) || self.index.find_slot(key).is_some()
     }
 
     /// Dequeues `value`. Returns false if it was removed after it was queued.
-    fn dequeue_value(&mut self, key_hash: u64, value: &Arc<Bytes>) -> bool {
-        self.queued_values.get(&key_hash).is_some_and(|queued| Arc::ptr_eq(queued, value))
-            && self.queued_values.remove(&key_hash).is_some()
+    fn dequeue_value(&mut self, key: CacheKey, value: &Arc<Bytes>) -> bool {
+        self.queued_values.get(&key).is_some_and(|queued| Arc::ptr_eq(queued, value))
+            && self.queued_values.remove(&key).is_some()
     }
 }
 
@@ -51,7 +49,7 @@ impl Slab {
     /// Opens the slab, and truncates it to its part of `capacity_bytes`.
     pub(crate) fn open(
         quota: Arc<Quota>,
-        retained_keys: Arc<RetainedKeys>,
+        partitions: Arc<OpenPartitions>,
         slot_bytes: u32,
         capacity_bytes: u64,
     ) -> io::Result<Self> {
@@ -59,7 +57,7 @@ impl Slab {
         let (files, index) = SlabFiles::open(&quota.directory, slot_bytes, slot_count)?;
         quota.add_existing_bytes(index.count_allocated_slots() as u64 * get_slot_cost(slot_bytes));
         let state = Mutex::new(SlabState { index, queued_values: HashMap::new() });
-        Ok(Self { files, state, quota, retained_keys })
+        Ok(Self { files, state, quota, partitions })
     }
 
     pub(crate) fn has_deleted_file(&self) -> bool {
@@ -70,14 +68,14 @@ impl Slab {
         self.state.lock().index.count_entries()
     }
 
-    pub(crate) fn list_key_hashes(&self) -> Vec<u64> {
-        self.state.lock().index.list_key_hashes()
+    pub(crate) fn list_keys(&self, partition: u64) -> Vec<CacheKey> {
+        self.state.lock().index.list_keys(partition)
     }
 
     /// Reads a random entry from the disk. Returns false if there is none.
     pub(crate) fn read_random_value(&self) -> bool {
-        let key_hash = self.state.lock().index.choose_key_hash();
-        key_hash.map(|key_hash| self.read_value(key_hash, ReadMode::Uncached)).is_some()
+        let key = self.state.lock().index.choose_key();
+        key.map(|key| self.read_value(key, ReadMode::Uncached)).is_some()
     }
 
     pub(crate) fn accepts_length(&self, length: usize) -> bool {
@@ -89,40 +87,40 @@ impl Slab {
         state.index.count_entries() + state.queued_values.len() < self.get_slot_limit()
     }
 
-    pub(crate) fn contains_key(&self, key_hash: u64) -> bool {
-        self.state.lock().contains_key(key_hash)
+    pub(crate) fn contains_key(&self, key: CacheKey) -> bool {
+        self.state.lock().contains_key(key)
     }
 
-    pub(crate) fn remove_key(&self, key_hash: u64) {
+    pub(crate) fn remove_key(&self, key: CacheKey) {
         let mut state = self.state.lock();
-        state.queued_values.remove(&key_hash);
-        if let Some(number) = state.index.find_slot(key_hash) {
+        state.queued_values.remove(&key);
+        if let Some(number) = state.index.find_slot(key) {
             state.index.remove_entry(number);
         }
     }
 
-    pub(crate) fn record_access(&self, key_hash: u64) {
+    pub(crate) fn record_access(&self, key: CacheKey) {
         let index = &mut self.state.lock().index;
-        if let Some(number) = index.find_slot(key_hash) {
+        if let Some(number) = index.find_slot(key) {
             index.record_access(number);
         }
     }
 
-    /// Applies a change of the retained keys to the entry of `key_hash`, if there is one.
-    pub(crate) fn refresh_retention(&self, key_hash: u64) {
+    /// Applies a change of the retained keys to the entry of `key`, if there is one.
+    pub(crate) fn refresh_retention(&self, key: CacheKey) {
         let index = &mut self.state.lock().index;
-        if let Some(number) = index.find_slot(key_hash) {
-            index.set_retained(number, self.retained_keys.read().contains(&key_hash));
+        if let Some(number) = index.find_slot(key) {
+            index.set_retained(number, self.partitions.is_retained(key));
         }
     }
 
-    /// Reads the value of `key_hash`. A failed blocking read removes the entry.
-    pub(crate) fn read_value(&self, key_hash: u64, mode: ReadMode) -> io::Result<Option<Bytes>> {
+    /// Reads the value of `key`. A failed blocking read removes the entry.
+    pub(crate) fn read_value(&self, key: CacheKey, mode: ReadMode) -> io::Result<Option<Bytes>> {
         let mut state = self.state.lock();
-        if let Some(value) = state.queued_values.get(&key_hash) {
+        if let Some(value) = state.queued_values.get(&key) {
             return Ok(Some(Bytes::clone(value)));
         }
-        let Some((number, length)) = state.index.pin_entry(key_hash) else { return Ok(None) };
+        let Some((number, length)) = state.index.pin_entry(key) else { return Ok(None) };
         drop(state);
 
         let result = self.files.read_slot(number, length, mode);
@@ -136,19 +134,19 @@ impl Slab {
 
     /// Makes `value` readable, and returns the argument for `write_queued_value`.
     /// Returns `None` if the key is present.
-    pub(crate) fn queue_value(&self, key_hash: u64, value: Bytes) -> Option<Arc<Bytes>> {
+    pub(crate) fn queue_value(&self, key: CacheKey, value: Bytes) -> Option<Arc<Bytes>> {
         let mut state = self.state.lock();
-        if state.contains_key(key_hash) {
+        if state.contains_key(key) {
             return None;
         }
         let value = Arc::new(value);
-        state.queued_values.insert(key_hash, value.clone());
+        state.queued_values.insert(key, value.clone());
         Some(value)
     }
 
     /// Dequeues `value` without writing it.
-    pub(crate) fn discard_queued_value(&self, key_hash: u64, value: &Arc<Bytes>) {
-        self.state.lock().dequeue_value(key_hash, value);
+    pub(crate) fn discard_queued_value(&self, key: CacheKey, value: &Arc<Bytes>) {
+        self.state.lock().dequeue_value(key, value);
     }
 
     /// Writes and dequeues `value`. If the slab cannot grow or the write fails, the value replaces
@@ -156,22 +154,22 @@ impl Slab {
     /// on a full disk. The result is that of the first attempt.
     pub(crate) fn write_queued_value(
         &self,
-        key_hash: u64,
+        key: CacheKey,
         value: &Arc<Bytes>,
         admission: Admission,
     ) -> io::Result<()> {
         let is_written = self.pin_unused_slot().and_then(|slot| match slot {
-            Some(number) => self.write_to_slot(number, key_hash, value, admission).map(|()| true),
+            Some(number) => self.write_to_slot(number, key, value, admission).map(|()| true),
             None => self.quota.check_free_space().map(|()| false),
         });
         let mut replacement = Ok(());
         if !matches!(is_written, Ok(true)) {
-            let evicted_slot = self.state.lock().index.evict_entry(admission);
+            let evicted_slot = self.evict_entry(&mut self.state.lock().index, admission);
             if let Some(number) = evicted_slot {
-                replacement = self.write_to_slot(number, key_hash, value, admission);
+                replacement = self.write_to_slot(number, key, value, admission);
             }
         }
-        self.state.lock().dequeue_value(key_hash, value);
+        self.state.lock().dequeue_value(key, value);
         is_written.and(replacement).and_then(|()| self.quota.check_displacement())
     }
 
@@ -197,6 +195,10 @@ impl Slab {
         Ok(())
     }
 
+    fn evict_entry(&self, index: &mut Index, admission: Admission) -> Option<u32> {
+        index.evict_entry(admission, &self.partitions.0.read())
+    }
+
     fn get_slot_limit(&self) -> usize {
         count_slots(self.files.slot_bytes, self.quota.get_target_bytes())
     }
@@ -206,7 +208,7 @@ impl Slab {
         let is_too_large = index.count_allocated_slots() > self.get_slot_limit();
         index
             .pin_free_slot()
-            .or_else(|| is_too_large.then(|| index.evict_entry(Admission::Normal))?)
+            .or_else(|| is_too_large.then(|| self.evict_entry(index, Admission::Normal))?)
     }
 
     /// Returns a free slot, or a newly allocated one if the quota allows it.
@@ -232,16 +234,16 @@ impl Slab {
     fn write_to_slot(
         &self,
         number: u32,
-        key_hash: u64,
+        key: CacheKey,
         value: &Arc<Bytes>,
         admission: Admission,
     ) -> io::Result<()> {
-        let entry = Entry { key_hash, length: value.len() as u32 };
+        let entry = Entry { key, length: value.len() as u32 };
         let result = self.files.write_slot(number, entry, value);
         let mut state = self.state.lock();
-        if result.is_ok() && state.dequeue_value(key_hash, value) {
+        if result.is_ok() && state.dequeue_value(key, value) {
             state.index.add_entry(number, entry, admission);
-            state.index.set_retained(number, self.retained_keys.read().contains(&key_hash));
+            state.index.set_retained(number, self.partitions.is_retained(key));
         }
         state.index.unpin_slot(number);
         result

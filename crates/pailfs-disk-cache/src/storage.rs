@@ -5,8 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::directory::{CacheOwner, LockedDirectory};
+use crate::key::OpenPartitions;
 use crate::quota::Quota;
-use crate::slab::{RetainedKeys, Slab};
+use crate::slab::Slab;
 use crate::{LARGE_SLOT_BYTES, SMALL_SLOT_BYTES};
 
 #[derive(Clone)]
@@ -21,13 +22,12 @@ impl Storage {
         parent: &Path,
         owner: &CacheOwner,
         capacity_bytes: u64,
-        retained_keys: &Arc<RetainedKeys>,
+        partitions: &Arc<OpenPartitions>,
     ) -> io::Result<Self> {
         let directory = LockedDirectory::lock_for_owner(parent, owner)?;
         let quota = Arc::new(Quota::new(directory, capacity_bytes));
-        let open_slab = |slot_bytes| {
-            Slab::open(quota.clone(), retained_keys.clone(), slot_bytes, capacity_bytes)
-        };
+        let open_slab =
+            |slot_bytes| Slab::open(quota.clone(), partitions.clone(), slot_bytes, capacity_bytes);
         let slabs = [open_slab(SMALL_SLOT_BYTES)?.into(), open_slab(LARGE_SLOT_BYTES)?.into()];
         Ok(Self { quota, slabs })
     }

@@ -54,11 +54,11 @@ async fn retained_keys_survive_until_they_are_released() {
     let directory = tempdir().unwrap();
     let cache = open_cache(directory.path(), CAPACITY_BYTES).await.unwrap();
     write_blocks(&cache, 0..40, Admission::Normal).await;
-    cache.set_retained_keys((0..80).map(make_key));
+    cache.set_retained_keys(0, (0..80).map(make_key));
     write_blocks(&cache, 40..80, Admission::Transient).await;
     write_blocks(&cache, 1000..1300, Admission::Normal).await;
     assert_eq!(count_present(&cache, 0..80), 80);
-    cache.set_retained_keys((0..10).map(make_key));
+    cache.set_retained_keys(0, (0..10).map(make_key));
     write_blocks(&cache, 2000..2300, Admission::Normal).await;
     assert_eq!((count_present(&cache, 0..10), count_present(&cache, 10..80)), (10, 0));
 }
@@ -67,7 +67,7 @@ async fn retained_keys_survive_until_they_are_released() {
 async fn a_cache_that_is_full_of_retained_entries_still_admits_new_ones() {
     let directory = tempdir().unwrap();
     let cache = open_cache(directory.path(), CAPACITY_BYTES).await.unwrap();
-    cache.set_retained_keys((0..200).map(make_key));
+    cache.set_retained_keys(0, (0..200).map(make_key));
     write_blocks(&cache, 0..200, Admission::Normal).await;
     write_blocks(&cache, 1000..1001, Admission::Normal).await;
     assert_eq!(count_present(&cache, 1000..1001), 1);

@@ -25,7 +25,7 @@ async fn removed_entries_return_their_space_and_stay_removed() {
     let directory = tempdir().unwrap();
     fill_directory(directory.path(), GIB, 100).await;
     let cache = open_cache(directory.path(), GIB).await.unwrap();
-    let mut dead_keys = cache.list_keys();
+    let mut dead_keys = cache.list_keys(0);
     (90..100).for_each(|index| dead_keys.remove_key(make_key(index)));
     cache.remove_keys(&dead_keys);
     cache.run_maintenance().await;

@@ -1,7 +1,8 @@
 //! The caches of chunks and tables.
 //!
 //! Chunks are keyed by content hash. An entry therefore survives compaction, is shared by all
-//! snapshots, and can never stand in for other bytes, such as those of a fenced writer.
+//! snapshots, and can never stand in for other bytes, such as those of a fenced writer. It
+//! serves only the volume that has inserted it.
 
 use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,22 +10,20 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pailfs_disk_cache::ReadWait;
-use pailfs_store::LatencyHistogram;
+use pailfs_disk_cache::{CacheKey, ReadWait};
+use pailfs_store::{LatencyHistogram, Store};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use tokio_util::sync::CancellationToken;
 
 use crate::cache_sweep::LiveRoots;
 use crate::format::{ContentHash, HashSeed, MAX_CHUNK_BYTES, ObjectId, Table};
 use crate::retained_chunks::RetainedChunks;
-use crate::{Admission, DiskCache, Options, ReadClass, Snapshot};
+use crate::{Admission, DiskCache, ReadClass, SharedResources, Snapshot};
 
 /// The rest holds entries that have not been reused yet, such as prefetched chunks.
 const HOT_FRACTION: f64 = 0.7;
-const COMPRESSED_CACHE_BYTES: u64 = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// How long each step of a shutdown waits for a disk that is known to be slow.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,21 +33,20 @@ const DISK_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 #[derive(Clone)]
 pub(crate) struct SizeWeighter;
 
-impl Weighter<ContentHash, Bytes> for SizeWeighter {
-    fn weight(&self, _: &ContentHash, content: &Bytes) -> u64 {
+impl<K> Weighter<K, Bytes> for SizeWeighter {
+    fn weight(&self, _: &K, content: &Bytes) -> u64 {
         content.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
-impl Weighter<ObjectId, Arc<Table>> for SizeWeighter {
-    fn weight(&self, _: &ObjectId, table: &Arc<Table>) -> u64 {
+impl<K> Weighter<K, Arc<Table>> for SizeWeighter {
+    fn weight(&self, _: &K, table: &Arc<Table>) -> u64 {
         table.get_memory_bytes() + ENTRY_OVERHEAD_BYTES
     }
 }
 
 /// The hasher has a fixed seed, so that eviction is repeatable in a simulation.
-type MemoryCache<K, V> = Cache<K, V, SizeWeighter, BuildHasherDefault<DefaultHasher>>;
-pub(crate) type TableCache = MemoryCache<ObjectId, Arc<Table>>;
+pub(crate) type MemoryCache<K, V> = Cache<K, V, SizeWeighter, BuildHasherDefault<DefaultHasher>>;
 
 pub(crate) fn create_memory_cache<K: Eq + Hash, V: Clone>(capacity_bytes: u64) -> MemoryCache<K, V>
 where
@@ -95,23 +93,26 @@ pub struct ReadLatencies {
     pub remote_scan: LatencyHistogram,
 }
 
+/// One volume's part of the [`SharedResources`].
 pub(crate) struct ChunkCache {
-    memory: MemoryCache<ContentHash, Bytes>,
-    /// The compressed form of the chunks that peers have recently requested in that form.
-    pub compressed: MemoryCache<ContentHash, Bytes>,
-    disk: Option<Arc<DiskCache>>,
+    pub resources: Arc<SharedResources>,
+    /// Distinguishes the volume's entries in memory.
+    volume_number: u64,
+    /// Distinguishes them on disk, also after a restart.
+    pub partition: u64,
     /// Stays empty without a disk cache, since only its sweep discards dropped references.
     pub roots: LiveRoots,
     pub retained: RetainedChunks,
-    /// Ends the maintenance of the disk cache.
-    pub shutdown: CancellationToken,
     disk_inserts: AtomicU64,
     pub latencies: ReadLatencies,
     misses: AtomicU64,
 }
 
-pub(crate) fn to_disk_key(hash: ContentHash) -> u128 {
-    u128::from_le_bytes(hash.0)
+impl Drop for ChunkCache {
+    fn drop(&mut self) {
+        let retained_count = self.retained.count_chunks();
+        self.resources.unregister_volume(self.volume_number, self.partition, retained_count);
+    }
 }
 
 /// Waits for `operation` up to a timeout, which is short if `disk` is known to be slow.
@@ -121,47 +122,53 @@ pub(crate) async fn wait_unless_slow(disk: &DiskCache, operation: impl Future<Ou
 }
 
 impl ChunkCache {
-    pub fn new(options: &Options, disk: Option<DiskCache>) -> Self {
-        let has_disk = disk.as_ref().is_some_and(|disk| disk.get_capacity() > options.memory_limit);
+    pub fn new(resources: &Arc<SharedResources>, store: &Store, partition: u64) -> Self {
         Self {
-            memory: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
-            compressed: create_memory_cache(COMPRESSED_CACHE_BYTES),
-            disk: disk.filter(DiskCache::is_enabled).map(Arc::new),
+            resources: resources.clone(),
+            volume_number: resources.register_volume(store, partition),
+            partition,
             roots: LiveRoots::default(),
             retained: RetainedChunks::default(),
-            shutdown: CancellationToken::new(),
             disk_inserts: AtomicU64::new(0),
             latencies: ReadLatencies::default(),
             misses: AtomicU64::new(0),
         }
     }
 
+    /// Returns the key of this volume's entry `id` in a memory cache.
+    pub fn to_memory_key<K>(&self, id: K) -> (u64, K) {
+        (self.volume_number, id)
+    }
+
+    pub fn to_disk_key(&self, hash: ContentHash) -> CacheKey {
+        CacheKey::new(self.partition, u128::from_le_bytes(hash.0))
+    }
+
     pub fn get_capacity(&self) -> u64 {
-        self.memory.capacity().max(self.disk.as_ref().map_or(0, |disk| disk.get_capacity()))
+        self.resources.chunks.capacity().max(self.get_disk().map_or(0, DiskCache::get_capacity))
     }
 
     /// Whether the disk cache accepts chunks, and can hold more than the memory cache.
     pub fn has_large_disk(&self) -> bool {
-        let is_large = |disk: &Arc<DiskCache>| disk.get_capacity() > self.memory.capacity();
-        self.disk.as_ref().is_some_and(|disk| is_large(disk) && !disk.is_dropping_values())
+        self.get_disk().is_some_and(|disk| {
+            disk.get_capacity() > self.resources.chunks.capacity() && !disk.is_dropping_values()
+        })
     }
 
-    /// Gives the memory cache the size that it has without a disk cache, while `disk` is bypassed.
-    /// Never returns.
-    pub async fn adapt_to_bypass(&self, disk: &DiskCache, options: &Options) {
-        let capacity_bytes = self.memory.capacity();
-        loop {
-            disk.wait_for_bypass(true).await;
-            tracing::warn!("the reads of the disk cache are too slow, so it is bypassed");
-            self.memory.set_capacity(options.get_chunk_cache_bytes(false));
-            disk.wait_for_bypass(false).await;
-            tracing::info!("the disk cache is in use again");
-            self.memory.set_capacity(capacity_bytes);
-        }
+    pub fn get_disk(&self) -> Option<&DiskCache> {
+        self.resources.disk.as_ref()
     }
 
-    pub fn get_disk(&self) -> Option<&Arc<DiskCache>> {
-        self.disk.as_ref()
+    pub fn get_table(&self, id: ObjectId) -> Option<Arc<Table>> {
+        self.resources.tables.get(&self.to_memory_key(id))
+    }
+
+    pub fn has_table(&self, id: ObjectId) -> bool {
+        self.resources.tables.contains_key(&self.to_memory_key(id))
+    }
+
+    pub fn insert_table(&self, id: ObjectId, table: Arc<Table>) {
+        self.resources.tables.insert(self.to_memory_key(id), table);
     }
 
     pub fn count_disk_inserts(&self) -> u64 {
@@ -170,14 +177,14 @@ impl ChunkCache {
 
     /// Exempts the chunks of `snapshot` from sweeps until its last clone is dropped.
     pub fn protect_snapshot(&self, snapshot: &Snapshot) {
-        if self.disk.is_some() {
+        if self.get_disk().is_some() {
             self.roots.add_snapshot(snapshot.downgrade());
         }
     }
 
     /// Exempts the unpublished chunk `hash` from sweeps until `owner` is dropped.
     pub fn protect_staged_chunk(&self, hash: ContentHash, owner: &Arc<impl Send + Sync + 'static>) {
-        if self.disk.is_some() {
+        if self.get_disk().is_some() {
             self.roots.add_staged_chunk(hash, Arc::downgrade(owner) as Weak<_>);
         }
     }
@@ -185,17 +192,22 @@ impl ChunkCache {
     /// Whether the chunk `hash` is in memory, or on a disk that is not bypassed.
     pub fn contains(&self, hash: ContentHash) -> bool {
         let is_usable =
-            |disk: &Arc<DiskCache>| !disk.is_bypassed() && disk.contains(to_disk_key(hash));
-        self.memory.contains_key(&hash) || self.disk.as_ref().is_some_and(is_usable)
+            |disk: &DiskCache| !disk.is_bypassed() && disk.contains(self.to_disk_key(hash));
+        self.resources.chunks.contains_key(&self.to_memory_key(hash))
+            || self.get_disk().is_some_and(is_usable)
     }
 
     pub fn get_from_memory(&self, hash: ContentHash) -> Option<Bytes> {
-        self.memory.get(&hash)
+        self.resources.chunks.get(&self.to_memory_key(hash))
+    }
+
+    fn peek_in_memory(&self, hash: ContentHash) -> Option<Bytes> {
+        self.resources.chunks.peek(&self.to_memory_key(hash))
     }
 
     /// Counts a use of the chunk `hash` toward keeping it on disk.
     pub fn record_access(&self, hash: ContentHash) {
-        self.disk.as_ref().inspect(|disk| disk.record_access(to_disk_key(hash)));
+        self.get_disk().inspect(|disk| disk.record_access(self.to_disk_key(hash)));
     }
 
     /// Returns the cached chunk `hash`, and counts the read. A transient read has no effect on
@@ -207,7 +219,7 @@ impl ChunkCache {
             // used chunks first.
             self.record_access(hash);
         }
-        let content = if is_kept { self.memory.get(&hash) } else { self.memory.peek(&hash) };
+        let content = if is_kept { self.get_from_memory(hash) } else { self.peek_in_memory(hash) };
         if content.is_some() {
             self.latencies.memory.record_duration(started_at.elapsed());
             return content;
@@ -225,7 +237,7 @@ impl ChunkCache {
 
     /// Like `get`, but neither counts the read nor adds the chunk to the memory cache.
     pub async fn peek(&self, seed: HashSeed, hash: ContentHash) -> Option<Bytes> {
-        match self.memory.peek(&hash) {
+        match self.peek_in_memory(hash) {
             None => self.get_from_disk(seed, hash, ReadWait::UntilHedge).await,
             content => content,
         }
@@ -238,30 +250,30 @@ impl ChunkCache {
         hash: ContentHash,
         wait: ReadWait,
     ) -> Option<Bytes> {
-        let disk = self.disk.as_ref()?;
-        let content = disk.read_value(to_disk_key(hash), wait).await?;
+        let disk = self.get_disk()?;
+        let content = disk.read_value(self.to_disk_key(hash), wait).await?;
         if ContentHash::compute(seed, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
-            disk.remove(to_disk_key(hash));
+            disk.remove(self.to_disk_key(hash));
             return None;
         }
         Some(content)
     }
 
     pub fn insert_in_memory(&self, hash: ContentHash, content: Bytes) {
-        self.memory.insert(hash, content);
+        self.resources.chunks.insert(self.to_memory_key(hash), content);
     }
 
     /// Queues a write to the disk cache. Waits only while the queue is full, and not for a slow disk.
     pub async fn insert_on_disk(&self, hash: ContentHash, content: Bytes, admission: Admission) {
-        if let Some(disk) = &self.disk {
+        if let Some(disk) = self.get_disk() {
             self.disk_inserts.fetch_add(1, Relaxed);
-            disk.offer_value(to_disk_key(hash), content, admission).await;
+            disk.offer_value(self.to_disk_key(hash), content, admission).await;
         }
     }
 
     pub fn get_disk_error(&self) -> Option<String> {
-        let disk = self.disk.as_ref()?;
+        let disk = self.get_disk()?;
         disk.describe_slowness().or_else(|| disk.get_last_error())
     }
 
@@ -270,13 +282,6 @@ impl ChunkCache {
             memory_hits: self.latencies.memory.get_counts().count,
             disk_hits: self.latencies.disk.get_counts().count,
             misses: self.misses.load(Relaxed),
-        }
-    }
-
-    pub async fn close(&self) {
-        self.shutdown.cancel();
-        if let Some(disk) = &self.disk {
-            wait_unless_slow(disk, disk.close()).await;
         }
     }
 }
@@ -290,7 +295,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_shutdown_stops_waiting_for_a_disk_that_is_not_known_to_be_slow() {
         let directory = tempfile::tempdir().unwrap();
-        let owner = CacheOwner { volume: "volume".into(), role: "writer" };
+        let owner = CacheOwner { volume: "volume".into(), bucket: None, role: "writer" };
         let disk = DiskCache::open(directory.path(), owner, 1 << 20).await.unwrap();
         assert!(!disk.is_dropping_values());
         let wait = wait_unless_slow(&disk, std::future::pending());

@@ -1,4 +1,4 @@
-//! Removes from the disk cache the chunks that this process can no longer read.
+//! Removes from the disk cache the chunks of a volume that this process can no longer read.
 //!
 //! A chunk is live if a snapshot that the process holds refers to its hash under any key, or if the
 //! writer has staged it. A sweep lists the cached keys, subtracts the live ones, and removes the
@@ -14,7 +14,7 @@ use pailfs_disk_cache::{DiskCache, KeySet};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::cache::{to_disk_key, wait_unless_slow};
+use crate::cache::wait_unless_slow;
 use crate::format::ContentHash;
 use crate::index::Scan;
 use crate::snapshot::WeakSnapshot;
@@ -77,28 +77,15 @@ struct SweepInputs {
 }
 
 impl Volume {
-    /// Starts the tasks that sweep the disk cache, return its space and watch its latency. They end with
-    /// [`Volume::close_cache`].
-    pub(crate) fn start_cache_maintenance(self: &Arc<Self>) {
-        let Some(disk) = self.cache.get_disk().cloned() else { return };
-        self.spawn_task(&self.cache.shutdown, self.clone().sweep_periodically(disk.clone()));
-        let (volume, monitored_disk) = (self.clone(), disk.clone());
-        self.spawn_task(&self.cache.shutdown, async move {
-            tokio::join!(
-                monitored_disk.monitor_latency(|| volume.store.get_latency()),
-                volume.cache.adapt_to_bypass(&monitored_disk, &volume.options)
-            );
-        });
-        // A task of its own, since a sweep can wait for the store.
-        self.spawn_task(&self.cache.shutdown, async move {
-            loop {
-                sleep(CHECK_INTERVAL).await;
-                disk.run_maintenance().await;
-            }
-        });
+    /// Starts the task that sweeps this volume's partition. It ends with [`Volume::close_cache`].
+    pub(crate) fn start_cache_sweeps(self: &Arc<Self>) {
+        if self.cache.get_disk().is_some() {
+            self.spawn_task(&self.cache.resources.shutdown, self.clone().sweep_periodically());
+        }
     }
 
-    async fn sweep_periodically(self: Arc<Self>, disk: Arc<DiskCache>) {
+    async fn sweep_periodically(self: Arc<Self>) {
+        let Some(disk) = self.cache.get_disk() else { return };
         let (mut swept_inputs, mut swept_at) = (SweepInputs::default(), self.get_time());
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -111,7 +98,7 @@ impl Volume {
             if !is_due || disk.count_keys() == 0 {
                 continue;
             }
-            let outcome = timeout(SWEEP_TIMEOUT, self.remove_dead_chunks(&disk)).await;
+            let outcome = timeout(SWEEP_TIMEOUT, self.remove_dead_chunks(disk)).await;
             (swept_inputs, swept_at) = (inputs, self.get_time());
             if !matches!(outcome, Ok(Ok(()))) {
                 tracing::debug!(
@@ -153,13 +140,13 @@ impl Volume {
     }
 
     async fn remove_dead_chunks(&self, disk: &DiskCache) -> Result<()> {
-        let mut dead_keys = disk.list_keys();
+        let mut dead_keys = disk.list_keys(self.cache.partition);
         let mut scanned_version = Version(0);
         // The second pass finds cached content that was written again during the first one.
         for _ in 0..2 {
             // Staged chunks come first: one is dropped only after a snapshot refers to it.
             for (hash, _) in self.cache.roots.staged_chunks.lock().iter() {
-                dead_keys.remove_key(to_disk_key(*hash));
+                dead_keys.remove_key(self.cache.to_disk_key(*hash));
             }
             for snapshot in self.cache.roots.list_snapshots() {
                 self.subtract_live_keys(&mut dead_keys, &snapshot, scanned_version).await?;
@@ -183,7 +170,7 @@ impl Volume {
         let mut scan = Scan::new(self, &layers[shared_count..], None);
         while let Some((_, chunk)) = scan.read_next().await? {
             if let Some(chunk) = chunk {
-                keys.remove_key(to_disk_key(chunk.hash));
+                keys.remove_key(self.cache.to_disk_key(chunk.hash));
             }
         }
         Ok(())

@@ -1,4 +1,6 @@
 //! Bounds the bytes of content between their request and the disk cache.
+//!
+//! A request waits in its volume's queue, and then for that volume's share of the process's budget.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,15 +10,31 @@ use pailfs_store::{Priority, Reservation, SharedPriority};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
-type Permits = [Option<OwnedSemaphorePermit>; 2];
+use crate::fair_budget::{BudgetAccount, BudgetPermit, FairBudget};
+use crate::fetch::MAX_REQUEST_BYTES;
+
+type Permits = Option<([Option<OwnedSemaphorePermit>; 2], BudgetPermit)>;
+
+/// The budgets of all volumes. Each priority has its own, so that none fills another's share.
+pub(crate) struct DownloadBudgets {
+    foreground: Arc<FairBudget>,
+    background: Arc<FairBudget>,
+    scans: Arc<FairBudget>,
+}
+
+#[derive(Clone)]
+struct Queue {
+    semaphore: Arc<Semaphore>,
+    account: Arc<BudgetAccount>,
+}
 
 #[derive(Clone)]
 pub(crate) struct DownloadBuffer {
-    shared: Arc<Semaphore>,
+    shared: Queue,
     /// The part of `shared` that background requests can hold or wait for.
-    background: Arc<Semaphore>,
+    background: Queue,
     /// Replaces `shared` for [`Priority::Scan`], so that no other read waits behind a scan.
-    scans: Arc<Semaphore>,
+    scans: Queue,
 }
 
 /// One request's share of a [`DownloadBuffer`].
@@ -27,14 +45,27 @@ pub(crate) struct BufferReservation {
     permits: Mutex<Permits>,
 }
 
-impl DownloadBuffer {
-    pub fn new(buffer_bytes: u64, max_request_bytes: u64) -> Self {
-        let create_semaphore =
-            |bytes: u64| Arc::new(Semaphore::new(bytes.max(max_request_bytes) as usize));
+impl DownloadBudgets {
+    pub fn new(buffer_bytes: u64) -> Self {
+        let create_budget = |bytes: u64| FairBudget::new(bytes.max(MAX_REQUEST_BYTES));
         Self {
-            shared: create_semaphore(buffer_bytes),
-            background: create_semaphore(buffer_bytes * 2 / 3),
-            scans: create_semaphore(buffer_bytes),
+            foreground: create_budget(buffer_bytes),
+            background: create_budget(buffer_bytes * 2 / 3),
+            scans: create_budget(buffer_bytes),
+        }
+    }
+}
+
+impl DownloadBuffer {
+    pub fn new(budgets: &DownloadBudgets) -> Self {
+        let create_queue = |budget: &Arc<FairBudget>| {
+            let account = budget.open_account();
+            Queue { semaphore: Arc::new(Semaphore::new(account.get_capacity() as usize)), account }
+        };
+        Self {
+            shared: create_queue(&budgets.foreground),
+            background: create_queue(&budgets.background),
+            scans: create_queue(&budgets.scans),
         }
     }
 
@@ -45,15 +76,23 @@ impl DownloadBuffer {
     }
 
     async fn acquire_permits(&self, priority: &SharedPriority, length: u32) -> Permits {
-        let acquire_from =
-            |semaphore: &Arc<Semaphore>| semaphore.clone().acquire_many_owned(length);
+        let acquire_from = |queue: &Queue| queue.semaphore.clone().acquire_many_owned(length);
         let background_permit =
             priority.run_while_at(Priority::Background, acquire_from(&self.background)).await;
         let permit = match priority.run_while_at(Priority::Scan, acquire_from(&self.scans)).await {
             Some(permit) => permit,
             None => acquire_from(&self.shared).await,
         };
-        [background_permit.and_then(Result::ok), permit.ok()]
+        let permits = [background_permit.and_then(Result::ok), permit.ok()];
+        for (class, queue) in
+            [(Priority::Background, &self.background), (Priority::Scan, &self.scans)]
+        {
+            let acquisition = queue.account.acquire_bytes(length.into());
+            if let Some(share) = priority.run_while_at(class, acquisition).await {
+                return Some((permits, share));
+            }
+        }
+        Some((permits, self.shared.account.acquire_bytes(length.into()).await))
     }
 }
 
@@ -61,7 +100,7 @@ impl Reservation for BufferReservation {
     fn release_for(&self, backoff: Duration) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let mut permits = self.permits.lock().await;
-            *permits = Permits::default();
+            *permits = None;
             sleep(backoff).await;
             *permits = self.buffer.acquire_permits(&self.priority, self.length).await;
         })

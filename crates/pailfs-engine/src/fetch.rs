@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
-use crate::download_buffer::DownloadBuffer;
+use crate::download_buffer::{DownloadBudgets, DownloadBuffer};
 use crate::format::{ChunkRef, ContentHash, Location, ObjectId};
 use crate::peer_source::RequestedChunk;
 use crate::{ChunkKey, Result, Volume};
@@ -22,7 +22,7 @@ use crate::{ChunkKey, Result, Volume};
 /// A gap of this size takes under a millisecond to transfer, which is cheaper than a request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
 /// A request of this size spends about a fifth of its time on the transfer.
-const MAX_REQUEST_BYTES: u64 = 2 << 20;
+pub(crate) const MAX_REQUEST_BYTES: u64 = 2 << 20;
 /// How often an unfinished request checks whether any caller still waits for it.
 const WAITER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A download of content that a slow disk has is hedged to that disk after this time.
@@ -85,11 +85,11 @@ pub(crate) struct Downloads {
 }
 
 impl Downloads {
-    pub fn new(buffer_bytes: u64) -> Self {
+    pub fn new(budgets: &DownloadBudgets) -> Self {
         Self {
             in_progress: Mutex::default(),
             table_priorities: Mutex::default(),
-            buffer: DownloadBuffer::new(buffer_bytes, MAX_REQUEST_BYTES),
+            buffer: DownloadBuffer::new(budgets),
         }
     }
 

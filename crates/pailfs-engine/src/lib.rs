@@ -15,6 +15,7 @@ mod deletion;
 mod difference;
 mod download_buffer;
 mod error;
+mod fair_budget;
 mod fetch;
 pub mod format;
 mod full_store;
@@ -36,6 +37,7 @@ mod peer_source;
 mod reader;
 mod recovery;
 mod reopen;
+mod resources;
 mod retained_chunks;
 mod rollback;
 mod settings_change;
@@ -68,10 +70,11 @@ pub use options::Options;
 pub use pailfs_disk_cache::{
     Admission, CacheOwner, DiskCache, TRANSIENT_SHARE_DIVISOR, is_disk_fault,
 };
-pub use pailfs_store::{Priority, SharedPriority};
+pub use pailfs_store::{Platform, Priority, SharedPriority};
 pub use peer_source::PeerSource;
 pub use reader::{Head, OutageEvidence, Reader, ReopenSource, retry_open};
 pub use recovery::{LostManifest, StoredVersion, StoredVersions};
+pub use resources::SharedResources;
 pub use retained_chunks::CachePriority;
 pub use snapshot::Snapshot;
 pub use snapshot_listing::NamedSnapshotInfo;

@@ -72,7 +72,8 @@ impl Volume {
     pub async fn read_compressed_for_peer(&self, hash: ContentHash) -> Option<Bytes> {
         let compress =
             async { self.read_for_peer(hash).await.as_ref().map(compress_chunk).ok_or(()) };
-        self.cache.compressed.get_or_insert_async(&hash, compress).await.ok()
+        let key = self.cache.to_memory_key(hash);
+        self.cache.resources.compressed_chunks.get_or_insert_async(&key, compress).await.ok()
     }
 
     /// Whether the last write to the disk cache has failed.

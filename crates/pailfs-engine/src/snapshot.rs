@@ -238,7 +238,7 @@ impl Snapshot {
         for table in tables {
             let Some(rest) = remaining_bytes.checked_sub(table.size.into()) else { break };
             remaining_bytes = rest;
-            if !volume.tables.contains_key(&table.object_id) {
+            if !volume.cache.has_table(table.object_id) {
                 missing_tables.push(table);
             }
         }

@@ -73,7 +73,7 @@ impl Volume {
             while let Some((result, table)) = downloads.next().await {
                 match result {
                     Ok(entries) => {
-                        self.tables.insert(table.object_id, entries);
+                        self.cache.insert_table(table.object_id, entries);
                         intact.tables.push(table);
                     }
                     Err(error @ Error::Corrupt { .. }) => {

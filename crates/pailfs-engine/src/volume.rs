@@ -1,4 +1,4 @@
-//! What all users of a volume in one process share: the store, the caches and the settings.
+//! What all users of a volume in one process share: the store, its part of the caches, and the settings.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
@@ -12,7 +12,7 @@ use pailfs_store::{
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::{ChunkCache, TableCache, create_memory_cache};
+use crate::cache::ChunkCache;
 use crate::fetch::Downloads;
 use crate::format::{
     ChunkRef, ContentHash, Envelope, Format, HashSeed, Manifest, ObjectId, VolumeId, decode_chunk,
@@ -23,7 +23,8 @@ use crate::lease_summary::KnownLeases;
 use crate::snapshot_listing::KnownSnapshots;
 use crate::tasks::TaskErrors;
 use crate::{
-    CacheMetrics, DiskCache, Epoch, Error, Options, PeerSource, ReadLatencies, Result, Version,
+    CacheMetrics, DiskCache, Epoch, Error, Options, PeerSource, ReadLatencies, Result,
+    SharedResources, Version,
 };
 
 /// A connection to one volume, from which a [`Reader`](crate::Reader) or a
@@ -34,7 +35,6 @@ pub struct Volume {
     pub(crate) options: Options,
     pub(crate) host: String,
     pub(crate) cache: ChunkCache,
-    pub(crate) tables: TableCache,
     pub(crate) table_preload: tokio::sync::Mutex<()>,
     pub(crate) downloads: Downloads,
     sync_latency: LatencyHistogram,
@@ -58,19 +58,32 @@ pub struct Volume {
 }
 
 impl Volume {
-    /// Creates the connection, without any request. `host` identifies this process to operators.
+    /// Creates a connection with caches of its own, without any request. `host` identifies this
+    /// process to operators.
     pub fn new(
         store: Store,
         options: Options,
         disk_cache: Option<DiskCache>,
         host: String,
     ) -> Arc<Self> {
+        let resources = SharedResources::new(&options, disk_cache, &**store.get_platform());
+        Self::with_resources(store, options, &resources, 0, host)
+    }
+
+    /// Like [`Volume::new`], with caches and budgets that other volumes share. Only connections to
+    /// one volume may have the same `partition` of the disk cache.
+    pub fn with_resources(
+        store: Store,
+        options: Options,
+        resources: &Arc<SharedResources>,
+        partition: u64,
+        host: String,
+    ) -> Arc<Self> {
         let volume = Arc::new(Self {
-            cache: ChunkCache::new(&options, disk_cache),
-            tables: create_memory_cache(options.get_table_cache_bytes()),
+            cache: ChunkCache::new(resources, &store, partition),
             table_preload: tokio::sync::Mutex::default(),
             sync_latency: LatencyHistogram::default(),
-            downloads: Downloads::new(options.get_download_buffer_bytes()),
+            downloads: Downloads::new(&resources.downloads),
             peer_source: OnceLock::new(),
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),
@@ -86,7 +99,7 @@ impl Volume {
             options,
             host,
         });
-        volume.start_cache_maintenance();
+        volume.start_cache_sweeps();
         volume
     }
 
@@ -144,9 +157,9 @@ impl Volume {
         Arc::strong_count(&self.waiting_reads) - 1
     }
 
-    /// Saves the state of the disk cache for the next process.
+    /// Calls [`SharedResources::close_cache`].
     pub async fn close_cache(&self) {
-        self.cache.close().await;
+        self.cache.resources.close_cache().await;
     }
 
     /// Returns the time on the monotonic clock that all of the engine's times refer to.

@@ -25,7 +25,7 @@ fn list_keys() -> Vec<ChunkKey> {
 
 /// Returns the number of requests of a preload, and of the lookups of all chunks after it.
 async fn count_requests(backend: &Arc<MemoryBackend>, directory: &Path) -> (u64, u64) {
-    let owner = CacheOwner { volume: "volume".into(), role: "reader" };
+    let owner = CacheOwner { volume: "volume".into(), bucket: None, role: "reader" };
     let disk_cache = DiskCache::open(directory, owner, 64 << 20).await.expect(NO_FAULT);
     // The table cache holds about three tables.
     let options = Options { memory_limit: 24 << 10, ..create_options() };

@@ -31,7 +31,7 @@ async fn chunks_that_lookups_have_read_once_are_evicted_before_those_of_a_later_
     writer.commit(batch).await.unwrap();
     writer.close().await;
 
-    let owner = CacheOwner { volume: "volume".into(), role: "reader" };
+    let owner = CacheOwner { volume: "volume".into(), bucket: None, role: "reader" };
     let disk_cache = DiskCache::open(directory.path(), owner, CACHE_BYTES).await.unwrap();
     // The memory cache holds no chunk.
     let options = Options { memory_limit: 1 << 20, ..options };

@@ -1,28 +1,29 @@
 //! One connection: its frames, and the dispatch of its requests.
 
+pub mod opening;
 pub mod overlay;
 
-use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use pailfs_client::Result;
 use pailfs_client::protocol::{
-    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, ReaderReport, Request, ScannedFile, SnapshotSource,
-    decode_frame_prefix, decode_message, encode_frame,
+    FRAME_PREFIX_BYTES, MAX_PAYLOAD_BYTES, ReaderReport, Request, ScannedFile, decode_frame_prefix,
+    decode_message, encode_frame,
 };
 use pailfs_engine::detect_miss;
 use pailfs_vfs::Client;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
 use tokio::net::unix::pipe::Receiver;
-use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::oneshot;
 
 use crate::error::{convert_error, describe_invalid_request};
-use crate::server::{accept_connection, check_token};
 use crate::session::{Handle, Session};
 use crate::writer::FileChange;
 use crate::{Server, reader, standby, writer};
@@ -62,8 +63,12 @@ impl Connection {
         Ok(Self(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)))
     }
 
-    /// A malformed frame is answered with an error, and ends the connection.
     async fn receive_request(&mut self) -> io::Result<(Request, Bytes)> {
+        self.receive_message().await
+    }
+
+    /// A malformed frame is answered with an error, and ends the connection.
+    async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
         let mut prefix = [0; FRAME_PREFIX_BYTES];
         self.0.read_exact(&mut prefix).await?;
         let request = match decode_frame_prefix(prefix) {
@@ -111,9 +116,6 @@ impl Connection {
         loop {
             let reply = match self.receive_request().await?.0 {
                 Request::GetStatus => server.render_status().into(),
-                Request::CheckSharing { token, volume_id } => {
-                    server.check_sharing(&token, volume_id).map(|()| true).into()
-                }
                 Request::EndSession { token, session_id } => {
                     let result = server.end_session(&token, session_id);
                     let is_last = result == Ok(true);
@@ -155,9 +157,12 @@ impl Connection {
             let _reservation = server.reply_budget.reserve_reply(&request).await;
             let reply = if is_change(&request) {
                 // A task of its own completes the change, even if this connection ends.
-                let (server, session) = (server.clone(), session.clone());
-                tokio::spawn(async move { run_request(&server, &session, request, payload).await })
-                    .await?
+                let (owned_server, session) = (server.clone(), session.clone());
+                let (sender, receiver) = oneshot::channel();
+                server.get_platform().spawn_task(Box::pin(async move {
+                    drop(sender.send(run_request(&owned_server, &session, request, payload).await));
+                }));
+                receiver.await.map_err(io::Error::other)?
             } else {
                 tokio::select! {
                     biased;
@@ -166,6 +171,9 @@ impl Connection {
                     _ = self.0.fill_buf() => return Ok(()),
                 }
             };
+            if server.get_platform().has_ended() {
+                return Ok(());
+            }
             self.send_reply(reply).await?;
         }
     }
@@ -207,7 +215,7 @@ async fn run_request(
     let change_file = async |handle, change| apply_change(session, handle, change).await.into();
     match request {
         Request::GetStatus => server.render_status().into(),
-        Request::Hello { .. } | Request::CheckSharing { .. } | Request::EndSession { .. } => {
+        Request::Hello { .. } | Request::EndSession { .. } => {
             Result::<()>::Err(describe_invalid_request("the session has started")).into()
         }
         Request::WaitForChange { version } => reader::wait_for_change(server, version).await.into(),
@@ -355,29 +363,6 @@ async fn wait_for_exit(pid: Option<i32>) {
     match descriptor.and_then(|descriptor| Receiver::from_owned_fd_unchecked(descriptor).ok()) {
         Some(descriptor) => drop(descriptor.readable().await),
         None => std::future::pending().await,
-    }
-}
-
-/// Receives the version that a restarted daemon must show, from the client that starts it.
-pub async fn receive_stored_source(stream: UnixStream) -> io::Result<SnapshotSource> {
-    match Connection::new(stream)?.receive_request().await?.0 {
-        Request::ReopenSnapshot { source, .. } => Ok(source),
-        _ => Err(io::ErrorKind::InvalidData.into()),
-    }
-}
-
-/// Tells the clients that have `token` to wait for this daemon, which is opening the volume.
-pub async fn defer_clients(listener: &UnixListener, token: &str) -> Infallible {
-    loop {
-        let (stream, own_token) = (accept_connection(listener).await, token.to_owned());
-        tokio::spawn(async move {
-            let mut connection = Connection::new(stream)?;
-            let result = match connection.receive_request().await?.0 {
-                Request::CheckSharing { token, .. } => check_token(&token, &own_token),
-                _ => Err(describe_invalid_request("the volume is not open yet")),
-            };
-            connection.send_reply(result.map(|()| false).into()).await
-        });
     }
 }
 

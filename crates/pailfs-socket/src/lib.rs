@@ -11,7 +11,7 @@ mod session;
 mod standby;
 mod writer;
 
+pub use connection::opening::{ABANDONED_OPEN_TIMEOUT, OpeningClient};
 pub use connection::overlay::OverlayServer;
-pub use connection::{defer_clients, receive_stored_source};
 pub use reader::convert_source;
-pub use server::{CheckManifest, OpenWriter, Server, ServerConfig, bind_socket};
+pub use server::{CheckManifest, OpenWriter, Server, ServerConfig, accept_connection, bind_socket};

@@ -1,4 +1,4 @@
-//! The listener, its sessions, and when it ends.
+//! The listener of one volume, its sessions, and when it ends.
 
 mod reply_budget;
 
@@ -9,11 +9,12 @@ use std::os::unix::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use pailfs_client::protocol::{PROTOCOL_VERSION, ReaderReport};
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_engine::format::Manifest;
-use pailfs_engine::{Version, Volume};
+use pailfs_engine::{Platform, Version, Volume};
 use pailfs_vfs::{Role, SnapshotSet, WritableDirectory};
 use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
@@ -80,7 +81,8 @@ pub fn bind_socket(name: &str) -> io::Result<UnixListener> {
     UnixListener::from_std(listener)
 }
 
-pub(crate) async fn accept_connection(listener: &UnixListener) -> UnixStream {
+/// Returns the next connection, and waits through a lack of descriptors.
+pub async fn accept_connection(listener: &UnixListener) -> UnixStream {
     loop {
         match listener.accept().await {
             Ok((stream, _)) => return stream,
@@ -162,33 +164,31 @@ impl Server {
     /// Serves connections, and never returns.
     pub async fn accept_connections(self: Arc<Self>, listener: UnixListener) {
         loop {
-            tokio::spawn(serve_connection(self.clone(), accept_connection(&listener).await));
+            let task = serve_connection(self.clone(), accept_connection(&listener).await);
+            self.get_platform().spawn_task(Box::pin(task.map(drop)));
         }
+    }
+
+    pub(crate) fn get_platform(&self) -> &dyn Platform {
+        &**self.config.volume.get_store().get_platform()
     }
 
     fn check_token(&self, token: &str) -> Result<()> {
         check_token(token, &self.config.token)
     }
 
-    /// Fails unless the daemon serves `volume_id`, with credentials that the store accepts.
-    pub(crate) fn check_sharing(&self, token: &str, volume_id: u64) -> Result<()> {
-        self.check_token(token)?;
-        self.next_session_id.lock().ok_or_else(create_ended_error)?;
-        let snapshots = self.get_snapshots()?;
-        let own_id = snapshots.get_latest_snapshot().get_manifest().volume_id.0;
-        if own_id != volume_id {
-            let message = format!("the daemon serves volume {own_id:016x}, not {volume_id:016x}");
-            return Err(describe_invalid_request(&message));
-        }
-        if let Some(error @ pailfs_engine::Error::VolumeReplaced(_)) =
-            snapshots.get_reader().get_manifest_error()
-        {
-            return Err(describe_invalid_request(error));
-        }
-        if self.config.volume.get_store().is_read_rejected() {
-            return Err(describe_invalid_request("the store refuses the daemon's credentials"));
-        }
-        Ok(())
+    /// Whether a session can still start.
+    pub fn is_accepting_sessions(&self) -> bool {
+        self.next_session_id.lock().is_some()
+    }
+
+    /// Whether the server shows `volume_id`, and has not found that volume deleted or replaced.
+    pub fn is_showing_volume(&self, volume_id: u64) -> bool {
+        self.get_snapshots().is_ok_and(|snapshots| {
+            let error = snapshots.get_reader().get_manifest_error();
+            snapshots.get_latest_snapshot().get_manifest().volume_id.0 == volume_id
+                && !matches!(error, Some(pailfs_engine::Error::VolumeReplaced(_)))
+        })
     }
 
     /// Starts a session, or returns the session `session_id`.
@@ -240,15 +240,19 @@ impl Server {
         next_id.is_none()
     }
 
-    /// Lets the last client's close return before this process has exited.
+    /// Lets the last client's close return before the volume is closed.
     pub fn release_last_client(&self) {
         self.last_client_release.cancel();
     }
 
-    /// Returns once the last session has ended, or none has started. No session starts afterwards.
-    pub async fn wait_until_unused(&self) {
+    /// Returns once the last session has ended, or none has started before `first_client_end`. No
+    /// session starts afterwards.
+    pub async fn wait_until_unused(&self, first_client_end: impl Future<Output = ()>) {
         let mut sessions = self.sessions.subscribe();
-        drop(timeout(FIRST_SESSION_TIMEOUT, sessions.changed()).await);
+        tokio::select! {
+            _ = sessions.changed() => {}
+            _ = timeout(FIRST_SESSION_TIMEOUT, first_client_end) => {}
+        }
         loop {
             drop(sessions.wait_for(HashMap::is_empty).await);
             if self.stop_if_unused() {

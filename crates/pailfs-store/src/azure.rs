@@ -83,15 +83,21 @@ pub(crate) fn connect_container(url: &VolumeUrl) -> Result<StoreConnection> {
         .map_err(|error| StoreError::InvalidConfiguration(error.to_string()))?;
     let lister = BlobLister { http, credentials: objects.credentials().clone(), account };
     let identity = resolve_identity(&endpoint);
-    let backend = Arc::new(RemoteBackend::new(Arc::new(Client { objects, lister, endpoint }), url));
-    Ok(StoreConnection { backend, identity })
+    let client = Arc::new(Client { objects, lister, endpoint });
+    Ok(StoreConnection::new(url, identity, move |url| {
+        Arc::new(RemoteBackend::new(client.clone(), url))
+    }))
 }
 
 fn resolve_identity(endpoint: &str) -> AccessIdentity {
     let is_relevant = |name: &str| name.starts_with("AZURE_") || IDENTITY_VARIABLES.contains(&name);
     let variables: BTreeMap<_, _> =
         env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_relevant)).collect();
-    AccessIdentity { public: describe_route(endpoint), secret: format!("{variables:?}") }
+    AccessIdentity {
+        public: describe_route(endpoint),
+        secret: format!("{variables:?}"),
+        is_static: false,
+    }
 }
 
 #[async_trait]

@@ -5,6 +5,9 @@ use std::sync::Arc;
 use crate::url::Scheme;
 use crate::{Backend, Result, StoreError, VolumeUrl, azure, directory, s3};
 
+/// One host name can mean a different server in each container of a network namespace.
+pub(crate) const RESOLVER_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
+
 /// What two processes must have in common to reach the same store with the same rights. The fields
 /// are only to be compared or hashed.
 #[derive(Clone)]
@@ -13,6 +16,9 @@ pub struct AccessIdentity {
     pub public: String,
     /// The secrets that complete `public`.
     pub secret: String,
+    /// Whether the keys are static, and the identity follows from the environment variables and
+    /// from the content of [`crate::list_configuration_files`].
+    pub is_static: bool,
 }
 
 /// A backend, and what its configuration resolved to.
@@ -22,9 +28,25 @@ pub struct StoreConnection {
     pub backend: Arc<dyn Backend>,
     /// The identity at the time of [`Self::open`].
     pub identity: AccessIdentity,
+    create_backend: Arc<CreateBackend>,
 }
 
+type CreateBackend = dyn Fn(&VolumeUrl) -> Arc<dyn Backend> + Send + Sync;
+
 impl StoreConnection {
+    pub(crate) fn new(
+        url: &VolumeUrl,
+        identity: AccessIdentity,
+        create_backend: impl Fn(&VolumeUrl) -> Arc<dyn Backend> + Send + Sync + 'static,
+    ) -> Self {
+        Self { backend: create_backend(url), identity, create_backend: Arc::new(create_backend) }
+    }
+
+    /// Returns a backend that shares this one's sockets and keys. `url` must be in the same bucket.
+    pub fn connect_volume(&self, url: &VolumeUrl) -> Self {
+        Self { backend: (self.create_backend)(url), ..self.clone() }
+    }
+
     /// Loads the settings and the credentials for `url`. Sends no request to the store.
     ///
     /// An AWS `profile` replaces every `AWS_*` variable that selects a store or its keys.

@@ -25,6 +25,7 @@ mod retry;
 mod s3;
 mod sent_writes;
 mod store;
+mod task_group;
 #[cfg(test)]
 mod throttling_tests;
 mod url;
@@ -41,6 +42,8 @@ pub use priority::{Priority, SharedPriority};
 pub use probe::PROBE_PREFIX;
 pub use remote::contained_panic::is_panic_contained;
 pub use retry::{Reservation, RetryPolicy};
+pub use s3::list_configuration_files;
 pub use sent_writes::SentWrites;
 pub use store::Store;
+pub use task_group::{TaskGroup, end_current_task_group};
 pub use url::VolumeUrl;

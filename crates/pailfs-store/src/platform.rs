@@ -43,6 +43,10 @@ pub trait Platform: Send + Sync + 'static {
     fn generate_random(&self) -> u64;
     /// Runs `task` in the background.
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
+    /// Whether the tasks have been ended, as by a crash. One that is still running must not act.
+    fn has_ended(&self) -> bool {
+        false
+    }
 }
 
 /// The operating system, and the Tokio runtime in which the value was created.

@@ -129,6 +129,9 @@ impl Executor {
     where
         F: Future<Output = Result<T>>,
     {
+        if self.platform.has_ended() {
+            return std::future::pending().await;
+        }
         let transfer_time =
             Duration::from_secs_f64(call.expected_bytes as f64 / BUFFERED_BYTES_PER_SECOND);
         let mut attempt_timeout = self.get_policy(call).reply_timeout + transfer_time;

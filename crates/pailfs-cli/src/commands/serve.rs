@@ -1,46 +1,40 @@
 //! `pailfs serve`: finds or becomes the daemon of the extension that runs it.
 //!
-//! The reply, a frame with a `Result<DaemonAddress>`, goes to the socket that is standard input.
+//! The reply, a frame with a `Result<ElectedDaemon>`, goes to the socket that is standard input. The
+//! client then sends the same arguments to that daemon, which opens the volume.
 
+use std::ffi::OsString;
 use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::absolute;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use clap::Args;
-use pailfs_client::protocol::{RESTART_ARGUMENT, SnapshotSource, encode_frame};
-use pailfs_client::{DaemonAddress, Error, ErrorKind};
-use pailfs_engine::{Options, VersionSelector, Volume};
-use pailfs_socket::{
-    OpenWriter, Server, ServerConfig, convert_source, defer_clients, receive_stored_source,
-};
-use pailfs_store::{StoreConnection, VolumeUrl};
-use pailfs_vfs::{Role, SnapshotSet};
+use anyhow::{Result, anyhow, ensure};
+use clap::{Args, Command, FromArgMatches};
+use pailfs_client::opening::{Access, ElectedDaemon, FIRST_NAME_ARGUMENT, FileDigest};
+use pailfs_client::protocol::{RESTART_ARGUMENT, STANDBY_ARGUMENT, encode_frame};
+use pailfs_engine::{Options, VersionSelector};
+use pailfs_socket::ABANDONED_OPEN_TIMEOUT;
+use pailfs_store::{VolumeUrl, list_configuration_files};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixListener;
-use tokio::task::JoinHandle;
 
 use super::daemon_arguments::DaemonArguments;
-use crate::connection::{create_volume, format_error, parse_url};
+use crate::connection::{create_volume, parse_url};
 use crate::election::{Election, elect_daemon, list_shared_addresses};
-use crate::metrics;
-use crate::output::format_json;
-use crate::standby::classify_failed_takeover;
-use crate::start_mode::{StartMode, find_engine_error};
-use crate::startup::{Startup, open_writer};
-use crate::status::MountStatus;
-use crate::termination::SignalError;
+use crate::serving::{Daemon, convert_open_error, read_stored_volume};
+use crate::start_mode::StartMode;
 
-/// How long the last client's close waits for the release of the lease, which writes no local file.
-const LEASE_RELEASE_WAIT: Duration = Duration::from_secs(1);
-/// A supervisor signals a reader's daemon together with its clients. If they exit within this time,
-/// the daemon can release its lease.
-const CLIENT_EXIT_WAIT: Duration = Duration::from_secs(1);
-/// An open that completes within this time after its client's exit releases its lease.
-const ABANDONED_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The starts of the arguments in which the volumes of one daemon can differ.
+const VOLUME_ARGUMENTS: [&str; 6] = [
+    RESTART_ARGUMENT,
+    STANDBY_ARGUMENT,
+    FIRST_NAME_ARGUMENT,
+    "--sharing-key=",
+    "--snapshot=",
+    "--at=",
+];
 
 #[derive(Args)]
 #[command(args_override_self = true, disable_help_flag = true)]
@@ -48,77 +42,93 @@ const ABANDONED_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 #[command(mut_arg("allow_other", |argument| argument.hide(true)))]
 pub struct Arguments {
     /// The volume: s3://bucket/prefix
-    url: String,
-    /// With --snapshot or --at, share the daemon among the clients that give KEY
+    pub url: String,
+    /// With --snapshot or --at, share the version among the clients that give KEY
     #[arg(long, value_name = "KEY", requires = "stored_version")]
     sharing_key: Option<String>,
+    /// Refuse an attach while the daemon has this many open volumes
+    #[arg(long, value_name = "COUNT", default_value = "16384")]
+    pub max_volumes: std::num::NonZeroUsize,
     /// Replace a daemon that has exited
     #[arg(long, hide = true)]
     restart: bool,
     /// With --writer, wait through faults of the store
     #[arg(long, hide = true)]
     standby: bool,
+    /// With --writer, share the daemon among the writers that give this name
+    #[arg(long, hide = true)]
+    writer_group: Option<String>,
+    /// Skip this many of the names that daemons share
+    #[arg(long, hide = true, default_value_t)]
+    first_name_index: u8,
     #[command(flatten)]
-    daemon: DaemonArguments,
+    pub daemon: DaemonArguments,
 }
 
 impl Arguments {
-    fn get_start_mode(&self) -> StartMode {
+    /// Parses what a client has sent to a daemon.
+    pub fn parse_request(arguments: Vec<OsString>) -> Result<Self> {
+        let command = Self::augment_args(Command::new("pailfs serve").no_binary_name(true));
+        let parsed = command.try_get_matches_from(arguments);
+        let parsed = parsed.and_then(|matches| Self::from_arg_matches(&matches));
+        parsed
+            .map_err(|error| anyhow!("{}", error.to_string().trim().trim_start_matches("error: ")))
+    }
+
+    pub fn get_start_mode(&self) -> StartMode {
         match self {
             Self { restart: true, .. } => StartMode::Restart,
             Self { standby: true, .. } => StartMode::Standby,
             _ => StartMode::First,
         }
     }
-}
 
-/// How a daemon opens its volume.
-struct OpenPlan {
-    mode: StartMode,
-    /// The named snapshot or restore point that the previous daemon has shown.
-    stored_source: Option<SnapshotSource>,
-    /// Whether the daemon stands in for another, which can still have the ports.
-    is_replacement: bool,
-}
+    /// Returns what the clients that share one open volume have in common. `None` if it is private.
+    pub fn format_sharing_name(&self, url: &VolumeUrl) -> Option<String> {
+        let selector = self.daemon.version.get_selector();
+        let is_shared = selector == VersionSelector::Latest || self.sharing_key.is_some();
+        (is_shared && !self.daemon.writer)
+            .then(|| format!("{url} {selector:?} {:?}", self.sharing_key))
+    }
 
-struct Daemon {
-    url: VolumeUrl,
-    startup: Startup,
-    server: Arc<Server>,
-    listener: UnixListener,
-    metrics_task: Option<JoinHandle<()>>,
+    /// Returns what the clients that share a daemon have in common, beside their store and keys.
+    fn format_configuration(&self, url: &VolumeUrl, options: &Options) -> String {
+        let is_volume_argument = |argument: &OsString| {
+            let bytes = argument.as_encoded_bytes();
+            VOLUME_ARGUMENTS.iter().any(|start| bytes.starts_with(start.as_bytes()))
+        };
+        let mut command_line = Vec::from_iter(std::env::args_os().skip(1));
+        command_line.retain(|argument| *argument != *self.url && !is_volume_argument(argument));
+        // A relative path names another file in each working directory.
+        let DaemonArguments { cache_dir, log_file, writer_id_file, peers, .. } = &self.daemon;
+        let paths = [cache_dir, log_file, writer_id_file].map(|path| absolute(path.as_ref()?).ok());
+        // A peer group has one volume.
+        let prefix = peers.is_enabled().then_some(&url.prefix);
+        let retention = options.new_volume_retention.filter(|_| self.daemon.writer);
+        format!("{:?}", (command_line, paths, url.scheme, &url.bucket, prefix, retention))
+    }
 }
 
 pub async fn run_serve(arguments: Arguments) -> Result<()> {
     let mut client = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     client.set_nonblocking(true)?;
-    let mode = arguments.get_start_mode();
-    let (reply, daemon) = match find_or_start_daemon(arguments, &client).await {
-        Ok((address, daemon)) => (Ok(address), daemon),
-        // The client starts another daemon, as it does after SIGKILL. A first open fails instead: a
-        // supervisor can be stopping its client too, and a writer's open would go on to fence.
-        Err(error) if error.is::<SignalError>() && mode != StartMode::First => {
-            (Err(Error::new(ErrorKind::Disconnected, describe_failure(&error))), None)
-        }
-        Err(error) => (Err(Error::new(ErrorKind::DaemonFailed, describe_failure(&error))), None),
+    let (reply, daemon) = match find_or_start_daemon(&arguments, &client).await {
+        Ok((elected, daemon)) => (Ok(elected), daemon),
+        Err(error) => (Err(convert_open_error(&error, &arguments)), None),
     };
-    client.set_nonblocking(false)?;
-    let is_client_waiting = client.write_all(&encode_frame(&reply, 0)).is_ok();
-    if let Some(daemon) = daemon {
-        daemon.serve_sessions(is_client_waiting).await;
+    // The socket's buffer is empty, and a failure shows as the end of the stream.
+    drop(client.write_all(&encode_frame(&reply, 0)));
+    if let Some((daemon, listener)) = daemon {
+        daemon.serve_clients(listener, wait_for_exit(&client)).await;
     }
     Ok(())
 }
 
-/// SQLAlchemy strips `?writer=true` from its URL, so an intended writer can start as a reader.
-fn describe_failure(error: &anyhow::Error) -> String {
-    match find_engine_error(error) {
-        Some(pailfs_engine::Error::VolumeNotFound) => format!(
-            "{}; only a writer creates one: call open_writer, or end the path with \
-             ?writer=true (in a SQLAlchemy URL, %3Fwriter=true)",
-            format_error(error)
-        ),
-        _ => format!("{error:#}"),
+/// Returns once `client` needs this process no longer, or has been interrupted or killed.
+async fn wait_for_exit(client: &UnixStream) {
+    match client.try_clone().and_then(tokio::net::UnixStream::from_std) {
+        Ok(mut client) => drop(client.read_u8().await),
+        Err(error) => tracing::warn!(%error, "cannot watch the starting client"),
     }
 }
 
@@ -127,60 +137,49 @@ async fn run_for_client<T>(
     client: &UnixStream,
     operation: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let mut client = tokio::net::UnixStream::from_std(client.try_clone()?)?;
-    let wait_for_exit = async {
-        drop(client.read_u8().await);
+    let wait_until_abandoned = async {
+        wait_for_exit(client).await;
         tokio::time::sleep(ABANDONED_OPEN_TIMEOUT).await;
     };
     tokio::select! {
         result = operation => result,
-        () = wait_for_exit => Err(anyhow!("the client has exited")),
+        () = wait_until_abandoned => Err(anyhow!("the client has exited")),
     }
 }
 
-/// Returns the daemon's address, and the daemon itself if this process has won the election.
+/// Also returns the daemon itself, if this process has won the election.
 async fn find_or_start_daemon(
-    arguments: Arguments,
+    arguments: &Arguments,
     client: &UnixStream,
-) -> Result<(DaemonAddress, Option<Daemon>)> {
+) -> Result<(ElectedDaemon, Option<(Arc<Daemon>, UnixListener)>)> {
     let mode = arguments.get_start_mode();
-    let Arguments { url, sharing_key, daemon: arguments, .. } = arguments;
-    let (url, options) = (parse_url(&url)?, arguments.build_options()?);
-    reject_unused_options(&arguments)?;
-    let is_following = arguments.version.get_selector() == VersionSelector::Latest;
-    let mut stored_source = None;
-    if mode == StartMode::Restart && !is_following {
-        let stream = tokio::net::UnixStream::from_std(client.try_clone()?)?;
-        stored_source = Some(receive_stored_source(stream).await?);
-    }
+    let (url, options) = (parse_url(&arguments.url)?, arguments.daemon.build_options()?);
+    reject_unused_options(&arguments.daemon)?;
+    // The files are read first, so that the client notices a change during this command.
+    let files = FileDigest::new(list_configuration_files());
     let backend = run_for_client(client, mode.connect_backend(&url, options.sync_timeout)).await?;
-    let mut shared_addresses = Vec::new();
-    if !arguments.writer && (is_following || sharing_key.is_some()) {
-        let command_line: Vec<_> =
-            std::env::args_os().skip(1).filter(|argument| argument != RESTART_ARGUMENT).collect();
-        // A relative path names another file in each working directory.
-        let paths =
-            [&arguments.cache_dir, &arguments.log_file].map(|path| absolute(path.as_ref()?).ok());
-        let configuration = format!("{command_line:?} {paths:?}");
-        shared_addresses = list_shared_addresses(&backend.identity, &configuration);
-    }
-    let read_manifest = async || {
+    let configuration_files =
+        (backend.identity.is_static && !arguments.daemon.peers.is_enabled()).then_some(files);
+    let configuration = arguments.format_configuration(&url, &options);
+    let mut addresses = list_shared_addresses(&backend.identity, &configuration);
+    addresses.retain(|(index, _)| *index >= arguments.first_name_index);
+    let prove_access = async || {
         let volume = create_volume(backend.clone(), options.clone(), None);
-        let read = || async { Ok(volume.read_manifest().await?.0) };
-        mode.retry_open(&volume, read).await.with_context(|| format!("cannot open {url}"))
+        read_stored_volume(&volume, &url, arguments).await
     };
-    let first_name = shared_addresses.first().map(|address| address.name.clone());
-    match run_for_client(client, elect_daemon(shared_addresses, read_manifest)).await? {
-        Election::Lost(address) => Ok((address, None)),
-        Election::Won(address, listener) => {
-            let is_replacement =
-                mode == StartMode::Restart || first_name.is_some_and(|name| name != address.name);
-            let plan = OpenPlan { mode, stored_source, is_replacement };
-            let start = Daemon::start(url, backend, options, arguments, plan, &address, listener);
-            let daemon = run_for_client(client, start).await?;
-            Ok((address, Some(daemon)))
+    let (name_index, address, election) =
+        run_for_client(client, elect_daemon(addresses, prove_access)).await?;
+    let (access, daemon) = match election {
+        Election::Lost(stored_volume) => (Access::Proven(stored_volume), None),
+        Election::Won(listener) => {
+            let is_replacement = mode == StartMode::Restart || name_index > 0;
+            let token = address.token.clone();
+            let start =
+                Daemon::start(&url, backend, options, arguments, is_replacement, token, &listener);
+            (Access::Starter, Some((run_for_client(client, start).await?, listener)))
         }
-    }
+    };
+    Ok((ElectedDaemon { address, name_index, access, configuration_files }, daemon))
 }
 
 fn reject_unused_options(arguments: &DaemonArguments) -> Result<()> {
@@ -196,153 +195,4 @@ fn reject_unused_options(arguments: &DaemonArguments) -> Result<()> {
         ensure!(!is_unused, "mount_options must not contain {name}: {cause}");
     }
     Ok(())
-}
-
-impl Daemon {
-    async fn start(
-        url: VolumeUrl,
-        backend: StoreConnection,
-        options: Options,
-        arguments: DaemonArguments,
-        plan: OpenPlan,
-        address: &DaemonAddress,
-        listener: UnixListener,
-    ) -> Result<Self> {
-        let (backend, log_name) = (async { Ok(backend) }, "logs/daemon.log");
-        let open = async {
-            let mut startup = Startup::prepare_with_backend(
-                &url,
-                backend,
-                options,
-                &arguments,
-                log_name,
-                plan.is_replacement,
-            )
-            .await?;
-            let volume = startup.volume.clone();
-            let open = || open_first_role(&volume, &arguments, plan.stored_source.as_ref());
-            let role = startup.run_until_signal(plan.mode.retry_open(&volume, open)).await;
-            role.map(|role| (startup, role)).with_context(|| format!("cannot open {url}"))
-        };
-        let (mut startup, role) = tokio::select! {
-            result = open => result?,
-            never = defer_clients(&listener, &address.token) => match never {},
-        };
-        let (volume, arguments) = (startup.volume.clone(), Arc::new(arguments));
-        let (status_volume, status_url) = (volume.clone(), url.to_string());
-        let shared_cache = startup.shared_cache.clone();
-        let (max_commit_age, is_writer) = (arguments.max_commit_age, arguments.writer);
-        let collect_status = move |role: &Role, server: &Server| {
-            let is_standby = is_writer && matches!(role, Role::Reader(_));
-            MountStatus::collect(
-                &status_volume,
-                role,
-                server.count_open_handles(),
-                &status_url,
-                shared_cache.as_deref(),
-                max_commit_age.filter(|_| !is_standby),
-            )
-            .add_readers(server.list_readers())
-        };
-        let collect_metrics = collect_status.clone();
-        let server = Server::new(ServerConfig {
-            volume: volume.clone(),
-            token: address.token.clone(),
-            role,
-            open_writer: arguments
-                .writer
-                .then(|| defer_writer(&volume, &arguments, url.to_string(), plan.mode)),
-            is_writer_borrowed: false,
-            render_status: Box::new(move |role, server| format_json(&collect_status(role, server))),
-        });
-        let metrics_task = startup.metrics_listener.take().map(|listener| {
-            let server = server.clone();
-            metrics::start_server(listener, move || {
-                Some(collect_metrics(&server.get_role()?, &server))
-            })
-        });
-        tracing::info!(%url, socket = address.name, writer = arguments.writer, "serving");
-        // This fails if the starting client was interrupted or killed.
-        if let Err(error) = startup.report_ready() {
-            server.close_role().await;
-            return Err(error);
-        }
-        let sharing_server = server.clone();
-        startup.start_sharing(move || sharing_server.get_role());
-        Ok(Self { url, startup, server, listener, metrics_task })
-    }
-
-    async fn serve_sessions(self, is_client_waiting: bool) {
-        let Self { url, mut startup, server, listener, metrics_task } = self;
-        let wait_for_termination = async {
-            startup.signals.wait_for_signal().await;
-            if matches!(server.get_role(), Some(Role::Reader(_))) {
-                tokio::time::sleep(CLIENT_EXIT_WAIT).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            // The starting client was interrupted or killed.
-            () = std::future::ready(()), if !is_client_waiting => {}
-            () = server.wait_until_unused() => {}
-            () = wait_for_termination => {}
-            () = server.clone().accept_connections(listener) => {}
-        }
-        // The socket's name is free, so the next daemon needs the port.
-        metrics_task.inspect(JoinHandle::abort);
-        let stop_local_writes = async {
-            startup.close_local_files().await;
-            tokio::time::sleep(LEASE_RELEASE_WAIT).await;
-        };
-        let mut close_role = std::pin::pin!(async {
-            tokio::join!(startup.stop_sharing(), server.close_role());
-        });
-        let is_role_closed = tokio::select! {
-            () = stop_local_writes => false,
-            () = &mut close_role => {
-                startup.close_local_files().await;
-                true
-            }
-        };
-        tracing::info!(%url, "stopped");
-        if !is_role_closed {
-            server.release_last_client();
-            close_role.await;
-        }
-    }
-}
-
-/// A writer's daemon starts as a reader, so that its client can check the database before it fences.
-async fn open_first_role(
-    volume: &Arc<Volume>,
-    arguments: &DaemonArguments,
-    stored_source: Option<&SnapshotSource>,
-) -> Result<Option<Role>> {
-    let selector = arguments.version.get_selector();
-    let snapshots = match stored_source.map(convert_source) {
-        _ if arguments.writer => SnapshotSet::open_if_present(volume).await?,
-        Some(source) => Some(SnapshotSet::reopen_version(volume, &selector, &source).await?),
-        None => Some(SnapshotSet::open_version(volume, &selector).await?),
-    };
-    Ok(snapshots.map(Role::Reader))
-}
-
-fn defer_writer(
-    volume: &Arc<Volume>,
-    arguments: &Arc<DaemonArguments>,
-    url: String,
-    mode: StartMode,
-) -> OpenWriter {
-    let (volume, arguments) = (volume.clone(), arguments.clone());
-    Box::new(move |inactive_version, check_manifest| {
-        let (volume, arguments, url) = (volume.clone(), arguments.clone(), url.clone());
-        Box::pin(async move {
-            let open = || open_writer(&volume, &arguments, inactive_version, &check_manifest);
-            mode.retry_open(&volume, open).await.map_err(|error| {
-                let kind = inactive_version.and(classify_failed_takeover(&error));
-                let message = format!("cannot open {url}: {error:#}");
-                Error::new(kind.unwrap_or(ErrorKind::DaemonFailed), message)
-            })
-        })
-    })
 }

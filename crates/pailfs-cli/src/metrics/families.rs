@@ -1,13 +1,27 @@
 //! The status of a mount as Prometheus metric families.
 
+use std::collections::BTreeMap;
+
 use pailfs_client::protocol::ReaderReport;
 use pailfs_vfs::PeerStatus;
+use prometheus::proto::MetricFamily;
 use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
 
 use crate::status::{MountState, MountStatus};
 
-/// Returns `status` in the Prometheus text format.
-pub fn encode_status(status: &MountStatus) -> Result<String> {
+/// Returns `statuses` in the Prometheus text format, in which a family's samples are adjacent.
+pub fn encode_statuses(statuses: &[MountStatus]) -> Result<String> {
+    let mut families: BTreeMap<String, MetricFamily> = BTreeMap::new();
+    for status in statuses {
+        for mut family in build_families(status)? {
+            let samples = family.take_metric();
+            families.entry(family.name().to_owned()).or_insert(family).mut_metric().extend(samples);
+        }
+    }
+    TextEncoder::new().encode_to_string(&Vec::from_iter(families.into_values()))
+}
+
+fn build_families(status: &MountStatus) -> Result<Vec<MetricFamily>> {
     let families = Families { registry: Registry::new(), status };
     families.add_mount_gauges()?;
     families.add_reader_gauges()?;
@@ -16,7 +30,7 @@ pub fn encode_status(status: &MountStatus) -> Result<String> {
     status.peers.iter().try_for_each(|peers| families.add_peer_metrics(peers))?;
     let labels = [("role", &*status.role), ("url", &*status.volume.url)];
     let histograms = status.latencies.build_families(&labels);
-    TextEncoder::new().encode_to_string(&[families.registry.gather(), histograms].concat())
+    Ok([families.registry.gather(), histograms].concat())
 }
 
 struct Families<'a> {

@@ -1,4 +1,4 @@
-//! The HTTP endpoint of a mount: `/metrics` for Prometheus, and `/health` for probes.
+//! The HTTP endpoint of a mount or a daemon: `/metrics` for Prometheus, and `/health` for probes.
 //!
 //! Both are computed from [`MountStatus`], so neither sends a request to the store.
 
@@ -6,13 +6,15 @@ mod connections;
 mod families;
 mod latencies;
 
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use percent_encoding::percent_decode_str;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
@@ -46,25 +48,37 @@ pub fn start_server(
     listener: TcpListener,
     collect_status: impl Fn() -> Option<MountStatus> + Clone + Send + Sync + 'static,
 ) -> JoinHandle<()> {
-    let collect_health = collect_status.clone();
+    start_multi_volume_server(listener, move || Vec::from_iter(collect_status()))
+}
+
+/// Like [`start_server`], for the volumes of a daemon.
+pub fn start_multi_volume_server(
+    listener: TcpListener,
+    collect_statuses: impl Fn() -> Vec<MountStatus> + Clone + Send + Sync + 'static,
+) -> JoinHandle<()> {
+    let collect_health = collect_statuses.clone();
+    let report_health = move |uri: Uri| async move {
+        let url = uri.query().and_then(|query| query.strip_prefix("url="));
+        let url = url.map(|url| percent_decode_str(url).decode_utf8_lossy());
+        let mut statuses = collect_health();
+        statuses.retain(|status| url.as_ref().is_none_or(|url| *url == status.volume.url));
+        let worst_status = statuses.iter().min_by_key(|status| status.is_healthy);
+        worst_status.map(render_health).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    };
     let router = Router::new()
-        .route(
-            "/metrics",
-            get(move || async move {
-                collect_status().as_ref().map(render_metrics).ok_or(StatusCode::SERVICE_UNAVAILABLE)
-            }),
-        )
-        .route(
-            "/health",
-            get(move || async move {
-                collect_health().as_ref().map(render_health).ok_or(StatusCode::SERVICE_UNAVAILABLE)
-            }),
-        );
+        .route("/metrics", get(move || async move { render_metrics(collect_statuses()) }))
+        .route("/health", get(report_health));
     tokio::spawn(connections::serve_connections(listener, router))
 }
 
-fn render_metrics(status: &MountStatus) -> Response {
-    match families::encode_status(status) {
+fn render_metrics(mut statuses: Vec<MountStatus>) -> Response {
+    if statuses.is_empty() {
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    }
+    // Several versions of a volume would have equal labels. The one that follows the writer is first.
+    let mut labels = HashSet::new();
+    statuses.retain(|status| labels.insert((status.volume.url.clone(), status.role.clone())));
+    match families::encode_statuses(&statuses) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
@@ -77,6 +91,7 @@ fn render_health(status: &MountStatus) -> Response {
         if status.is_healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     let disk_cache_error = status.task_errors.get("disk_cache").filter(|error| !error.recovered);
     let body = json!({
+        "url": status.volume.url,
         "state": status.state,
         "error": status.error,
         "staleness_seconds": status.staleness_seconds,

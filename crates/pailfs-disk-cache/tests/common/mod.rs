@@ -24,7 +24,7 @@ pub fn make_value(index: u64, length: usize) -> Bytes {
 }
 
 pub fn make_owner(volume: &str, role: &'static str) -> CacheOwner {
-    CacheOwner { volume: volume.into(), role }
+    CacheOwner { volume: volume.into(), bucket: None, role }
 }
 
 pub async fn open_cache(directory: &Path, capacity_bytes: u64) -> std::io::Result<DiskCache> {

@@ -87,7 +87,7 @@ impl<'a, K: Key, V: Value> LayerBuilder<'a, K, V> {
             entry_count: entries.len() as u32,
             keys: first.0..=last.0,
         });
-        self.volume.tables.insert(pin.object_id, Arc::new(table));
+        self.volume.cache.insert_table(pin.object_id, Arc::new(table));
         self.pending_uploads.push((pin.object_id.format_key(self.volume.get_id()), body));
         self.result.pins.push(pin);
     }

@@ -18,7 +18,7 @@ impl Volume {
         let (candidates, fallback) = list_candidates(layers, key);
         let mut loaded = Vec::new().into_iter();
         for (position, candidate) in candidates.iter().enumerate() {
-            let cached = || self.tables.get(&candidate.object_id).map(Ok);
+            let cached = || self.cache.get_table(candidate.object_id).map(Ok);
             let table = match loaded.next().or_else(cached) {
                 Some(table) => table?,
                 None => {

@@ -65,6 +65,7 @@ impl Volume {
             };
             self.decode_table(table, &body)
         };
-        self.tables.get_or_insert_async(&table.object_id, read_table).await
+        let key = self.cache.to_memory_key(table.object_id);
+        self.cache.resources.tables.get_or_insert_async(&key, read_table).await
     }
 }

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use bytes::Bytes;
 use pailfs_store::Store;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, SetOnce};
+use tokio::sync::SetOnce;
 
+use super::upload_buffer::UploadPermit;
 use super::{ObjectPin, WriterState};
 use crate::ChunkKey;
 use crate::format::{ChunkRef, ContentHash, Location, LogBuilder, ObjectId, ObjectRecord};
@@ -18,7 +19,7 @@ pub(crate) struct EncodedChunk {
     pub hash: ContentHash,
     pub length: u32,
     pub stored: Bytes,
-    pub buffer_permit: OwnedSemaphorePermit,
+    pub buffer_permit: UploadPermit,
 }
 
 /// The object is pinned for as long as this value exists.
@@ -31,7 +32,7 @@ pub(crate) struct LogObject {
 }
 
 enum Content {
-    Open(LogBuilder, Vec<OwnedSemaphorePermit>),
+    Open(LogBuilder, Vec<UploadPermit>),
     /// The body is dropped once it is stored.
     Sealed(ObjectRecord, Option<Bytes>),
 }

@@ -23,6 +23,7 @@ mod reset;
 mod sorted_batch;
 mod standby;
 mod takeover;
+mod upload_buffer;
 mod uploader;
 
 use std::sync::{Arc, OnceLock};

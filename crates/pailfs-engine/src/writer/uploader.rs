@@ -10,14 +10,15 @@ use bytes::Bytes;
 use pailfs_store::{Priority, Store};
 use parking_lot::Mutex;
 use tokio::sync::oneshot::error::TryRecvError;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
+use tokio::sync::{SetOnce, oneshot};
 
 use super::log_object::EncodedChunk;
+use super::upload_buffer::{UploadBuffer, UploadPermit};
 use super::{LogObject, WriterState};
 use crate::format::{
     ChunkRef, ContentHash, MAX_CHUNK_BYTES, ObjectKind, ObjectRecord, compress_chunk,
 };
-use crate::{Admission, ChunkKey, Error, FileId, Result, Volume};
+use crate::{Admission, ChunkKey, FileId, Result, Volume};
 
 /// An open object holds about 160 bytes for each chunk, beside the buffer. Only chunks that
 /// compress to almost nothing reach this count.
@@ -56,7 +57,7 @@ pub struct ChunkSlot {
     uploader: Arc<Uploader>,
     key: ChunkKey,
     staged: StagedChunk,
-    buffer_permit: OwnedSemaphorePermit,
+    buffer_permit: UploadPermit,
     previous_append: Option<oneshot::Receiver<()>>,
     append_guard: oneshot::Sender<()>,
 }
@@ -71,7 +72,7 @@ impl ChunkSlot {
     /// several cores. `content` must have the reserved length.
     pub fn fill(self, content: Bytes) -> StagedChunk {
         let Self { uploader, key, staged, buffer_permit, previous_append, append_guard } = self;
-        assert_eq!(content.len(), buffer_permit.num_permits(), "content has the reserved length");
+        assert_eq!(content.len(), buffer_permit.count_bytes(), "content has the reserved length");
         let (platform, location) = (uploader.store.get_platform().clone(), staged.0.clone());
         // Not cancelled when the writer fails, since reads of the chunk wait for it.
         platform.spawn_task(Box::pin(async move {
@@ -100,7 +101,7 @@ impl ChunkSlot {
 pub(crate) struct Uploader {
     state: Arc<WriterState>,
     store: Store,
-    buffer: Arc<Semaphore>,
+    buffer: UploadBuffer,
     buffer_bytes: u64,
     /// The object that each file is filling, with its size so far.
     open_objects: Mutex<BTreeMap<FileId, (Arc<LogObject>, u64)>>,
@@ -114,15 +115,24 @@ impl Uploader {
         Arc::new(Self {
             state: state.clone(),
             store: state.get_store(priority),
-            buffer: Arc::new(Semaphore::new(buffer_bytes as usize)),
+            buffer: UploadBuffer::new(&state.volume, priority, buffer_bytes),
             buffer_bytes,
             open_objects: Mutex::default(),
             pending_appends: Mutex::default(),
         })
     }
 
-    async fn reserve_buffer(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
-        self.buffer.clone().acquire_many_owned(byte_count as u32).await.map_err(|_| Error::Closed)
+    async fn reserve_buffer(&self, byte_count: usize) -> Result<UploadPermit> {
+        // An open object keeps its share until it is uploaded, so none stays open during a wait.
+        let seal_open_objects = || {
+            let open_objects = std::mem::take(&mut *self.open_objects.lock());
+            for (object, _) in open_objects.into_values() {
+                if Arc::strong_count(&object) > 1 {
+                    self.start_sealing(object);
+                }
+            }
+        };
+        self.buffer.reserve_bytes(byte_count as u32, seal_open_objects).await
     }
 
     /// Returns the channel of the file's previous append, and the sender for the next one.
@@ -138,11 +148,7 @@ impl Uploader {
 
     /// A file's chunks are appended in the order of their slots, so that reads of consecutive
     /// chunks coalesce.
-    fn create_slot(
-        self: &Arc<Self>,
-        key: ChunkKey,
-        buffer_permit: OwnedSemaphorePermit,
-    ) -> ChunkSlot {
+    fn create_slot(self: &Arc<Self>, key: ChunkKey, buffer_permit: UploadPermit) -> ChunkSlot {
         let (previous_append, append_guard) = self.enqueue_append(key.file_id);
         let (uploader, staged) = (self.clone(), StagedChunk(Arc::default()));
         ChunkSlot { uploader, key, staged, buffer_permit, previous_append, append_guard }
@@ -150,7 +156,7 @@ impl Uploader {
 
     /// Returns a slot for `length` bytes, unless the buffer is full.
     pub fn try_reserve_chunk(self: &Arc<Self>, key: ChunkKey, length: u32) -> Option<ChunkSlot> {
-        Some(self.create_slot(key, self.buffer.clone().try_acquire_many_owned(length).ok()?))
+        Some(self.create_slot(key, self.buffer.try_reserve_bytes(length)?))
     }
 
     /// Waits for free space in the buffer, and fills a slot with `content`.
@@ -181,7 +187,7 @@ impl Uploader {
 
     fn append_chunk(&self, mut chunk: EncodedChunk) -> (ChunkRef, Arc<LogObject>) {
         // Compression returns a part of the reserved buffer.
-        drop(chunk.buffer_permit.split(chunk.buffer_permit.num_permits() - chunk.stored.len()));
+        chunk.buffer_permit.shrink_to(chunk.stored.len());
         let file_id = chunk.key.file_id;
         let mut open_objects = self.open_objects.lock();
         // An object that no staged chunk refers to will never be needed.
@@ -194,14 +200,18 @@ impl Uploader {
             || chunk_count >= MAX_CHUNKS_PER_OBJECT;
         // Open objects must leave room for the next chunk, since only uploads free the buffer.
         let open_bytes: u64 = open_objects.values().map(|(_, size)| size).sum();
-        if is_full || open_bytes > self.buffer_bytes / 2 {
+        if is_full || open_bytes > self.buffer_bytes / 2 || self.buffer.is_waiting_for_share() {
             open_objects.remove(&file_id);
-            // Sealing copies the whole object, and the file's next append must not wait for that.
-            let (object, state, store) = (object.clone(), self.state.clone(), self.store.clone());
-            let seal = async move { drop(object.seal(&state, &store)) };
-            self.store.get_platform().spawn_task(Box::pin(seal));
+            self.start_sealing(object.clone());
         }
         (chunk, object)
+    }
+
+    /// Sealing copies the whole object, and the file's next append must not wait for that.
+    fn start_sealing(&self, object: Arc<LogObject>) {
+        let (state, store) = (self.state.clone(), self.store.clone());
+        let seal = async move { drop(object.seal(&state, &store)) };
+        self.store.get_platform().spawn_task(Box::pin(seal));
     }
 
     /// Closes `object` for further chunks. See [`LogObject::seal`].

@@ -30,8 +30,8 @@ struct DirectoryBackend {
 pub(crate) fn connect_directory(url: &VolumeUrl) -> StoreConnection {
     // One path can name a different directory in each container.
     let public = format!("{:?}", fs::read_link("/proc/self/ns/mnt").ok());
-    let identity = AccessIdentity { public, secret: String::new() };
-    StoreConnection { backend: Arc::new(DirectoryBackend { url: url.clone() }), identity }
+    let identity = AccessIdentity { public, secret: String::new(), is_static: false };
+    StoreConnection::new(url, identity, |url| Arc::new(DirectoryBackend { url: url.clone() }))
 }
 
 impl DirectoryBackend {

@@ -26,6 +26,7 @@ use tower::{BoxError, Service, ServiceExt, service_fn};
 
 use super::resolver::Resolver;
 use crate::StoreError;
+use crate::connection::RESOLVER_FILES;
 
 /// The kernel otherwise accepts megabytes of an upload at once, which hides its progress.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -37,8 +38,6 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// A busy connection is never idle, and would otherwise keep its address after a change in DNS.
 /// The age is random, so that the connections of one burst do not expire together.
 const CONNECTION_LIFETIME: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(60);
-/// One host name can mean a different server in each container of a network namespace.
-const RESOLVER_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
 
 /// The certificates that replace the system's.
 #[derive(Clone)]

@@ -5,7 +5,7 @@ use std::env;
 use aws_credential_types::Credentials;
 
 use super::credentials::load_variable_keys;
-use super::key_source::{describe_provider_files, describe_provider_inputs};
+use super::key_source::{CA_BUNDLE_VARIABLES, describe_provider_files, describe_provider_inputs};
 use super::settings::Settings;
 use crate::AccessIdentity;
 use crate::remote::describe_route;
@@ -37,8 +37,15 @@ pub(super) async fn resolve_identity(
         load_variable_keys(settings).await.is_none().then(describe_source).unzip();
     if credentials.expiry().is_none() {
         let secret = (credentials.secret_access_key(), credentials.session_token());
+        // The file of a profile's `ca_bundle` is not known before the profile is read.
+        let is_static = files.is_none()
+            && (ca_bundle.is_none() || env::var_os(CA_BUNDLE_VARIABLES[0]).is_some());
         let public = (store, files, credentials.access_key_id());
-        return AccessIdentity { public: format!("{public:?}"), secret: format!("{secret:?}") };
+        return AccessIdentity {
+            public: format!("{public:?}"),
+            secret: format!("{secret:?}"),
+            is_static,
+        };
     }
     // Each process gets other temporary keys for one role, and a daemon renews its own.
     let variables = ROLE_VARIABLES.map(env::var_os);
@@ -50,5 +57,9 @@ pub(super) async fn resolve_identity(
         env::var_os("AWS_CONTAINER_AUTHORIZATION_TOKEN"),
         token_path.and_then(|path| std::fs::read(path).ok()),
     );
-    AccessIdentity { public: format!("{public:?}"), secret: format!("{secret:?}") }
+    AccessIdentity {
+        public: format!("{public:?}"),
+        secret: format!("{secret:?}"),
+        is_static: false,
+    }
 }

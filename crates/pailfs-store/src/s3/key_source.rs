@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf, absolute};
 
 use super::settings::Settings;
+use crate::connection::RESOLVER_FILES;
 
 /// These differ between the processes of one job, and select no principal.
 const PER_PROCESS_VARIABLES: [&str; 7] = [
@@ -31,13 +32,30 @@ const PROVIDER_FILES: [(&str, Option<&str>); 4] = [
     ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", None),
 ];
 const LOGIN_CACHES: [&str; 2] = ["~/.aws/sso", "~/.aws/login"];
+pub(super) const CA_BUNDLE_VARIABLES: [&str; 2] = ["AWS_CA_BUNDLE", "AWS_CA_BUNDLE_S3"];
+
+/// Returns the files that can select the store of a process whose keys are in its variables.
+pub fn list_configuration_files() -> Vec<PathBuf> {
+    let paths = PROVIDER_FILES.into_iter().chain(CA_BUNDLE_VARIABLES.map(|name| (name, None)));
+    paths.filter_map(find_file_path).chain(RESOLVER_FILES.map(PathBuf::from)).collect()
+}
+
+/// Returns the absolute path in `variable`, or else `default_path`.
+fn find_file_path((variable, default_path): (&str, Option<&str>)) -> Option<PathBuf> {
+    resolve_path(Path::new(&env::var_os(variable).or(default_path.map(Into::into))?))
+}
+
+fn resolve_path(path: &Path) -> Option<PathBuf> {
+    match path.strip_prefix("~") {
+        Ok(relative_path) => Some(env::home_dir()?.join(relative_path)),
+        Err(_) => absolute(path).ok(),
+    }
+}
 
 /// Returns the profile and the files that the providers read. It has no secret.
 pub(super) fn describe_provider_files(settings: &Settings) -> String {
-    let files = PROVIDER_FILES.map(|(variable, default_path)| {
-        identify_file(Path::new(&env::var_os(variable).or(default_path.map(Into::into))?))
-    });
-    let logins = LOGIN_CACHES.map(|path| identify_file(Path::new(path)));
+    let files = PROVIDER_FILES.map(|file| identify_file(&find_file_path(file)?));
+    let logins = LOGIN_CACHES.map(|path| identify_file(&resolve_path(Path::new(path))?));
     format!("{:?}", (settings.profiles.selected_profile(), files, logins))
 }
 
@@ -62,10 +80,6 @@ fn has_credential_process(Settings { profiles, .. }: &Settings) -> bool {
 /// One path names another file in each container, and a rotation can replace the file. So an
 /// existing file is identified by its directory and its name.
 fn identify_file(path: &Path) -> Option<((u64, u64), PathBuf)> {
-    let path = match path.strip_prefix("~") {
-        Ok(relative_path) => env::home_dir()?.join(relative_path),
-        Err(_) => absolute(path).ok()?,
-    };
     let directory = path.parent().filter(|_| path.exists())?;
     Some((identify_directory(directory)?, path.file_name()?.into()))
 }

@@ -16,6 +16,7 @@ use object_store::ObjectStore;
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::HttpClient;
 
+pub use self::key_source::list_configuration_files;
 use self::settings::Settings;
 use self::signing::SigningService;
 use crate::remote::{
@@ -54,8 +55,10 @@ pub(crate) async fn connect_bucket(
     }
     let objects =
         builder.build().map_err(|error| StoreError::InvalidConfiguration(error.to_string()))?;
-    let backend = Arc::new(RemoteBackend::new(Arc::new(Client { objects, http, endpoint }), url));
-    Ok(StoreConnection { backend, identity })
+    let client = Arc::new(Client { objects, http, endpoint });
+    Ok(StoreConnection::new(url, identity, move |url| {
+        Arc::new(RemoteBackend::new(client.clone(), url))
+    }))
 }
 
 #[async_trait]
