@@ -232,6 +232,12 @@ PAILFS_EXPOSE_MEMBER(CleanupQueue, DuckTransactionManager, cleanup_queue, queue<
 PAILFS_EXPOSE_MEMBER(QueueEntries, std::queue<unique_ptr<DuckCleanupInfo>>, c, std::deque<unique_ptr<DuckCleanupInfo>>)
 PAILFS_EXPOSE_MEMBER(RecoveryMode, AttachedDatabase, recovery_mode, RecoveryMode)
 
+// writer/saved_snapshot.cpp, which writes all three, and also uses TransactionLock
+PAILFS_EXPOSE_MEMBER(ActiveTransactions, DuckTransactionManager, active_transactions,
+                     vector<unique_ptr<DuckTransaction>>)
+PAILFS_EXPOSE_MEMBER(NextTimestamp, DuckTransactionManager, current_start_timestamp, transaction_t)
+PAILFS_EXPOSE_MEMBER(NextTransactionId, DuckTransactionManager, current_transaction_id, transaction_t)
+
 // writer/running_transactions.cpp, which reads both atomically while another thread can write them
 PAILFS_EXPOSE_MEMBER(ReadOnlyFlag, Transaction, is_read_only, bool)
 static inline StorageLockKey *const &GetCheckpointKeyPointer(DuckTransaction &transaction) {

@@ -7,13 +7,12 @@ use pailfs_duckdb::index_policy::{
     is_index_large, list_order_samples, should_unload_indexes, should_verify_plain_indexes,
 };
 use pailfs_duckdb::reader::should_discard_absent_oids;
+use pailfs_duckdb::writer::commit::{get_default_wal_limit, should_wait_before_alter};
 use pailfs_duckdb::writer::{
-    count_thresholds, get_default_wal_limit, get_max_result_bytes,
-    get_result_completion_timeout_seconds, should_cancel_idle_results, should_wait_before_alter,
+    get_max_result_bytes, get_result_completion_timeout_seconds, should_cancel_idle_results,
 };
 use pailfs_duckdb::zones::count_extremes;
 
-use crate::commits::{CheckpointWait, Permit, get_idle_result_timeout_seconds, is_allowed_in_wal};
 use crate::files::{Directory, OpenFile, ScanWindow, get_max_leaf_node_count};
 use crate::format_error;
 use crate::interrupts::{
@@ -26,7 +25,7 @@ use crate::prefetch::{
 };
 use crate::reader::{Hold, Pin, Reader, WarmUp, connect_reader, stop_readers};
 use crate::spill::{SpillDirectory, create_spill_directory};
-use crate::writer::{Writer, connect_writer};
+use crate::writer::{Writer, connect_writer, get_idle_result_timeout_seconds, is_allowed_in_wal};
 use crate::zones::{
     CheckpointZones, TableZones, ZoneCache, ZoneListBuilder, create_zone_cache, create_zone_list,
 };
@@ -402,32 +401,8 @@ pub(crate) mod ffi {
         has_other_constraints: bool,
     }
 
-    /// See [`pailfs_duckdb::writer::CheckpointReason`].
-    enum CheckpointReason {
-        WalSize,
-        QueryEnd,
-        Statement,
-        ForcedStatement,
-        Alter,
-        CatalogChange,
-    }
-
-    /// See [`pailfs_duckdb::writer::Blocker`].
-    struct Blocker {
-        transaction_id: u64,
-        connection_id: u64,
-        age_microseconds: u64,
-        idle_microseconds: u64,
-        idle_since: String,
-        is_read_only: bool,
-        is_ending: bool,
-        is_between_statements: bool,
-        has_open_result: bool,
-    }
-
     extern "Rust" {
         fn is_allowed_in_wal(old_entry: &EntryDescription, new_entry: &EntryDescription) -> bool;
-        fn count_thresholds(wal_bytes: u64, threshold_bytes: u64) -> u32;
         fn get_default_wal_limit(threshold_bytes: u64) -> u64;
         fn should_wait_before_alter(is_rename: bool, has_catalog_changes: bool) -> bool;
         fn should_cancel_idle_results(
@@ -438,41 +413,6 @@ pub(crate) mod ffi {
         fn get_idle_result_timeout_seconds() -> u64;
         fn get_result_completion_timeout_seconds() -> u64;
         fn get_max_result_bytes(memory_limit: u64) -> u64;
-
-        type Permit;
-        fn enter_transaction(self: &Writer, is_inside_task: bool) -> Result<Box<Permit>>;
-        fn block_starts(self: &Writer) -> Result<Box<Permit>>;
-        fn lock_commits(self: &Writer) -> Result<Box<Permit>>;
-        fn lock_commits_for_rollback(self: &Writer) -> Box<Permit>;
-        fn request_commit_permit(self: &Writer) -> Result<Box<Permit>>;
-        fn poll_grant(self: &Writer, permit: &Permit) -> Result<bool>;
-        fn begin_sync(self: &Writer) -> Box<Permit>;
-        fn record_transaction_end(self: &Writer);
-
-        type CheckpointWait;
-        fn start_wait(
-            self: &Writer,
-            reason: CheckpointReason,
-            threshold_count: u32,
-        ) -> Box<CheckpointWait>;
-        fn start_limit_wait(self: &Writer, limit_bytes: u64, is_large: bool)
-        -> Box<CheckpointWait>;
-        /// Returns the error message for the transaction of `blocker`, or an empty one to spare it.
-        fn find_cancellation(self: &CheckpointWait, blocker: &Blocker) -> String;
-        fn record_cancellation(self: &Writer, message: &str);
-        /// Returns a warning for the log, or an empty string.
-        fn record_checkpoint_attempt(
-            self: &Writer,
-            wal_bytes: u64,
-            limit_bytes: u64,
-            blockers: Vec<Blocker>,
-        ) -> String;
-        fn should_attempt(self: &CheckpointWait) -> bool;
-        fn wait_for_retry(self: &mut CheckpointWait, blockers: Vec<Blocker>) -> Result<bool>;
-        fn start_pause(self: &mut CheckpointWait);
-        fn limit_pause(self: &mut CheckpointWait);
-        fn pause_clients(self: &mut CheckpointWait);
-        fn end_pause(self: &mut CheckpointWait);
     }
 }
 

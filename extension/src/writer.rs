@@ -1,12 +1,13 @@
 //! The calls from a writer's C++.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cxx::SharedPtr;
 use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result};
 use pailfs_duckdb::DatabaseFiles;
-use pailfs_duckdb::writer::{self, CheckpointGate, CheckpointStatus, VerifiedFiles};
+use pailfs_duckdb::writer::commit::{CheckpointStatus, CommitGate, DeferredSyncs};
+use pailfs_duckdb::writer::{self, EntryDescription, EntryKind, VerifiedFiles};
 use parking_lot::Mutex;
 
 use crate::bridge::ffi;
@@ -19,8 +20,33 @@ const TRIAL_REPLICA_ID: u64 = 1;
 
 pub(crate) struct Writer {
     pub writer: Arc<writer::Writer>,
-    pub gate: Arc<CheckpointGate>,
-    pub checkpoint_status: Mutex<CheckpointStatus>,
+    pub files: Arc<DeferredSyncs>,
+    /// Set once the database has its transaction manager.
+    pub gate: OnceLock<Arc<CommitGate>>,
+    pub checkpoint_status: Arc<Mutex<CheckpointStatus>>,
+}
+
+pub(crate) fn is_allowed_in_wal(old: &ffi::EntryDescription, new: &ffi::EntryDescription) -> bool {
+    writer::is_allowed_in_wal(convert_entry(old), convert_entry(new))
+}
+
+pub(crate) fn get_idle_result_timeout_seconds() -> u64 {
+    writer::IDLE_RESULT_TIMEOUT.as_secs()
+}
+
+fn convert_entry(entry: &ffi::EntryDescription) -> EntryDescription {
+    let kind = match entry.kind {
+        ffi::EntryKind::Absent => EntryKind::Absent,
+        ffi::EntryKind::RenameMarker => EntryKind::RenameMarker,
+        ffi::EntryKind::Schema => EntryKind::Schema,
+        ffi::EntryKind::SchemaMembership => EntryKind::SchemaMembership,
+        ffi::EntryKind::Table => EntryKind::Table,
+        ffi::EntryKind::View => EntryKind::View,
+        _ => EntryKind::Other,
+    };
+    let &ffi::EntryDescription { has_dependencies, has_expressions, has_other_constraints, .. } =
+        entry;
+    EntryDescription { kind, has_dependencies, has_expressions, has_other_constraints }
 }
 
 pub(crate) fn connect_writer(
@@ -46,10 +72,13 @@ pub(crate) fn connect_writer(
                 check_cancellation().and(result)
             },
         )?;
+        let writer = Arc::new(writer);
+        let files = DeferredSyncs::new(writer.clone(), writer.clone());
         Ok(Box::new(Writer {
-            writer: Arc::new(writer),
-            gate: CheckpointGate::new(check_writer_wait),
-            checkpoint_status: Mutex::default(),
+            writer,
+            files,
+            gate: OnceLock::new(),
+            checkpoint_status: Arc::default(),
         }))
     })
 }
@@ -76,7 +105,7 @@ impl Writer {
 
     pub fn get_directory(&self, verifier: SharedPtr<ffi::ReplicaHost>) -> Box<Directory> {
         let open_replica = Box::new(move |files| open_trial_replica(&verifier, files).map(drop));
-        Box::new(Directory(Arc::new(VerifiedFiles { files: self.writer.clone(), open_replica })))
+        Box::new(Directory(Arc::new(VerifiedFiles { files: self.files.clone(), open_replica })))
     }
 
     pub fn get_version(&self) -> Result<u64> {
@@ -86,7 +115,9 @@ impl Writer {
     pub fn render_status(&self) -> Result<String> {
         let daemon: String =
             contain_panic(|| self.writer.get_session().call_daemon(&Request::GetStatus))?;
-        let writer = serde_json::json!(*self.checkpoint_status.lock());
+        let mut writer = serde_json::json!(*self.checkpoint_status.lock());
+        writer["queued_commit_count"] =
+            self.gate.get().map_or(0, |gate| gate.count_queued_commits()).into();
         Ok(format!(r#"{{"reader": null, "writer": {writer}, "daemon": {daemon}}}"#))
     }
 

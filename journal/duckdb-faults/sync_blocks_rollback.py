@@ -5,7 +5,7 @@
 # Expected: ROLLBACK returns
 # Actual:   ROLLBACK is blocked
 #
-# Workaround: extension/cpp/writer/unlocked_syncs.hpp
+# Workaround: extension/cpp/writer/saved_snapshot.hpp
 
 import fcntl
 import os

@@ -2,52 +2,48 @@
 
 import contextlib
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
 import pytest
 
 from e2e.support import wait_until
-from extension.attachments import create_attach_function, fetch_row, get_status  # noqa: F401
+from extension.attachments import create_attach_function, fetch_row, pause_daemon  # noqa: F401
 from testkit.mount import pause_process
 
 MANIFEST = {"client": "writer", "key_contains": "manifest"}
 SCHEMA = "CREATE TABLE items (id INT PRIMARY KEY, weight INT); INSERT INTO items VALUES (1, 0)"
 REPLACE_KEY = "DELETE FROM items; INSERT INTO items VALUES (1, 1)"
-# Each change, and the number of its commit's syncs. The last one saves it.
 CHANGES = {
-    "wal": (REPLACE_KEY, 1),
-    "bulk": (f"{REPLACE_KEY}; CREATE TABLE large AS FROM range(130_000)", 2),
-    "checkpoint": (f"{REPLACE_KEY}; CREATE SEQUENCE ids", 3),
+    "wal": REPLACE_KEY,
+    "bulk": f"{REPLACE_KEY}; CREATE TABLE large AS FROM range(130_000)",
+    "checkpoint": f"{REPLACE_KEY}; CREATE SEQUENCE ids",
 }
 WEIGHT = "SELECT weight FROM db.items"
 
 
 @contextlib.contextmanager
-def commit_with_lost_reply(store, writer, sync_index):
+def commit_with_lost_reply(store, writer, action="apply_then_drop"):
     """Yields the commit's future. The writer learns the sync's outcome only after the block."""
+    # A pause must also hold the request's hedge.
+    count = None if action == "pause" else 1
     with (
         ThreadPoolExecutor() as pool,
         store.add_rule("pause", method="GET", **MANIFEST),
-        store.add_rule(
-            "apply_then_drop", method="PUT", skip=sync_index, count=1, **MANIFEST
-        ) as rule,
+        store.add_rule(action, method="PUT", count=count, **MANIFEST) as rule,
     ):
         commit = pool.submit(writer.execute, "COMMIT")
-        rule.wait_until_completed()
+        rule.wait_until_triggered() if action == "pause" else rule.wait_until_completed()
         yield commit
 
 
-@pytest.mark.parametrize(
-    ("case", "sync_index"),
-    [(case, index) for case, (_, sync_count) in CHANGES.items() for index in range(sync_count)],
-)
-def test_commit_beside_a_takeover_succeeds_if_and_only_if_it_is_saved(
-    store, attach, case, sync_index
-):
-    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {CHANGES[case][0]}")
-    with commit_with_lost_reply(store, writer, sync_index) as commit:
+@pytest.mark.parametrize("case", CHANGES)
+@pytest.mark.parametrize("action", ["apply_then_drop", "pause"])
+def test_commit_beside_a_takeover_succeeds_if_and_only_if_it_is_saved(store, attach, case, action):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {CHANGES[case]}")
+    with commit_with_lost_reply(store, writer, action) as commit:
         [is_saved] = fetch_row(attach("successor", writer=True), WEIGHT)
+    assert is_saved == (action == "apply_then_drop")
     if is_saved:
         commit.result()
     else:
@@ -70,9 +66,8 @@ def test_commit_after_the_end_of_its_writer_says_that_it_was_not_saved(attach):
 @pytest.mark.parametrize("case", ["wal", "checkpoint"])
 def test_commit_is_unknown_and_not_fenced_after_17_takeovers(store, attach, case):
     store.set_network(latency_ms=(0, 0))
-    change, sync_count = CHANGES[case]
-    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {change}")
-    with commit_with_lost_reply(store, writer, sync_count - 1) as commit:
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; BEGIN; {CHANGES[case]}")
+    with commit_with_lost_reply(store, writer) as commit:
         for _ in range(17):
             attach("successor", writer=True).close()
     assert "the outcome of the commit is unknown" in str(commit.exception())
@@ -108,7 +103,7 @@ def test_failure_inside_a_commit_ends_only_the_writer(attach, case, step):
     writer = attach("writer", writer=True).execute(
         f"{SCHEMA}; CREATE TABLE memory.notes AS SELECT 42"
     )
-    writer.execute(f"SET debug_force_{step}_failure = true; BEGIN; {CHANGES[case][0]}")
+    writer.execute(f"SET debug_force_{step}_failure = true; BEGIN; {CHANGES[case]}")
     with pytest.raises(duckdb.TransactionException, match="not saved, and the writer has ended"):
         writer.execute("COMMIT")
     assert fetch_row(writer, "FROM memory.main.notes") == (42,)
@@ -135,12 +130,13 @@ def test_commit_that_runs_out_of_memory_saves_nothing(store, attach, tmp_path):
     writer.execute("""
         CREATE TABLE items AS SELECT range AS id, 0 AS weight FROM range(130_000);
         CREATE TABLE events (id BIGINT); CHECKPOINT;
-        BEGIN; UPDATE items SET weight = 1; INSERT INTO events SELECT id FROM items
+        BEGIN; UPDATE items SET weight = 1; INSERT INTO events FROM range(1000)
     """)
     with writer.cursor() as other, ThreadPoolExecutor() as pool:
-        with store.add_rule("pause", method="PUT", **MANIFEST) as rule:
+        # The commit appends its rows, and then blocks in the open of the WAL.
+        with pause_daemon(writer):
             commit = pool.submit(writer.execute, "COMMIT")
-            rule.wait_until_triggered()
+            assert wait([commit], 2).not_done
             fill_memory(other)
         error = commit.exception()
     with contextlib.suppress(duckdb.IOException):

@@ -19,6 +19,8 @@ SCHEMA = """
 """
 UPSERT = "INSERT INTO state VALUES (0, 1) ON CONFLICT DO UPDATE SET value = value + 1"
 CHANGE_TYPE = "ALTER TABLE items ALTER value TYPE BIGINT"
+# Its version also removes the WAL of the last checkpoint, which would otherwise get its own.
+SETTLE = "INSERT INTO items VALUES (-1, 0)"
 TYPE_OF_VALUE = "SELECT DISTINCT typeof(value) FROM items"
 WAL_STATEMENTS = [
     "CREATE SCHEMA staging",
@@ -109,17 +111,18 @@ def test_wal_bytes_decide_whether_a_commit_is_large(writer, statement, is_in_wal
     """A commit by a checkpoint is the only way to a version in which the WAL never had the rows."""
     run_statement(
         writer,
-        """
+        f"""
         CREATE TABLE large AS SELECT range AS id, 0 AS value, '' AS text FROM range(200_000);
         CREATE TABLE nested (entries STRUCT(text VARCHAR)[]);
-        CHECKPOINT; SET checkpoint_threshold = '1MB'
+        CHECKPOINT; SET checkpoint_threshold = '1MB'; {SETTLE}
         """,
     )
     [version] = fetch_row(writer, "SELECT pailfs_version('db')")
     run_statement(writer, statement)
-    [new_version] = fetch_row(writer, "SELECT pailfs_version('db')")
-    # A checkpoint has three syncs, so there would be four after a commit to the WAL.
-    assert (has_wal(writer), new_version - version) == (is_in_wal, 1 if is_in_wal else 3)
+    # A commit to the WAL and its automatic checkpoint would be two. This commit follows both.
+    was_in_wal = has_wal(writer)
+    [new_version] = fetch_row(writer, f"{SETTLE}; SELECT pailfs_version('db')")
+    assert (was_in_wal, new_version - version) == (is_in_wal, 2)
 
 
 def test_finished_update_does_not_block_a_schema_change(writer, attach):
@@ -131,12 +134,12 @@ def test_finished_update_does_not_block_a_schema_change(writer, attach):
 
 
 def test_waiting_commits_share_one_checkpoint(writer, attach, executor):
-    cursors = [open_cursor(writer) for _ in range(4)]
+    cursors = [open_cursor(writer.execute(SETTLE)) for _ in range(4)]
     for index, cursor in enumerate(cursors):
         run_statement(cursor, f"BEGIN; CREATE MACRO get_{index}() AS {index}")
     [version] = fetch_row(writer, "SELECT pailfs_version('db')")
     assert list(executor.map(run_statement, cursors, ["COMMIT"] * 4)) == [[]] * 4
-    assert fetch_row(writer, "SELECT pailfs_version('db')") == (version + 3,)
+    assert fetch_row(writer, "SELECT pailfs_version('db')") == (version + 1,)
     assert fetch_row(attach("reader"), "SELECT get_0(), get_1(), get_2(), get_3()") == (0, 1, 2, 3)
 
 

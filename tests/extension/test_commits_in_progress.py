@@ -113,7 +113,8 @@ def test_duplicate_key_error_names_only_a_saved_key(
     store, attach, executor, checkpoint_threshold, is_saved
 ):
     writer = attach("writer", writer=True, config={"checkpoint_threshold": checkpoint_threshold})
-    run_statement(writer, "CREATE TABLE items (id INTEGER PRIMARY KEY)")
+    # CHECKPOINT waits for an automatic one, whose sync the rule below must not pause.
+    run_statement(writer, "CREATE TABLE items (id INTEGER PRIMARY KEY); CHECKPOINT")
     daemon_pid = get_status(writer)["daemon"]["pid"]
     statements = ["INSERT INTO items VALUES (1)", "INSERT OR IGNORE INTO items VALUES (1)"]
     cursors = [begin_transaction(writer) for _ in statements]

@@ -30,7 +30,8 @@ DELETED_KEYS = "position < 200"
 def test_interrupted_commit_reports_its_outcome(store, attach, case, checkpoint_threshold):
     """On a slow machine a sync can wait for 1 s, after which its outcome is unknown."""
     writer = attach("writer", writer=True, config={"checkpoint_threshold": checkpoint_threshold})
-    writer.execute("CREATE TABLE items (id INTEGER)")
+    # CHECKPOINT waits for an automatic one, whose sync the rule below must not pause.
+    writer.execute("CREATE TABLE items (id INTEGER); CHECKPOINT")
     saved_count = 0
     with ThreadPoolExecutor() as pool:
         for _ in range(4):

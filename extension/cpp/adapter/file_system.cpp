@@ -4,7 +4,6 @@
 #include "duckdb/common/file_opener.hpp"
 #include "duckdb/common/file_system.hpp"
 #include "replay/replay_manager.hpp"
-#include "writer/commit_outcome.hpp"
 #include "writer/guarded_writer.hpp"
 
 namespace pailfs {
@@ -122,14 +121,10 @@ public:
 	}
 	void Write(FileHandle &handle, void *buffer, int64_t length, idx_t offset) override {
 		CallFile([&] { GetFile(handle).write_at(offset, CreateSlice<const uint8_t>(buffer, length)); });
-		if (offset == Storage::FILE_HEADER_SIZE || offset == 2 * Storage::FILE_HEADER_SIZE) {
-			RecordFileWrite(CommitPoint::HEADER_WRITE);
-		}
 	}
 	// DuckDB writes without an offset only to a WAL that it has opened for appending, or has emptied.
 	int64_t Write(FileHandle &handle, void *buffer, int64_t length) override {
 		CallFile([&] { GetFile(handle).append(CreateSlice<const uint8_t>(buffer, length)); });
-		RecordFileWrite(CommitPoint::WAL_APPEND);
 		return length;
 	}
 	void Truncate(FileHandle &handle, int64_t size) override {
@@ -137,7 +132,7 @@ public:
 	}
 	// `fsync_mode` applies only to the local file system, so no setting skips this.
 	void FileSync(FileHandle &handle) override {
-		ObserveSync([&] { CallFile([&] { GetFile(handle).sync(); }); });
+		CallFile([&] { GetFile(handle).sync(); });
 	}
 
 private:

@@ -1,9 +1,9 @@
-// Stops the readers' background threads before `exit` destroys the statics that they use.
+// Stops the background threads of readers and writers before `exit` destroys the statics that they use.
 #pragma once
 
 namespace pailfs {
 
 // Registers the exit handlers. To be called after the statics that they must precede have been constructed.
-void StopReadersAtExit();
+void StopThreadsAtExit();
 
 } // namespace pailfs

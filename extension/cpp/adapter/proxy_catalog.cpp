@@ -116,7 +116,7 @@ unique_ptr<TransactionManager> ProxyCatalog::CreateTransactionManager() {
 }
 
 void ProxyCatalog::Initialize(bool) {
-	StopReadersAtExit();
+	StopThreadsAtExit();
 	CallRust([&] { reader->start(pool); });
 	if (auto replica = pool->FindAnyReplica()) {
 		auto &catalog = replica->GetCatalog();
@@ -124,7 +124,7 @@ void ProxyCatalog::Initialize(bool) {
 		GetAttached().tags = replica->tags;
 	}
 	// The first open has constructed further statics.
-	StopReadersAtExit();
+	StopThreadsAtExit();
 }
 
 uint64_t ProxyCatalog::GetVersion(ClientContext &context) {

@@ -1,6 +1,7 @@
 #include "adapter/writer_catalog.hpp"
 
 #include "adapter/connection_state.hpp"
+#include "adapter/process_exit.hpp"
 #include "adapter/verifier_pool.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_insert.hpp"
@@ -60,9 +61,15 @@ void WriterCatalog::Initialize(bool load_builtin) {
 	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).BeginReplay();
 }
 
-void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext>) {
-	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).FinishRecovery();
+void WriterCatalog::FinalizeLoad(optional_ptr<ClientContext> context) {
+	auto &manager = static_cast<WriterManager &>(GetAttached().GetTransactionManager());
+	manager.FinishRecovery();
+	// A ROLLBACK would detach the database without a call of OnDetach.
+	if (context && !context->transaction.IsAutoCommit()) {
+		manager.StopBackgroundCheckpoints();
+	}
 	MakeRowGroupLoadsRestartable(GetAttached());
+	StopThreadsAtExit();
 }
 
 unique_ptr<LogicalOperator> WriterCatalog::BindCreateIndex(Binder &binder, CreateStatement &statement,
@@ -137,6 +144,7 @@ void WriterCatalog::ScanSchemas(ClientContext &context, std::function<void(Schem
 }
 
 void WriterCatalog::OnDetach(ClientContext &context) {
+	static_cast<WriterManager &>(GetAttached().GetTransactionManager()).StopBackgroundCheckpoints();
 	EndResultsOfClosedConnections(GetAttached(), context);
 }
 

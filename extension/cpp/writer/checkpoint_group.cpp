@@ -69,16 +69,17 @@ CheckpointGroup::Member::Member(ClientContext &context, DuckTransaction &transac
     : context(context), transaction(transaction), is_destructive(IsDestructive(transaction)), is_required(is_required) {
 }
 
-CheckpointGroup::CheckpointGroup(ReplayManager &manager, const Writer &writer,
+CheckpointGroup::CheckpointGroup(ReplayManager &manager, const Writer &writer, const CommitGate &gate,
                                  RunningTransactions &running_transactions)
-    : manager(manager), database(manager.GetDB()), writer(writer), running_transactions(running_transactions) {
+    : manager(manager), database(manager.GetDB()), writer(writer), gate(gate),
+      running_transactions(running_transactions) {
 }
 
 void CheckpointGroup::RecordCommit(DuckTransaction &transaction) {
 	bool is_destructive = transaction.commit_id != 0;
 	try {
 		is_destructive = is_destructive && IsDestructive(transaction);
-	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): the commit is saved, so it must not fail for memory
+	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): the commit is applied, so it must not fail for memory
 	}
 	if (is_destructive) {
 		last_destructive_commit = transaction.commit_id;
@@ -156,10 +157,21 @@ ErrorData CheckpointGroup::CommitMembers(ClientContext &context, bool may_vacuum
 	if (unsaved_members.empty()) {
 		return {};
 	}
-	auto error =
-	    SaveCommit(writer, CommitPoint::HEADER_WRITE, [&] { return RunCheckpoint(context, true, may_vacuum); });
+	auto error = DeferSync(GroupKind::CommitsByCheckpoint, [&] { return RunCheckpoint(context, true, may_vacuum); });
 	for (auto member : unsaved_members) {
 		member->result = error;
+		if (!error.HasError()) {
+			member->membership = gate.join_group(member->context.GetConnectionId());
+		}
+	}
+	return error;
+}
+
+ErrorData CheckpointGroup::DeferSync(GroupKind kind, const std::function<ErrorData()> &checkpoint) {
+	auto deferral = gate.defer_syncs();
+	auto error = checkpoint();
+	if (!error.HasError() && gate.has_unsynced_header()) {
+		gate.record_changes(kind);
 	}
 	return error;
 }
@@ -186,21 +198,27 @@ ErrorData CheckpointGroup::RunCheckpoint(ClientContext &context, bool is_require
 	if (!may_vacuum) {
 		options.type = CheckpointType::CONCURRENT_CHECKPOINT;
 	}
-	try {
-		CheckpointScope scope;
+	return CatchCheckpointError(is_required, [&] {
 		FinishCleanups(manager, last_destructive_commit);
 		storage.CreateCheckpoint(context, options);
-		manager.retained_columns.ReleaseColumns();
 		// DuckDB returns silently if the instance is invalidated, or an index cannot be bound.
 		if (block_manager.GetCheckpointIteration() != iteration) {
 			has_unreliable_wal = false;
 		} else if (is_required) {
 			throw IOException("DuckDB skipped the checkpoint that the commit needs");
 		}
+	});
+}
+
+ErrorData CheckpointGroup::CatchCheckpointError(bool is_required, const std::function<void()> &checkpoint) {
+	try {
+		CheckpointScope scope;
+		checkpoint();
+		manager.retained_columns.ReleaseColumns();
 	} catch (std::exception &exception) {
 		ErrorData error(exception);
 		// DuckDB invalidates nothing if it fails before the checkpoint has started.
-		if (is_required || ValidChecker::IsInvalidated(database) ||
+		if (is_required || gate.has_unsynced_header() || ValidChecker::IsInvalidated(database) ||
 		    ValidChecker::IsInvalidated(database.GetDatabase())) {
 			writer.record_failure("a checkpoint failed, so the writer must be opened again: " + error.RawMessage());
 		}

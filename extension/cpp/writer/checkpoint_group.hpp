@@ -31,10 +31,13 @@ public:
 		// Whether the transaction needs the checkpoint, because it must not commit to the WAL.
 		bool is_required;
 		bool has_joined = false;
+		// Set once another thread has ended the transaction. Without an error, it has a `membership`.
 		std::optional<ErrorData> result;
+		std::optional<rust::Box<GroupMember>> membership;
 	};
 
-	CheckpointGroup(ReplayManager &manager, const Writer &writer, RunningTransactions &running_transactions);
+	CheckpointGroup(ReplayManager &manager, const Writer &writer, const CommitGate &gate,
+	                RunningTransactions &running_transactions);
 
 	// DuckDB skips a checkpoint while an index that it cannot bind has row changes from the replay. Returns the name of
 	// such a table, unless `transaction` drops an index of it.
@@ -46,6 +49,10 @@ public:
 	ErrorData CommitMembers(ClientContext &context, bool may_vacuum);
 	// Requires the exclusive checkpoint lock. Unless `is_required`, DuckDB skips it if the WAL is empty.
 	ErrorData RunCheckpoint(ClientContext &context, bool is_required, bool may_vacuum);
+	// Returns the error of `checkpoint`, and ends the writer if that `is_required`, or if DuckDB had begun it.
+	ErrorData CatchCheckpointError(bool is_required, const std::function<void()> &checkpoint);
+	// Returns the error of `checkpoint`, whose sync it leaves to the gate. Requires the exclusive commit permit.
+	ErrorData DeferSync(GroupKind kind, const std::function<ErrorData()> &checkpoint);
 	// Requires DuckDB's transaction lock.
 	void RecordCommit(DuckTransaction &transaction);
 
@@ -63,6 +70,7 @@ private:
 	ReplayManager &manager;
 	AttachedDatabase &database;
 	const Writer &writer;
+	const CommitGate &gate;
 	RunningTransactions &running_transactions;
 };
 

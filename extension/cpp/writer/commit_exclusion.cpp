@@ -73,7 +73,7 @@ public:
 			// DuckDB has set this flag to cancel the statement's other tasks, which have ended.
 			context.ClearInterrupt();
 			try {
-				LockCommits(context);
+				WaitForAppliedCommits(context);
 			} catch (std::exception &exception) {
 				*error = ErrorData(exception);
 			}
@@ -94,10 +94,21 @@ public:
 	std::shared_ptr<void> host_function_token;
 
 private:
+	void WaitForAppliedCommits(ClientContext &context) {
+		if (auto manager = FindModifiedWriter(context); manager && !permit) {
+			EnableCancellation(context);
+			CallRust([&] {
+				// Once it has been free, the permit's earlier holder has joined a group.
+				manager->gate->lock_row_commits();
+				manager->gate->wait_for_unsaved_group();
+			});
+		}
+	}
+
 	void LockCommits(ClientContext &context) {
 		if (auto manager = FindModifiedWriter(context); manager && !permit) {
 			EnableCancellation(context);
-			permit = CallRust([&] { return manager->writer.lock_commits(); });
+			permit = CallRust([&] { return manager->gate->lock_commits(); });
 		}
 	}
 

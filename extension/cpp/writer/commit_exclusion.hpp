@@ -15,6 +15,7 @@
 
 #include "common.hpp"
 #include "duckdb/planner/logical_operator.hpp"
+#include "pailfs-extension/src/commits/bridge.rs.h"
 
 #include <optional>
 

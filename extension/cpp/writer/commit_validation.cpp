@@ -130,10 +130,13 @@ void CheckVersions(DuckTransaction &transaction) {
 } // namespace
 
 void ValidateCommit(DuckTransaction &transaction) {
-	CheckCatalogConflicts(transaction, transaction.catalog_version >= TRANSACTION_ID_START);
+	auto has_catalog_changes = transaction.catalog_version >= TRANSACTION_ID_START;
+	CheckCatalogConflicts(transaction, has_catalog_changes);
 	CheckVersions(transaction);
-	CheckDependencyCycles(transaction);
-	CheckStoredDefinitions(transaction);
+	if (has_catalog_changes) {
+		CheckDependencyCycles(transaction);
+		CheckStoredDefinitions(transaction);
+	}
 	CheckForeignKeys(transaction);
 	for (auto &rows : ListAppends(transaction)) {
 		CheckAppendedKeys(transaction, *rows);

@@ -80,6 +80,14 @@ void RecordFileError(const string &message) {
 	}
 }
 
+ErrorData RunGuarded(DatabaseInstance &instance, const Writer &writer, const std::function<void()> &operation) {
+	WriteScope scope(instance, writer);
+	return scope.RunOperation([&] {
+		operation();
+		return ErrorData();
+	});
+}
+
 ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transaction &transaction) {
 	auto &duck_transaction = transaction.Cast<DuckTransaction>();
 	if (IsReplaying() || current_scope) {
@@ -104,32 +112,29 @@ ErrorData GuardedWriterManager::CommitTransaction(ClientContext &context, Transa
 }
 
 ErrorData GuardedWriterManager::CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes) {
-	auto may_save = has_changes && !HasFailed(writer);
 	WriteScope scope(db.GetDatabase(), writer);
 	bool is_unknown = false;
 	auto error = scope.RunOperation([&] {
 		auto result = WriterManager::CommitTransaction(context, transaction);
-		is_unknown = may_save && HasUnknownOutcome(result);
+		is_unknown = HasUnknownOutcome(result);
 		return result;
 	});
-	if (!error.HasError() || !has_changes || !HasFailed(writer)) {
+	auto has_ended = error.HasError() && has_changes && HasFailed(writer);
+	if (!has_ended && !is_unknown) {
 		return error;
 	}
-	auto outcome = is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved";
+	auto outcome = StringUtil::Format(
+	    "%s, and %s", is_unknown ? "the outcome of the commit is unknown" : "the transaction was not saved",
+	    has_ended ? "the writer has ended" : "the writer's next transaction sees it if it was saved");
 	// DuckDB's CLI prints no error of a statement that Ctrl-C has interrupted.
 	if (context.IsInterrupted() && isatty(STDERR_FILENO)) {
-		std::ignore = fprintf(stderr, "pailfs: %s, and the writer has ended\n", outcome);
+		std::ignore = fprintf(stderr, "pailfs: %s\n", outcome.c_str());
 	}
-	return ErrorData(ExceptionType::TRANSACTION,
-	                 StringUtil::Format("%s; %s, and the writer has ended", error.RawMessage(), outcome));
+	return ErrorData(ExceptionType::TRANSACTION, error.RawMessage() + "; " + outcome);
 }
 
 void GuardedWriterManager::RollbackTransaction(Transaction &transaction) {
-	WriteScope scope(db.GetDatabase(), writer);
-	auto error = scope.RunOperation([&] {
-		WriterManager::RollbackTransaction(transaction);
-		return ErrorData();
-	});
+	auto error = RunGuarded(db.GetDatabase(), writer, [&] { WriterManager::RollbackTransaction(transaction); });
 	// A failed writer saves nothing more, which is all that a rollback promises.
 	if (error.HasError() && !HasFailed(writer)) {
 		error.Throw();
@@ -137,11 +142,7 @@ void GuardedWriterManager::RollbackTransaction(Transaction &transaction) {
 }
 
 void GuardedWriterManager::Checkpoint(ClientContext &context, bool force) {
-	WriteScope scope(db.GetDatabase(), writer);
-	auto error = scope.RunOperation([&] {
-		WriterManager::Checkpoint(context, force);
-		return ErrorData();
-	});
+	auto error = RunGuarded(db.GetDatabase(), writer, [&] { WriterManager::Checkpoint(context, force); });
 	if (error.HasError()) {
 		error.Throw();
 	}

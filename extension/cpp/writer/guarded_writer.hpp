@@ -28,6 +28,9 @@ private:
 	ErrorData CommitGuarded(ClientContext &context, Transaction &transaction, bool has_changes);
 };
 
+// Returns the error of `operation`, which is a rollback or a checkpoint.
+ErrorData RunGuarded(DatabaseInstance &instance, const Writer &writer, const std::function<void()> &operation);
+
 // The file system calls this after an I/O error of the calling thread.
 void RecordFileError(const string &message);
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "common.hpp"
+#include "pailfs-extension/src/commits/bridge.rs.h"
 
 #include <chrono>
 #include <functional>

@@ -73,6 +73,8 @@ RunningTransactions::Ending::Ending(RunningTransactions &transactions, DuckTrans
 		entry->second.CopyTransactionState();
 		entry->second.transaction = nullptr;
 		id = entry->first;
+		connection_id = entry->second.context.GetConnectionId();
+		is_read_only = entry->second.is_read_only;
 	}
 }
 
@@ -81,7 +83,7 @@ RunningTransactions::Ending::~Ending() {
 		unique_lock<mutex> guard(transactions.lock);
 		transactions.records.erase(*id);
 		guard.unlock();
-		transactions.writer.record_transaction_end();
+		transactions.gate.record_transaction_end(connection_id, !is_read_only && !is_committed);
 	}
 }
 

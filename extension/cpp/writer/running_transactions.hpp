@@ -8,6 +8,7 @@
 
 #include "common.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
+#include "pailfs-extension/src/commits/bridge.rs.h"
 
 #include <chrono>
 #include <map>
@@ -28,10 +29,15 @@ public:
 		Ending(const Ending &) = delete;
 		~Ending();
 
+		// Whether the transaction has committed.
+		bool is_committed = false;
+
 	private:
 		RunningTransactions &transactions;
 		// Empty if the transaction is not listed.
 		std::optional<transaction_t> id;
+		connection_t connection_id = 0;
+		bool is_read_only = true;
 	};
 
 	// Marks a connection as waiting for this writer's blockers. For the instance's other writers it is then idle, so
@@ -46,7 +52,7 @@ public:
 		shared_ptr<ActivityState> activity;
 	};
 
-	explicit RunningTransactions(const Writer &writer) : writer(writer) {
+	explicit RunningTransactions(const CommitGate &gate) : gate(gate) {
 	}
 
 	void AddTransaction(ClientContext &context, DuckTransaction &transaction);
@@ -85,7 +91,7 @@ private:
 
 	Blocker DescribeBlocker(const Record &record) const;
 
-	const Writer &writer;
+	const CommitGate &gate;
 	mutex lock;
 	std::map<transaction_t, Record> records;
 };

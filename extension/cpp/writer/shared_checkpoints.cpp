@@ -5,20 +5,19 @@
 #include "tuning/wal_bytes.hpp"
 #include "tuning/wal_limit.hpp"
 #include "writer/commit_exclusion.hpp"
+#include "writer/commit_outcome.hpp"
+#include "writer/guarded_writer.hpp"
 #include "writer/idle_results.hpp"
 
 namespace pailfs {
-namespace {
 
-// How long a thread waits for `leader_lock` before it checks for an interrupt. It exceeds a typical failed attempt.
-constexpr auto LEADER_LOCK_TIMEOUT = std::chrono::milliseconds(20);
-
-} // namespace
-
-SharedCheckpoints::SharedCheckpoints(ReplayManager &manager, const Writer &writer,
-                                     RunningTransactions &running_transactions)
-    : manager(manager), database(manager.GetDB()), writer(writer), running_transactions(running_transactions),
-      group(manager, writer, running_transactions) {
+SharedCheckpoints::SharedCheckpoints(ReplayManager &manager, const Writer &writer, const CommitGate &gate,
+                                     RunningTransactions &running_transactions, SavedSnapshot &saved_snapshot)
+    : manager(manager), database(manager.GetDB()), writer(writer), gate(gate),
+      running_transactions(running_transactions), saved_snapshot(saved_snapshot),
+      group(manager, writer, gate, running_transactions), background_task([&writer] {
+	      writer.record_failure("a checkpoint was interrupted, so the writer must be opened again");
+      }) {
 }
 
 idx_t SharedCheckpoints::GetReplayedIndexBytes() const {
@@ -40,8 +39,8 @@ idx_t SharedCheckpoints::GetLimitedBytes() const {
 	return bytes == 0 ? 0 : bytes + logged_index_bytes;
 }
 
-bool SharedCheckpoints::ExceedsWalLimit(idx_t wal_bytes) const {
-	return GetLimitedBytes() + wal_bytes > GetWalLimit(database);
+WalState SharedCheckpoints::GetWalState() const {
+	return {group.has_unreliable_wal, GetLimitedBytes(), GetCheckpointThreshold(database), GetWalLimit(database)};
 }
 
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
@@ -59,7 +58,7 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 		                           table);
 	}
 	Member member(context, transaction, reason != CheckpointReason::WalSize);
-	return CommitAsMember(member, *writer.start_wait(reason, CountThresholds(wal_bytes)));
+	return CommitAsMember(member, *gate.start_wait(reason, CountThresholds(wal_bytes)));
 }
 
 std::optional<ErrorData> SharedCheckpoints::CommitAtWalLimit(ClientContext &context, DuckTransaction &transaction,
@@ -72,35 +71,36 @@ std::optional<ErrorData> SharedCheckpoints::CommitAtWalLimit(ClientContext &cont
 		                           StringUtil::BytesToHumanReadableString(limit_bytes), table);
 	}
 	Member member(context, transaction, true);
-	return CommitAsMember(member, *writer.start_limit_wait(limit_bytes, wal_bytes > GetCheckpointThreshold(database)));
+	return CommitAsMember(member, *gate.start_limit_wait(limit_bytes, wal_bytes > GetCheckpointThreshold(database)));
 }
 
 std::optional<ErrorData> SharedCheckpoints::CommitAsMember(Member &member, CheckpointWait &wait) {
 	std::exception_ptr failure;
+	bool has_result = false;
 	try {
 		// An ALTER's pause continues without a gap, in which new transactions would only fail against it.
 		if (auto alter_wait = TakeAlterWait(member.context)) {
 			wait.start_pause();
 		}
-		WaitForCheckpoint(member.context, wait, member);
+		has_result = WaitForCheckpoint(member.context, wait, member).has_value();
 	} catch (std::exception &) {
 		failure = std::current_exception();
 	}
 	wait.end_pause();
-	if (member.has_joined) {
+	if (member.has_joined && !has_result) {
 		// Another thread can be committing this transaction. Its result then replaces the failure.
-		lock_guard<std::timed_mutex> guard(leader_lock);
+		auto leader_permit = gate.lead_checkpoint(true);
 		auto &members = group.members;
 		members.erase(std::remove(members.begin(), members.end(), &member), members.end());
 	}
 	if (failure && !member.result) {
 		std::rethrow_exception(failure);
 	}
-	return member.result;
+	return member.membership ? WaitForOutcome(**member.membership) : member.result;
 }
 
 rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
-	auto wait = writer.start_wait(CheckpointReason::Alter, 0);
+	auto wait = gate.start_wait(CheckpointReason::Alter, 0);
 	RunningTransactions::Waiting waiting(running_transactions, *transaction.context.lock());
 	for (bool should_retry = true; should_retry;) {
 		auto blockers =
@@ -113,23 +113,42 @@ rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &tr
 }
 
 std::optional<rust::Box<Permit>> SharedCheckpoints::LockCommitsUnlessBlocked(const std::function<bool()> &is_blocked) {
-	auto permit = CallRust([&] { return writer.request_commit_permit(); });
-	while (!CallRust([&] { return writer.poll_grant(*permit); })) {
+	auto permit = CallRust([&] { return gate.request_commit_permit(); });
+	while (!CallRust([&] { return permit->poll_grant(); })) {
 		if (is_blocked()) {
 			return std::nullopt;
 		}
 	}
+	saved_snapshot.ReleaseAnySnapshot();
 	return permit;
 }
 
 bool SharedCheckpoints::RunStatement(ClientContext &context, bool is_forced) {
-	auto wait = writer.start_wait(is_forced ? CheckpointReason::ForcedStatement : CheckpointReason::Statement, 0);
+	auto wait = gate.start_wait(is_forced ? CheckpointReason::ForcedStatement : CheckpointReason::Statement, 0);
 	auto result = WaitForCheckpoint(context, *wait, nullptr);
 	if (result && result->HasError()) {
 		result->Throw();
 	}
+	if (result) {
+		CallRust([&] { gate.wait_for_unsaved_group(); });
+	}
 	ReportWalSize();
 	return result.has_value();
+}
+
+bool SharedCheckpoints::RunInTransaction(DuckTransaction &transaction, const std::function<void()> &checkpoint) {
+	auto is_blocked = [&] { return !running_transactions.FindBlockers({transaction.GetTransactionId()}, 0).empty(); };
+	auto permit = LockCommitsUnlessBlocked(is_blocked);
+	if (!permit) {
+		return false;
+	}
+	auto error = group.DeferSync(GroupKind::Checkpoint, [&] { return group.CatchCheckpointError(false, checkpoint); });
+	if (error.HasError()) {
+		error.Throw();
+	}
+	permit.reset();
+	CallRust([&] { gate.wait_for_unsaved_group(); });
+	return true;
 }
 
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
@@ -137,27 +156,29 @@ void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_qu
 	// DuckDB's own check adds `wal_autocheckpoint_entries`.
 	auto is_due = GetWalBytes() > GetCheckpointThreshold(database) || storage.AutomaticCheckpoint(0);
 	if (!is_due) {
-		writer.record_checkpoint_attempt(0, 0, {});
-		return;
-	}
-	if (manager.GetActiveCheckpoint().IsValid() || has_automatic_attempt.exchange(true)) {
+		gate.record_checkpoint_attempt(0, 0, {});
 		return;
 	}
 	try {
 		auto reason = is_after_query ? CheckpointReason::QueryEnd : CheckpointReason::WalSize;
-		auto wait = writer.start_wait(reason, CountThresholds(0));
-		if (wait->should_attempt()) {
-			WaitForCheckpoint(context, *wait, nullptr);
-			ReportWalSize();
+		auto wait = gate.start_wait(reason, CountThresholds(0));
+		if (manager.GetActiveCheckpoint().IsValid() || !wait->should_attempt()) {
+			return;
+		}
+		std::shared_ptr<AutomaticClaim> claim(new AutomaticClaim {gate.claim_automatic_checkpoint()});
+		if (claim->permit->is_held()) {
+			WaitForCheckpoint(context, *wait, nullptr, claim);
+			if (!claim->is_in_background) {
+				ReportWalSize();
+			}
 		}
 	} catch (std::exception &) { // NOLINT(bugprone-empty-catch): an interrupt only postpones the checkpoint
 	}
-	has_automatic_attempt = false;
 }
 
 void SharedCheckpoints::ReportWalSize() {
-	auto warning = writer.record_checkpoint_attempt(
-	    GetLimitedBytes(), GetWalLimit(database), running_transactions.FindBlockers({}, group.last_destructive_commit));
+	auto warning = gate.record_checkpoint_attempt(GetLimitedBytes(), GetWalLimit(database),
+	                                              running_transactions.FindBlockers({}, group.last_destructive_commit));
 	if (!warning.empty()) {
 		DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: in database %s, %s", database.GetName(), string(warning));
 	}
@@ -174,27 +195,26 @@ void SharedCheckpoints::CancelBlockers(CheckpointWait &wait, const rust::Vec<Blo
 			wait.limit_pause();
 		}
 		if (running_transactions.CancelTransaction(blocker.transaction_id, message)) {
-			writer.record_cancellation(message);
+			gate.record_cancellation(message);
 			DUCKDB_LOG_WARNING(database.GetDatabase(), "%s", message);
 		}
 	}
 }
 
 std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &context, CheckpointWait &wait,
-                                                              optional_ptr<Member> member) {
+                                                              optional_ptr<Member> member,
+                                                              const std::shared_ptr<AutomaticClaim> &claim) {
 	RunningTransactions::Waiting waiting(running_transactions, context);
 	while (true) {
 		Attempt attempt;
-		// GCC 12's ThreadSanitizer misses a lock with the steady clock. A clock step delays only the interrupt check.
-		auto deadline = std::chrono::system_clock::now() + LEADER_LOCK_TIMEOUT;
-		if (unique_lock<std::timed_mutex> guard {leader_lock, deadline}) {
+		if (auto leader_permit = gate.lead_checkpoint(false); leader_permit->is_held()) {
 			if (member && member->result) {
 				return member->result;
 			}
 			if (member && !std::exchange(member->has_joined, true)) {
 				group.members.push_back(member.get());
 			}
-			attempt = TryCheckpoint(context, wait);
+			attempt = TryCheckpoint(context, wait, claim);
 		}
 		CancelBlockers(wait, attempt.blockers);
 		if (attempt.result || !CallRust([&] { return wait.wait_for_retry(std::move(attempt.blockers)); })) {
@@ -203,7 +223,8 @@ std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &con
 	}
 }
 
-SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &context, CheckpointWait &wait) {
+SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &context, CheckpointWait &wait,
+                                                            const std::shared_ptr<AutomaticClaim> &claim) {
 	CallRust([&] { writer.check_failure(); });
 	CheckpointScope scope;
 	auto &members = group.members;
@@ -217,20 +238,55 @@ SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &conte
 	if (!commit_permit) {
 		return attempt;
 	}
-	std::optional start_permit = CallRust([&] { return writer.block_starts(); });
+	auto start_permit = CallRust([&] { return gate.block_starts(); });
+	auto exclusion = std::make_shared<Exclusion>(Exclusion {std::move(*commit_permit), std::move(start_permit), claim});
 	// Only now can no transaction start or commit.
 	attempt.blockers = group.FindBlockers();
-	auto shared_key = manager.SharedCheckpointLock();
-	if (auto exclusive_key = attempt.blockers.empty() ? group.TryLockExclusively(*shared_key) : nullptr) {
-		wait.end_pause();
-		auto may_vacuum = running_transactions.CountTransactions() == members.size();
-		if (members.empty() && !may_vacuum) {
-			start_permit.reset();
-		}
-		attempt.result = members.empty() ? group.RunCheckpoint(context, false, may_vacuum)
-		                                 : group.CommitMembers(context, may_vacuum);
+	if (!attempt.blockers.empty()) {
+		return attempt;
+	}
+	if (!claim || !members.empty() || !TryStartInBackground(context, exclusion)) {
+		attempt.result = TryWriteCheckpoint(context, *exclusion, [&] { wait.end_pause(); });
+	} else if (claim->is_in_background) {
+		attempt.result.emplace();
 	}
 	return attempt;
+}
+
+bool SharedCheckpoints::TryStartInBackground(ClientContext &context, std::shared_ptr<Exclusion> &exclusion) {
+	return background_task.TryStart(context, [&](ClientContext &own_context, auto &release_caller) {
+		auto own_exclusion = std::move(exclusion);
+		auto on_start = [&] {
+			own_exclusion->claim->is_in_background = true;
+			release_caller();
+		};
+		// An error that matters has ended the writer, whose next transaction reports it.
+		RunGuarded(database.GetDatabase(), writer, [&] {
+			CheckpointScope scope;
+			if (TryWriteCheckpoint(own_context, *own_exclusion, on_start)) {
+				ReportWalSize();
+			}
+		});
+	});
+}
+
+std::optional<ErrorData> SharedCheckpoints::TryWriteCheckpoint(ClientContext &context, Exclusion &exclusion,
+                                                               const std::function<void()> &on_start) {
+	auto shared_key = manager.SharedCheckpointLock();
+	auto exclusive_key = group.TryLockExclusively(*shared_key);
+	if (!exclusive_key) {
+		return std::nullopt;
+	}
+	auto member_count = group.members.size();
+	auto may_vacuum = running_transactions.CountTransactions() == member_count;
+	on_start();
+	if (member_count > 0) {
+		return group.CommitMembers(context, may_vacuum);
+	}
+	if (!may_vacuum) {
+		exclusion.start_permit.reset();
+	}
+	return group.DeferSync(GroupKind::Checkpoint, [&] { return group.RunCheckpoint(context, false, may_vacuum); });
 }
 
 } // namespace pailfs

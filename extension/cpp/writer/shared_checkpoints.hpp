@@ -1,5 +1,6 @@
 // The wait for a writer's checkpoints. Whichever thread first finds no blocker runs one for every waiting transaction.
-// `pailfs_duckdb::writer::CheckpointWait` decides how long each one waits.
+// `pailfs_duckdb::writer::commit::CheckpointWait` decides how long each one waits. An automatic checkpoint then runs on
+// another thread, so the commit that has made it due returns. See journal/background-checkpoints.md.
 //
 // Invariants:
 // - No commit overlaps a checkpoint. DuckDB keeps the keys of such a commit in separate indexes, and fails on some.
@@ -11,7 +12,9 @@
 // Reproduction: journal/duckdb-faults/finished_transaction_blocks_checkpoint.py
 #pragma once
 
+#include "common/background_task.hpp"
 #include "writer/checkpoint_group.hpp"
+#include "writer/saved_snapshot.hpp"
 
 #include <optional>
 
@@ -19,30 +22,33 @@ namespace pailfs {
 
 class SharedCheckpoints {
 public:
-	SharedCheckpoints(ReplayManager &manager, const Writer &writer, RunningTransactions &running_transactions);
+	SharedCheckpoints(ReplayManager &manager, const Writer &writer, const CommitGate &gate,
+	                  RunningTransactions &running_transactions, SavedSnapshot &saved_snapshot);
 
 	// Commits `transaction` by a checkpoint. It is still running after an exception, or if there is no result, which is
 	// possible only for the reason `WalSize`. `wal_bytes` is what it would add to the WAL.
 	std::optional<ErrorData> Commit(ClientContext &context, DuckTransaction &transaction, CheckpointReason reason,
 	                                idx_t wal_bytes);
-	// Returns whether a commit of `wal_bytes` must use CommitAtWalLimit.
-	bool ExceedsWalLimit(idx_t wal_bytes) const;
+	WalState GetWalState() const;
 	// Commits `transaction` by a checkpoint, and cancels the transactions that keep blocking that. It is still running
 	// after an exception.
 	std::optional<ErrorData> CommitAtWalLimit(ClientContext &context, DuckTransaction &transaction, idx_t wal_bytes);
 	// Waits until no running statement would block the checkpoint of an ALTER of `transaction`. New transactions then
 	// pause until the result is dropped or the connection commits.
 	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive);
-	// Returns the commit permit for a checkpoint, or nothing once that `is_blocked`. The permit's holder can be a
-	// statement that waits for the calling thread, if that belongs to DuckDB's pool.
-	std::optional<rust::Box<Permit>> LockCommitsUnlessBlocked(const std::function<bool()> &is_blocked);
 	// Runs CHECKPOINT or FORCE CHECKPOINT. Returns false if other transactions have prevented it.
 	bool RunStatement(ClientContext &context, bool is_forced);
+	// Runs `checkpoint`, which is DuckDB's statement inside `transaction`. Returns false as RunStatement does.
+	bool RunInTransaction(DuckTransaction &transaction, const std::function<void()> &checkpoint);
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.
 	void CheckpointIfDue(ClientContext &context, bool is_after_query);
 	// Counts `bytes` toward `checkpoint_threshold` until the next checkpoint, and also `logged_bytes` toward the WAL's
 	// limit. To be called before each commit to the WAL.
 	void AddReplayedIndexBytes(idx_t bytes, idx_t logged_bytes = 0);
+	// Waits for a running automatic checkpoint. Later ones run on the thread that has made them due.
+	void StopBackgroundCheckpoints() {
+		background_task.Stop();
+	}
 
 private:
 	using Member = CheckpointGroup::Member;
@@ -51,6 +57,19 @@ private:
 	struct Attempt {
 		std::optional<ErrorData> result;
 		rust::Vec<Blocker> blockers;
+	};
+
+	// The right to attempt the automatic checkpoint.
+	struct AutomaticClaim {
+		rust::Box<Permit> permit;
+		atomic<bool> is_in_background {false};
+	};
+
+	// What excludes others from a checkpoint. The commit permit is released last.
+	struct Exclusion {
+		rust::Box<Permit> commit_permit;
+		std::optional<rust::Box<Permit>> start_permit;
+		std::shared_ptr<AutomaticClaim> claim;
 	};
 
 	idx_t GetReplayedIndexBytes() const;
@@ -63,23 +82,37 @@ private:
 	void CancelBlockers(CheckpointWait &wait, const rust::Vec<Blocker> &blockers);
 	// Updates the status, and logs the start of a postponement.
 	void ReportWalSize();
+	// Returns the commit permit for a checkpoint, or nothing once that `is_blocked`. The permit's holder can be a
+	// statement that waits for the calling thread, if that belongs to DuckDB's pool.
+	std::optional<rust::Box<Permit>> LockCommitsUnlessBlocked(const std::function<bool()> &is_blocked);
+	// Returns once DuckDB has written the checkpoint, or has begun to in the background. It is not saved yet.
 	std::optional<ErrorData> WaitForCheckpoint(ClientContext &context, CheckpointWait &wait,
-	                                           optional_ptr<Member> member);
-	// Requires `leader_lock`.
-	Attempt TryCheckpoint(ClientContext &context, CheckpointWait &wait);
+	                                           optional_ptr<Member> member,
+	                                           const std::shared_ptr<AutomaticClaim> &claim = nullptr);
+	// Requires the leader's permit, which guards the members of `group` and their results.
+	Attempt TryCheckpoint(ClientContext &context, CheckpointWait &wait, const std::shared_ptr<AutomaticClaim> &claim);
+	// Returns nothing if DuckDB's lock is taken. Calls `on_start` once it no longer needs the leader's permit, unless
+	// the group has members.
+	std::optional<ErrorData> TryWriteCheckpoint(ClientContext &context, Exclusion &exclusion,
+	                                            const std::function<void()> &on_start);
+	// Returns false, and leaves `exclusion` to the caller, if no thread has started.
+	bool TryStartInBackground(ClientContext &context, std::shared_ptr<Exclusion> &exclusion);
 
 	ReplayManager &manager;
 	AttachedDatabase &database;
 	const Writer &writer;
+	const CommitGate &gate;
 	RunningTransactions &running_transactions;
+	SavedSnapshot &saved_snapshot;
 	atomic<idx_t> replayed_index_bytes {0};
 	atomic<idx_t> logged_index_bytes {0};
-	atomic<bool> has_automatic_attempt {false};
-	// Held for an attempt and its checkpoint. It guards the members of `group` and their results.
-	std::timed_mutex leader_lock;
 
 public:
 	CheckpointGroup group;
+
+private:
+	// Its destructor waits for a task that uses the other members.
+	BackgroundTask background_task;
 };
 
 } // namespace pailfs

@@ -16,8 +16,9 @@
 namespace pailfs {
 
 WriterManager::WriterManager(AttachedDatabase &database, const Writer &writer)
-    : ReplayManager(database), writer(writer), running_transactions(writer),
-      checkpoints(*this, writer, running_transactions) {
+    : ReplayManager(database), writer(writer), gate(CallRust([&] { return start_commit_gate(writer); })),
+      running_transactions(*gate), saved_snapshot(*this, writer, *gate),
+      checkpoints(*this, writer, *gate, running_transactions, saved_snapshot) {
 }
 
 bool WriterManager::IsInternal() const {
@@ -57,14 +58,8 @@ Transaction &WriterManager::StartTransaction(ClientContext &context) {
 	}
 	TransactionCancellation::ThrowIfCancelled(context);
 	auto may_pass_alter = IsInsideTask() || (host_function_token.use_count() > 1 && IsAutocommitQuery(context));
-	std::optional<rust::Box<Permit>> permit;
-	optional_ptr<Transaction> started_transaction;
-	while (!started_transaction) {
-		permit.reset();
-		permit = CallRust([&] { return writer.enter_transaction(may_pass_alter); });
-		started_transaction = unlocked_syncs.TryStartTransaction(context);
-	}
-	auto &transaction = started_transaction->Cast<DuckTransaction>();
+	auto permit = CallRust([&] { return gate->enter_transaction(context.GetConnectionId(), may_pass_alter); });
+	auto &transaction = saved_snapshot.StartTransaction(context);
 	// This flag's only effect is to turn off DuckDB's automatic checkpoint.
 	transaction.SetIsCheckpointTransaction();
 	running_transactions.AddTransaction(context, transaction);
@@ -80,7 +75,7 @@ void WriterManager::RollbackChanges(DuckTransaction &transaction) {
 	// A commit writes a table's uncommitted name to the WAL, and only then detects its conflict with that RENAME.
 	std::optional<rust::Box<Permit>> permit;
 	if (!IsInternal() && transaction.catalog_version >= TRANSACTION_ID_START) {
-		permit = writer.lock_commits_for_rollback();
+		permit = gate->lock_commits_for_rollback();
 	}
 	ApplyRollback(*this, writer, transaction);
 }
@@ -95,6 +90,7 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 		RunningTransactions::Ending ending(running_transactions, duck_transaction);
 		error = is_internal || !has_changes ? ReplayManager::CommitTransaction(context, transaction)
 		                                    : CommitChanges(context, duck_transaction);
+		ending.is_committed = !error.HasError();
 	}
 	if (error.HasError()) {
 		row_conflicts.EndCommit(transaction_id, 0);
@@ -105,7 +101,7 @@ ErrorData WriterManager::CommitTransaction(ClientContext &context, Transaction &
 }
 
 ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &transaction) {
-	std::optional<rust::Box<Permit>> permit;
+	ChangeSummary changes {};
 	try {
 		CallRust([&] { writer.check_failure(); });
 		// The transaction is ending, so no cancellation, and no interrupt of one, can follow this check.
@@ -113,56 +109,100 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		// DuckDB does not count a `nextval` among the arguments of an EXECUTE as a write.
 		transaction.SetReadWrite();
 		row_conflicts.BeginCommit(transaction);
-		auto properties = transaction.GetUndoProperties();
-		if (properties.has_catalog_changes) {
-			MergeDependencies(transaction);
-		}
-		if (auto result = TryCommitByCheckpoint(context, transaction, properties)) {
+		auto wal = checkpoints.GetWalState();
+		changes = PrepareChanges(transaction, wal);
+		if (auto result = TryCommitByCheckpoint(context, transaction, changes, wal)) {
 			return *result;
 		}
-		permit = CallRust([&] { return writer.lock_commits(); });
-		ValidateCommit(transaction);
-		saved_sequences.AddUnsavedValues(transaction);
-		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction), EstimateLoggedIndexBytes(transaction));
 	} catch (std::exception &exception) {
-		permit.reset();
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	auto error = SaveCommit(
-	    writer, CommitPoint::WAL_APPEND, [&] { return ApplyCommit(*this, writer, context, transaction); },
-	    unlocked_syncs);
-	if (!error.HasError()) {
-		saved_sequences.RecordCommit();
+	return CommitToWal(context, transaction, changes.has_catalog_changes);
+}
+
+ChangeSummary WriterManager::PrepareChanges(DuckTransaction &transaction, const WalState &wal) {
+	ChangeSummary changes {};
+	auto properties = transaction.GetUndoProperties();
+	changes.has_catalog_changes = properties.has_catalog_changes;
+	if (changes.has_catalog_changes) {
+		MergeDependencies(transaction);
+		changes.has_unlisted_changes = RequiresCheckpoint(transaction);
+	}
+	// No size can change the route then.
+	if (changes.has_unlisted_changes || wal.is_unreliable) {
+		return changes;
+	}
+	auto ambiguous_updates = properties.has_updates ? ListAmbiguousUpdates(transaction) : vector<AmbiguousUpdate>();
+	changes.has_ambiguous_updates = !ambiguous_updates.empty();
+	if (!changes.has_catalog_changes) {
+		repeated_updates.RepeatUpdates(transaction, std::move(ambiguous_updates));
+	}
+	changes.wal_bytes = EstimateWalBytes(transaction);
+	changes.index_bytes = EstimateBulkIndexBytes(transaction) + EstimateLoggedIndexBytes(transaction);
+	return changes;
+}
+
+std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
+                                                              const ChangeSummary &changes, const WalState &wal) {
+	switch (choose_route(changes, wal)) {
+	case Route::Wal:
+		return std::nullopt;
+	case Route::PreferredCheckpoint:
+		return checkpoints.Commit(context, transaction, CheckpointReason::WalSize, changes.wal_bytes);
+	case Route::CheckpointAtLimit:
+		return checkpoints.CommitAtWalLimit(context, transaction, MaxValue(changes.wal_bytes, changes.index_bytes));
+	default:
+		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
+	}
+}
+
+ErrorData WriterManager::CommitToWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes) {
+	std::optional<rust::Box<Permit>> permit, start_permit;
+	try {
+		permit = CallRust([&] { return has_catalog_changes ? gate->lock_commits() : gate->lock_row_commits(); });
+		ValidateCommit(transaction);
+		saved_sequences.AddUnsavedValues(transaction);
+		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction), EstimateLoggedIndexBytes(transaction));
+		if (!has_catalog_changes && gate->should_share_group()) {
+			saved_snapshot.RetainSnapshot(context);
+		} else {
+			start_permit = CallRust([&] { return gate->block_starts(); });
+			saved_snapshot.ReleaseAnySnapshot();
+		}
+	} catch (std::exception &exception) {
+		auto is_refused = std::exchange(permit, std::nullopt).has_value();
+		RollbackChanges(transaction);
+		return is_refused ? ConfirmRefusal(ErrorData(exception)) : ErrorData(exception);
+	}
+	auto is_shared = !start_permit;
+	std::optional deferral = gate->defer_syncs();
+	if (auto error = ApplyCommit(*this, writer, context, transaction); error.HasError()) {
+		return error;
+	}
+	deferral.reset();
+	saved_sequences.RecordCommit();
+	gate->record_changes(is_shared ? GroupKind::SharedCommits : GroupKind::SingleCommit);
+	auto member = gate->join_group(context.GetConnectionId());
+	start_permit.reset();
+	permit.reset();
+	auto error = WaitForOutcome(*member);
+	if (is_shared && !error.HasError()) {
+		saved_snapshot.ReleaseSavedSnapshot();
 	}
 	return error;
 }
 
-std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
-                                                              const UndoBufferProperties &properties) {
-	if (checkpoints.group.has_unreliable_wal || (properties.has_catalog_changes && RequiresCheckpoint(transaction))) {
-		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
+ErrorData WriterManager::ConfirmRefusal(ErrorData error) {
+	try {
+		CallRust([&] { gate->wait_for_unsaved_group(); });
+		return error;
+	} catch (std::exception &exception) {
+		return ErrorData(exception);
 	}
-	auto ambiguous_updates = ListAmbiguousUpdates(transaction);
-	if (properties.has_catalog_changes && !ambiguous_updates.empty()) {
-		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
-	}
-	repeated_updates.RepeatUpdates(transaction, std::move(ambiguous_updates));
-	// A large commit would be uploaded twice through the WAL, and every reader would replay it.
-	auto wal_bytes = EstimateWalBytes(transaction);
-	// `wal_bytes` already includes the entries of unique indexes.
-	auto replayed_bytes =
-	    MaxValue(wal_bytes, EstimateBulkIndexBytes(transaction) + EstimateLoggedIndexBytes(transaction));
-	if (checkpoints.ExceedsWalLimit(replayed_bytes)) {
-		return checkpoints.CommitAtWalLimit(context, transaction, replayed_bytes);
-	}
-	if (wal_bytes > GetCheckpointThreshold(db)) {
-		return checkpoints.Commit(context, transaction, CheckpointReason::WalSize, wal_bytes);
-	}
-	return std::nullopt;
 }
 
-// DuckDB calls this under its transaction lock, once a commit is saved and before any transaction can see it.
+// DuckDB calls this under its transaction lock, once it has applied a commit and before any transaction can see it.
 void WriterManager::OnCommitCheckpointDecision(const CheckpointDecision &, DuckTransaction &transaction) {
 	checkpoints.group.RecordCommit(transaction);
 	if (transaction.ChangesMade() && !IsReplaying()) {
@@ -173,23 +213,16 @@ void WriterManager::OnCommitCheckpointDecision(const CheckpointDecision &, DuckT
 void WriterManager::Checkpoint(ClientContext &context, bool force) {
 	CallRust([&] { writer.check_failure(); });
 	auto own_transaction = Transaction::TryGet(context, db);
-	if (!own_transaction && checkpoints.RunStatement(context, force)) {
-		return;
-	}
-	auto is_blocked = [&] {
-		auto own_id = own_transaction->Cast<DuckTransaction>().GetTransactionId();
-		return !running_transactions.FindBlockers({own_id}, 0).empty();
+	// DuckDB checks the connection's own transaction, and refuses if another has the lock.
+	auto run_stock_checkpoint = [&] {
+		auto vacuum_key = SharedVacuumLock();
+		ReplayManager::Checkpoint(context, force);
 	};
-	auto permit = own_transaction ? checkpoints.LockCommitsUnlessBlocked(is_blocked) : std::nullopt;
-	if (!permit) {
+	if (own_transaction ? !checkpoints.RunInTransaction(own_transaction->Cast<DuckTransaction>(), run_stock_checkpoint)
+	                    : !checkpoints.RunStatement(context, force)) {
 		throw TransactionException("Cannot CHECKPOINT: there are other write transactions active, or older snapshots. "
 		                           "Try using FORCE CHECKPOINT to wait until they are finished");
 	}
-	// DuckDB checks the connection's own transaction, and refuses if another has the lock.
-	auto vacuum_key = SharedVacuumLock();
-	CheckpointScope scope;
-	ReplayManager::Checkpoint(context, force);
-	retained_columns.ReleaseColumns();
 }
 
 } // namespace pailfs

@@ -1,11 +1,11 @@
 // A writer's transactions. It replaces DuckDB's automatic checkpoint, which never runs while commits overlap, and
-// which can report success for a commit that it has not saved.
+// which can report success for a commit that it has not saved. `pailfs_duckdb::writer::commit` makes the decisions.
 //
 // Invariants:
 // - A commit that succeeds has synced its WAL entries, or the header of a checkpoint that contains it.
 // - A catalog change outside the allowlist never reaches the WAL: it commits by a checkpoint, or fails.
 //   The same holds for a commit that would exceed the WAL's limit.
-// - No transaction starts, and no other commits, between a commit without the WAL and the end of its checkpoint.
+// - No transaction starts, and no other commits, between a commit without the WAL and the sync of its checkpoint.
 // - After a failed checkpoint the writer has failed, so no later commit builds on an unsaved one.
 //
 // Reproduction: journal/duckdb-faults/commit_is_lost_after_failed_sync.py
@@ -18,7 +18,6 @@
 #include "writer/row_conflicts.hpp"
 #include "writer/sequence_values.hpp"
 #include "writer/shared_checkpoints.hpp"
-#include "writer/unlocked_syncs.hpp"
 
 namespace pailfs {
 
@@ -37,8 +36,13 @@ public:
 	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
 		return checkpoints.WaitBeforeAlter(transaction, is_destructive);
 	}
+	void StopBackgroundCheckpoints() {
+		checkpoints.StopBackgroundCheckpoints();
+	}
 
 	const Writer &writer;
+	// Its destructor waits for the last sync.
+	const rust::Box<CommitGate> gate;
 	CollatedKeys collated_keys;
 	IndexBuilds index_builds;
 	// Each running ALTER that HasHostFunction owns a further reference.
@@ -51,10 +55,15 @@ protected:
 private:
 	// Whether the transactions of this thread are those of a recovery or a checkpoint.
 	bool IsInternal() const;
+	// Lists the changes of `transaction` that decide its route, and completes those that a replay would omit.
+	ChangeSummary PrepareChanges(DuckTransaction &transaction, const WalState &wal);
 	// Throws only if `transaction` is still running.
 	std::optional<ErrorData> TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
-	                                               const UndoBufferProperties &properties);
+	                                               const ChangeSummary &changes, const WalState &wal);
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
+	ErrorData CommitToWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes);
+	// `error` can name a key of an unsaved commit. Returns it once that is saved, or else the writer's failure.
+	ErrorData ConfirmRefusal(ErrorData error);
 	void RollbackChanges(DuckTransaction &transaction);
 
 	// EstimateIndexBytes before the recovery.
@@ -63,8 +72,8 @@ private:
 	RunningTransactions running_transactions;
 	RowConflicts row_conflicts;
 	SavedSequences saved_sequences;
+	SavedSnapshot saved_snapshot;
 	SharedCheckpoints checkpoints;
-	UnlockedSyncs unlocked_syncs {*this};
 };
 
 } // namespace pailfs

@@ -9,8 +9,7 @@
 //!   which would fence.
 
 mod acquisition;
-mod checkpoint_gate;
-mod checkpoint_wait;
+pub mod commit;
 mod confirmation;
 mod idle_results;
 mod merge_plan;
@@ -18,7 +17,6 @@ mod registry;
 mod rewritten_blocks;
 mod verified_files;
 mod wal_allowlist;
-mod wal_limit;
 
 use std::sync::Arc;
 
@@ -26,10 +24,7 @@ use pailfs_client::protocol::{FileInfo, Request, ScannedFile};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
 
 use self::acquisition::open_writer_session;
-pub use self::checkpoint_gate::{CheckpointGate, Permit};
-pub use self::checkpoint_wait::{
-    Blocker, CheckpointReason, CheckpointWait, count_thresholds, should_wait_before_alter,
-};
+use self::commit::FailureState;
 use self::confirmation::Confirmation;
 pub use self::idle_results::{
     IDLE_RESULT_TIMEOUT, get_max_result_bytes, get_result_completion_timeout_seconds,
@@ -40,7 +35,6 @@ use self::registry::Registration;
 pub use self::rewritten_blocks::RewrittenBlocks;
 pub use self::verified_files::{OpenReplica, VerifiedFiles};
 pub use self::wal_allowlist::{EntryDescription, EntryKind, is_allowed_in_wal};
-pub use self::wal_limit::{CheckpointStatus, LimitedCommit, get_default_wal_limit};
 use crate::AttachOptions;
 use crate::file_names::{
     CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,
@@ -143,6 +137,20 @@ impl Writer {
             return Err(Error::new(ErrorKind::InvalidArgument, message));
         }
         Ok(format!("{}{suffix}", self.database))
+    }
+}
+
+impl FailureState for Writer {
+    fn check_failure(&self) -> Result<()> {
+        self.session.check_failure()
+    }
+
+    fn record_failure(&self, error: Error) -> Error {
+        self.session.record_failure(error)
+    }
+
+    fn is_inherited(&self) -> bool {
+        self.session.is_inherited()
     }
 }
 

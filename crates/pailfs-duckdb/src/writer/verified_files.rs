@@ -10,7 +10,7 @@ use pailfs_client::{Error, Result};
 use crate::files::{DatabaseFiles, File};
 
 /// The offsets of the two database headers, which checkpoints write in turn.
-const HEADER_OFFSETS: [u64; 2] = [4096, 8192];
+pub(super) const HEADER_OFFSETS: [u64; 2] = [4096, 8192];
 
 /// Opens the given files read-only, and closes them again.
 pub type OpenReplica = Box<dyn Fn(Arc<dyn DatabaseFiles>) -> Result<()> + Send + Sync>;
@@ -87,10 +87,6 @@ impl File for VerifiedFile {
 
     fn sync(&self) -> Result<()> {
         self.file.sync()
-    }
-
-    fn flush(&self) -> Result<()> {
-        self.file.flush()
     }
 }
 

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use pailfs_client::{Error, ErrorKind, Result};
 
-use super::checkpoint_gate::{CheckpointGate, Permit};
+use super::gate::{CommitGate, Permit};
+use super::machine::Pause;
 use super::wal_limit::LimitedCommit;
 
 /// An optional checkpoint waits this long for a write transaction, for each `checkpoint_threshold`
@@ -94,7 +95,7 @@ pub fn should_wait_before_alter(is_rename: bool, has_catalog_changes: bool) -> b
 
 /// One caller's wait for a checkpoint. It ends its pause when it is dropped.
 pub struct CheckpointWait {
-    gate: Arc<CheckpointGate>,
+    gate: Arc<CommitGate>,
     reason: CheckpointReason,
     started_at: Instant,
     seen_end_count: u64,
@@ -103,7 +104,7 @@ pub struct CheckpointWait {
 
 impl CheckpointWait {
     /// Starts a wait, without a pause.
-    pub fn new(gate: Arc<CheckpointGate>, reason: CheckpointReason) -> Self {
+    pub fn new(gate: Arc<CommitGate>, reason: CheckpointReason) -> Self {
         Self { gate, reason, started_at: Instant::now(), seen_end_count: 0, pause: None }
     }
 
@@ -133,19 +134,20 @@ impl CheckpointWait {
 
     /// Delays new transactions until the next retry decides otherwise, or the wait is dropped.
     pub fn start_pause(&mut self) {
-        self.pause = Some(self.gate.pause_starts());
+        self.pause = Some(self.gate.pause_starts(Pause::All));
     }
 
     /// Replaces the pause by one for an executing `ALTER`, which DuckDB's tasks pass.
     pub fn pause_clients(&mut self) {
-        self.pause = Some(self.gate.pause_clients());
+        self.pause = Some(self.gate.pause_starts(Pause::Clients));
     }
 
     /// Gives the pause, if any, a timeout until the next retry. A gap in it would admit new
     /// blockers, such as the repetition of a cancelled transaction.
     pub fn limit_pause(&mut self) {
         if self.pause.is_some() {
-            self.pause = Some(self.gate.pause_starts_for(ROLLBACK_PAUSE_TIMEOUT));
+            let deadline = Instant::now() + ROLLBACK_PAUSE_TIMEOUT;
+            self.pause = Some(self.gate.pause_starts(Pause::Until(deadline)));
         }
     }
 
@@ -222,6 +224,7 @@ mod tests {
     use Decision::{GiveUp, PauseAndRetry, Retry};
 
     use super::*;
+    use crate::writer::commit::simulation::Store;
 
     fn create_writer(age_seconds: f64) -> Blocker {
         Blocker { age: Duration::from_secs_f64(age_seconds), ..Blocker::default() }
@@ -282,10 +285,12 @@ mod tests {
 
     #[test]
     fn pauses_until_the_blocker_is_old() {
-        let mut wait = CheckpointWait::new(CheckpointGate::new(|_| Ok(())), CatalogChange);
+        let gate = CommitGate::start(Store::default().open_files(), |_| Ok(())).unwrap();
+        let mut wait = CheckpointWait::new(gate.clone(), CatalogChange);
         for (age_seconds, expected) in [(0.0, true), (600.0, false)] {
             assert_eq!(wait.wait_for_retry(&[create_writer(age_seconds)]), Ok(true));
             assert_eq!(wait.pause.is_some(), expected);
         }
+        gate.stop();
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Every replica keeps the WAL's index entries and updates in memory. Below the limit, a checkpoint
 //! that cannot start is postponed. A commit that would exceed it needs a checkpoint instead, and
-//! cancels the transactions that keep blocking one.
+//! cancels the transactions that keep blocking one. Their grace period counts from the first commit
+//! at the limit since the last checkpoint, so it also ends if each commit is interrupted earlier.
 
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ pub struct LimitedCommit {
     pub limit_bytes: u64,
     /// Whether the commit alone exceeds `checkpoint_threshold`.
     pub is_large: bool,
+    /// The time from the first commit at the limit to this one.
+    pub earlier_wait: Duration,
 }
 
 impl LimitedCommit {
@@ -51,16 +54,23 @@ impl LimitedCommit {
         self.get_grace_period().max(minimum)
     }
 
+    /// Whether commits have waited for `blocker` for its timeout and a further `extra_duration`.
+    fn has_timed_out(self, waited: Duration, blocker: &Blocker, extra_duration: Duration) -> bool {
+        let blocked_duration = (self.earlier_wait + waited).min(blocker.age).max(waited);
+        blocked_duration >= self.get_blocker_timeout(blocker) + extra_duration
+    }
+
     /// Whether new transactions wait whatever the age of the blockers, which they would join.
     pub(super) fn should_pause(self, waited: Duration) -> bool {
-        waited + GRACE_PERIOD >= self.get_grace_period()
+        self.earlier_wait + waited + GRACE_PERIOD >= self.get_grace_period()
     }
 
     /// Returns the error for the transaction of `blocker`, if the commit cancels it after `waited`.
     pub(super) fn find_cancellation(self, waited: Duration, blocker: &Blocker) -> Option<Error> {
         let has_expired =
             blocker.is_between_statements && blocker.idle_duration >= MAX_IDLE_DURATION;
-        let is_too_old = blocker.age >= GRACE_PERIOD && waited >= self.get_blocker_timeout(blocker);
+        let is_too_old =
+            blocker.age >= GRACE_PERIOD && self.has_timed_out(waited, blocker, Duration::ZERO);
         (!blocker.is_ending && (has_expired || is_too_old)).then(|| {
             let message = format!(
                 "{} was cancelled, and none of its changes is saved, because it prevented a checkpoint \
@@ -76,8 +86,9 @@ impl LimitedCommit {
 
     /// Returns the commit's own error, if `blocker` has not ended although it has been cancelled.
     pub(super) fn find_refusal(self, waited: Duration, blocker: &Blocker) -> Option<Error> {
-        let is_timed_out = waited >= self.get_blocker_timeout(blocker) + CANCELLATION_TIMEOUT;
-        (is_timed_out && blocker.age >= CANCELLATION_TIMEOUT).then(|| {
+        let is_timed_out = self.has_timed_out(waited, blocker, CANCELLATION_TIMEOUT);
+        // This commit may be the one that has cancelled it.
+        (is_timed_out && blocker.age.min(waited) >= CANCELLATION_TIMEOUT).then(|| {
             let message = format!(
                 "this commit would exceed the WAL's limit of {}, and {} prevents a checkpoint, and has \
                  not stopped since its cancellation. End it, or raise pailfs_max_wal_size, and repeat \
@@ -151,7 +162,8 @@ fn format_bytes(bytes: u64) -> String {
 mod tests {
     use super::*;
 
-    const SMALL_COMMIT: LimitedCommit = LimitedCommit { limit_bytes: 64 << 20, is_large: false };
+    const SMALL_COMMIT: LimitedCommit =
+        LimitedCommit { limit_bytes: 64 << 20, is_large: false, earlier_wait: Duration::ZERO };
     const LARGE_COMMIT: LimitedCommit = LimitedCommit { is_large: true, ..SMALL_COMMIT };
 
     fn create_statement(age_seconds: u64) -> Blocker {
@@ -197,6 +209,16 @@ mod tests {
             let error = commit.find_cancellation(Duration::from_secs(seconds), &blocker);
             assert_eq!(error.is_some(), expected, "{commit:?} after {seconds} s: {blocker:?}");
         }
+    }
+
+    #[test]
+    fn counts_the_waits_of_earlier_commits_since_the_start_of_the_blocker() {
+        let commit = LimitedCommit { earlier_wait: Duration::from_secs(100), ..SMALL_COMMIT };
+        let is_cancelled = |age| commit.find_cancellation(Duration::ZERO, &create_change(age));
+        assert_eq!([29, 30].map(|age| is_cancelled(age).is_some()), [false, true]);
+        let is_refused =
+            |seconds| commit.find_refusal(Duration::from_secs(seconds), &create_change(600));
+        assert_eq!([9, 10].map(|seconds| is_refused(seconds).is_some()), [false, true]);
     }
 
     #[test]

@@ -1,0 +1,414 @@
+//! Makes a writer's threads wait for the transitions of [`Machine`], and runs the syncs of its groups.
+//!
+//! The syncs have a thread of their own, so that any member can leave a group without ending it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use pailfs_client::{Error, ErrorKind, InterruptCheck, Result};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::machine::{Access, Duty, GroupKind, Machine, Membership, Pause, SyncStep};
+use super::{DeferredSyncs, Outcome};
+
+/// An interrupt does not notify a condition variable, so each wait looks for one this often.
+const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The commit path of one writer. Each wait fails once the writer has failed.
+pub struct CommitGate {
+    state: Mutex<State>,
+    starts_unblocked: Condvar,
+    /// For the checkpoints: a transaction has started or ended, or a duty is free.
+    blockers_changed: Condvar,
+    group_ended: Condvar,
+    sync_step_changed: Condvar,
+    files: Arc<DeferredSyncs>,
+    check_interrupt: InterruptCheck,
+}
+
+struct State {
+    machine: Machine,
+    /// One for each waiting ticket, so that a release of the permit wakes only its next holder.
+    ticket_signals: HashMap<u64, Arc<Condvar>>,
+    /// What the sync thread is waiting for.
+    sync_step: SyncStep,
+    /// `None` once the thread must end.
+    sync_thread: Option<JoinHandle<()>>,
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Start,
+    Pause(Pause),
+    Duty(Duty),
+    Commit { ticket: u64, requested_at: Instant },
+}
+
+/// Holds its part of the gate until it is dropped.
+pub struct Permit {
+    gate: Arc<CommitGate>,
+    role: Role,
+}
+
+/// A commit that is applied in memory, and that the sync of its group will save.
+pub struct GroupMember {
+    gate: Arc<CommitGate>,
+    /// `None` once it has left the group.
+    membership: Option<Membership>,
+}
+
+impl CommitGate {
+    /// Creates an open gate, and starts its thread. [`Self::stop`] must follow.
+    pub fn start(files: Arc<DeferredSyncs>, check_interrupt: InterruptCheck) -> Result<Arc<Self>> {
+        let state = State {
+            machine: Machine::default(),
+            ticket_signals: HashMap::new(),
+            sync_step: SyncStep::Wait,
+            sync_thread: None,
+        };
+        let gate = Arc::new(Self {
+            state: Mutex::new(state),
+            starts_unblocked: Condvar::new(),
+            blockers_changed: Condvar::new(),
+            group_ended: Condvar::new(),
+            sync_step_changed: Condvar::new(),
+            files,
+            check_interrupt,
+        });
+        let (mut state, own_gate) = (gate.state.lock(), gate.clone());
+        let thread = std::thread::Builder::new().name("pailfs-commit".into());
+        state.sync_thread =
+            Some(thread.spawn(move || own_gate.save_groups()).map_err(|error| {
+                Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
+            })?);
+        drop(state);
+        Ok(gate)
+    }
+
+    /// Waits for the outcome of the last group, and ends the thread. An interrupt ends the writer.
+    pub fn stop(&self) {
+        if self.files.failure.is_inherited() {
+            return;
+        }
+        if self.wait_for_unsaved_group().is_err() {
+            self.end_writer();
+        }
+        let thread = self.state.lock().sync_thread.take();
+        self.sync_step_changed.notify_one();
+        thread.map(JoinHandle::join);
+    }
+
+    fn save_groups(&self) {
+        let mut state = self.state.lock();
+        while state.sync_thread.is_some() || state.machine.has_pending_group() {
+            state.sync_step = state.machine.poll_sync(Instant::now());
+            match state.sync_step {
+                SyncStep::Wait => self.sync_step_changed.wait(&mut state),
+                SyncStep::WaitUntil(deadline) => {
+                    self.sync_step_changed.wait_until(&mut state, deadline);
+                }
+                SyncStep::Sync => {
+                    let outcome = MutexGuard::unlocked(&mut state, || self.files.save_changes());
+                    state.machine.record_outcome(outcome, Instant::now());
+                    self.wake_next_threads(&state);
+                    self.starts_unblocked.notify_all();
+                    self.group_ended.notify_all();
+                }
+            }
+        }
+    }
+
+    /// Wakes the next holder of the permit, and the sync thread, if either can continue earlier.
+    fn wake_next_threads(&self, state: &State) {
+        let ticket = state.machine.find_next_holder();
+        ticket
+            .and_then(|ticket| state.ticket_signals.get(&ticket))
+            .map(|signal| signal.notify_one());
+        let is_earlier = match (state.machine.get_sync_step(Instant::now()), state.sync_step) {
+            (SyncStep::Wait, _) => false,
+            (SyncStep::WaitUntil(new), SyncStep::WaitUntil(old)) => new < old,
+            _ => true,
+        };
+        if is_earlier {
+            self.sync_step_changed.notify_one();
+        }
+    }
+
+    /// Has no effect in a forked child.
+    fn update_machine(&self, update: impl FnOnce(&mut State)) {
+        if !self.files.failure.is_inherited() {
+            let mut state = self.state.lock();
+            update(&mut state);
+            self.wake_next_threads(&state);
+        }
+    }
+
+    fn check_failure(&self) -> Result<()> {
+        self.files.failure.check_failure()
+    }
+
+    fn end_writer(&self) -> Error {
+        let message = "a write was interrupted, so the writer must be opened again";
+        self.files.failure.record_failure(Error::new(ErrorKind::Storage, message))
+    }
+
+    /// Returns the first result of `poll`, which is called after each notification of `signal`.
+    fn wait_until<T>(
+        &self,
+        state: &mut MutexGuard<State>,
+        signal: &Condvar,
+        check_interrupt: InterruptCheck,
+        mut poll: impl FnMut(&mut Machine) -> Option<T>,
+    ) -> Result<T> {
+        let started_at = Instant::now();
+        loop {
+            if let Some(result) = poll(&mut state.machine) {
+                return Ok(result);
+            }
+            signal.wait_for(state, INTERRUPT_CHECK_INTERVAL);
+            if let Some(result) = poll(&mut state.machine) {
+                return Ok(result);
+            }
+            MutexGuard::unlocked(state, || check_interrupt(started_at.elapsed()))?;
+        }
+    }
+
+    fn create_permit(self: &Arc<Self>, role: Role) -> Permit {
+        Permit { gate: self.clone(), role }
+    }
+
+    /// Waits for the end of every pause that applies to the caller. The permit must last until the
+    /// transaction has its snapshot.
+    pub fn enter_transaction(
+        self: &Arc<Self>,
+        connection_id: u64,
+        is_inside_task: bool,
+    ) -> Result<Permit> {
+        self.check_failure()?;
+        let mut state = self.state.lock();
+        let request = state.machine.request_start(connection_id, is_inside_task);
+        let try_start =
+            |machine: &mut Machine| machine.try_start(&request, Instant::now()).then_some(());
+        self.wait_until(&mut state, &self.starts_unblocked, self.check_interrupt, try_start)
+            .inspect_err(|_| state.machine.cancel_start())?;
+        drop(state);
+        let permit = self.create_permit(Role::Start);
+        // A commit can have failed during the wait, and is still in memory.
+        self.check_failure().map(|()| permit)
+    }
+
+    /// `is_refused` if the transaction was a writing one, and has saved nothing.
+    pub fn record_transaction_end(&self, connection_id: u64, is_refused: bool) {
+        self.update_machine(|state| {
+            state.machine.end_transaction(connection_id, is_refused);
+            self.blockers_changed.notify_all();
+        });
+    }
+
+    /// Waits briefly unless a transaction has ended since the call that set `seen_count`.
+    /// `waited` is the duration of the caller's whole wait.
+    pub(super) fn wait_for_transaction_end(
+        &self,
+        seen_count: &mut u64,
+        waited: Duration,
+    ) -> Result<()> {
+        let mut state = self.state.lock();
+        let is_unchanged =
+            |state: &mut State| state.machine.count_ended_transactions() == *seen_count;
+        self.blockers_changed.wait_while_for(&mut state, is_unchanged, INTERRUPT_CHECK_INTERVAL);
+        *seen_count = state.machine.count_ended_transactions();
+        drop(state);
+        (self.check_interrupt)(waited)
+    }
+
+    pub(super) fn pause_starts(self: &Arc<Self>, pause: Pause) -> Permit {
+        self.update_machine(|state| state.machine.add_pause(pause));
+        self.create_permit(Role::Pause(pause))
+    }
+
+    /// Delays new transactions, and waits until those that have entered have their snapshots.
+    pub fn block_starts(self: &Arc<Self>) -> Result<Permit> {
+        self.check_failure()?;
+        let pause = self.pause_starts(Pause::All);
+        let poll = |machine: &mut Machine| (!machine.has_unfinished_start()).then_some(());
+        self.wait_until(
+            &mut self.state.lock(),
+            &self.blockers_changed,
+            self.check_interrupt,
+            poll,
+        )?;
+        Ok(pause)
+    }
+
+    /// Joins the queue for the commit permit. [`Permit::poll_grant`] tells when it is granted.
+    pub fn request_permit(self: &Arc<Self>, access: Access) -> Result<Permit> {
+        self.check_failure().map(|()| self.create_ticket(access))
+    }
+
+    fn create_ticket(self: &Arc<Self>, access: Access) -> Permit {
+        let ticket = self.state.lock().machine.request_permit(access);
+        self.create_permit(Role::Commit { ticket, requested_at: Instant::now() })
+    }
+
+    /// Returns the commit permit.
+    pub fn lock_commits(self: &Arc<Self>, access: Access) -> Result<Permit> {
+        let permit = self.request_permit(access)?;
+        while !permit.poll_grant()? {}
+        Ok(permit)
+    }
+
+    /// Returns the commit permit, except in a forked child. It ignores interrupts and failures,
+    /// after which a transaction must still roll back.
+    pub fn lock_commits_for_rollback(self: &Arc<Self>) -> Option<Permit> {
+        let permit =
+            (!self.files.failure.is_inherited()).then(|| self.create_ticket(Access::Rollback))?;
+        while !permit.wait_for_grant() {}
+        Some(permit)
+    }
+
+    /// Makes the caller the one thread that attempts a checkpoint. Unless it `must_wait`, it gives
+    /// up after a short time.
+    pub fn lead_checkpoint(self: &Arc<Self>, must_wait: bool) -> Option<Permit> {
+        let (mut state, deadline) = (self.state.lock(), Instant::now() + INTERRUPT_CHECK_INTERVAL);
+        while !state.machine.try_take_duty(Duty::CheckpointLeader) {
+            if !must_wait && Instant::now() >= deadline {
+                return None;
+            }
+            self.blockers_changed.wait_for(&mut state, INTERRUPT_CHECK_INTERVAL);
+        }
+        Some(self.create_permit(Role::Duty(Duty::CheckpointLeader)))
+    }
+
+    /// Returns `None` while another thread waits for an automatic checkpoint, or runs it.
+    pub fn claim_automatic_checkpoint(self: &Arc<Self>) -> Option<Permit> {
+        self.check_failure().ok()?;
+        let is_claimed = self.state.lock().machine.try_take_duty(Duty::AutomaticCheckpoint);
+        is_claimed.then(|| self.create_permit(Role::Duty(Duty::AutomaticCheckpoint)))
+    }
+
+    /// Returns how long ago a commit has first reached `limit_bytes` since the last checkpoint.
+    pub fn record_reached_limit(&self, limit_bytes: u64) -> Duration {
+        self.state.lock().machine.record_reached_limit(limit_bytes, Instant::now()).elapsed()
+    }
+
+    /// Whether the holder of [`Access::Rows`] applies its commit as [`GroupKind::SharedCommits`].
+    pub fn should_share_group(&self) -> bool {
+        self.state.lock().machine.should_share_group(Instant::now())
+    }
+
+    /// Adds what the holder of the commit permit has applied to the unsaved group.
+    pub fn record_changes(&self, kind: GroupKind) {
+        self.state.lock().machine.record_changes(kind);
+    }
+
+    /// Follows [`Self::record_changes`] under the same permit.
+    pub fn join_group(self: &Arc<Self>, connection_id: u64) -> GroupMember {
+        let membership = self.state.lock().machine.add_member(connection_id, Instant::now());
+        GroupMember { gate: self.clone(), membership: Some(membership) }
+    }
+
+    /// Returns how many commits, schema changes and checkpoints wait for the commit permit.
+    pub fn count_queued_commits(&self) -> usize {
+        self.state.lock().machine.count_queued_tickets()
+    }
+
+    /// Returns the id of the first group that is not saved.
+    pub fn get_unsaved_group_id(&self) -> u64 {
+        self.state.lock().machine.get_group_id()
+    }
+
+    /// Waits until the commits that have joined a group are saved.
+    pub fn wait_for_unsaved_group(&self) -> Result<()> {
+        self.check_failure()?;
+        let mut state = self.state.lock();
+        let group_id = state.machine.get_group_id();
+        let poll = |machine: &mut Machine| {
+            (machine.get_group_id() > group_id || !machine.has_pending_group()).then_some(())
+        };
+        self.wait_until(&mut state, &self.group_ended, self.check_interrupt, poll)?;
+        drop(state);
+        self.check_failure()
+    }
+}
+
+impl Permit {
+    /// Waits briefly unless this permit is granted, and returns whether it was.
+    pub fn poll_grant(&self) -> Result<bool> {
+        let is_granted = self.wait_for_grant();
+        if let (Role::Commit { requested_at, .. }, false) = (self.role, is_granted) {
+            (self.gate.check_interrupt)(requested_at.elapsed())?;
+        }
+        self.gate.check_failure().map(|()| is_granted)
+    }
+
+    fn wait_for_grant(&self) -> bool {
+        let Role::Commit { ticket, .. } = self.role else { return true };
+        let mut state = self.gate.state.lock();
+        if !state.machine.try_grant(ticket) {
+            self.gate.wake_next_threads(&state);
+            let signal = state.ticket_signals.entry(ticket).or_default().clone();
+            signal.wait_for(&mut state, INTERRUPT_CHECK_INTERVAL);
+        }
+        state.machine.try_grant(ticket)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let gate = &self.gate;
+        gate.update_machine(|state| match self.role {
+            Role::Start => {
+                state.machine.finish_start();
+                gate.blockers_changed.notify_all();
+            }
+            Role::Pause(pause) => {
+                state.machine.remove_pause(pause);
+                gate.starts_unblocked.notify_all();
+            }
+            Role::Duty(duty) => {
+                state.machine.release_duty(duty);
+                gate.blockers_changed.notify_all();
+            }
+            Role::Commit { ticket, .. } => {
+                state.machine.release_ticket(ticket);
+                state.ticket_signals.remove(&ticket);
+            }
+        });
+    }
+}
+
+impl GroupMember {
+    /// Waits for the outcome, once. After an interrupt, the member leaves its group. That ends the
+    /// writer only if no other connection waits for it.
+    pub fn wait_for_outcome(&mut self) -> Outcome {
+        let (gate, membership) = (&self.gate, self.membership.as_ref().expect("it has not left"));
+        let mut state = gate.state.lock();
+        let poll = |machine: &mut Machine| machine.find_outcome(membership.group_id);
+        let result = gate.wait_until(&mut state, &gate.group_ended, gate.check_interrupt, poll);
+        if let Some(outcome) = result.ok().or_else(|| poll(&mut state.machine)) {
+            return outcome;
+        }
+        state.machine.remove_member(membership, Instant::now());
+        gate.wake_next_threads(&state);
+        let has_waiters = state.machine.has_waiters();
+        drop(state);
+        self.membership = None;
+        let message = "the commit was interrupted while it waited for the store";
+        Outcome::Unknown(if has_waiters {
+            Error::new(ErrorKind::Storage, message)
+        } else {
+            gate.end_writer()
+        })
+    }
+}
+
+impl Drop for GroupMember {
+    fn drop(&mut self) {
+        if let Some(membership) = &self.membership {
+            self.gate
+                .update_machine(|state| state.machine.remove_member(membership, Instant::now()));
+        }
+    }
+}

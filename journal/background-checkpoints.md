@@ -1,0 +1,1 @@
+# Checkpoints in one version, and in the background

@@ -1,0 +1,125 @@
+"""An automatic checkpoint runs after its commit has returned, and is one version."""
+
+import subprocess
+import sys
+import textwrap
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import duckdb
+import pytest
+
+from e2e.commands import get_status as get_volume_status
+from e2e.commands import run_successfully
+from extension.attachments import (
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    kill_process,
+)
+from testkit.mount import REPOSITORY_ROOT
+
+COMMITS = {"client": "writer", "method": "PUT", "key_contains": "manifest"}
+ROW_COUNT = 300_000
+SCHEMA = f"CREATE TABLE items AS SELECT range AS id, hash(range) AS value FROM range({ROW_COUNT})"
+# Its checkpoint moves the remaining rows, and frees the blocks of the others.
+DELETE = f"SET wal_autocheckpoint_entries = 1; DELETE FROM items WHERE id < {ROW_COUNT // 2}"
+SUMMARY = "SELECT min(id), max(id), count(*), bool_and(value = hash(id)) FROM db.items"
+AFTER_DELETE = (ROW_COUNT // 2, ROW_COUNT - 1, ROW_COUNT // 2, True)
+# Its checkpoint rewrites 2.4 MB.
+UPDATE = "SET wal_autocheckpoint_entries = 1; UPDATE items SET value = 0 WHERE id % 130_000 = 1"
+COUNT_ZEROS = "SELECT count(*) FROM db.items WHERE value = 0 AND id > 0"
+SLOW_CHECKPOINT = "SET debug_checkpoint_sleep_ms = 1000"
+
+
+def has_wal(url):
+    return any(size > 0 for name, size in get_volume_status(url)["files"].items() if ".wal" in name)
+
+
+@pytest.mark.parametrize("fault", [None, "takeover", "daemon_kill"])
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        (
+            f"DELETE FROM items WHERE id = {ROW_COUNT // 2}",
+            (ROW_COUNT // 2 + 1, ROW_COUNT - 1, ROW_COUNT // 2 - 1, True),
+        ),
+        (
+            f"INSERT INTO items SELECT range, hash(range) FROM range({ROW_COUNT}, {2 * ROW_COUNT})",
+            (ROW_COUNT // 2, 2 * ROW_COUNT - 1, ROW_COUNT * 3 // 2, True),
+        ),
+    ],
+    ids=["moved_row", "freed_blocks"],
+)
+def test_change_beside_the_upload_of_a_checkpoint_is_saved_only_after_it(
+    store, url, attach, change, expected, fault
+):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
+    daemon_pid = get_status(writer)["daemon"]["pid"]
+    writer.execute(f"{SLOW_CHECKPOINT}; {DELETE}")
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", **COMMITS) as rule:
+        commit = pool.submit(writer.execute, f"BEGIN; {change}; COMMIT")
+        rule.wait_until_triggered()
+        wait([commit], 0.5)
+        if fault == "daemon_kill":
+            kill_process(daemon_pid)
+        if fault:
+            attach("successor", writer=True)
+    is_saved = commit.exception() is None
+    assert is_saved == (fault is None)
+    assert fetch_row(attach("reader"), SUMMARY) == (expected if is_saved else AFTER_DELETE)
+    run_successfully("verify", url)
+
+
+def test_commit_and_queries_return_while_the_store_holds_the_checkpoint(store, url, attach):
+    attach("creator", writer=True).execute(SCHEMA).close()
+    writer = attach("writer", writer=True)
+    # A commit of this size travels inside the manifest, and the checkpoint's blocks do not.
+    uploads = {"client": "writer", "method": "PUT", "key_contains": "logs/"}
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", **uploads):
+        pool.submit(writer.execute, UPDATE).result(60)
+        assert pool.submit(fetch_row, writer, COUNT_ZEROS).result(60) == (3,)
+        assert fetch_row(attach("reader"), COUNT_ZEROS) == (3,)
+        checkpoint = pool.submit(writer.execute, "CHECKPOINT")
+        assert wait([checkpoint], 0.5).not_done
+    checkpoint.result()
+    writer.close()
+    assert not has_wal(url)
+
+
+@pytest.mark.parametrize("statement", [None, "USE memory; DETACH db"], ids=["close", "detach"])
+def test_close_waits_for_the_checkpoint(url, attach, statement):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; {SLOW_CHECKPOINT}; {DELETE}")
+    writer.execute(statement) if statement else writer.close()
+    assert not has_wal(url)
+    assert fetch_row(attach("successor", writer=True), SUMMARY) == AFTER_DELETE
+
+
+def test_failed_checkpoint_ends_the_writer_and_keeps_its_commit(attach):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
+    writer.execute(f"SET debug_checkpoint_abort = 'before_truncate'; {DELETE}")
+    with pytest.raises(duckdb.Error, match="Checkpoint aborted"):
+        writer.execute("DELETE FROM items")
+    assert fetch_row(attach("successor", writer=True), SUMMARY) == AFTER_DELETE
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "sys.exit()",
+        "ctypes.CDLL(None).exit(0)",
+        "os._exit(0)",
+        "os.fork() or sys.exit(); assert os.wait()[1] == 0; client.execute('CHECKPOINT')",
+    ],
+    ids=["python_exit", "c_exit", "immediate_exit", "fork"],
+)
+def test_process_ends_during_a_checkpoint(url, attach, tmp_path, ending):
+    source = f"""
+        import ctypes, os, sys
+        from extension.attachments import attach_volume
+        client = attach_volume({url!r}, {str(tmp_path / "client")!r}, writer=True)
+        client.execute({f"{SCHEMA}; {SLOW_CHECKPOINT}; {DELETE}"!r})
+        {ending}
+    """
+    command = [sys.executable, "-c", textwrap.dedent(source)]
+    subprocess.run(command, cwd=REPOSITORY_ROOT / "tests", check=True, timeout=120)
+    assert fetch_row(attach("successor", writer=True), SUMMARY) == AFTER_DELETE
