@@ -22,7 +22,7 @@ ignores its interrupt, or an unbound index prevents checkpoints, that commit fai
 can exceed the limit by one commit for each connection.
 
 The grace period of a query is 10 s, since an unfetched result gets 5 s and then 3 s to complete into a larger buffer. That of a write
-transaction is [30 s](bugs/parallel-backfill-cancels-itself.md). Both count from the start of the commit's wait. A commit above
+transaction is [30 s](bugs/parallel-backfill-cancels-itself.md). A commit above
 `checkpoint_threshold` waits 60 s for running statements. It does not wait for ever, because the statement can be a function that waits for it.
 
 ## Which size
@@ -64,8 +64,16 @@ A second version still ended the pause for the rollback of a schema change, and 
 
 **Tests:** `tests/extension/test_wal_limit.py`.
 
-## Open: the grace period restarts with each commit
+## The grace period counts from the first commit at the limit
 
-A client that interrupted each commit after 8 s never reached the grace period, so a running blocker survived and 7 of 7 commits failed, in three
-runs. Counting from the blocker's own start had let about 800 succeed, but cancelled a parallel backfill. The wait should count from the first
-commit that has reached the limit since the last checkpoint. That is not built.
+At first it restarted with each commit. A client that interrupted each commit after 8 s never reached it, so a running blocker survived and 7 of 7
+commits failed, in three runs. Counting from the blocker's own start had let about 800 succeed, but cancelled a parallel backfill.
+
+It now counts from the first commit that has reached the limit since the last checkpoint, or from the blocker's start if that is later. A change of
+the limit restarts it. A commit is refused only after it has itself waited 10 s, since it may be the one that has cancelled the blocker.
+
+## The cancellation and Python's lock
+
+The rollback of a cancelled transaction destroyed its views under the connection's context lock. A view of a registered Python object then took the
+GIL, while `sqltype()` held the GIL and waited for that lock. The cancellation now keeps a copy of each new view's query, which shares the object, until
+it has released the lock. Rolling back outside the lock was rejected: the client could repeat its transaction meanwhile, and conflict with the old one.

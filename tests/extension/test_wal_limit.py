@@ -2,7 +2,7 @@
 
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import duckdb
@@ -135,6 +135,44 @@ def test_running_statement_is_cancelled(attach, sql_writer, statement):
         finally:
             connection.interrupt()
     check_saved_rows(attach, sql_writer)
+
+
+def test_blocker_is_cancelled_although_each_commit_is_interrupted(sql_writer):
+    """No single commit waits for the grace period of 10 s."""
+    blocker = open_connection(sql_writer, "BEGIN; FROM notes")
+    sql_writer.execute("SET pailfs_max_wal_size = '64KiB'")
+    with ThreadPoolExecutor() as pool:
+        try:
+            result = pool.submit(fetch_row, blocker, "SELECT count(sleep_ms(id % 2)) FROM items")
+            for _ in range(10):
+                commit = pool.submit(sql_writer.execute, UPDATE)
+                has_ended = wait([result], 3).done
+                wait_until(lambda commit=commit: sql_writer.interrupt() or commit.done())
+                if has_ended:
+                    break
+            with pytest.raises(duckdb.Error, match="was cancelled"):
+                result.result(0)
+        finally:
+            blocker.interrupt()
+
+
+def test_cancellation_releases_a_registered_object_without_the_context_lock(start_python, tmp_path):
+    """The release needs the GIL, under which `sqltype()` waits for that lock."""
+    process = start_python(f"""
+        import pandas, weakref
+        from extension.attachments import *
+        writer = attach_volume(url, {str(tmp_path / "writer")!r}, writer=True)
+        writer.execute("CREATE TABLE counters AS SELECT 0 AS value FROM range(10_000)")
+        blocker = writer.execute({SET_LIMITS!r}).cursor().execute("BEGIN; FROM db.counters")
+        blocker.fetchall()
+        frame = pandas.DataFrame({{"id": [1]}})
+        weakref.finalize(frame, lambda: print(blocker.sqltype("INTEGER"), flush=True))
+        blocker.register("frame", frame)
+        del frame
+        writer.execute({f"{UPDATE};" * COMMIT_COUNT!r})
+        print("committed")
+    """)
+    assert [process.read_line(), process.read_line()] == ["INTEGER", "committed"]
 
 
 def test_commit_during_a_cancellation_reports_its_outcome(sql_writer):
