@@ -2,6 +2,7 @@
 
 mod bridge;
 mod commits;
+mod content_keys;
 mod files;
 mod interrupts;
 mod options;

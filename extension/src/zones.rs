@@ -14,7 +14,7 @@ use crate::reader::WarmUp;
 type Statistics = SharedPtr<ffi::ZoneStatistics>;
 
 pub(crate) struct ZoneCache(zones::ZoneCache<Statistics>);
-pub(crate) struct CheckpointZones(Option<zones::CheckpointZones<Statistics>>);
+pub(crate) struct CheckpointZones(pub Option<zones::CheckpointZones<Statistics>>);
 pub(crate) struct ZoneListBuilder(zones::ZoneListBuilder);
 pub(crate) struct TableZones(zones::TableZones<Statistics>);
 
@@ -29,6 +29,11 @@ pub(crate) fn create_zone_list(
 ) -> Box<ZoneListBuilder> {
     let shape = TableShape { row_group_count, row_count };
     Box::new(ZoneListBuilder(zones::ZoneListBuilder::new(shape, column_types)))
+}
+
+pub(crate) fn digest_blocks(files: &Directory, block_bytes: u32, ids: &[u64]) -> Option<Vec<u128>> {
+    let locate = |&id| get_block_offset(id, block_bytes.into());
+    files.0.digest_blocks(block_bytes, &ids.iter().map(locate).collect::<Vec<_>>())
 }
 
 impl ZoneCache {
@@ -52,11 +57,8 @@ impl CheckpointZones {
         block_bytes: u32,
     ) -> Box<TableZones> {
         let checkpoint = self.0.as_ref().expect("needs_zones has returned true");
-        let digest_blocks = |ids: &[u64]| {
-            let locate = |&id| get_block_offset(id, block_bytes.into());
-            files.0.digest_blocks(block_bytes, &ids.iter().map(locate).collect::<Vec<_>>())
-        };
-        Box::new(TableZones(checkpoint.add_table(table_name, builder.0, &digest_blocks)))
+        let digest = |ids: &[u64]| digest_blocks(files, block_bytes, ids);
+        Box::new(TableZones(checkpoint.add_table(table_name, builder.0, &digest)))
     }
 }
 

@@ -25,6 +25,10 @@ void ReplicaZones::LoadTables(AttachedDatabase &database) {
 	auto &cache = *replica->zones.cache;
 	auto directory = GetDirectory(database);
 	auto checkpoint = cache->open_checkpoint(**directory, blocks.GetCheckpointIteration());
+	auto block_bytes = NumericCast<uint32_t>(blocks.GetBlockAllocSize());
+	if (auto keys = get_checkpoint_keys(*checkpoint, block_bytes); keys->is_available()) {
+		replica->identities.checkpoint = std::move(keys);
+	}
 	MetadataStream stream(blocks);
 	for (DuckTableEntry &table : ListCommittedTables(database)) {
 		auto &collection = table.GetStorage().GetRowGroupCollection();
@@ -39,7 +43,7 @@ void ReplicaZones::LoadTables(AttachedDatabase &database) {
 		auto list = create_zone_list(row_group_count, collection->GetTotalRows(), std::move(type_names));
 		if (TryLoadRowGroups(*collection, stream, *list)) {
 			auto zones = checkpoint->add_table(rust::String::lossy(GetQualifiedName(table)), std::move(list),
-			                                   **directory, NumericCast<uint32_t>(blocks.GetBlockAllocSize()));
+			                                   **directory, block_bytes);
 			replica->zones.tables.emplace(collection.get(), Table {collection, std::move(zones)});
 		}
 	}

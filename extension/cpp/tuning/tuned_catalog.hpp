@@ -3,6 +3,7 @@
 
 #include "common/volume_files.hpp"
 #include "duckdb/catalog/catalog.hpp"
+#include "tuning/column_identities.hpp"
 #include "tuning/replica_zones.hpp"
 #include "tuning/resident_blocks.hpp"
 
@@ -15,6 +16,7 @@ struct TunedCatalog {
 	}
 
 	ReplicaZones zones;
+	ColumnIdentities identities;
 	std::shared_ptr<ResidentSet> resident_set;
 };
 

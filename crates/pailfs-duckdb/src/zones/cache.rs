@@ -1,13 +1,16 @@
 //! What the replicas of one attachment share, and what is carried to the next checkpoint.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 
 use super::usage::TableUsage;
-use super::{DigestBlocks, TableZones, ZoneListBuilder};
+use super::{ContentKeys, DigestBlocks, TableZones, ZoneListBuilder};
 use crate::wal::CheckpointId;
+
+static NEXT_ATTACHMENT_ID: AtomicU64 = AtomicU64::new(0);
 
 /// The stored statistics of one column in one zone. It is freed with the last checkpoint that has it.
 pub(super) type Slot<S> = Arc<OnceLock<S>>;
@@ -19,12 +22,14 @@ struct Checkpoint<S> {
     id: CheckpointId,
     iteration: u64,
     slots: Mutex<HashMap<u128, SlotEntry<S>>>,
+    content_keys: Arc<ContentKeys>,
 }
 
 type Usages = Mutex<HashMap<(String, Vec<String>), Weak<Mutex<TableUsage>>>>;
 
 /// The state that outlives replicas.
 pub struct ZoneCache<S> {
+    attachment_id: u64,
     newest: Mutex<Option<Arc<Checkpoint<S>>>>,
     /// The usage of each table, by its name and column types. A replica that has the table keeps
     /// its entry alive.
@@ -33,7 +38,8 @@ pub struct ZoneCache<S> {
 
 impl<S> Default for ZoneCache<S> {
     fn default() -> Self {
-        Self { newest: Mutex::default(), usages: Arc::default() }
+        let attachment_id = NEXT_ATTACHMENT_ID.fetch_add(1, Relaxed);
+        Self { attachment_id, newest: Mutex::default(), usages: Arc::default() }
     }
 }
 
@@ -54,7 +60,9 @@ impl<S> ZoneCache<S> {
         let is_older = newest
             .as_ref()
             .is_some_and(|old| iteration < old.iteration && id.has_writer_of(&old.id));
-        let current = Arc::new(Checkpoint { id, iteration, slots: Mutex::default() });
+        let predecessor = previous.as_ref().filter(|_| is_successor).map(|old| &*old.content_keys);
+        let content_keys = Arc::new(ContentKeys::new(self.attachment_id, predecessor));
+        let current = Arc::new(Checkpoint { id, iteration, slots: Mutex::default(), content_keys });
         if !is_older {
             *newest = Some(current.clone());
         }
@@ -73,6 +81,11 @@ pub struct CheckpointZones<S> {
 }
 
 impl<S: Clone> CheckpointZones<S> {
+    /// Returns the content keys of the checkpoint.
+    pub fn get_content_keys(&self) -> Arc<ContentKeys> {
+        self.current.content_keys.clone()
+    }
+
     /// Creates the zones of one table. `table_name` only selects the usage that a warm-up loads.
     pub fn add_table(
         &self,

@@ -14,6 +14,7 @@
 //!   gets the key only if all metadata blocks of the zone have the same content.
 
 mod cache;
+mod content_keys;
 mod layout;
 mod table;
 #[cfg(test)]
@@ -24,6 +25,7 @@ mod warm_up;
 use std::ops::Range;
 
 pub use cache::{CheckpointZones, ZoneCache};
+pub use content_keys::{ColumnPointer, ContentKeys};
 pub use layout::{Span, TableShape, ZoneListBuilder, count_extremes};
 pub use table::TableZones;
 

@@ -1,0 +1,56 @@
+//! The functions of [`pailfs_duckdb::zones::ContentKeys`] that C++ calls.
+
+#![expect(unsafe_code, reason = "cxx generates `extern` functions")]
+
+use super::{CheckpointKeys, get_checkpoint_keys};
+
+#[cxx::bridge(namespace = "pailfs")]
+pub(crate) mod ffi {
+    /// An `Option<pailfs_duckdb::reuse::Key>`.
+    struct OptionalKey {
+        is_present: bool,
+        high: u64,
+        low: u64,
+    }
+
+    extern "C++" {
+        include!("pailfs-extension/src/bridge.rs.h");
+
+        type CheckpointZones = crate::zones::CheckpointZones;
+        type Directory = crate::files::Directory;
+    }
+
+    extern "Rust" {
+        type CheckpointKeys;
+        fn get_checkpoint_keys(zones: &CheckpointZones, block_bytes: u32) -> Box<CheckpointKeys>;
+        fn is_available(&self) -> bool;
+        fn find_key(&self, pointer: [u64; 3]) -> OptionalKey;
+        fn add_column(
+            &self,
+            pointer: [u64; 3],
+            segments: &[u8],
+            block_ids: &[u64],
+            files: &Directory,
+        ) -> OptionalKey;
+        /// Whether `block_id`, which holds data of both checkpoints, has the same content in both.
+        fn has_equal_block(
+            &self,
+            files: &Directory,
+            other: &CheckpointKeys,
+            other_files: &Directory,
+            block_id: u64,
+        ) -> bool;
+    }
+}
+
+// SAFETY: The main bridge declares this type under the same name, and C++ only refers to it.
+unsafe impl cxx::ExternType for crate::zones::CheckpointZones {
+    type Id = cxx::type_id!("pailfs::CheckpointZones");
+    type Kind = cxx::kind::Opaque;
+}
+
+// SAFETY: As above.
+unsafe impl cxx::ExternType for crate::files::Directory {
+    type Id = cxx::type_id!("pailfs::Directory");
+    type Kind = cxx::kind::Opaque;
+}
