@@ -10,4 +10,5 @@ fn main() {
     println!("cargo::rerun-if-changed=src");
     println!("cargo::rerun-if-changed=cpp/host.hpp");
     println!("cargo::rerun-if-changed=cpp/reuse/reuse_host.hpp");
+    println!("cargo::rerun-if-changed=cpp/reuse/worker_host.hpp");
 }

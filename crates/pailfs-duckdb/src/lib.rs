@@ -16,6 +16,7 @@ mod scan_window;
 mod secret;
 mod spill_directory;
 pub mod version_series;
+pub mod wakeups;
 pub mod wal;
 pub mod writer;
 mod writer_log;

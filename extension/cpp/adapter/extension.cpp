@@ -25,8 +25,10 @@
 #include "patches/segment_flushes.hpp"
 #include "patches/string_bounds.hpp"
 #include "replay/retained_columns.hpp"
+#include "reuse/calling_thread.hpp"
 #include "reuse/levers.hpp"
 #include "reuse/name_lookups.hpp"
+#include "reuse/parsed_statements.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "tuning/wal_limit.hpp"
@@ -178,6 +180,8 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	ObserveVariableReads(instance);
 	RegisterStatementHooks(instance);
 	RegisterScanOptimizer(instance);
+	RegisterCallingThreadExecution(instance);
+	RegisterParsedStatements(instance);
 	InterceptSegmentFlushes(instance);
 	RetainedColumns::RegisterHooks(instance);
 	EnableHashIndexes(instance);

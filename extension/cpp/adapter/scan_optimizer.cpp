@@ -22,6 +22,7 @@
 #include "patches/windowed_quantiles.hpp"
 #include "patches/wrong_expressions.hpp"
 #include "patches/wrong_statistics.hpp"
+#include "reuse/extreme_bounds.hpp"
 #include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
@@ -126,6 +127,7 @@ bool VisitScans(LogicalOperator &plan) {
 void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &plan) {
 	VisitScans(*plan);
 	RemoveJoinFiltersOfLookups(*plan);
+	BoundExtremes(input.context, *plan);
 	MarkChangedColumns(*plan);
 	WrapTableScans(*plan);
 	PreventRecursiveMergeJoins(*plan);

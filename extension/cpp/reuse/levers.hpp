@@ -5,9 +5,10 @@
 
 namespace pailfs {
 
-enum class Lever : uint8_t { RESULTS, PARTIALS, PLANS, EQUALITY };
+enum class Lever : uint8_t { RESULTS, SHARED_RESULTS, PARTIALS, PLANS, EQUALITY, THREAD, PARSING, EXTREMES };
 // The names in `pailfs_disabled_reuse` and in the status, in the order of Lever.
-constexpr const char *LEVER_NAMES[] = {"results", "partials", "plans", "equality"};
+constexpr const char *LEVER_NAMES[] = {"results",  "shared_results", "partials", "plans",
+                                       "equality", "thread",         "parsing",  "extremes"};
 
 void RegisterReuseSettings(DatabaseInstance &instance);
 

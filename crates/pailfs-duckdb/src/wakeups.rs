@@ -1,0 +1,200 @@
+//! Delays the wake-ups of DuckDB's worker threads, so that a short statement runs on the thread
+//! that submitted it. Its tasks are in DuckDB's queue as usual, and that thread takes them.
+//!
+//! Invariants:
+//!
+//! - A wake-up is either delivered within the delay, or its statement has ended. So a client that
+//!   runs no task itself, or that is stuck in one, still gets its result.
+//! - Once a statement's workers have been woken, none of its wake-ups is deferred.
+//!
+//! The timer is a `timerfd`, which a short statement arms and disarms without a context switch.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+
+/// The most time that a long statement runs without the workers.
+/// See journal/fixed-cost-of-a-request.md.
+pub const WAKEUP_DELAY: Duration = Duration::from_millis(2);
+
+/// The worker threads of a DuckDB instance.
+pub trait Workers: Send + Sync + 'static {
+    /// Wakes a worker for each queued task, and at most `max_count`. Is called only between a
+    /// statement's `defer_wakeups` and its `end_statement`.
+    fn wake_workers(&self, max_count: u64);
+}
+
+/// The deferred wake-ups of an instance's running statements.
+pub struct DeferredWakeups(Arc<Shared>);
+
+struct Shared {
+    workers: Box<dyn Workers>,
+    delay: Duration,
+    timer: OwnedFd,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// In the order of their deadlines.
+    statements: Vec<Statement>,
+    armed_deadline: Option<Instant>,
+    is_closed: bool,
+}
+
+struct Statement {
+    id: u64,
+    /// `None` once the workers have been woken.
+    deadline: Option<Instant>,
+    wakeup_count: u64,
+}
+
+impl DeferredWakeups {
+    /// Starts the timer's thread, which exits when the result is dropped.
+    pub fn start(workers: Box<dyn Workers>, delay: Duration) -> io::Result<Self> {
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let shared = Arc::new(Shared { workers, delay, timer, state: Mutex::default() });
+        let thread_shared = Arc::clone(&shared);
+        let thread = std::thread::Builder::new().name("pailfs-wakeups".into());
+        thread.spawn(move || thread_shared.run_timer())?;
+        Ok(Self(shared))
+    }
+
+    /// Records `count` newly queued tasks of the statement `id`. Returns false if the caller must
+    /// wake workers for them itself.
+    pub fn defer_wakeups(&self, id: u64, count: u64) -> bool {
+        let mut state = self.0.state.lock();
+        if let Some(statement) = state.statements.iter_mut().find(|statement| statement.id == id) {
+            statement.wakeup_count += count;
+            return statement.deadline.is_some();
+        }
+        let deadline = Some(Instant::now() + self.0.delay);
+        state.statements.push(Statement { id, deadline, wakeup_count: count });
+        self.0.update_timer(&mut state);
+        true
+    }
+
+    /// Delivers the wake-ups of the statement `id` now.
+    pub fn deliver_wakeups(&self, id: u64) {
+        self.0.deliver_wakeups(&mut self.0.state.lock(), |statement| statement.id == id);
+    }
+
+    /// Forgets the statement `id`, whose tasks have left the queue. Returns whether its wake-ups
+    /// were still deferred.
+    pub fn end_statement(&self, id: u64) -> bool {
+        let mut state = self.0.state.lock();
+        let index = state.statements.iter().position(|statement| statement.id == id);
+        let statement = index.map(|index| state.statements.remove(index));
+        self.0.update_timer(&mut state);
+        statement.is_some_and(|statement| statement.deadline.is_some())
+    }
+}
+
+impl Drop for DeferredWakeups {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        *state = State { is_closed: true, ..State::default() };
+        self.0.set_timer(Some(Instant::now()));
+    }
+}
+
+impl Shared {
+    fn run_timer(&self) {
+        loop {
+            // A signal ends the read early, which is harmless.
+            let _ = rustix::io::read(&self.timer, &mut [0; 8]);
+            let mut state = self.state.lock();
+            if state.is_closed {
+                return;
+            }
+            state.armed_deadline = None;
+            let now = Some(Instant::now());
+            self.deliver_wakeups(&mut state, |statement| statement.deadline <= now);
+        }
+    }
+
+    fn deliver_wakeups(&self, state: &mut State, is_due: impl Fn(&Statement) -> bool) {
+        for statement in &mut state.statements {
+            if is_due(statement) && statement.deadline.take().is_some() {
+                self.workers.wake_workers(statement.wakeup_count);
+            }
+        }
+        self.update_timer(state);
+    }
+
+    fn update_timer(&self, state: &mut State) {
+        let deadline = state.statements.iter().find_map(|statement| statement.deadline);
+        if std::mem::replace(&mut state.armed_deadline, deadline) != deadline {
+            self.set_timer(deadline);
+        }
+    }
+
+    fn set_timer(&self, deadline: Option<Instant>) {
+        // A duration of zero disarms the timer.
+        let remaining = deadline.map_or(Duration::ZERO, |deadline| {
+            deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1))
+        });
+        let it_value = remaining.try_into().expect("the delay fits a timespec");
+        let value = Itimerspec { it_interval: Timespec::default(), it_value };
+        // This fails only if the host program has closed the descriptor.
+        let _ = timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{Receiver, Sender, channel};
+
+    use super::*;
+
+    const LONG_DELAY: Duration = Duration::from_secs(3600);
+
+    impl Workers for Sender<u64> {
+        fn wake_workers(&self, max_count: u64) {
+            self.send(max_count).unwrap();
+        }
+    }
+
+    fn start_wakeups(delay: Duration) -> (DeferredWakeups, Receiver<u64>) {
+        let (sender, receiver) = channel();
+        (DeferredWakeups::start(Box::new(sender), delay).unwrap(), receiver)
+    }
+
+    #[test]
+    fn short_statement_wakes_no_worker_and_the_thread_exits() {
+        let (wakeups, receiver) = start_wakeups(LONG_DELAY);
+        assert!(wakeups.defer_wakeups(1, 4) && wakeups.defer_wakeups(1, 1));
+        assert!(wakeups.end_statement(1));
+        drop(wakeups);
+        assert_eq!(receiver.iter().count(), 0);
+    }
+
+    #[test]
+    fn timer_wakes_the_workers_of_each_statement_once() {
+        let (wakeups, receiver) = start_wakeups(Duration::from_millis(1));
+        assert!(wakeups.defer_wakeups(1, 4) && wakeups.defer_wakeups(2, 3));
+        assert_eq!(receiver.iter().take(2).collect::<Vec<_>>(), [4, 3]);
+        assert!(!wakeups.defer_wakeups(1, 1));
+        assert!(!wakeups.end_statement(1));
+        assert!(wakeups.defer_wakeups(1, 2));
+        assert_eq!(receiver.recv(), Ok(2));
+    }
+
+    #[test]
+    fn delivery_affects_only_its_statement() {
+        let (wakeups, receiver) = start_wakeups(LONG_DELAY);
+        assert!(wakeups.defer_wakeups(1, 4) && wakeups.defer_wakeups(2, 3));
+        assert!(wakeups.defer_wakeups(2, 2));
+        wakeups.deliver_wakeups(2);
+        wakeups.deliver_wakeups(2);
+        assert_eq!(receiver.try_iter().collect::<Vec<_>>(), [5]);
+        assert!(wakeups.defer_wakeups(1, 1) && !wakeups.defer_wakeups(2, 1));
+    }
+}

@@ -1,0 +1,200 @@
+#include "reuse/calling_thread.hpp"
+
+#include "common/host_calls.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/parallel/event.hpp"
+#include "duckdb/parallel/pipeline.hpp"
+#include "duckdb/parallel/pipeline_executor.hpp"
+#include "duckdb/parallel/task_scheduler_queue.hpp"
+#include "duckdb/planner/planner_extension.hpp"
+#include "pailfs-extension/src/wakeups/bridge.rs.h"
+#include "reuse/reader_connections.hpp"
+#include "reuse/request_private_members.hpp"
+#include "reuse/reuse_cache.hpp"
+
+#include <thread>
+
+namespace pailfs {
+namespace {
+
+constexpr const char *STATE_NAME = "pailfs_calling_thread";
+constexpr const char *SCHEDULE_TASK_SYMBOL = "_ZN6duckdb13TaskScheduler12ScheduleTaskERNS_13ProducerTokenENS_10shared_"
+                                             "ptrINS_4TaskELb1EEENS_17TaskSchedulerTypeE";
+constexpr const char *SCHEDULE_TASKS_SYMBOL =
+    "_ZN6duckdb13TaskScheduler13ScheduleTasksERNS_13ProducerTokenERNS_6vectorINS_10shared_ptrINS_4TaskELb1EEELb1ESaIS6_"
+    "EEENS_17TaskSchedulerTypeE";
+constexpr const char *LAUNCH_SYMBOL = "_ZN6duckdb8Pipeline15LaunchScanTasksERNS_10shared_ptrINS_5EventELb1EEEm";
+
+atomic<void *> stock_schedule_task, stock_schedule_tasks, stock_launch;
+
+using SharedWakeups = std::shared_ptr<rust::Box<Wakeups>>;
+
+struct InstanceWorkers : WorkerHost {
+	explicit InstanceWorkers(TaskScheduler &scheduler) : scheduler(scheduler) {
+	}
+	void WakeWorkers(uint64_t max_count) const override {
+		scheduler.Signal(MinValue<idx_t>(max_count, scheduler.GetNumberOfTasks()));
+	}
+
+	TaskScheduler &scheduler;
+};
+
+struct InstanceWakeups : PlannerExtensionInfo {
+	// Returns null if the process cannot create another thread or file descriptor.
+	SharedWakeups GetWakeups(ClientContext &context) {
+		lock_guard<mutex> guard(lock);
+		try {
+			if (!wakeups) {
+				auto workers = std::make_unique<InstanceWorkers>(TaskScheduler::GetScheduler(context));
+				wakeups = std::make_shared<rust::Box<Wakeups>>(start_wakeups(std::move(workers)));
+			}
+			return wakeups;
+		} catch (rust::Error &) {
+			return nullptr;
+		}
+	}
+
+	mutex lock;
+	SharedWakeups wakeups;
+};
+
+class StatementWakeups : public ClientContextState {
+public:
+	explicit StatementWakeups(SharedWakeups wakeups) : wakeups(std::move(wakeups)) {
+	}
+	~StatementWakeups() override {
+		(*wakeups)->end_statement(CastPointerToValue(this));
+	}
+
+	// Returns null unless the wake-ups of the current statement of `context` may be deferred.
+	static shared_ptr<StatementWakeups> FindActive(ClientContext &context) {
+		auto state = context.registered_state->Get<StatementWakeups>(STATE_NAME);
+		return state && state->calling_thread.load() != std::thread::id() ? state : nullptr;
+	}
+
+	// Wakes workers for `count` tasks that are already queued, now or later.
+	void RequestWakeups(TaskScheduler &scheduler, idx_t count) {
+		has_tasks = true;
+		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count)) {
+			scheduler.Signal(count);
+		}
+	}
+
+	void StatementBegin(ClientContext &) override {
+		calling_thread = std::thread::id();
+	}
+	// Another thread is either reading a block for the statement, or has used up the wake-up of another's task.
+	void OnTaskStart(ClientContext &) override {
+		auto thread = calling_thread.load();
+		if (thread != std::thread::id() && thread != std::this_thread::get_id()) {
+			calling_thread = std::thread::id();
+			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1);
+			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
+			has_tasks = true;
+		}
+	}
+	void StatementEnd(ClientContext &context) override {
+		calling_thread = std::thread::id();
+		if (has_tasks.exchange(false)) {
+			ReuseCache counters(*context.db, Lever::THREAD);
+			(*wakeups)->end_statement(CastPointerToValue(this)) ? counters.RecordHits() : counters.RecordMisses();
+		}
+	}
+
+	// No thread, unless the current statement's wake-ups may be deferred.
+	atomic<std::thread::id> calling_thread {};
+
+private:
+	const SharedWakeups wakeups;
+	atomic<bool> has_tasks {false};
+};
+
+// One of a pipeline's parallel tasks. It does nothing if another has finished before it starts, since the pipeline
+// would have given the same result with fewer threads. Its operators' states would cost as much as a short scan.
+class OptionalPipelineTask : public PipelineTask {
+public:
+	OptionalPipelineTask(Pipeline &pipeline, shared_ptr<Event> event, std::shared_ptr<atomic<bool>> is_exhausted)
+	    : PipelineTask(pipeline, std::move(event)), is_exhausted(std::move(is_exhausted)) {
+	}
+
+	TaskExecutionResult ExecuteTask(TaskExecutionMode mode) override {
+		if (!pipeline_executor && *is_exhausted) {
+			event->FinishTask();
+			return TaskExecutionResult::TASK_FINISHED;
+		}
+		auto result = PipelineTask::ExecuteTask(mode);
+		if (result == TaskExecutionResult::TASK_FINISHED) {
+			*is_exhausted = true;
+		}
+		return result;
+	}
+
+private:
+	const std::shared_ptr<atomic<bool>> is_exhausted;
+};
+
+bool LaunchScanTasks(Pipeline &pipeline, shared_ptr<Event> &event, idx_t max_threads) {
+	// Each task of an ordered sink reserves a batch index, which only its execution releases.
+	if (max_threads <= 1 || pipeline.GetSink()->RequiredPartitionInfo().AnyRequired() ||
+	    !StatementWakeups::FindActive(pipeline.GetClientContext())) {
+		return reinterpret_cast<decltype(&LaunchScanTasks)>(stock_launch.load())(pipeline, event, max_threads);
+	}
+	auto is_exhausted = std::make_shared<atomic<bool>>(false);
+	vector<shared_ptr<Task>> tasks;
+	for (idx_t index = 0; index < max_threads; index++) {
+		tasks.push_back(make_shared_ptr<OptionalPipelineTask>(pipeline, event, is_exhausted));
+	}
+	event->SetTasks(std::move(tasks));
+	return true;
+}
+
+shared_ptr<StatementWakeups> FindWakeups(Task &task, TaskSchedulerType type) {
+	auto query_task = type == TaskSchedulerType::REGULAR ? dynamic_cast<ExecutorTask *>(&task) : nullptr;
+	return query_task ? StatementWakeups::FindActive(query_task->executor.context) : nullptr;
+}
+
+void ScheduleTask(TaskScheduler &scheduler, ProducerToken &token, shared_ptr<Task> task, TaskSchedulerType type) {
+	if (auto wakeups = FindWakeups(*task, type)) {
+		(scheduler.*GetTaskQueueGetter())(type).Enqueue(token, std::move(task));
+		wakeups->RequestWakeups(scheduler, 1);
+	} else {
+		reinterpret_cast<decltype(&ScheduleTask)>(stock_schedule_task.load())(scheduler, token, std::move(task), type);
+	}
+}
+
+void ScheduleTasks(TaskScheduler &scheduler, ProducerToken &token, vector<shared_ptr<Task>> &tasks,
+                   TaskSchedulerType type) {
+	if (auto wakeups = tasks.empty() ? nullptr : FindWakeups(*tasks[0], type)) {
+		(scheduler.*GetTaskQueueGetter())(type).EnqueueBulk(token, tasks);
+		wakeups->RequestWakeups(scheduler, tasks.size());
+	} else {
+		reinterpret_cast<decltype(&ScheduleTasks)>(stock_schedule_tasks.load())(scheduler, token, tasks, type);
+	}
+}
+
+void SelectCallingThread(PlannerExtensionInput &input, BoundStatement &) {
+	auto &context = input.context;
+	if (!stock_launch || !IsReaderStatement(context, input.binder.GetStatementProperties()) ||
+	    context.db->NumberOfThreads() == 1 || !IsReuseEnabled(context, Lever::THREAD)) {
+		return;
+	}
+	if (auto wakeups = static_cast<InstanceWakeups &>(*input.info).GetWakeups(context)) {
+		auto state = context.registered_state->GetOrCreate<StatementWakeups>(STATE_NAME, std::move(wakeups));
+		state->calling_thread = std::this_thread::get_id();
+	}
+}
+
+} // namespace
+
+void RegisterCallingThreadExecution(DatabaseInstance &instance) {
+	RedirectHostCalls(instance,
+	                  {{SCHEDULE_TASK_SYMBOL, reinterpret_cast<void *>(ScheduleTask), &stock_schedule_task},
+	                   {SCHEDULE_TASKS_SYMBOL, reinterpret_cast<void *>(ScheduleTasks), &stock_schedule_tasks},
+	                   {LAUNCH_SYMBOL, reinterpret_cast<void *>(LaunchScanTasks), &stock_launch}});
+	PlannerExtension extension;
+	extension.post_bind_function = SelectCallingThread;
+	extension.planner_info = make_shared_ptr<InstanceWakeups>();
+	PlannerExtension::Register(instance.config, extension);
+}
+
+} // namespace pailfs

@@ -1,0 +1,21 @@
+// The private members of DuckDB that shorten a request. See private_members.hpp.
+#pragma once
+
+#include "duckdb/main/parse_iterator.hpp"
+#include "duckdb/parallel/task_scheduler.hpp"
+#include "private_members.hpp"
+
+namespace pailfs {
+
+// reuse/calling_thread.cpp
+PAILFS_EXPOSE_METHOD(TaskQueueGetter, TaskScheduler::GetQueue,
+                     TaskSchedulerQueue &(TaskScheduler::*)(TaskSchedulerType) const)
+
+// reuse/parsed_statements.cpp
+PAILFS_EXPOSE_METHOD(ParserOptionsGetter, ClientContext::GetParserOptions, ParserOptions (ClientContext::*)())
+PAILFS_EXPOSE_MEMBER(ParsedText, ParseIterator, sql, string)
+PAILFS_EXPOSE_MEMBER(IsOverrideResolved, ParseIterator, override_resolved, bool)
+PAILFS_EXPOSE_MEMBER(OverriddenStatements, ParseIterator, overridden_statements,
+                     unique_ptr<vector<unique_ptr<SQLStatement>>>)
+
+} // namespace pailfs

@@ -1,0 +1,28 @@
+//! The functions of [`pailfs_duckdb::wakeups`] that cross between Rust and C++.
+
+#![expect(unsafe_code, reason = "cxx generates `extern` functions")]
+
+use super::{Wakeups, start_wakeups};
+
+#[cxx::bridge(namespace = "pailfs")]
+pub(crate) mod ffi {
+    unsafe extern "C++" {
+        include!("reuse/worker_host.hpp");
+
+        type WorkerHost;
+        fn WakeWorkers(self: &WorkerHost, max_count: u64);
+    }
+
+    extern "Rust" {
+        type Wakeups;
+        fn start_wakeups(host: UniquePtr<WorkerHost>) -> Result<Box<Wakeups>>;
+        fn defer_wakeups(&self, id: u64, count: u64) -> bool;
+        fn deliver_wakeups(&self, id: u64);
+        fn end_statement(&self, id: u64) -> bool;
+    }
+}
+
+// SAFETY: The host only signals DuckDB's scheduler, which any thread may do.
+unsafe impl Send for ffi::WorkerHost {}
+// SAFETY: As above.
+unsafe impl Sync for ffi::WorkerHost {}

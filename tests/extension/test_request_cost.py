@@ -1,0 +1,190 @@
+"""The calling thread, parsed statements, and bounds for `min` and `max`: none changes a result."""
+
+import re
+import threading
+
+import duckdb
+import pytest
+
+from e2e.support import wait_until
+from extension.attachments import (
+    create_attach_function,  # noqa: F401
+    fetch_row,
+    get_status,
+    wait_for_writer,
+)
+
+ROW_COUNT = 500_000
+# The parser's cache keeps a text from its second request, and serves the third.
+REPEAT_COUNT = 3
+
+
+@pytest.fixture(name="writer")
+def create_writer(attach):
+    return attach("writer", writer=True).execute(f"""
+        CREATE TABLE items AS SELECT range AS id, (hash(range) % 1000)::INTEGER AS value,
+            TIMESTAMP '2026-01-01' + to_seconds(range) AS time FROM range({ROW_COUNT});
+        CHECKPOINT
+    """)
+
+
+@pytest.fixture
+def reader(attach, writer):
+    return attach("reader").execute("SET GLOBAL pailfs_disabled_reuse = 'results, partials'")
+
+
+def get_counters(connection, lever):
+    with connection.cursor() as other:
+        other.execute("SET pailfs_reuse = false")
+        counters = get_status(other)["reuse"][lever]
+    return counters["hit_count"], counters["miss_count"]
+
+
+def test_short_statement_wakes_no_worker(reader):
+    hit_count, _ = get_counters(reader, "thread")
+
+    def has_run_on_calling_thread():
+        assert fetch_row(reader, "SELECT sum(id) FROM items WHERE id < 10") == (45,)
+        return get_counters(reader, "thread")[0] > hit_count
+
+    wait_until(has_run_on_calling_thread)
+
+
+def test_long_statement_gets_workers_while_its_thread_is_inside_a_task(reader):
+    thread_ids, has_two_threads = set(), threading.Event()
+
+    def wait_for_second_thread(value):
+        thread_ids.add(threading.get_ident())
+        if len(thread_ids) > 1:
+            has_two_threads.set()
+        return has_two_threads.wait(60)
+
+    # A read of a block would wake the workers by itself.
+    query = "SELECT bool_and({}(id)) FROM items WHERE hash(id) % 50000 = 0"
+    fetch_row(reader, query.format("0 <= "))
+    reader.create_function("wait_for_second_thread", wait_for_second_thread, ["BIGINT"], "BOOLEAN")
+    assert fetch_row(reader, query.format("wait_for_second_thread")) == (True,)
+
+
+def test_ordered_result_of_a_short_parallel_scan_is_complete(reader):
+    ids = [5, 130_000, 250_000, ROW_COUNT - 1]
+    query = f"SELECT id FROM items WHERE id IN {tuple(ids)}"
+    for _ in range(20):
+        assert [row[0] for row in reader.execute(query).fetchall()] == ids
+        assert reader.sql(query).to_arrow_table()["id"].to_pylist() == ids
+        assert [row[0] for row in reader.execute(f"{query} LIMIT 100000").fetchall()] == ids
+
+
+@pytest.mark.parametrize("lever", ["thread", "parsing"])
+def test_other_databases_and_disabled_connections_are_left_alone(reader, lever):
+    host, disabled = reader.cursor().execute("USE memory"), reader.cursor()
+    host.execute("CREATE TABLE numbers AS FROM range(10)")
+    disabled.execute("SET pailfs_reuse = false; USE db").fetchall()
+    reader.execute("SELECT 1").fetchall()
+    counters = get_counters(reader, lever)
+    for _ in range(REPEAT_COUNT):
+        assert fetch_row(host, "SELECT sum(range) FROM numbers") == (45,)
+        assert fetch_row(disabled, "SELECT sum(id) FROM items WHERE id < 10") == (45,)
+    assert get_counters(reader, lever) == counters
+
+
+def describe_outcome(connection, query):
+    try:
+        return connection.execute(query).fetchall(), [item[0] for item in connection.description]
+    except duckdb.Error as error:
+        return str(error)
+
+
+@pytest.mark.parametrize(
+    ("query", "setting"),
+    [
+        ("SELECT 7 / 2", "integer_division = true"),
+        ("SELECT 1 AS MixedCase", "preserve_identifier_case = false"),
+        ("SELECT 'abc' ~ 'b'", "regex_match_operator_semantics = 'full'"),
+        ("SELECT ((((((((((((1))))))))))))" + " + 1" * 12, "max_expression_depth = 10"),
+    ],
+)
+def test_parsed_statement_depends_on_the_parsers_settings(reader, query, setting):
+    hit_count, _ = get_counters(reader, "parsing")
+    [default_outcome] = {str(describe_outcome(reader, query)) for _ in range(REPEAT_COUNT)}
+    assert get_counters(reader, "parsing")[0] > hit_count
+    expected = describe_outcome(duckdb.connect().execute(f"SET {setting}"), query)
+    assert str(expected) != default_outcome
+    reader.execute(f"SET {setting}")
+    assert [describe_outcome(reader, query) for _ in range(REPEAT_COUNT)] == [expected] * 3
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SET integer_division = true; SET VARIABLE half = 7 / 2; RESET integer_division",
+        "SET VARIABLE half = 3; SELEKT",
+        "SET VARIABLE half = 2; SET VARIABLE half = getvariable('half') + 1; SELECT missing",
+    ],
+)
+def test_repeated_script_has_the_effect_and_the_error_of_stock_duckdb(reader, text):
+    def run_script(connection):
+        connection.execute("RESET VARIABLE half")
+        return describe_outcome(connection, text), fetch_row(
+            connection, "SELECT getvariable('half')"
+        )
+
+    expected = run_script(duckdb.connect())
+    assert [run_script(reader) for _ in range(REPEAT_COUNT)] == [expected] * REPEAT_COUNT
+
+
+def test_parsed_statement_takes_new_parameters(reader):
+    for number in range(2 * REPEAT_COUNT):
+        query = "SELECT id + $offset FROM items WHERE id = $id"
+        assert reader.execute(query, {"id": number, "offset": 7}).fetchall() == [(number + 7,)]
+
+
+EXTREME_QUERIES = [
+    "SELECT max(time) FROM items",
+    "SELECT min(time) FROM items",
+    "SELECT min(id), max(id) FROM items",
+    "SELECT max(value) FROM items",
+    "SELECT max(time), min(id) FROM items",
+    "SELECT max(id), count(*) FROM items",
+    "SELECT max(id), count(id) FROM items",
+    "SELECT max(id, 3) FROM items",
+    "SELECT max(-id) FROM items",
+    "SELECT max(negated) FROM (SELECT -id AS negated FROM items)",
+    "SELECT max(id) FROM items WHERE id < 1000",
+    "SELECT max(id) FILTER (id < 1000) FROM items",
+    "SELECT max(id) FROM (FROM items LIMIT 1000)",
+    "SELECT max(id) FROM items GROUP BY id // 200000 ORDER BY ALL",
+    "SELECT sum(top) FROM (SELECT max(id) AS top FROM items GROUP BY id)",
+]
+
+
+def test_extremes_after_updates_and_deletes(reader, writer):
+    reader.execute("PREPARE latest AS SELECT max(time) FROM items")
+    for statement in [
+        "UPDATE items SET value = 1 WHERE id = 200000",
+        f"DELETE FROM items WHERE id < 140000 OR id > {ROW_COUNT - 130_000}",
+        "UPDATE items SET time = 'infinity', id = -5 WHERE id = 250000",
+        "CHECKPOINT",
+        "UPDATE items SET time = '2020-01-01' WHERE id IN (-5, 370000)",
+        "INSERT INTO items VALUES (NULL, NULL, NULL)",
+        "DELETE FROM items",
+    ]:
+        writer.execute(statement)
+        wait_for_writer(reader, writer)
+        for query in EXTREME_QUERIES:
+            expected = writer.execute(query).fetchall()
+            assert reader.execute(query).fetchall() == expected, f"{query} after {statement}"
+        assert fetch_row(reader, "EXECUTE latest") == fetch_row(writer, EXTREME_QUERIES[0])
+
+
+@pytest.mark.parametrize("aggregate", ["max(time)", "min(time)", "min(time), max(time)"])
+def test_extreme_scans_only_the_ends_of_the_table(reader, writer, aggregate):
+    writer.execute(f"DELETE FROM items WHERE id < 130000 OR id = {ROW_COUNT - 1}")
+    wait_for_writer(reader, writer)
+    hit_count, _ = get_counters(reader, "extremes")
+    [(_, plan)] = reader.execute(
+        f"EXPLAIN (ANALYZE, FORMAT json) SELECT {aggregate} FROM items"
+    ).fetchall()
+    assert get_counters(reader, "extremes")[0] == hit_count + 1
+    [row_count] = re.findall(r'"total_rows_scanned": (\d+)', plan)
+    assert int(row_count) < ROW_COUNT // 2
