@@ -4,6 +4,7 @@
 #include "duckdb/execution/operator/schema/physical_attach.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/database_manager.hpp"
+#include "patches/attach_lock.hpp"
 #include "private_members.hpp"
 
 namespace pailfs {
@@ -29,6 +30,10 @@ AttachmentName::AttachmentName(ClientContext &context, AttachedDatabase &databas
 	auto &file_system = FileSystem::GetFileSystem(context);
 	if (!has_name && database.GetName() == AttachedDatabase::ExtractDatabaseName(info.path, file_system)) {
 		database.SetName(DeriveDatabaseName(string(parsed.get_url())));
+	}
+	if (parsed.is_writer()) {
+		// The names of files are not known yet, so such attaches share one lock.
+		RequestAttachLock(context, is_named_after_file ? Identifier() : database.GetName(), string(parsed.get_url()));
 	}
 }
 

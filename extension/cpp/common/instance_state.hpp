@@ -21,8 +21,8 @@ struct InstanceState : StorageExtensionInfo {
 
 	std::shared_ptr<DirectoryRegistry> registry = std::make_shared<DirectoryRegistry>();
 	mutex lock;
-	// Held by a connection from the check of its name to the end of its ATTACH.
-	std::weak_ptr<ClientContext *> attach_token;
+	// Held by a connection from the check of a name or a URL to the end of its ATTACH.
+	std::map<string, std::weak_ptr<ClientContext *>> attach_tokens;
 	// The number of existing InvalidationMasks, and of the invalidations that they have withdrawn.
 	idx_t mask_count = 0;
 	atomic<idx_t> withdrawal_count {0};

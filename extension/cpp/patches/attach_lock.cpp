@@ -11,10 +11,39 @@ namespace {
 // How often a connection that waits for the lock checks it, and checks for an interrupt.
 constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(10);
 
-// The number of nested tasks that this thread is running, now and when it took `attach_token`.
+// The number of nested tasks that this thread is running, now and when it took its first token.
 thread_local idx_t task_depth = 0;
 thread_local idx_t attach_depth = 0;
-thread_local std::shared_ptr<ClientContext *> attach_token;
+thread_local vector<std::shared_ptr<ClientContext *>> attach_tokens;
+
+void AcquireLock(ClientContext &context, const string &key) {
+	// Outside a task, DuckDB attaches only the main database, before there is another connection.
+	if (task_depth == 0) {
+		return;
+	}
+	auto &state = InstanceState::Get(*context.db);
+	unique_lock<mutex> guard(state.lock);
+	std::shared_ptr<ClientContext *> token;
+	// The tasks of one connection share the token, since one can wait for another.
+	while ((token = state.attach_tokens[key].lock()) && *token != &context) {
+		auto is_held = std::find(attach_tokens.begin(), attach_tokens.end(), token) != attach_tokens.end();
+		token.reset();
+		if (is_held || context.IsInterrupted()) {
+			return;
+		}
+		guard.unlock();
+		std::this_thread::sleep_for(INTERRUPT_CHECK_INTERVAL);
+		guard.lock();
+	}
+	if (!token) {
+		for (auto entry = state.attach_tokens.begin(); entry != state.attach_tokens.end();) {
+			entry = entry->second.expired() ? state.attach_tokens.erase(entry) : std::next(entry);
+		}
+		state.attach_tokens[key] = token = std::make_shared<ClientContext *>(&context);
+	}
+	attach_depth = attach_tokens.empty() ? task_depth : attach_depth;
+	attach_tokens.push_back(std::move(token));
+}
 
 class AttachLockState : public ClientContextState {
 public:
@@ -32,13 +61,15 @@ public:
 	}
 	void OnTaskStop(ClientContext &) override {
 		if (task_depth == attach_depth) {
-			attach_token.reset();
+			attach_tokens.clear();
 		}
 		// LOAD registers this state inside a task, so that task calls OnTaskStop without OnTaskStart.
 		task_depth -= task_depth > 0;
 	}
 
 	atomic<bool> is_requested {false};
+	mutex lock;
+	vector<string> requested_keys;
 };
 
 } // namespace
@@ -47,31 +78,25 @@ void RegisterAttachLock(ClientContext &context) {
 	AttachLockState::Get(context);
 }
 
-void RequestAttachLock(ClientContext &context) {
-	AttachLockState::Get(context).is_requested = true;
+void RequestAttachLock(ClientContext &context, const Identifier &name, const string &url) {
+	auto &state = AttachLockState::Get(context);
+	lock_guard<mutex> guard(state.lock);
+	state.is_requested = true;
+	// Every connection takes a name before a URL, so no two wait for each other.
+	state.requested_keys = {"name " + StringUtil::Lower(name.GetIdentifierName())};
+	if (!url.empty()) {
+		state.requested_keys.push_back("url " + url);
+	}
 }
 
 void AcquireAttachLock(ClientContext &context) {
-	auto &state = InstanceState::Get(*context.db);
+	auto &state = AttachLockState::Get(context);
 	unique_lock<mutex> guard(state.lock);
-	// Outside a task, DuckDB attaches only the main database, before there is another connection.
-	if (task_depth == 0 || attach_token) {
-		return;
+	auto keys = state.requested_keys;
+	guard.unlock();
+	for (auto &key : keys) {
+		AcquireLock(context, key);
 	}
-	// The tasks of one connection share the token, since one can wait for another.
-	while ((attach_token = state.attach_token.lock()) && *attach_token != &context) {
-		attach_token.reset();
-		if (context.IsInterrupted()) {
-			return;
-		}
-		guard.unlock();
-		std::this_thread::sleep_for(INTERRUPT_CHECK_INTERVAL);
-		guard.lock();
-	}
-	if (!attach_token) {
-		state.attach_token = attach_token = std::make_shared<ClientContext *>(&context);
-	}
-	attach_depth = task_depth;
 }
 
 } // namespace pailfs

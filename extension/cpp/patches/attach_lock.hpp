@@ -1,4 +1,4 @@
-// Serializes the attaches of volumes in one instance. DuckDB evaluates IF NOT EXISTS before it calls the extension, and
+// Serializes the attaches of one name or one volume in an instance. DuckDB evaluates IF NOT EXISTS before it calls the extension, and
 // takes the name only afterwards, so a pool's concurrent attaches would fail, or open several writers.
 //
 // Reproduction: journal/duckdb-faults/concurrent_attach_if_not_exists_fails.py
@@ -11,10 +11,11 @@ namespace pailfs {
 // Lets `context` take the lock. To be called before its first task.
 void RegisterAttachLock(ClientContext &context);
 
-// Makes each task of the statement that `context` is binding start with AcquireAttachLock.
-void RequestAttachLock(ClientContext &context);
+// Selects the lock of `name`, and of `url` if there is one. Each later task of the statement of `context` starts with
+// AcquireAttachLock.
+void RequestAttachLock(ClientContext &context, const Identifier &name, const string &url = "");
 
-// Waits until no other connection is attaching a volume, and excludes them until this thread's task ends.
+// Waits until no other connection is attaching that name or URL, and excludes them until this thread's task ends.
 // Returns early if the query is cancelled.
 void AcquireAttachLock(ClientContext &context);
 
