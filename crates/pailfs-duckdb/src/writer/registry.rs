@@ -18,7 +18,8 @@ use pailfs_url::{Scheme, VolumeUrl};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{AttachOptions, writer_log};
+use crate::AttachOptions;
+use crate::writer_log::WriterLog;
 
 /// A writer id, or the hash of an address: the URL and the variables that select the store's endpoint.
 /// A volume can have several addresses, so each writer also has a record of its own. For a third kind
@@ -39,6 +40,8 @@ const ENDPOINT_VARIABLE_PREFIXES: [&[u8]; 7] = [
 ];
 
 static VOLUMES: Mutex<BTreeMap<VolumeKey, VolumeRecord>> = Mutex::new(BTreeMap::new());
+/// Locked only while [`VOLUMES`] is.
+static WRITER_LOG: Mutex<WriterLog> = Mutex::new(WriterLog::new());
 
 #[derive(Default)]
 struct VolumeRecord {
@@ -49,10 +52,10 @@ struct VolumeRecord {
 }
 
 impl VolumeRecord {
-    /// Returns the DuckDB instance of each working writer, and its identity unless it is opening.
-    fn list_working(&self) -> impl Iterator<Item = (usize, Option<WriterIdentity>)> {
-        let working = self.sessions.iter().filter(|(session, ..)| session.check_failure().is_ok());
-        working.map(|(_, instance_id, identity)| (*instance_id, identity.get().copied()))
+    /// Whether the DuckDB instance `instance_id` has a writer that is opening or working.
+    fn has_working_writer(&self, instance_id: usize) -> bool {
+        let mut sessions = self.sessions.iter();
+        sessions.any(|(session, id, _)| *id == instance_id && session.check_failure().is_ok())
     }
 }
 
@@ -98,7 +101,7 @@ impl Registration {
         let key = xxh3_128(format!("{address:?}").as_bytes());
         let mut volumes = VOLUMES.lock();
         let record = volumes.entry(key).or_default();
-        if !options.is_takeover && record.list_working().any(|(id, _)| id == instance_id) {
+        if !options.is_takeover && record.has_working_writer(instance_id) {
             return Err(KnownWriters::create_attached_error(url));
         }
         let identity = Arc::<OnceLock<_>>::default();
@@ -117,12 +120,13 @@ impl Registration {
     pub fn fence_writers(&self, inactive_version: Option<u64>) -> Result<()> {
         let known_writers = match self.is_takeover || inactive_version.is_some() {
             true => KnownWriters::default(),
-            false => self.list_known_writers(&VOLUMES.lock()),
+            false => self.list_known_writers(&VOLUMES.lock(), None),
         };
         let history: WriterHistory =
             self.session.call_daemon(&Request::Fence { known_writers, inactive_version })?;
         let mut volumes = VOLUMES.lock();
-        let KnownWriters { predecessor, unclosed } = self.list_known_writers(&volumes);
+        let KnownWriters { predecessor, unclosed } =
+            self.list_known_writers(&volumes, Some(history.current.volume_id));
         for writer in unclosed.iter().filter(|writer| history.has_replaced(writer)) {
             if predecessor == Some(writer.identity) {
                 volumes.remove(&writer.identity.writer_id.into());
@@ -147,23 +151,45 @@ impl Registration {
         xxh3_128(format!("{} {}", self.url, writer.writer_id).as_bytes())
     }
 
-    fn list_known_writers(&self, volumes: &BTreeMap<VolumeKey, VolumeRecord>) -> KnownWriters {
-        let mut last_writers =
-            BTreeMap::from_iter(volumes.iter().map(|(key, record)| (*key, record.last_writer)));
+    /// With `volume_id`, omits the unclosed writers of other volumes.
+    fn list_known_writers(
+        &self,
+        volumes: &BTreeMap<VolumeKey, VolumeRecord>,
+        volume_id: Option<u64>,
+    ) -> KnownWriters {
+        let mut log = WRITER_LOG.lock();
+        let records = log.read_last_records();
         // A forked child starts with its parent's `VOLUMES`, and an empty log.
-        last_writers.extend(writer_log::read_last_records());
-        let working = Vec::from_iter(volumes.values().flat_map(VolumeRecord::list_working));
-        let unclosed = last_writers.iter().filter_map(|(key, last_writer)| {
-            let identity =
-                last_writer.filter(|writer| *key == VolumeKey::from(writer.writer_id))?;
-            let successor = last_writers.get(&self.hash_replacement(identity)).copied().flatten();
-            let successor_id = successor.map(|writer| writer.writer_id);
-            let is_working = working.iter().any(|(_, other)| *other == Some(identity));
-            let is_attached = working.contains(&(self.instance_id, Some(identity)));
-            Some(UnclosedWriter { identity, is_working, is_attached, successor_id })
+        let unlogged = volumes.iter().filter(|(key, _)| !records.contains_key(key));
+        let unlogged = unlogged.map(|(key, record)| (key, &record.last_writer));
+        let find_last_writer =
+            |key| records.get(&key).copied().unwrap_or_else(|| volumes.get(&key)?.last_writer);
+        let identities = records.iter().chain(unlogged).filter_map(|(key, last_writer)| {
+            last_writer.filter(|writer| *key == VolumeKey::from(writer.writer_id))
         });
-        let predecessor = last_writers.get(&self.key).copied().flatten();
-        KnownWriters { predecessor, unclosed: unclosed.collect() }
+        let identities = BTreeMap::from_iter(
+            identities
+                .filter(|writer| volume_id.is_none_or(|id| id == writer.volume_id))
+                .map(|writer| (writer.writer_id, writer)),
+        );
+        // The DuckDB instance of each working one.
+        let sessions = volumes.values().flat_map(|record| &record.sessions);
+        let working =
+            BTreeMap::from_iter(sessions.filter_map(|(session, instance_id, identity)| {
+                let writer_id = identities.get(&identity.get()?.writer_id)?.writer_id;
+                session.check_failure().is_ok().then_some((writer_id, *instance_id))
+            }));
+        let unclosed = identities.into_values().map(|identity| {
+            let successor = find_last_writer(self.hash_replacement(identity));
+            let instance_id = working.get(&identity.writer_id);
+            UnclosedWriter {
+                identity,
+                is_working: instance_id.is_some(),
+                is_attached: instance_id == Some(&self.instance_id),
+                successor_id: successor.map(|writer| writer.writer_id),
+            }
+        });
+        KnownWriters { predecessor: find_last_writer(self.key), unclosed: unclosed.collect() }
     }
 
     /// Returns the key of the address, and that of the writer once it has opened.
@@ -174,7 +200,7 @@ impl Registration {
 
 /// After a failure, as without `/proc`, only this copy of the extension knows `writer`.
 fn log_last_writer(key: VolumeKey, writer: Option<WriterIdentity>) {
-    drop(writer_log::append_record(key, writer));
+    drop(WRITER_LOG.lock().append_record(key, writer));
 }
 
 impl Drop for Registration {
@@ -188,14 +214,11 @@ impl Drop for Registration {
             return;
         }
         let mut volumes = VOLUMES.lock();
-        let logged_writers = writer_log::read_last_records();
         let is_released =
             |writer: &WriterIdentity| was_owner && self.identity.get() == Some(writer);
         for key in self.list_keys() {
-            if logged_writers
-                .get(&key)
-                .is_some_and(|logged| logged.as_ref().is_some_and(is_released))
-            {
+            let logged_writer = WRITER_LOG.lock().read_last_records().get(&key).copied();
+            if logged_writer.flatten().as_ref().is_some_and(is_released) {
                 log_last_writer(key, None);
             }
             let record = volumes.entry(key).or_default();
