@@ -98,4 +98,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Sets whether `If-Match` omits the ETag's quotation marks, as Ceph 16 requires.
     fn set_omits_etag_quotes(&self, _omits_quotes: bool) {}
+
+    /// Returns the last argument of [`Self::set_omits_etag_quotes`].
+    fn omits_etag_quotes(&self) -> bool {
+        false
+    }
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use crate::bucket_probe::BucketProbes;
 use crate::url::Scheme;
-use crate::{Backend, Result, StoreError, VolumeUrl, azure, directory, s3};
+use crate::{Backend, Platform, Result, Store, StoreError, VolumeUrl, azure, directory, s3};
 
 /// One host name can mean a different server in each container of a network namespace.
 pub(crate) const RESOLVER_FILES: [&str; 2] = ["/etc/hosts", "/etc/resolv.conf"];
@@ -29,6 +30,8 @@ pub struct StoreConnection {
     /// The identity at the time of [`Self::open`].
     pub identity: AccessIdentity,
     create_backend: Arc<CreateBackend>,
+    /// `None` for directories, which can be on different file systems.
+    bucket_probes: Option<Arc<BucketProbes>>,
 }
 
 type CreateBackend = dyn Fn(&VolumeUrl) -> Arc<dyn Backend> + Send + Sync;
@@ -39,7 +42,16 @@ impl StoreConnection {
         identity: AccessIdentity,
         create_backend: impl Fn(&VolumeUrl) -> Arc<dyn Backend> + Send + Sync + 'static,
     ) -> Self {
-        Self { backend: create_backend(url), identity, create_backend: Arc::new(create_backend) }
+        let (backend, bucket_probes) =
+            (create_backend(url), (url.scheme != Scheme::File).then(Arc::default));
+        Self { backend, identity, create_backend: Arc::new(create_backend), bucket_probes }
+    }
+
+    /// Like [`Store::new`], for a store that shares its probes with the bucket's other volumes.
+    pub fn create_sharing_store(&self, platform: Arc<dyn Platform>) -> Store {
+        let mut store = Store::new(self.backend.clone(), platform);
+        store.bucket_probes.clone_from(&self.bucket_probes);
+        store
     }
 
     /// Returns a backend that shares this one's sockets and keys. `url` must be in the same bucket.

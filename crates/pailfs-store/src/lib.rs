@@ -8,6 +8,7 @@ mod attempt;
 mod azure;
 mod azure_listing;
 mod backend;
+mod bucket_probe;
 mod conditional;
 mod connection;
 mod directory;

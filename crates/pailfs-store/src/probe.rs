@@ -158,8 +158,8 @@ impl Store {
         result
     }
 
-    /// Whether the store applies a PUT with `If-Match` to a key that does not exist.
-    pub async fn accepts_match_of_missing_key(&self) -> Result<bool> {
+    /// See [`Self::accepts_match_of_missing_key`].
+    pub(crate) async fn probe_match_of_missing_key(&self) -> Result<bool> {
         let (key, body) = (self.generate_probe_key(), Bytes::from_static(b"missing"));
         let condition = Condition::IfMatch(ETag(format!("\"{:032x}\"", 0)));
         let store = self.with_opening_policy();

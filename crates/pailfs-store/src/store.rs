@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::bucket_probe::BucketProbes;
 use crate::probe::ProbeDeletes;
 use crate::retry::{Call, Executor};
 use crate::{
@@ -36,6 +37,8 @@ pub struct Store {
     /// Whether `policy` applies only after the store has answered a request.
     is_policy_deferred: bool,
     pub(crate) probe_deletes: Arc<ProbeDeletes>,
+    /// Shared with the stores of the bucket's other volumes.
+    pub(crate) bucket_probes: Option<Arc<BucketProbes>>,
 }
 
 impl Store {
@@ -49,6 +52,7 @@ impl Store {
             policy: RetryPolicy::FAIL_FAST,
             is_policy_deferred: false,
             probe_deletes: Arc::default(),
+            bucket_probes: None,
         }
     }
 

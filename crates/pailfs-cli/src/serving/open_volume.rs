@@ -8,7 +8,7 @@ use pailfs_client::opening::{Access, OpenReply};
 use pailfs_client::{DaemonAddress, Error, ErrorKind};
 use pailfs_engine::{Platform, Volume};
 use pailfs_socket::{OpenWriter, OpeningClient, Server, ServerConfig, bind_socket, convert_source};
-use pailfs_store::{Store, TaskGroup};
+use pailfs_store::TaskGroup;
 use pailfs_vfs::{Role, SharedCache, SnapshotSet};
 use tokio::net::UnixListener;
 use tokio::time::sleep;
@@ -89,7 +89,7 @@ impl Daemon {
     ) -> Result<Option<ServedVolume>> {
         let connection = self.connection.connect_volume(&plan.url);
         let volume = Volume::with_resources(
-            Store::new(connection.backend.clone(), tasks.clone()),
+            connection.create_sharing_store(tasks.clone()),
             self.options.clone(),
             &self.local.resources,
             compute_partition(&entry.cache_name.0, entry.cache_name.1),

@@ -52,7 +52,7 @@ pub(super) async fn acquire_epoch(
             }
         }
     };
-    let probe = volume.store.probe_conditional_writes();
+    let probe = volume.store.check_conditional_writes();
     let (probed, checked, replaced_record) =
         join3(probe, check_prefix, prepare_owner_record(&volume.store)).await;
     probed?;

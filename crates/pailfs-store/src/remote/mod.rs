@@ -184,4 +184,8 @@ impl Backend for RemoteBackend {
     fn set_omits_etag_quotes(&self, omits_quotes: bool) {
         self.omits_etag_quotes.store(omits_quotes, Relaxed);
     }
+
+    fn omits_etag_quotes(&self) -> bool {
+        self.omits_etag_quotes.load(Relaxed)
+    }
 }
