@@ -51,6 +51,7 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
         ("history-space", "restore points", {"sequential keys", "UUID keys", "scattered updates"}),
         ("history-maintenance", "gc", {"none", "full"}),
         ("schemas", "reinserts, large: request p99", {"Python", "SQL", "local"}),
+        ("many-databases", "daemons", {"pailfs"}),
         ("wal-size", "first commit", {"16 MiB", "60 MiB"}),
         ("database-shape", "request p99", {"small local", "large pailfs", "large pailfs, rough"}),
     ],
