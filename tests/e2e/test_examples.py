@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import urllib.error
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -84,3 +85,31 @@ def test_dashboard_under_gunicorn(store, url, shipments_writer, cleanup, tmp_pat
     assert server.wait(60) == 0
     wait_until(lambda: not find_mount_processes(tmp_path / "server"))
     assert [lease["is_writer"] for lease in get_status(url)["leases"]] == [True]
+
+
+def test_tenants_under_gunicorn(url, cleanup, tmp_path):
+    listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    command = [sys.executable, "-m", "gunicorn", f"--bind=fd://{listener.fileno()}", "--threads=8"]
+    server = subprocess.Popen(
+        [*command, "--no-control-socket", "tenants:app"],
+        cwd=EXAMPLES,
+        env=os.environ | {"PAILFS_URL": url},
+        pass_fds=[listener.fileno()],
+    )
+    cleanup.enter_context(server)
+    cleanup.callback(server.terminate)
+
+    def send_request(method, path, data=None):
+        address = f"http://127.0.0.1:{listener.getsockname()[1]}/tenants/{path}"
+        request = urllib.request.Request(address, data, method=method)
+        with HTTP_OPENER.open(request, timeout=60) as response:
+            return json.load(response)
+
+    def run_tenant(index):
+        send_request("PUT", index)
+        send_request("POST", f"{index}/shipments", f"destination=Oslo&weight={index}".encode())
+        return send_request("GET", f"{index}/totals")
+
+    with ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(run_tenant, range(8))) == [{"Oslo": index} for index in range(8)]
+    assert len(find_daemons(tmp_path)) == 1

@@ -55,9 +55,18 @@ pub fn install_panic_handler() {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
+    use pailfs_store::{Platform, TaskGroup};
+
     use super::*;
 
     const CHILD_VARIABLE: &str = "PAILFS_PANIC_TEST_CHILD";
+
+    fn run_child(test_name: &str) -> process::Output {
+        let mut command = process::Command::new(std::env::current_exe().unwrap());
+        command.args([test_name, "--nocapture"]).env(CHILD_VARIABLE, "1").output().unwrap()
+    }
 
     /// Runs itself in a child process, which exits with code 0 if the runtime catches the panic.
     #[tokio::test]
@@ -67,12 +76,33 @@ mod tests {
             tokio::spawn(async { panic!("injected failure") }).await.unwrap_err();
             return;
         }
-        let output = process::Command::new(std::env::current_exe().unwrap())
-            .args(["panic_in_a_background_task_ends_the_process", "--nocapture"])
-            .env(CHILD_VARIABLE, "1")
-            .output()
-            .unwrap();
+        let output = run_child("panic_in_a_background_task_ends_the_process");
         assert_eq!(output.status.code(), Some(PANIC_EXIT_CODE));
         assert!(String::from_utf8_lossy(&output.stderr).contains("injected failure"));
+    }
+
+    /// Records whether its group had ended when the panic dropped it.
+    struct UnwindObserver<'a>(&'a TaskGroup, &'a Cell<bool>);
+
+    impl Drop for UnwindObserver<'_> {
+        fn drop(&mut self) {
+            self.1.set(self.0.has_ended());
+        }
+    }
+
+    #[tokio::test]
+    async fn panic_in_a_task_group_ends_that_group_before_it_unwinds() {
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let output = run_child("panic_in_a_task_group_ends_that_group_before_it_unwinds");
+            assert!(output.status.success(), "{output:?}");
+            return assert!(String::from_utf8_lossy(&output.stderr).contains("injected failure"));
+        }
+        install_panic_handler();
+        let (group, had_ended) = (TaskGroup::new(tracing::Span::none()), Cell::new(false));
+        let task = async {
+            let _observer = UnwindObserver(&group, &had_ended);
+            panic!("injected failure");
+        };
+        assert!(group.run_task(task).await.is_none() && had_ended.get());
     }
 }

@@ -7,9 +7,13 @@ use anyhow::{Result, ensure};
 use pailfs_client::DaemonAddress;
 use pailfs_engine::Volume;
 use pailfs_socket::Server;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{SetOnce, watch};
 
 use crate::status::MountStatus;
+
+/// Its socket, one client's connections and process, and a connection to the store.
+const DESCRIPTORS_PER_VOLUME: u64 = 8;
 
 /// What further clients and the metrics need of an open volume.
 pub struct OpenVolume {
@@ -81,6 +85,14 @@ impl VolumeTable {
                 state.entries.len() < self.max_volume_count,
                 "the daemon has {} open volumes, which is its --max-volumes: detach one first",
                 self.max_volume_count
+            );
+            // A lack of descriptors would fail the volumes that are open.
+            let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+            ensure!(
+                state.entries.len() as u64 * DESCRIPTORS_PER_VOLUME < descriptor_limit,
+                "the daemon has {} open volumes, and may open {descriptor_limit} files: raise the \
+                 hard limit (ulimit -Hn) to {DESCRIPTORS_PER_VOLUME} for each volume",
+                state.entries.len()
             );
             // Two versions in one partition would sweep each other's chunks.
             let mut cache_name = (cache_name.to_owned(), 0);
