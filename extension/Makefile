@@ -32,7 +32,7 @@ INCLUDES := -Icpp -isystem $(CARGO_TARGET_DIR)/cxxbridge -isystem $(DUCKDB)/src/
 LOADER_DEFINES := -DLIBRARY_PATH='"$(BUILD)/library.so"' -DPLACEHOLDER_PREFIX='"$(PLACEHOLDER_PREFIX)"'
 LINK := $(CXX) -shared -Wl,--gc-sections,--version-script=exports.map $(LDFLAGS)
 OBJECTS := $(patsubst cpp/%.cpp,$(BUILD)/%.o,$(wildcard cpp/*/*.cpp))
-BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs)
+BRIDGES := $(wildcard src/bridge.rs src/*/bridge.rs src/*/*/bridge.rs)
 # ThreadSanitizer must see the bridges' reference counting, so these objects override Cargo's.
 ifneq ($(findstring -fsanitize,$(CXXFLAGS)),)
 OBJECTS += $(BRIDGES:%=$(BUILD)/generated/%.o)

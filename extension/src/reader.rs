@@ -41,7 +41,18 @@ pub(crate) fn stop_readers() {
     followers.iter().flatten().filter_map(Weak::upgrade).for_each(|follower| follower.stop());
 }
 
+// SAFETY: The main bridge declares this type as the opaque `pailfs::Reader`.
+#[expect(unsafe_code, reason = "other bridges refer to the type through this trait")]
+unsafe impl cxx::ExternType for Reader {
+    type Id = cxx::type_id!("pailfs::Reader");
+    type Kind = cxx::kind::Opaque;
+}
+
 impl Reader {
+    pub fn get_follower(&self) -> &Arc<Follower> {
+        &self.0
+    }
+
     pub fn start(&self, host: SharedPtr<ffi::ReplicaHost>) -> Result<()> {
         contain_panic(|| self.0.start(Box::new(Host(host))))
     }

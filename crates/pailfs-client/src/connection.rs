@@ -151,7 +151,13 @@ impl Connection {
 
     /// Whether a reply or the end of the stream has arrived.
     pub fn is_readable(&self) -> bool {
-        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+        self.wait_until_readable(Duration::ZERO)
+    }
+
+    /// Like [`Self::is_readable`], but waits up to `timeout`, or until a signal.
+    pub fn wait_until_readable(&self, timeout: Duration) -> bool {
+        let timeout = Timespec::try_from(timeout).ok();
+        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], timeout.as_ref()) == Ok(1)
     }
 
     /// Ends the connection, even if a forked child has a copy of its descriptor.

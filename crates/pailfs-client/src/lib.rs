@@ -14,6 +14,7 @@ pub mod opening;
 mod pinned_binary;
 pub mod protocol;
 mod reaper;
+mod result_channel;
 mod session;
 mod snapshot;
 mod writable_file;

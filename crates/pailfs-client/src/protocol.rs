@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -245,6 +245,20 @@ pub enum Request {
     },
     /// Shows why the writer cannot checkpoint in the daemon's log and status. `None` ends that.
     ReportCheckpointBlocker(Option<String>),
+    /// Returns the payload of the volume's [`Request::StoreResult`] for `key`, as an `Option<Bytes>`.
+    FindResult {
+        /// Identifies the query.
+        key: u128,
+        /// A result of this version is not returned.
+        known_version: u64,
+    },
+    /// Keeps the payload in memory for the volume's readers, while there is room for it.
+    StoreResult {
+        /// Identifies the query.
+        key: u128,
+        /// The version that the query has read. It replaces no result of a later one.
+        version: u64,
+    },
 }
 
 /// All blocks of one column, or of an index's nodes of one type, which lookups read.

@@ -11,6 +11,7 @@ use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
+use crate::result_channel::ResultChannel;
 use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 
@@ -36,6 +37,7 @@ pub struct Session {
     control: Connection,
     failure_reception: Mutex<()>,
     pool: ConnectionPool,
+    pub(crate) result_channel: ResultChannel,
     /// The connections of interrupted writes, whose replies have not been received.
     pending_writes: Mutex<Vec<Connection>>,
     /// Once set, every call fails with it.
@@ -74,6 +76,7 @@ impl Session {
             control,
             failure_reception: Mutex::default(),
             pool: ConnectionPool::new(),
+            result_channel: ResultChannel::default(),
             pending_writes: Mutex::default(),
             failure: OnceLock::new(),
             check_interrupt,
@@ -267,8 +270,18 @@ impl Session {
     }
 
     fn join_session(&self, check_wait: &dyn Fn(Duration) -> Result<()>) -> Result<Connection> {
+        let connection = self.start_joining(check_wait)?;
+        connection.receive_reply::<u64>(&mut [], check_wait)??;
+        Ok(connection)
+    }
+
+    /// Returns a new connection, on which the reply to a [`Request::Hello`] is pending.
+    pub(crate) fn start_joining(
+        &self,
+        check_wait: &dyn Fn(Duration) -> Result<()>,
+    ) -> Result<Connection> {
         let connection = Connection::connect_to_daemon(&self.address.name)?;
-        connection.call_daemon::<u64>(&create_hello(&self.address, Some(self.id)), check_wait)?;
+        connection.send_request(&create_hello(&self.address, Some(self.id)), &[], check_wait)?;
         Ok(connection)
     }
 }

@@ -17,6 +17,7 @@ use crate::cache::{MemoryCache, create_memory_cache, wait_unless_slow};
 use crate::download_buffer::DownloadBudgets;
 use crate::fair_budget::FairBudget;
 use crate::format::{ContentHash, MAX_CHUNK_BYTES, ObjectId, Table};
+use crate::shared_results::SharedResult;
 use crate::{DiskCache, Options};
 
 const COMPRESSED_CACHE_BYTES: u64 = 4 << 20;
@@ -28,6 +29,7 @@ pub struct SharedResources {
     /// The compressed form of the chunks that peers have recently requested in that form.
     pub(crate) compressed_chunks: MemoryCache<(u64, ContentHash), Bytes>,
     pub(crate) tables: MemoryCache<(u64, ObjectId), Arc<Table>>,
+    pub(crate) results: MemoryCache<(u64, u128), SharedResult>,
     pub(crate) disk: Option<DiskCache>,
     pub(crate) downloads: DownloadBudgets,
     pub(crate) uploads: Arc<FairBudget>,
@@ -63,6 +65,7 @@ impl SharedResources {
             chunks: create_memory_cache(options.get_chunk_cache_bytes(has_disk)),
             compressed_chunks: create_memory_cache(COMPRESSED_CACHE_BYTES),
             tables: create_memory_cache(options.get_table_cache_bytes()),
+            results: create_memory_cache(options.get_result_cache_bytes()),
             disk: disk.filter(DiskCache::is_enabled),
             downloads: DownloadBudgets::new(options.get_download_buffer_bytes()),
             uploads: create_budget(options.get_upload_buffer_bytes()),

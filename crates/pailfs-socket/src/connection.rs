@@ -24,6 +24,7 @@ use tokio::net::unix::pipe::Receiver;
 use tokio::sync::oneshot;
 
 use crate::error::{convert_error, describe_invalid_request};
+use crate::reader::wait_for_preloads;
 use crate::session::{Handle, Session};
 use crate::writer::FileChange;
 use crate::{Server, reader, standby, writer};
@@ -206,6 +207,15 @@ fn record_checkpoint_blocker(server: &Server, message: Option<String>) -> Reply 
     Ok(()).into()
 }
 
+fn find_result(server: &Server, key: u128, known_version: u64) -> Reply {
+    Ok(server.config.volume.find_result(key, known_version)).into()
+}
+
+fn store_result(server: &Server, key: u128, version: u64, payload: Bytes) -> Reply {
+    server.config.volume.store_result(key, version, payload);
+    Ok(()).into()
+}
+
 async fn run_request(
     server: &Server,
     session: &Session,
@@ -222,9 +232,7 @@ async fn run_request(
         Request::Poll { min_version, max_staleness } => {
             reader::poll_bucket(server, min_version, max_staleness).await.into()
         }
-        Request::WaitForPreloads { timeout } => {
-            reader::wait_for_preloads(server, timeout).await.into()
-        }
+        Request::WaitForPreloads { timeout } => wait_for_preloads(server, timeout).await.into(),
         Request::OpenSnapshot => reader::open_snapshot(server, session).into(),
         Request::ReopenSnapshot { version, source } => {
             reader::reopen_snapshot(server, session, version, &source).await.into()
@@ -232,6 +240,8 @@ async fn run_request(
         Request::RefreshSource { handle, manifest_version } => {
             reader::refresh_source(server, session, handle, manifest_version).into()
         }
+        Request::FindResult { key, known_version } => find_result(server, key, known_version),
+        Request::StoreResult { key, version } => store_result(server, key, version, payload),
         Request::ReportReader(report) => record_reader_report(server, session, report),
         Request::ReportCheckpointBlocker(message) => record_checkpoint_blocker(server, message),
         Request::DigestPrefix { handle, file_id, length } => {

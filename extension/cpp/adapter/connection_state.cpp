@@ -2,6 +2,7 @@
 
 #include "adapter/default_database.hpp"
 #include "adapter/query_reads.hpp"
+#include "adapter/result_cache.hpp"
 #include "common/background_references.hpp"
 #include "common/cancellation.hpp"
 #include "common/live_contexts.hpp"
@@ -21,6 +22,7 @@ void RegisterStates(ClientContext &context) {
 	RegisterDefaultDatabase(context);
 	RegisterLiveContext(context);
 	RegisterQueryReads(context);
+	RegisterResultState(context);
 	RegisterInvalidationObserver(context);
 }
 

@@ -6,6 +6,7 @@
 #include "adapter/file_system.hpp"
 #include "adapter/inherited_instances.hpp"
 #include "adapter/proxy_catalog.hpp"
+#include "adapter/result_cache.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
 #include "adapter/spill_files.hpp"
@@ -186,5 +187,6 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RetainedColumns::RegisterHooks(instance);
 	EnableHashIndexes(instance);
 	RegisterTriggerCopies(instance);
+	RegisterResultCache(instance);
 	RegisterSqlFunctions(loader);
 }

@@ -39,6 +39,7 @@ const identifier_set_t EXCLUDED_FUNCTIONS {"bitstring_agg",
 // DuckDB does not declare every overload of these consistent. `error` always throws, and the others read the settings
 // TimeZone and Calendar.
 const identifier_set_t INCLUDED_FUNCTIONS {"error",
+                                           "__cast",
                                            "+",
                                            "-",
                                            "century",

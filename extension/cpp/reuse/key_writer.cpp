@@ -130,6 +130,7 @@ const GlobalSettings &GetGlobalSettings(DBConfig &config) {
 		defaults[name.GetIdentifierName()] = option.default_value;
 	}
 	KeyWriter key;
+	key.WriteText(DuckDB::SourceID());
 	WriteValues(key, derived.extension_names,
 	            [&](idx_t index, Value &value) { return current.settings.TryGetSetting(index, value); });
 	// The default of TimeZone is that of the process.

@@ -95,6 +95,11 @@ NameScope WriteNameScope(KeyWriter &key, ClientContext &context) {
 		    manager.GetDatabase(context, name).get() != database.get()) {
 			return NameScope::UNKNOWN;
 		}
+		// Reading the version would fix the snapshot of an explicit transaction earlier than DuckDB does.
+		if (!context.transaction.IsAutoCommit() && !database->IsTemporary() &&
+		    !MetaTransaction::Get(context).TryGetTransaction(*database)) {
+			return NameScope::UNKNOWN;
+		}
 		auto version = catalog.GetCatalogVersion(context).GetIndex();
 		if (version == 0 && (database->IsTemporary() || catalog.InMemory())) {
 			key.WriteText("empty");

@@ -1,6 +1,7 @@
 //! The calls between `cpp/reuse` and [`pailfs_duckdb::reuse`].
 
 mod bridge;
+mod results;
 
 use bridge::ffi::{MemoryHost, ReuseKey, ReusedValue};
 use cxx::SharedPtr;

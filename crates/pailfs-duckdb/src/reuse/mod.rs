@@ -10,6 +10,7 @@
 
 mod cache;
 mod request_counts;
+pub mod results;
 
 pub use cache::{LeverStatus, ReuseCache, ReuseStatus, get_default_limit};
 

@@ -1,0 +1,9 @@
+//! Complete results of queries: which are recorded, how long they are valid, and who waits for one.
+
+mod admission;
+mod executions;
+mod stored;
+
+pub use admission::Admission;
+pub use executions::{Claim, Executions};
+pub use stored::{MAX_PAYLOAD_BYTES, ResultSource, StoredResult};

@@ -1,0 +1,112 @@
+#include "adapter/result_cache.hpp"
+
+#include "adapter/result_request.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/parser/statement/explain_statement.hpp"
+#include "duckdb/planner/binder.hpp"
+#include "duckdb/planner/planner_extension.hpp"
+#include "reuse/result_rows.hpp"
+
+#include <ostream>
+
+namespace pailfs {
+namespace {
+
+constexpr const char *STATE_NAME = "pailfs_results";
+
+struct HookInfo : PlannerExtensionInfo, ResultContext {};
+
+// DuckDB also calls the planner's hooks for plans that it does not run, as in PREPARE or `json_serialize_plan`.
+enum class NextBinding : uint8_t { IGNORED, STATEMENT, EXECUTED_QUERY };
+
+struct ResultState : ClientContextState {
+	void StatementBegin(ClientContext &) override {
+		next_binding = NextBinding::STATEMENT;
+		is_explained = false;
+	}
+	void StatementEnd(ClientContext &context) override {
+		next_binding = NextBinding::IGNORED;
+		CancelRecording(context);
+		request.reset();
+	}
+	void WriteProfilingInformation(std::ostream &stream) override {
+		stream << (request ? request->DescribeExplainedResult() : "");
+	}
+	void OnTaskStart(ClientContext &) override {
+		if (request) {
+			request->RecordTask(true);
+		}
+	}
+	void OnTaskStop(ClientContext &) override {
+		if (request) {
+			request->RecordTask(false);
+		}
+	}
+
+	NextBinding next_binding = NextBinding::IGNORED;
+	bool is_explained = false;
+	// Changes only while the connection has no task.
+	unique_ptr<ResultRequest> request;
+};
+
+void LookUpResult(PlannerExtensionInput &input, SQLStatement &outer_statement) {
+	auto state = input.context.registered_state->Get<ResultState>(STATE_NAME);
+	auto binding = state ? std::exchange(state->next_binding, NextBinding::IGNORED) : NextBinding::IGNORED;
+	if (binding == NextBinding::IGNORED ||
+	    (binding == NextBinding::EXECUTED_QUERY && input.binder.GetBindingMode() != BindingMode::PREPARE)) {
+		return;
+	}
+	reference<SQLStatement> statement = outer_statement;
+	if (outer_statement.type == StatementType::EXPLAIN_STATEMENT &&
+	    outer_statement.Cast<ExplainStatement>().explain_type == ExplainType::EXPLAIN_ANALYZE) {
+		statement = *outer_statement.Cast<ExplainStatement>().stmt;
+		state->is_explained = true;
+	}
+	if (statement.get().type == StatementType::EXECUTE_STATEMENT) {
+		state->next_binding = NextBinding::EXECUTED_QUERY;
+		return;
+	}
+	auto query = FindQuery(statement);
+	if (!query || !IsReuseEnabled(input.context, Lever::RESULTS)) {
+		return;
+	}
+	if (auto key = ComputeStatementKey(input.binder, *query)) {
+		auto &shared = static_cast<HookInfo &>(*input.info);
+		state->request = make_uniq<ResultRequest>(shared, input.binder, *key, state->is_explained);
+		if (state->request->FindResult()) {
+			ReplaceByPlaceholder(input.context, statement);
+		}
+	}
+}
+
+void CompletePlan(PlannerExtensionInput &input, BoundStatement &statement) {
+	auto state = input.context.registered_state->Get<ResultState>(STATE_NAME);
+	if (!state || !statement.plan) {
+		return;
+	}
+	state->next_binding = NextBinding::IGNORED;
+	if (!state->request) {
+		return;
+	}
+	state->request->CompletePlan(input.binder, statement);
+	// DuckDB would run every optimizer on the child of this operator.
+	if (state->request->IsHit() && statement.plan->type == LogicalOperatorType::LOGICAL_EXECUTE) {
+		statement.plan = std::move(statement.plan->children[0]);
+	}
+}
+
+} // namespace
+
+void RegisterResultCache(DatabaseInstance &instance) {
+	PlannerExtension extension;
+	extension.pre_bind_function = LookUpResult;
+	extension.post_bind_function = CompletePlan;
+	extension.planner_info = make_shared_ptr<HookInfo>();
+	PlannerExtension::Register(instance.config, extension);
+}
+
+void RegisterResultState(ClientContext &context) {
+	context.registered_state->GetOrCreate<ResultState>(STATE_NAME);
+}
+
+} // namespace pailfs

@@ -1,0 +1,67 @@
+//! The functions of the result cache that cross between Rust and C++.
+
+#![expect(unsafe_code, reason = "cxx generates `extern` functions")]
+
+use super::{
+    ExecutionClaim, FetchedResult, ResultDraft, ResultPolicy, StoredResult, create_result_draft,
+    create_result_policy, fetch_shared_result, get_max_recorded_bytes,
+};
+
+#[cxx::bridge(namespace = "pailfs")]
+pub(crate) mod ffi {
+    unsafe extern "C++" {
+        include!("pailfs-extension/src/reuse/bridge.rs.h");
+
+        include!("pailfs-extension/src/bridge.rs.h");
+
+        type Reader = crate::reader::Reader;
+        type ReuseKey = crate::reuse::bridge::ffi::ReuseKey;
+    }
+
+    extern "Rust" {
+        fn get_max_recorded_bytes() -> usize;
+
+        type ResultPolicy;
+        fn create_result_policy() -> Box<ResultPolicy>;
+        fn admit_request(self: &ResultPolicy, key: ReuseKey, request_count: u32) -> bool;
+        fn record_hit(self: &ResultPolicy, request_count: u32);
+        fn claim_or_wait(
+            self: &ResultPolicy,
+            key: ReuseKey,
+            attachment: u64,
+            version: u64,
+        ) -> Box<ExecutionClaim>;
+
+        type ExecutionClaim;
+        fn record_task(self: &ExecutionClaim, has_started: bool);
+
+        type ResultDraft;
+        fn create_result_draft(
+            alias: String,
+            functions: Vec<String>,
+            schemas: Vec<String>,
+            version: u64,
+        ) -> Box<ResultDraft>;
+        fn complete_result(self: &mut ResultDraft, payload: &[u8]) -> Box<StoredResult>;
+
+        type StoredResult;
+        fn get_alias(self: &StoredResult) -> &str;
+        fn get_functions(self: &StoredResult) -> &[String];
+        fn get_schemas(self: &StoredResult) -> &[String];
+        fn get_version(self: &StoredResult) -> u64;
+        fn get_payload(self: &StoredResult) -> &[u8];
+        fn count_bytes(self: &StoredResult) -> usize;
+        fn is_valid_at(self: &StoredResult, version: u64) -> bool;
+        fn share_result(self: &StoredResult, reader: &Reader, key: ReuseKey);
+        fn fetch_shared_result(
+            reader: &Reader,
+            key: ReuseKey,
+            alias: &str,
+            known_version: u64,
+        ) -> Box<FetchedResult>;
+
+        type FetchedResult;
+        fn is_found(self: &FetchedResult) -> bool;
+        fn take_result(self: &mut FetchedResult) -> Box<StoredResult>;
+    }
+}

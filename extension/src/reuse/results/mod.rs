@@ -1,0 +1,130 @@
+//! The calls between the result cache's C++ and [`pailfs_duckdb::reuse::results`].
+
+mod bridge;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use pailfs_duckdb::reuse::results::{self, Admission, Claim, Executions, ResultSource};
+
+use crate::bridge::ffi::IsQueryInterrupted;
+use crate::reader::Reader;
+use crate::reuse::bridge::ffi::ReuseKey;
+use crate::timeouts::check_reader_wait;
+
+#[derive(Default)]
+pub(crate) struct ResultPolicy {
+    admission: Admission,
+    executions: Arc<Executions>,
+}
+pub(crate) struct ExecutionClaim(Option<Claim>);
+pub(crate) struct ResultDraft(ResultSource);
+pub(crate) struct StoredResult(results::StoredResult);
+pub(crate) struct FetchedResult(Option<results::StoredResult>);
+
+fn fetch_shared_result(
+    reader: &Reader,
+    key: ReuseKey,
+    alias: &str,
+    known_version: u64,
+) -> Box<FetchedResult> {
+    let follower = reader.get_follower();
+    Box::new(FetchedResult(results::StoredResult::fetch_shared(
+        follower,
+        key.into(),
+        alias,
+        known_version,
+    )))
+}
+
+fn get_max_recorded_bytes() -> usize {
+    results::MAX_PAYLOAD_BYTES
+}
+
+fn create_result_policy() -> Box<ResultPolicy> {
+    Box::default()
+}
+
+fn create_result_draft(
+    alias: String,
+    functions: Vec<String>,
+    schemas: Vec<String>,
+    version: u64,
+) -> Box<ResultDraft> {
+    Box::new(ResultDraft(ResultSource { alias, functions, schemas, version }))
+}
+
+impl ResultPolicy {
+    fn admit_request(&self, key: ReuseKey, request_count: u32) -> bool {
+        self.admission.admit_request(key.into(), request_count)
+    }
+
+    fn record_hit(&self, request_count: u32) {
+        self.admission.record_hit(request_count);
+    }
+
+    fn claim_or_wait(&self, key: ReuseKey, attachment: u64, version: u64) -> Box<ExecutionClaim> {
+        let started_at = Instant::now();
+        let should_stop =
+            || IsQueryInterrupted() || check_reader_wait(started_at.elapsed()).is_err();
+        let id = (key.into(), attachment, version);
+        Box::new(ExecutionClaim(self.executions.claim_or_wait(id, should_stop)))
+    }
+}
+
+impl ExecutionClaim {
+    fn record_task(&self, has_started: bool) {
+        self.0.iter().for_each(|claim| claim.record_task(has_started));
+    }
+}
+
+impl FetchedResult {
+    fn is_found(&self) -> bool {
+        self.0.is_some()
+    }
+
+    fn take_result(&mut self) -> Box<StoredResult> {
+        Box::new(StoredResult(self.0.take().expect("the caller has checked is_found")))
+    }
+}
+
+impl ResultDraft {
+    fn complete_result(&mut self, payload: &[u8]) -> Box<StoredResult> {
+        let source = std::mem::take(&mut self.0);
+        Box::new(StoredResult(results::StoredResult::new(source, payload.to_vec().into())))
+    }
+}
+
+impl StoredResult {
+    fn get_alias(&self) -> &str {
+        &self.0.get_source().alias
+    }
+
+    fn get_functions(&self) -> &[String] {
+        &self.0.get_source().functions
+    }
+
+    fn get_schemas(&self) -> &[String] {
+        &self.0.get_source().schemas
+    }
+
+    fn get_version(&self) -> u64 {
+        self.0.get_source().version
+    }
+
+    fn get_payload(&self) -> &[u8] {
+        self.0.get_payload()
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.0.count_bytes()
+    }
+
+    fn is_valid_at(&self, version: u64) -> bool {
+        self.0.is_valid_at(version)
+    }
+
+    fn share_result(&self, reader: &Reader, key: ReuseKey) {
+        self.0.share_result(reader.get_follower(), key.into());
+    }
+}
