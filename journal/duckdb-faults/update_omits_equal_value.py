@@ -4,6 +4,7 @@
 # Actual:   [('1 month',)]
 #
 # Workaround: extension/cpp/replay/omitted_updates.hpp
+# Workaround: extension/cpp/replay/row_replay.hpp
 
 import tempfile
 

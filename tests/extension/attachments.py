@@ -75,11 +75,14 @@ def pause_daemon(connection):
 
 
 def commit_keys(writer, key_count):
-    """Commits `key_count` keys, and the new total. Only the UPDATE's replay reads old blocks."""
+    """Commits `key_count` keys, and the new total. Only the UPDATE's replay reads old blocks.
+
+    It does because of the new table, which leaves the commit to DuckDB's replay.
+    """
     [first] = fetch_row(writer, "SELECT max(key_count) FROM commits")
     total = first + key_count
     writer.execute(f"""
-        BEGIN; INSERT INTO commits VALUES ({total});
+        BEGIN; INSERT INTO commits VALUES ({total}); CREATE TABLE marker_{total} (id INT);
         UPDATE keys SET value = 0 WHERE rowid = {KEY_COUNT // 2};
         INSERT INTO keys SELECT hash(range), 0 FROM range({first}, {total}); COMMIT
     """)

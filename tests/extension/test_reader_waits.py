@@ -17,6 +17,8 @@ from extension.attachments import (  # noqa: F401
 
 TIMEOUT_SECONDS = 75
 CREATE_HASHES = "CREATE TABLE {0} (id, value) AS SELECT range, hash(range, '{0}') FROM range({1})"
+# DuckDB replays a commit that has a schema change, and reads the blocks of its updates.
+FORCE_STOCK_REPLAY = "CREATE TABLE marker (id INT)"
 SUM_VALUES = "SELECT count(*), sum(hash(value)) FROM {}"
 GET_WAL_SIZE = "SELECT wal_size FROM pragma_database_size() WHERE database_name = 'db'"
 ENCRYPTION = {"plain": "", "encrypted": "ENCRYPTION_KEY 'key', "}
@@ -66,7 +68,8 @@ def test_replay_downloads_scattered_blocks_concurrently(
         with pause_daemon(reader):
             if table != "hashes":
                 writer.execute(f"ALTER TABLE hashes RENAME TO {table}")
-            writer.execute(f"UPDATE {table} SET value = {value} WHERE id IN {[*SCATTERED_IDS]}")
+            update = f"UPDATE {table} SET value = {value} WHERE id IN {[*SCATTERED_IDS]}"
+            writer.execute(f"BEGIN; {update}; {FORCE_STOCK_REPLAY}; COMMIT")
         advance = pool.submit(wait_for_writer, reader, writer)
         wait_until(lambda: count_blocked_reads() >= len(SCATTERED_IDS))
     advance.result(TIMEOUT_SECONDS)
@@ -84,7 +87,7 @@ def test_replay_exceeds_the_read_ahead_window(store, attach, pool):
     ids = range(12_000_000 - 1, 0, -30_000)
     with pause_daemon(reader):
         updates = [f"UPDATE hashes SET value = 0 WHERE id = {id}" for id in ids]
-        writer.execute(f"BEGIN; {'; '.join(updates)}; COMMIT")
+        writer.execute(f"BEGIN; {'; '.join(updates)}; {FORCE_STOCK_REPLAY}; COMMIT")
     pool.submit(wait_for_writer, reader, writer).result(TIMEOUT_SECONDS)
     store.set_network(client="reader", latency_ms=(0, 0))
     query = SUM_VALUES.format("hashes")

@@ -27,7 +27,7 @@ def test_reader_keeps_up_with_a_wal_that_exceeds_its_bandwidth(store, attach):
 
 
 def test_reader_with_little_memory_keeps_up_with_scattered_updates(store, attach):
-    """The replay reads 400 blocks, and `--memory-limit` allows few concurrent downloads."""
+    """Beside a new table, the replay reads 400 blocks. `--memory-limit` allows few downloads."""
     writer = attach("writer", writer=True, clause="(BLOCK_SIZE 16384)")
     writer.execute(
         "CREATE TABLE hashes (id, value) AS SELECT range, hash(range) FROM range(12_000_000)"
@@ -39,7 +39,7 @@ def test_reader_with_little_memory_keeps_up_with_scattered_updates(store, attach
     ids = range(12_000_000 - 1, 0, -30_000)
     with pause_daemon(reader):
         updates = [f"UPDATE hashes SET value = 0 WHERE id = {id}" for id in ids]
-        writer.execute(f"BEGIN; {'; '.join(updates)}; COMMIT")
+        writer.execute(f"BEGIN; {'; '.join(updates)}; CREATE TABLE marker (id INT); COMMIT")
     with ThreadPoolExecutor() as pool:
         try:
             advance = pool.submit(wait_for_writer, reader, writer)

@@ -14,6 +14,7 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "patches/string_bounds.hpp"
 #include "replay/row_group_loading.hpp"
+#include "replay/row_replay.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/metadata_blocks.hpp"
 #include "tuning/replica_schema.hpp"
@@ -135,6 +136,10 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 		}
 		manager.BeginReplay();
 		replay();
+		ReplayLaterParts(*replica.database, [&](const string &path) {
+			manager.prefetch = std::make_unique<ReplayPrefetch>(*replica.database, manager.uses_delta_indexes, path);
+			WriteAheadLog::Replay(QueryContext(), replica.database->GetStorageManager(), path);
+		});
 		manager.prefetch.reset();
 		manager.FinishReplay();
 	} catch (std::exception &exception) {

@@ -97,7 +97,7 @@ void AddAmbiguousRows(UpdateInfo &update, vector<AmbiguousUpdate> &updates) {
 	}
 }
 
-void SetUpdateSelector(ColumnData &column, UpdateSegment::get_effective_updates_t select_updates) {
+UpdateSegment &SetUpdateSelector(ColumnData &column, UpdateSegment::get_effective_updates_t select_updates) {
 	lock_guard<mutex> guard(GetUpdateLock(column));
 	auto &segment = GetUpdates(column);
 	if (!segment) {
@@ -107,9 +107,14 @@ void SetUpdateSelector(ColumnData &column, UpdateSegment::get_effective_updates_
 		}
 	}
 	GetUpdateSelector(*segment) = select_updates;
+	return *segment;
 }
 
 } // namespace
+
+UpdateSegment &GetExactUpdates(ColumnData &column) {
+	return SetUpdateSelector(column, SelectAllUpdates);
+}
 
 void DisableUpdateOmission(ColumnData &column) {
 	if (column.type.InternalType() == PhysicalType::STRUCT) {

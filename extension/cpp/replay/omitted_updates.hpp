@@ -16,6 +16,9 @@ namespace pailfs {
 // updated row has an undo entry, from which writer/row_conflicts.hpp detects conflicts.
 void DisableUpdateOmission(ColumnData &column);
 
+// Returns the updates of the values or the validity `column`, which omit no row from now on.
+UpdateSegment &GetExactUpdates(ColumnData &column);
+
 // The rows of one vector whose new values a replay could omit, although their bits differ from the stored ones.
 struct AmbiguousUpdate {
 	DuckTableEntry &table;

@@ -2,15 +2,44 @@
 
 #include "common/undo_entries.hpp"
 #include "duckdb/execution/index/unbound_index.hpp"
+#include "duckdb/execution/index/index_lock.hpp"
 #include "duckdb/logging/logger.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
+#include "duckdb/storage/object_cache.hpp"
 #include "duckdb/transaction/delete_info.hpp"
 #include "private_members.hpp"
+#include "tuning/index_buffers.hpp"
+
+#include <numeric>
 
 namespace pailfs {
 namespace {
 
 constexpr const char *INCOMPLETE_TYPE_NAME = "PAILFS_DELTA";
+
+// Its presence in the instance's object cache says that a query has used an index of that name, in any replica.
+struct IndexUse : ObjectCacheEntry {
+	static string ObjectType() {
+		return "pailfs_index_use";
+	}
+	static string GetKey(const Index &index) {
+		return ObjectType() + ":" + index.GetIndexName().GetIdentifierName();
+	}
+	string GetObjectType() override {
+		return ObjectType();
+	}
+	optional_idx GetEstimatedCacheMemory() const override {
+		return optional_idx();
+	}
+};
+
+// Each of two replicas has a delta of each index, so a large one gives way before an allocation fails.
+bool ExceedsMemoryLimit(ART &delta, IndexLock &lock) {
+	auto &buffer_manager = BufferManager::GetBufferManager(delta.db);
+	auto limit_bytes = buffer_manager.GetMaxMemory();
+	return GetIndexBytes(buffer_manager) > limit_bytes / 2 && delta.GetInMemorySize(lock) > limit_bytes / 16;
+}
 
 vector<shared_ptr<IndexEntry>> ListPlainArts(DataTableInfo &table) {
 	vector<shared_ptr<IndexEntry>> entries;
@@ -58,19 +87,89 @@ void DeltaIndex::BuildStoredIndex(IndexEntry &entry) {
 	if (!stored_info) {
 		return;
 	}
+	db.GetDatabase().GetObjectCache().GetOrCreate<IndexUse>(IndexUse::GetKey(*this));
+	InsertDeferredKeys();
+	if (is_abandoned) {
+		return;
+	}
 	GetScannedDelta(GetDeltas(entry)) = make_uniq<ART>(name, index_constraint_type, column_ids, table_io_manager,
 	                                                   unbound_expressions, db, nullptr, *stored_info);
 	stored_info.reset();
 	index_type = TYPE_NAME;
 }
 
-// Inserts without a uniqueness check, since deleted keys stay in the delta and can be inserted again.
-// `index_constraint_type` is restored afterwards, because the binder reads it.
-ErrorData DeltaIndex::Insert(IndexLock &lock, DataChunk &chunk, Vector &row_ids, IndexAppendInfo &info) {
-	auto constraint_type = std::exchange(index_constraint_type, IndexConstraintType::NONE);
-	auto error = ART::Insert(lock, chunk, row_ids, info);
-	index_constraint_type = constraint_type;
+ErrorData DeltaIndex::Insert(IndexLock &lock, DataChunk &chunk, Vector &row_ids, IndexAppendInfo &) {
+	if (stored_info && !is_abandoned && !db.GetDatabase().GetObjectCache().GetObject(IndexUse::GetKey(*this))) {
+		DeferKeys(chunk, row_ids);
+		return ErrorData();
+	}
+	return InsertNow(lock, chunk, row_ids);
+}
+
+void DeltaIndex::DeferKeys(DataChunk &keys, Vector &row_ids) {
+	auto types = keys.GetTypes();
+	types.emplace_back(LogicalType::ROW_TYPE);
+	if (!deferred_keys) {
+		deferred_keys = make_uniq<ColumnDataCollection>(BufferManager::GetBufferManager(db), types);
+	}
+	DataChunk rows;
+	rows.InitializeEmpty(types);
+	for (idx_t column = 0; column < keys.ColumnCount(); column++) {
+		rows.data[column].Reference(keys.data[column]);
+	}
+	rows.data.back().Reference(row_ids);
+	rows.SetChildCardinality(keys.size());
+	deferred_keys->Append(rows);
+}
+
+void DeltaIndex::InsertDeferredKeys() {
+	auto collection = std::move(deferred_keys);
+	if (!collection) {
+		return;
+	}
+	IndexLock lock(*this);
+	vector<column_t> key_columns(collection->ColumnCount() - 1);
+	std::iota(key_columns.begin(), key_columns.end(), 0);
+	// Unlike a replay's, this error does not discard the replica. The lookup scans the table instead.
+	try {
+		DataChunk keys;
+		keys.InitializeEmpty(logical_types);
+		for (auto &rows : collection->Chunks()) {
+			keys.ReferenceColumns(rows, key_columns);
+			if (InsertNow(lock, keys, rows.data.back()).HasError()) {
+				Abandon(lock);
+			}
+		}
+	} catch (std::exception &) {
+		Abandon(lock);
+	}
+}
+
+ErrorData DeltaIndex::InsertNow(IndexLock &lock, DataChunk &keys, Vector &row_ids) {
+	if (is_abandoned) {
+		return ErrorData();
+	}
+	// The binder reads `index_constraint_type`, under the entry's lock.
+	struct UncheckedScope {
+		IndexConstraintType &type;
+		IndexConstraintType original_type = std::exchange(type, IndexConstraintType::NONE);
+		~UncheckedScope() {
+			type = original_type;
+		}
+	} scope {index_constraint_type};
+	IndexAppendInfo info(IndexAppendMode::INSERT_DUPLICATES, nullptr);
+	auto error = ART::Insert(lock, keys, row_ids, info);
+	if (!error.HasError() && ExceedsMemoryLimit(*this, lock)) {
+		Abandon(lock);
+	}
 	return error;
+}
+
+void DeltaIndex::Abandon(IndexLock &lock) {
+	is_abandoned = true;
+	index_type = INCOMPLETE_TYPE_NAME;
+	deferred_keys.reset();
+	ResetStorage(lock);
 }
 
 idx_t DeltaIndex::TryDelete(IndexLock &, DataChunk &chunk, Vector &, optional_ptr<SelectionVector>,

@@ -5,10 +5,14 @@
 // nothing modifies it, and an empty ART, the delta, receives the replayed rows. Deleted rows stay in both. This is only
 // correct for a database that checks no constraint, never checkpoints, and is discarded after a failed replay.
 //
-// Invariant: a delta has the index type ART only while its entry has all stored keys. DuckDB scans no other type.
+// The keys of an index that no query has used are only collected, and inserted at its first lookup. A delta that
+// outgrows `memory_limit` is abandoned, so queries scan the table until the next checkpoint.
+//
+// Invariant: a delta has the index type ART only while its entry has all keys. DuckDB scans no other type.
 #pragma once
 
 #include "common.hpp"
+#include "duckdb/common/types/column/column_data_collection.hpp"
 #include "duckdb/execution/index/art/art.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
@@ -25,7 +29,7 @@ public:
 
 	// Returns the index of `entry` if it is a delta. Requires the entry's lock, or that no query can reach it.
 	static optional_ptr<DeltaIndex> FindDelta(IndexEntry &entry);
-	// Builds the stored index of `entry`, which reads no block. Requires the entry's exclusive lock.
+	// Builds the stored index of `entry`, which reads no block, and inserts the deferred keys. Requires the entry's exclusive lock.
 	void BuildStoredIndex(IndexEntry &entry);
 
 	using ART::Insert;
@@ -41,6 +45,17 @@ public:
 	std::optional<IndexStorageInfo> stored_info;
 	// Set once it is known that the table's statistics find a key as well as the stored index would.
 	atomic<bool> has_ordered_key {false};
+
+private:
+	void DeferKeys(DataChunk &keys, Vector &row_ids);
+	void InsertDeferredKeys();
+	// Inserts without a uniqueness check, since deleted keys stay in the delta and can be inserted again.
+	ErrorData InsertNow(IndexLock &lock, DataChunk &keys, Vector &row_ids);
+	void Abandon(IndexLock &lock);
+
+	// The key columns, and then the row ids. DuckDB can evict these, unlike an ART.
+	unique_ptr<ColumnDataCollection> deferred_keys;
+	bool is_abandoned = false;
 };
 
 // Replaces the ART of `entry` by a delta. That ART is the stored index, unless `stored_info` describes that.

@@ -134,8 +134,8 @@ private:
 
 } // namespace
 
-ReplayPrefetch::ReplayPrefetch(AttachedDatabase &database, bool uses_delta_indexes)
-    : database(database), uses_delta_indexes(uses_delta_indexes) {
+ReplayPrefetch::ReplayPrefetch(AttachedDatabase &database, bool uses_delta_indexes, string wal_path)
+    : database(database), wal_path(std::move(wal_path)), uses_delta_indexes(uses_delta_indexes) {
 }
 
 void ReplayPrefetch::PrefetchCommits() {
@@ -144,7 +144,7 @@ void ReplayPrefetch::PrefetchCommits() {
 	}
 	try {
 		if (!entries) {
-			entries = std::make_unique<WalEntries>(database);
+			entries = std::make_unique<WalEntries>(database, wal_path.empty() ? database.GetStorageManager().GetWALPath() : wal_path);
 		}
 		EntryAnnouncer announcer(database, uses_delta_indexes);
 		for (Entry entry; !announcer.needs_replay && ParseNextEntry(*entries, entry);) {

@@ -11,7 +11,7 @@ namespace pailfs {
 class ReplayPrefetch {
 public:
 	// With `uses_delta_indexes`, only a commit that changes the catalog reads the keys of its deleted rows.
-	ReplayPrefetch(AttachedDatabase &database, bool uses_delta_indexes);
+	ReplayPrefetch(AttachedDatabase &database, bool uses_delta_indexes, string wal_path = "");
 
 	// To be called before each replayed transaction. Announces the commits up to the first that alters a table or adds
 	// stored rows. After an error, the database must be discarded.
@@ -21,6 +21,8 @@ public:
 
 private:
 	AttachedDatabase &database;
+	// Empty for the WAL of `database`, and otherwise the path of a later part.
+	string wal_path;
 	bool uses_delta_indexes;
 	std::unique_ptr<WalEntries> entries;
 	bool is_finished = false;

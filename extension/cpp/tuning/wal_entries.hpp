@@ -10,11 +10,15 @@ namespace pailfs {
 
 class WalEntries {
 public:
-	// Starts after the header of the WAL of `database`. An absent WAL, or one without checksums, has no entries.
-	explicit WalEntries(AttachedDatabase &database);
+	// Starts after the header of the WAL of `database` at `path`. An absent WAL, or one without checksums, has no entries.
+	WalEntries(AttachedDatabase &database, const string &path);
 
 	// Passes the next entry's type and its other fields to `visit`. Returns false if there is none, or it is damaged.
 	bool VisitNextEntry(const std::function<void(WALType, Deserializer &)> &visit);
+	// Returns the offset at which the visited entry ends. To be called by `visit`.
+	idx_t GetOffset() const {
+		return file_reader->CurrentOffset();
+	}
 
 private:
 	// Fills `entry` with the next checksum and content.

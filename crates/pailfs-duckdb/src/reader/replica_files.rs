@@ -13,6 +13,9 @@ use crate::file_names::WAL_SUFFIX;
 use crate::files::{DatabaseFiles, File};
 use crate::wal::{CheckpointId, FileSource, Position, Tail};
 
+/// Precedes the index of each later WAL of [`Tail::split_into_parts`]. See `replay/row_replay.hpp`.
+const PART_SUFFIX_PREFIX: &str = ".part";
+
 /// The files of one replica.
 pub struct ReplicaFiles {
     database: String,
@@ -29,8 +32,8 @@ struct State {
     version: u64,
     /// `None` if the WAL is opaque, so that DuckDB gets the WAL files as they are stored.
     position: Option<Position>,
-    /// Set from the staging of a replay to its end.
-    tail: Option<Arc<Tail>>,
+    /// The WALs to replay in turn. Set from the staging of a replay to its end.
+    parts: Option<Arc<[Arc<Tail>]>>,
     is_replaying: bool,
 }
 
@@ -50,7 +53,8 @@ impl ReplicaFiles {
         let start = CheckpointId::read(&*snapshot, database)?.into();
         let tail =
             Tail::find(get_wal_source(monitor.as_ref(), snapshot.clone()), database, &start)?;
-        let state = State::stage_replay(snapshot, tail);
+        // A writer's trial must fail if DuckDB's own replay would.
+        let state = State::stage_replay(snapshot, tail, monitor.is_some());
         Ok(Self { database: database.to_owned(), monitor, state: Mutex::new(state) })
     }
 
@@ -61,13 +65,13 @@ impl ReplicaFiles {
         let Some(tail) = Tail::find(files, &self.database, &position)? else {
             return Ok(false);
         };
-        self.update_state(|state| *state = State::stage_replay(snapshot.clone(), Some(tail)));
+        self.update_state(|state| *state = State::stage_replay(snapshot.clone(), Some(tail), true));
         Ok(true)
     }
 
     /// Returns the size of the staged WAL, or `None` if it is opaque.
     pub(super) fn count_staged_bytes(&self) -> Option<u64> {
-        self.state.lock().tail.as_ref().map(|tail| tail.count_bytes())
+        Some(self.state.lock().parts.as_ref()?.iter().map(|part| part.count_bytes()).sum())
     }
 
     /// Checks that DuckDB has replayed all staged bytes: it takes an entry that it cannot
@@ -78,7 +82,7 @@ impl ReplicaFiles {
             let message = format!("DuckDB replayed {replayed_bytes} of {staged_bytes} WAL bytes");
             return Err(Error::new(ErrorKind::Storage, message));
         }
-        self.update_state(|state| (state.tail, state.is_replaying) = (None, false));
+        self.update_state(|state| (state.parts, state.is_replaying) = (None, false));
         Ok(())
     }
 
@@ -149,12 +153,13 @@ fn get_wal_source(
 }
 
 impl State {
-    fn stage_replay(snapshot: Arc<Snapshot>, tail: Option<Tail>) -> Self {
+    fn stage_replay(snapshot: Arc<Snapshot>, tail: Option<Tail>, should_split: bool) -> Self {
+        let split_tail = |tail: Tail| if should_split { tail.split_into_parts() } else { vec![tail] };
         Self {
             version: snapshot.get_info().version,
             snapshot: Some(snapshot),
             position: tail.as_ref().map(|tail| tail.end.clone()),
-            tail: tail.map(Arc::new),
+            parts: tail.map(|tail| split_tail(tail).into_iter().map(Arc::new).collect()),
             is_replaying: true,
         }
     }
@@ -162,10 +167,14 @@ impl State {
 
 impl DatabaseFiles for ReplicaFiles {
     fn open_file(self: Arc<Self>, suffix: &str, _: bool) -> Result<Option<Box<dyn File>>> {
-        let State { position, tail, .. } = self.state.lock().clone();
-        if position.is_some() && !suffix.is_empty() {
-            let tail = tail.filter(|tail| suffix == WAL_SUFFIX && tail.count_bytes() > 0);
-            return Ok(tail.map(|tail| Box::new(tail) as _));
+        let State { position, parts, .. } = self.state.lock().clone();
+        if (position.is_some() && !suffix.is_empty()) || suffix.starts_with(PART_SUFFIX_PREFIX) {
+            let index = match suffix.strip_prefix(PART_SUFFIX_PREFIX) {
+                Some(digits) => digits.parse().ok(),
+                None => (suffix == WAL_SUFFIX).then_some(0),
+            };
+            let part = index.zip(parts).and_then(|(index, parts)| parts.get::<usize>(index).cloned());
+            return Ok(part.filter(|part| part.count_bytes() > 0).map(|part| Box::new(part) as _));
         }
         let file = SnapshotFile { files: self.clone(), suffix: suffix.to_owned() };
         Ok(self.find_file(suffix)?.1.map(|_| Box::new(file) as _))

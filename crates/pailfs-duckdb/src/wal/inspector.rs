@@ -12,7 +12,7 @@ use super::entry_names::{EntryName, EntryType, has_two_part_name, parse_entry_na
 use super::fields::{TypeClass, parse_field, parse_integer, parse_type, skip_field_id};
 use super::omitted_values::{OmissionTracker, Omissions};
 use super::placeholders::replace_ambiguous_values;
-use super::scan::{
+use super::scan::{DELETE, INSERT, SEQUENCE_VALUE, USE_TABLE, 
     CHECKPOINT, COMMIT, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, MAX_HEADER_BYTES, OTHER_DROPS, UPDATE,
     parse_header,
 };
@@ -22,7 +22,6 @@ const INSPECTED_ENTRY_BYTES: u64 = 49_152;
 
 const DROP_TABLE: u64 = 2;
 const DROP_SCHEMA: u64 = 4;
-const SEQUENCE_VALUE: u64 = 10;
 const CREATE_MACRO: u64 = 11;
 const DROP_MACRO: u64 = 12;
 const CREATE_TYPE: u64 = 13;
@@ -30,9 +29,6 @@ const DROP_TYPE: u64 = 14;
 const ALTER: u64 = 20;
 const CREATE_INDEX: u64 = 23;
 const DROP_INDEX: u64 = 24;
-const USE_TABLE: u64 = 25;
-const INSERT: u64 = 26;
-const DELETE: u64 = 27;
 const ROW_GROUP_DATA: u64 = 29;
 /// The creation of tables, schemas, views, sequences, macros, types, table macros and triggers.
 const CREATES: [u64; 8] = [1, 3, 5, 8, 11, 13, 21, 30];

@@ -17,6 +17,7 @@ mod inspector;
 mod main_header;
 mod moved_rows;
 mod omitted_values;
+mod parts;
 mod placeholders;
 mod scan;
 #[cfg(test)]
@@ -31,7 +32,7 @@ pub use omitted_values::{NestedLoad, Omissions, OmittedValues};
 use pailfs_client::protocol::FileInfo;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 pub use scan::COMMIT_ENTRY;
-use scan::{Entries, WalHeader, read_wal_header, scan_commits};
+use scan::{CommitRun, Entries, WalHeader, append_run, read_wal_header, scan_commits};
 
 use crate::database_file::{HEADER_BYTES, has_one_new_header, read_last_checkpoint};
 use crate::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX};
@@ -141,6 +142,8 @@ pub struct Tail {
     files: Arc<dyn FileSource>,
     header: Vec<u8>,
     ranges: Vec<(FileInfo, Entries)>,
+    /// Divides `ranges`. The two kinds of runs alternate.
+    runs: Vec<CommitRun>,
     /// Whether entries have been moved or added, because DuckDB cannot replay the stored ones exactly.
     pub is_reordered: bool,
     /// The position after a replay.
@@ -240,7 +243,7 @@ impl Tail {
         {
             return Ok(None);
         }
-        let (mut ranges, mut end) = (Vec::new(), start.clone());
+        let (mut ranges, mut end, mut runs) = (Vec::new(), start.clone(), Vec::new());
         // The first file's header has the iteration of the database's header.
         let has_commits = tails.iter().any(|tail| tail.commits.end_offset.is_some());
         let first = tails.first().filter(|_| has_commits);
@@ -250,9 +253,10 @@ impl Tail {
             if let Some(length) = commits.end_offset {
                 *prefix = Some(Prefix { length, digest: files.digest_prefix(&file, length)? });
             }
+            commits.runs.into_iter().for_each(|run| append_run(&mut runs, run));
             ranges.extend(commits.ranges.into_iter().map(|entries| (file.clone(), entries)));
         }
-        Ok(Some(Self { files, header, ranges, is_reordered, end }))
+        Ok(Some(Self { files, header, ranges, runs, is_reordered, end }))
     }
 
     /// Returns the size in bytes, which is 0 if there is no commit.

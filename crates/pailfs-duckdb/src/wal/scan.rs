@@ -23,6 +23,10 @@ const PARSED_ENTRY_BYTES: usize = 128;
 pub(super) const DROP_SEQUENCE: u64 = 9;
 /// Drops of tables, views, macros, types, table macros, indexes and triggers.
 pub(super) const OTHER_DROPS: [u64; 7] = [2, 6, 12, 14, 22, 24, 31];
+pub(super) const SEQUENCE_VALUE: u64 = 10;
+pub(super) const USE_TABLE: u64 = 25;
+pub(super) const INSERT: u64 = 26;
+pub(super) const DELETE: u64 = 27;
 pub(super) const UPDATE: u64 = 28;
 const WAL_VERSION: u64 = 98;
 pub(super) const CHECKPOINT: u64 = 99;
@@ -54,6 +58,20 @@ impl Entries {
     }
 }
 
+/// Consecutive commits of one kind.
+pub(super) struct CommitRun {
+    /// Whether they have only inserts, updates, deletes and sequence values.
+    pub has_only_rows: bool,
+    pub byte_count: u64,
+}
+
+pub(super) fn append_run(runs: &mut Vec<CommitRun>, run: CommitRun) {
+    match runs.last_mut() {
+        Some(last) if last.has_only_rows == run.has_only_rows => last.byte_count += run.byte_count,
+        _ => runs.push(run),
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Commits {
     /// The entries of whole commits, in the order in which to replay them.
@@ -61,6 +79,7 @@ pub(super) struct Commits {
     /// The offset at which the last of those commits ends.
     pub end_offset: Option<u64>,
     pub is_reordered: bool,
+    pub runs: Vec<CommitRun>,
     /// The root block of the checkpoint whose marker ends the file.
     pub marker_root_block: Option<u64>,
 }
@@ -108,6 +127,7 @@ pub(super) fn scan_commits(
 ) -> Result<Commits> {
     let (mut commits, mut cursor) = (Commits::default(), FileCursor::default());
     let (mut pending_ranges, mut sequence_drops) = (Vec::new(), Vec::new());
+    let mut is_row_commit = true;
     loop {
         let mut content = [0; PARSED_ENTRY_BYTES];
         cursor.offset = offset;
@@ -142,8 +162,13 @@ pub(super) fn scan_commits(
             }
             append_range(&mut pending_ranges, Entries::Stored(offset..end));
         }
+        is_row_commit &=
+            matches!(entry_type, SEQUENCE_VALUE | USE_TABLE | INSERT | DELETE | UPDATE | COMMIT);
         if entry_type == COMMIT {
             commits.end_offset = Some(end);
+            let has_only_rows = std::mem::replace(&mut is_row_commit, true);
+            let byte_count = pending_ranges.iter().map(Entries::count_bytes).sum();
+            append_run(&mut commits.runs, CommitRun { has_only_rows, byte_count });
             pending_ranges.drain(..).for_each(|range| append_range(&mut commits.ranges, range));
         }
         offset = end;
