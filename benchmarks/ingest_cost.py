@@ -1,5 +1,9 @@
-"""What a sustained ingest costs: the writer's upload and failover, and a reader's advance."""
+"""What a sustained ingest costs: the writer's upload and failover, and a reader's advance.
 
+A variant's settings apply to the writer and the reader. `--rate` limits the commits a second.
+"""
+
+import math
 import os
 import signal
 import time
@@ -8,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from benchmarks.context import MEGABYTE, Context, read_thread_cpu_seconds
+from benchmarks.context import DUCKDB_THREAD_COUNT, MEGABYTE, Context, read_thread_cpu_seconds
 from benchmarks.ingest_workers import ReaderWorker, WriterWorker
 from benchmarks.report import Report
 from benchmarks.traffic.options import Variant
@@ -136,6 +140,7 @@ class _Run:
             worker_type,
             context.store.get_url(self._name),
             context.get_cache_directory(client_name),
+            {"threads": str(DUCKDB_THREAD_COUNT), **self._variant.settings},
             timeout_seconds=None,
             python=self._variant.python,
             environment=context.store.get_environment(client_name) | {"PAILFS_BINARY": str(binary)},
@@ -172,7 +177,7 @@ def measure_random_keys(context: Context, report: Report) -> None:
         options.scale_size(10_000_000),
         options.scale_size(50_000),
         options.scale_sample_count(100),
-        interval_seconds=0,
+        interval_seconds=1 / (options.traffic.request_rate or math.inf),
         lookup_columns=_KEY_COLUMNS,
     )
     _measure_variants(context, report, ingest, "uploaded per byte")
@@ -187,7 +192,7 @@ def measure_advance(context: Context, report: Report) -> None:
         options.scale_size(2_000_000),
         options.scale_size(10_000),
         options.scale_sample_count(60),
-        interval_seconds=1,
+        interval_seconds=1 / (options.traffic.request_rate or 1),
         lookup_columns=_KEY_COLUMNS[:2],
         build_late_changes=_build_late_changes,
     )

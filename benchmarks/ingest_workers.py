@@ -9,15 +9,14 @@ from typing import Any
 
 import pailfs
 
-_CONFIG = {"threads": 4}
 _REQUEST_INTERVAL_SECONDS = 0.02
 
 
 class WriterWorker:
     """Runs scripts on the volume's writer."""
 
-    def __init__(self, url: str, cache_directory: Path) -> None:
-        self._writer = pailfs.open_writer(url, cache_directory=cache_directory, config=_CONFIG)
+    def __init__(self, url: str, cache_directory: Path, config: dict[str, str]) -> None:
+        self._writer = pailfs.open_writer(url, cache_directory=cache_directory, config=config)
 
     def run_script(self, script: str) -> list[Any]:
         """Return the rows of the last statement."""
@@ -32,8 +31,8 @@ class WriterWorker:
 class ReaderWorker:
     """Repeats a request in a thread. Each of its queries must find the last row of a batch."""
 
-    def __init__(self, url: str, cache_directory: Path) -> None:
-        self._reader = pailfs.open_reader(url, cache_directory=cache_directory, config=_CONFIG)
+    def __init__(self, url: str, cache_directory: Path, config: dict[str, str]) -> None:
+        self._reader = pailfs.open_reader(url, cache_directory=cache_directory, config=config)
         self._is_stopped = threading.Event()
         # The start, the end and the batch number of each request.
         self._requests: list[tuple[float, float, int]] = []

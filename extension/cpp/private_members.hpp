@@ -93,6 +93,9 @@ PAILFS_EXPOSE_MEMBER(AdbcStatements, DuckDBAdbcConnectionWrapper, statements,
 PAILFS_EXPOSE_MEMBER(LocalTables, LocalStorage, table_manager, LocalTableManager)
 PAILFS_EXPOSE_MEMBER(CanAppendToCheckpoint, RowGroupCollection, can_append_to_checkpointed_row_group, bool)
 
+// replay/row_replay.cpp, which writes it, and also uses StructFields and StructValidity
+PAILFS_EXPOSE_MEMBER(CollectionStatistics, RowGroupCollection, stats, TableStatistics)
+
 // replay/catalog_changes.cpp, and writer/sequence_values.cpp, which writes `sequence_usage`
 PAILFS_EXPOSE_MEMBER(SequenceUsage, DuckTransaction, sequence_usage,
                      reference_map_t<SequenceCatalogEntry, reference<SequenceValue>>)

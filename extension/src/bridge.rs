@@ -4,7 +4,8 @@
 
 use pailfs_duckdb::database_file::get_block_offset;
 use pailfs_duckdb::index_policy::{
-    is_index_large, list_order_samples, should_unload_indexes, should_verify_plain_indexes,
+    grow_checkpoint_threshold, is_index_large, list_order_samples, should_abandon_delta,
+    should_unload_indexes, should_verify_plain_indexes,
 };
 use pailfs_duckdb::reader::should_discard_absent_oids;
 use pailfs_duckdb::writer::commit::{get_default_wal_limit, should_wait_before_alter};
@@ -91,6 +92,12 @@ pub(crate) mod ffi {
         fn is_index_large(buffer_count: u64) -> bool;
         fn should_verify_plain_indexes(row_count: u64) -> bool;
         fn list_order_samples(row_group_count: u64) -> Vec<u64>;
+        fn grow_checkpoint_threshold(
+            threshold_bytes: u64,
+            rewritten_bytes: u64,
+            memory_limit: u64,
+        ) -> u64;
+        fn should_abandon_delta(delta_bytes: u64, total_bytes: u64, memory_limit: u64) -> bool;
         fn should_unload_indexes(grown_bytes: u64, memory_limit: u64) -> bool;
 
         type Options;

@@ -74,15 +74,16 @@ def pause_daemon(connection):
         os.kill(pid, signal.SIGCONT)
 
 
-def commit_keys(writer, key_count):
+def commit_keys(writer, key_count, *, has_only_rows=False):
     """Commits `key_count` keys, and the new total. Only the UPDATE's replay reads old blocks.
 
-    It does because of the new table, which leaves the commit to DuckDB's replay.
+    It reads none if `has_only_rows`. Otherwise a new table leaves the commit to DuckDB's replay.
     """
     [first] = fetch_row(writer, "SELECT max(key_count) FROM commits")
     total = first + key_count
+    schema_change = "" if has_only_rows else f"CREATE TABLE marker_{total} (id INT);"
     writer.execute(f"""
-        BEGIN; INSERT INTO commits VALUES ({total}); CREATE TABLE marker_{total} (id INT);
+        BEGIN; INSERT INTO commits VALUES ({total}); {schema_change}
         UPDATE keys SET value = 0 WHERE rowid = {KEY_COUNT // 2};
         INSERT INTO keys SELECT hash(range), 0 FROM range({first}, {total}); COMMIT
     """)

@@ -84,11 +84,15 @@ def test_daemon_is_killed_in_a_replay(store, attach, key_writer):
     assert get_status(reader)["reader"]["failure_count"] == 0
 
 
+@pytest.mark.parametrize("has_only_rows", [False, True], ids=["stock_replay", "row_replay"])
 @pytest.mark.parametrize("memory_limit", ["6MB", "8MB"])
-def test_out_of_memory_in_a_replay(attach, key_writer, memory_limit):
+def test_out_of_memory_in_a_replay(attach, key_writer, memory_limit, has_only_rows):
+    """The rows and their keys need 13 MB."""
     reader = attach_reader(attach, config={"threads": 1})
     reader.execute(f"SET temp_directory = ''; SET memory_limit = '{memory_limit}'")
-    key_count = commit_keys(key_writer, 100_000)
+    with pause_daemon(reader):
+        for _ in range(4):
+            key_count = commit_keys(key_writer, 100_000, has_only_rows=has_only_rows)
     error = wait_until(lambda: get_status(reader)["reader"]["error"])
     assert "used)" in error
     # The replay is repeated, and can take the memory that a query needs.

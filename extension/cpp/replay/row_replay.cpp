@@ -13,9 +13,6 @@
 #include "tuning/wal_entries.hpp"
 
 namespace pailfs {
-
-PAILFS_EXPOSE_MEMBER(CollectionStatistics, RowGroupCollection, stats, TableStatistics)
-
 namespace {
 
 // The constant of that name in replica_files.rs.
@@ -60,7 +57,7 @@ std::shared_ptr<SegmentNode<RowGroup>> FindVectorRowGroup(RowGroupCollection &co
 	auto get_vector_index = [&](row_t id) { return (idx_t(id) - node->GetRowStart()) / STANDARD_VECTOR_SIZE; };
 	return node && idx_t(*max_id) < node->GetRowEnd() && get_vector_index(*min_id) == get_vector_index(*max_id)
 	           ? node
-	           : nullptr;
+			   : nullptr;
 }
 
 class RowReplay {

@@ -11,8 +11,8 @@
 
 namespace pailfs {
 
-// Replays the WALs of `Tail::split_into_parts` that follow the first, and adds their bytes to the WAL size of `replica`.
-// `replay_stock_part` gets the path of each that DuckDB must replay.
+// Replays the WALs of `Tail::split_into_parts` that follow the first, and adds their bytes to the WAL size of
+// `replica`. `replay_stock_part` gets the path of each that DuckDB must replay.
 void ReplayLaterParts(AttachedDatabase &replica, const std::function<void(const string &)> &replay_stock_part);
 
 } // namespace pailfs

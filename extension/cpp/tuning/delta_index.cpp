@@ -1,8 +1,8 @@
 #include "tuning/delta_index.hpp"
 
 #include "common/undo_entries.hpp"
-#include "duckdb/execution/index/unbound_index.hpp"
 #include "duckdb/execution/index/index_lock.hpp"
+#include "duckdb/execution/index/unbound_index.hpp"
 #include "duckdb/logging/logger.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/data_table.hpp"
@@ -33,13 +33,6 @@ struct IndexUse : ObjectCacheEntry {
 		return optional_idx();
 	}
 };
-
-// Each of two replicas has a delta of each index, so a large one gives way before an allocation fails.
-bool ExceedsMemoryLimit(ART &delta, IndexLock &lock) {
-	auto &buffer_manager = BufferManager::GetBufferManager(delta.db);
-	auto limit_bytes = buffer_manager.GetMaxMemory();
-	return GetIndexBytes(buffer_manager) > limit_bytes / 2 && delta.GetInMemorySize(lock) > limit_bytes / 16;
-}
 
 vector<shared_ptr<IndexEntry>> ListPlainArts(DataTableInfo &table) {
 	vector<shared_ptr<IndexEntry>> entries;
@@ -159,7 +152,8 @@ ErrorData DeltaIndex::InsertNow(IndexLock &lock, DataChunk &keys, Vector &row_id
 	} scope {index_constraint_type};
 	IndexAppendInfo info(IndexAppendMode::INSERT_DUPLICATES, nullptr);
 	auto error = ART::Insert(lock, keys, row_ids, info);
-	if (!error.HasError() && ExceedsMemoryLimit(*this, lock)) {
+	auto &buffer_manager = BufferManager::GetBufferManager(db);
+	if (should_abandon_delta(GetInMemorySize(lock), GetIndexBytes(buffer_manager), buffer_manager.GetMaxMemory())) {
 		Abandon(lock);
 	}
 	return error;

@@ -29,7 +29,8 @@ public:
 
 	// Returns the index of `entry` if it is a delta. Requires the entry's lock, or that no query can reach it.
 	static optional_ptr<DeltaIndex> FindDelta(IndexEntry &entry);
-	// Builds the stored index of `entry`, which reads no block, and inserts the deferred keys. Requires the entry's exclusive lock.
+	// Builds the stored index of `entry`, which reads no block, and inserts the deferred keys. Requires the entry's
+	// exclusive lock.
 	void BuildStoredIndex(IndexEntry &entry);
 
 	using ART::Insert;

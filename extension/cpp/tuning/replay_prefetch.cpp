@@ -144,7 +144,8 @@ void ReplayPrefetch::PrefetchCommits() {
 	}
 	try {
 		if (!entries) {
-			entries = std::make_unique<WalEntries>(database, wal_path.empty() ? database.GetStorageManager().GetWALPath() : wal_path);
+			entries = std::make_unique<WalEntries>(
+			    database, wal_path.empty() ? database.GetStorageManager().GetWALPath() : wal_path);
 		}
 		EntryAnnouncer announcer(database, uses_delta_indexes);
 		for (Entry entry; !announcer.needs_replay && ParseNextEntry(*entries, entry);) {

@@ -30,8 +30,7 @@ idx_t ReadWalVersion(BufferedFileReader &reader) {
 WalEntries::WalEntries(AttachedDatabase &database, const string &path)
     : database(database), is_encrypted(database.GetStorageManager().IsEncrypted()) {
 	auto &file_system = FileSystem::Get(database);
-	auto file = file_system.OpenFile(path,
-	                                 FileFlags::FILE_FLAGS_READ | FileFlags::FILE_FLAGS_NULL_IF_NOT_EXISTS);
+	auto file = file_system.OpenFile(path, FileFlags::FILE_FLAGS_READ | FileFlags::FILE_FLAGS_NULL_IF_NOT_EXISTS);
 	if (!file) {
 		return;
 	}

@@ -10,7 +10,8 @@ namespace pailfs {
 
 class WalEntries {
 public:
-	// Starts after the header of the WAL of `database` at `path`. An absent WAL, or one without checksums, has no entries.
+	// Starts after the header of the WAL of `database` at `path`. An absent WAL, or one without checksums, has no
+	// entries.
 	WalEntries(AttachedDatabase &database, const string &path);
 
 	// Passes the next entry's type and its other fields to `visit`. Returns false if there is none, or it is damaged.

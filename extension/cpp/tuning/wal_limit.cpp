@@ -1,7 +1,5 @@
 #include "tuning/wal_limit.hpp"
 
-#include "tuning/wal_bytes.hpp"
-
 namespace pailfs {
 namespace {
 
@@ -26,12 +24,12 @@ void RegisterWalLimitSetting(DatabaseInstance &instance) {
 	                                   SetScope::GLOBAL);
 }
 
-idx_t GetWalLimit(AttachedDatabase &database) {
+idx_t GetWalLimit(AttachedDatabase &database, idx_t threshold_bytes) {
 	Value value;
 	if (database.GetDatabase().TryGetCurrentSetting(SETTING_NAME, value) && !value.IsNull()) {
 		return DBConfig::ParseMemoryLimitOrMaximum(StringValue::Get(value));
 	}
-	return get_default_wal_limit(GetCheckpointThreshold(database));
+	return get_default_wal_limit(threshold_bytes);
 }
 
 } // namespace pailfs

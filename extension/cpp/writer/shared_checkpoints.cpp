@@ -1,7 +1,10 @@
 #include "writer/shared_checkpoints.hpp"
 
 #include "duckdb/logging/logger.hpp"
+#include "duckdb/main/settings.hpp"
+#include "duckdb/storage/buffer_manager.hpp"
 #include "duckdb/storage/storage_manager.hpp"
+#include "tuning/index_buffers.hpp"
 #include "tuning/wal_bytes.hpp"
 #include "tuning/wal_limit.hpp"
 #include "writer/commit_exclusion.hpp"
@@ -25,6 +28,9 @@ idx_t SharedCheckpoints::GetReplayedIndexBytes() const {
 }
 
 void SharedCheckpoints::AddReplayedIndexBytes(idx_t bytes, idx_t logged_bytes) {
+	if (database.GetStorageManager().GetWALSize() == 0) {
+		checkpointed_index_memory = GetIndexBytes(BufferManager::GetBufferManager(database));
+	}
 	logged_index_bytes =
 	    (database.GetStorageManager().GetWALSize() == 0 ? 0 : logged_index_bytes.load()) + logged_bytes;
 	replayed_index_bytes = GetReplayedIndexBytes() + bytes;
@@ -39,12 +45,24 @@ idx_t SharedCheckpoints::GetLimitedBytes() const {
 	return bytes == 0 ? 0 : bytes + logged_index_bytes;
 }
 
+idx_t SharedCheckpoints::GetDueBytes() const {
+	auto &buffer_manager = BufferManager::GetBufferManager(database);
+	// Inserts and deletes load the index buffers that they change, and a checkpoint frees those that it writes.
+	auto expected_bytes = checkpointed_index_memory + GetReplayedIndexBytes() + logged_index_bytes;
+	auto rewritten_bytes = MaxValue(GetIndexBytes(buffer_manager), expected_bytes) - expected_bytes;
+	auto threshold_bytes = GetCheckpointThreshold(database);
+	auto grown_bytes = grow_checkpoint_threshold(threshold_bytes, rewritten_bytes, buffer_manager.GetMaxMemory());
+	// The user's own limit does not grow.
+	return GetWalLimit(database, grown_bytes) < get_default_wal_limit(grown_bytes) ? threshold_bytes : grown_bytes;
+}
+
 WalState SharedCheckpoints::GetWalState() const {
-	return {group.has_unreliable_wal, GetLimitedBytes(), GetCheckpointThreshold(database), GetWalLimit(database)};
+	return {group.has_unreliable_wal, GetLimitedBytes(), GetCheckpointThreshold(database),
+	        GetWalLimit(database, GetDueBytes())};
 }
 
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
-	return count_thresholds(GetWalBytes() + added_wal_bytes, GetCheckpointThreshold(database));
+	return count_thresholds(GetWalBytes() + added_wal_bytes, GetDueBytes());
 }
 
 std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckTransaction &transaction,
@@ -63,7 +81,7 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 
 std::optional<ErrorData> SharedCheckpoints::CommitAtWalLimit(ClientContext &context, DuckTransaction &transaction,
                                                              idx_t wal_bytes) {
-	auto limit_bytes = GetWalLimit(database);
+	auto limit_bytes = GetWalLimit(database, GetDueBytes());
 	if (auto table = group.FindTableWithBufferedReplays(transaction); !table.empty()) {
 		throw TransactionException("pailfs: this commit would exceed the WAL's limit of %s, and an unbound index of "
 		                           "table \"%s\" prevents a checkpoint; load what it needs and run CHECKPOINT, drop "
@@ -152,9 +170,9 @@ bool SharedCheckpoints::RunInTransaction(DuckTransaction &transaction, const std
 }
 
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
-	auto &storage = database.GetStorageManager();
-	// DuckDB's own check adds `wal_autocheckpoint_entries`.
-	auto is_due = GetWalBytes() > GetCheckpointThreshold(database) || storage.AutomaticCheckpoint(0);
+	auto entry_limit = Settings::Get<WalAutocheckpointEntriesSetting>(database.GetDatabase());
+	auto is_due = (GetWalBytes() > GetCheckpointThreshold(database) && GetWalBytes() > GetDueBytes()) ||
+	              (entry_limit > 0 && database.GetStorageManager().GetWALEntriesCount() >= entry_limit);
 	if (!is_due) {
 		gate.record_checkpoint_attempt(0, 0, {});
 		return;
@@ -177,7 +195,7 @@ void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_qu
 }
 
 void SharedCheckpoints::ReportWalSize() {
-	auto warning = gate.record_checkpoint_attempt(GetLimitedBytes(), GetWalLimit(database),
+	auto warning = gate.record_checkpoint_attempt(GetLimitedBytes(), GetWalLimit(database, GetDueBytes()),
 	                                              running_transactions.FindBlockers({}, group.last_destructive_commit));
 	if (!warning.empty()) {
 		DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: in database %s, %s", database.GetName(), string(warning));

@@ -77,6 +77,8 @@ private:
 	idx_t GetWalBytes() const;
 	// Also includes the index entries of the WAL's own rows.
 	idx_t GetLimitedBytes() const;
+	// Returns the result of GetWalBytes above which a checkpoint is due. Random index keys raise it.
+	idx_t GetDueBytes() const;
 	uint32_t CountThresholds(idx_t added_wal_bytes) const;
 	std::optional<ErrorData> CommitAsMember(Member &member, CheckpointWait &wait);
 	void CancelBlockers(CheckpointWait &wait, const rust::Vec<Blocker> &blockers);
@@ -106,6 +108,8 @@ private:
 	SavedSnapshot &saved_snapshot;
 	atomic<idx_t> replayed_index_bytes {0};
 	atomic<idx_t> logged_index_bytes {0};
+	// The memory of all indexes of the instance, before the WAL's first commit.
+	atomic<idx_t> checkpointed_index_memory {0};
 
 public:
 	CheckpointGroup group;

@@ -154,7 +154,8 @@ fn get_wal_source(
 
 impl State {
     fn stage_replay(snapshot: Arc<Snapshot>, tail: Option<Tail>, should_split: bool) -> Self {
-        let split_tail = |tail: Tail| if should_split { tail.split_into_parts() } else { vec![tail] };
+        let split_tail =
+            |tail: Tail| if should_split { tail.split_into_parts() } else { vec![tail] };
         Self {
             version: snapshot.get_info().version,
             snapshot: Some(snapshot),
@@ -173,7 +174,8 @@ impl DatabaseFiles for ReplicaFiles {
                 Some(digits) => digits.parse().ok(),
                 None => (suffix == WAL_SUFFIX).then_some(0),
             };
-            let part = index.zip(parts).and_then(|(index, parts)| parts.get::<usize>(index).cloned());
+            let part =
+                index.zip(parts).and_then(|(index, parts)| parts.get::<usize>(index).cloned());
             return Ok(part.filter(|part| part.count_bytes() > 0).map(|part| Box::new(part) as _));
         }
         let file = SnapshotFile { files: self.clone(), suffix: suffix.to_owned() };

@@ -12,9 +12,9 @@ use super::entry_names::{EntryName, EntryType, has_two_part_name, parse_entry_na
 use super::fields::{TypeClass, parse_field, parse_integer, parse_type, skip_field_id};
 use super::omitted_values::{OmissionTracker, Omissions};
 use super::placeholders::replace_ambiguous_values;
-use super::scan::{DELETE, INSERT, SEQUENCE_VALUE, USE_TABLE, 
-    CHECKPOINT, COMMIT, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, MAX_HEADER_BYTES, OTHER_DROPS, UPDATE,
-    parse_header,
+use super::scan::{
+    CHECKPOINT, COMMIT, DELETE, DROP_SEQUENCE, ENTRY_PREFIX_BYTES, INSERT, MAX_HEADER_BYTES,
+    OTHER_DROPS, SEQUENCE_VALUE, UPDATE, USE_TABLE, parse_header,
 };
 
 /// The statement or the column types of an entry must end within this prefix. An update is read whole.
