@@ -6,6 +6,7 @@ mod content_keys;
 mod files;
 mod interrupts;
 mod options;
+mod partials;
 mod prefetch;
 mod reader;
 mod reuse;

@@ -16,7 +16,7 @@ type Statistics = SharedPtr<ffi::ZoneStatistics>;
 pub(crate) struct ZoneCache(zones::ZoneCache<Statistics>);
 pub(crate) struct CheckpointZones(pub Option<zones::CheckpointZones<Statistics>>);
 pub(crate) struct ZoneListBuilder(zones::ZoneListBuilder);
-pub(crate) struct TableZones(zones::TableZones<Statistics>);
+pub(crate) struct TableZones(pub zones::TableZones<Statistics>);
 
 pub(crate) fn create_zone_cache() -> Box<ZoneCache> {
     Box::new(ZoneCache(zones::ZoneCache::default()))

@@ -9,6 +9,7 @@ pub mod file_names;
 mod files;
 pub mod index_policy;
 pub mod lookup_prefetch;
+pub mod partials;
 pub mod reader;
 pub mod reuse;
 pub mod row_conflicts;

@@ -23,6 +23,7 @@
 #include "patches/wrong_expressions.hpp"
 #include "patches/wrong_statistics.hpp"
 #include "reuse/extreme_bounds.hpp"
+#include "reuse/partial_aggregates.hpp"
 #include "tuning/index_descent.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/zone_partitions.hpp"
@@ -129,6 +130,7 @@ void OptimizeScans(OptimizerExtensionInput &input, unique_ptr<LogicalOperator> &
 	RemoveJoinFiltersOfLookups(*plan);
 	BoundExtremes(input.context, *plan);
 	MarkChangedColumns(*plan);
+	ReusePartialAggregates(input.optimizer, *plan);
 	WrapTableScans(*plan);
 	PreventRecursiveMergeJoins(*plan);
 	CorrectWindowedQuantiles(input.context, *plan);

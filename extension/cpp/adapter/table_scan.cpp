@@ -22,7 +22,7 @@ struct WrappedScan : GlobalTableFunctionState {
 	}
 
 	idx_t MaxThreads() const override {
-		return zones.stock_state->MaxThreads();
+		return MinValue(zones.stock_state->MaxThreads(), zones.max_thread_count);
 	}
 
 	const LookupPrefetch lookup;

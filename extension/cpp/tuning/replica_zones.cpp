@@ -9,6 +9,7 @@
 #include "duckdb/storage/storage_manager.hpp"
 #include "duckdb/transaction/delete_info.hpp"
 #include "duckdb/transaction/update_info.hpp"
+#include "tuning/replayed_rows.hpp"
 #include "tuning/row_group_list.hpp"
 #include "tuning/table_names.hpp"
 #include "tuning/tuned_catalog.hpp"
@@ -69,12 +70,14 @@ void ReplicaZones::RecordChanges(DuckTransaction &transaction) {
 			auto zones = FindZones(*update.table);
 			if (auto node = zones ? find_row_group(*update.table, update.row_group_start) : nullptr) {
 				zones->record_update(node->GetIndex(), update.column_index);
+				RecordNewValues(*zones, node->GetIndex(), update);
 			}
 		} else if (type == UndoFlags::DELETE_TUPLE) {
 			auto &deletion = *reinterpret_cast<DeleteInfo *>(payload);
 			auto zones = FindZones(*deletion.table);
 			if (auto node = zones ? find_row_group(*deletion.table, deletion.base_row) : nullptr) {
 				zones->record_delete(node->GetIndex());
+				RecordDeletedRows(*zones, node->GetIndex(), deletion);
 			}
 		}
 	});

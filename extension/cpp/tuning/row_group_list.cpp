@@ -124,6 +124,10 @@ bool TryLoadRowGroups(RowGroupCollection &collection, MetadataStream &stream, Zo
 			pointers.push_back(pointer.block_pointer);
 			pointers.push_back(pointer.offset);
 		}
+		// The pseudo column of `pailfs_duckdb::zones`: the deletes and the row count.
+		auto deletes = stored.deletes_pointers.empty() ? MetaBlockPointer() : stored.deletes_pointers[0];
+		pointers.push_back(deletes.block_pointer);
+		pointers.push_back(stored.tuple_count << 32 | deletes.offset);
 		auto row_start = stored.row_start;
 		zones.add_row_group(row_start, stored.tuple_count, !stored.deletes_pointers.empty(),
 		                    {pointers.data(), pointers.size()}, slots.is_listed,

@@ -46,6 +46,11 @@ std::shared_ptr<const MergedStatistics> ZoneReader::FindStatistics(idx_t id, con
 	return std::static_pointer_cast<const MergedStatistics>(statistics);
 }
 
+std::shared_ptr<const BaseStatistics> ZoneReader::FindBounds(idx_t id, const StorageIndex &column, bool may_read) {
+	auto merged = FindStatistics(id, column, may_read);
+	return {merged, merged ? &merged->statistics : nullptr};
+}
+
 optional_idx ZoneReader::CountRows(idx_t id, TransactionData transaction) {
 	counting_transaction.emplace(transaction);
 	auto count = zones.count_visible_rows(id, *this);

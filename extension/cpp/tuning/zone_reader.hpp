@@ -17,6 +17,8 @@ public:
 	bool HasStatistics(const StorageIndex &column) const;
 	// Returns null only if `may_read` is false, and the statistics of a zone of the span `id` have not been read.
 	std::shared_ptr<const MergedStatistics> FindStatistics(idx_t id, const StorageIndex &column, bool may_read);
+	// As FindStatistics, without the extremes.
+	std::shared_ptr<const BaseStatistics> FindBounds(idx_t id, const StorageIndex &column, bool may_read);
 	// Returns the rows of the span `id` that `transaction` sees, unless that needs a read.
 	optional_idx CountRows(idx_t id, TransactionData transaction);
 	SegmentNode<RowGroup> &GetNode(idx_t row_group) const;

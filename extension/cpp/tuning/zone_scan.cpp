@@ -1,6 +1,7 @@
 #include "tuning/zone_scan.hpp"
 
 #include "common/stock_scan.hpp"
+#include "duckdb/execution/operator/scan/physical_table_scan.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/row_group_reorderer.hpp"
 #include "private_members.hpp"
@@ -174,13 +175,20 @@ private:
 	mutable std::priority_queue<Part, std::vector<Part>, IsLater> pending;
 };
 
+optional_ptr<RowGroupSelector> FindSelector(const TableFunctionInitInput &input) {
+	auto is_table_scan = input.op && input.op->type == PhysicalOperatorType::TABLE_SCAN;
+	return is_table_scan
+	           ? dynamic_cast<RowGroupSelector *>(input.op->Cast<PhysicalTableScan>().function.function_info.get())
+			   : nullptr;
+}
+
 // Returns the zones of the scan's table, unless they are of no use, or skipping a row group could change the result.
 optional_ptr<const TableZones> FindUsableZones(TableFunctionInitInput &input) {
 	auto &bind_data = input.bind_data->Cast<TableScanBindData>();
 	auto &order = bind_data.order_options;
 	auto &columns = input.column_ids;
 	// A row number counts the rows of skipped row groups.
-	if ((!input.filters && !order) || input.sample_options || bind_data.partitions_to_scan ||
+	if ((!input.filters && !order && !FindSelector(input)) || input.sample_options || bind_data.partitions_to_scan ||
 	    std::count(columns.begin(), columns.end(), COLUMN_IDENTIFIER_ROW_NUMBER)) {
 		return nullptr;
 	}
@@ -215,7 +223,19 @@ ZoneScan::ZoneScan(ClientContext &context, TableFunctionInitInput &input,
 	if (scan.collection != copy.table.GetStorage().GetRowGroupCollection().get()) {
 		throw InvalidInputException("pailfs: DuckDB's DuckTableScanState has an unexpected layout");
 	}
-	scan.row_groups = row_groups = make_shared_ptr<PrunedTree>(context, *zones, input, scan);
+	ZoneReader reader(*zones, *scan.collection);
+	auto selector = FindSelector(input);
+	if (auto indexes = selector ? selector->SelectRowGroups(context, input, reader) : std::nullopt) {
+		row_groups = make_shared_ptr<RowGroupSegmentTree>(*scan.collection, 0);
+		for (auto index : *indexes) {
+			auto &node = reader.GetNode(index);
+			row_groups->AppendSegment(node.ReferenceNode(), node.GetRowStart());
+		}
+		max_thread_count = MaxValue<idx_t>(indexes->size(), 1);
+	} else {
+		row_groups = make_shared_ptr<PrunedTree>(context, *zones, input, scan);
+	}
+	scan.row_groups = row_groups;
 	scan.AssignRowGroup(row_groups->GetRootSegment());
 }
 

@@ -5,7 +5,18 @@
 #include "duckdb/function/table/table_scan.hpp"
 #include "duckdb/storage/table/row_group_segment_tree.hpp"
 
+#include <optional>
+
 namespace pailfs {
+
+class ZoneReader;
+
+// As the `function_info` of a table scan, it replaces the choice of row groups by the scan's filters.
+struct RowGroupSelector : TableFunctionInfo {
+	// Returns ascending indexes, or nullopt to leave the choice to the filters. It is not called for an index scan.
+	virtual std::optional<vector<idx_t>> SelectRowGroups(ClientContext &context, TableFunctionInitInput &input,
+	                                                     ZoneReader &reader) = 0;
+};
 
 // The global state of DuckDB's table scan, with or without zones.
 struct ZoneScan {
@@ -18,6 +29,8 @@ struct ZoneScan {
 	unique_ptr<GlobalTableFunctionState> stock_state;
 	// If the scan uses zones, the row groups that it visits, in that order.
 	shared_ptr<RowGroupSegmentTree> row_groups;
+	// More threads would find no row group.
+	idx_t max_thread_count = NumericLimits<idx_t>::Maximum();
 };
 
 } // namespace pailfs

@@ -10,13 +10,20 @@ use super::usage::TableUsage;
 use super::{ContentKeys, DigestBlocks, TableZones, ZoneListBuilder};
 use crate::wal::CheckpointId;
 
+static NEXT_CONTENT_ID: AtomicU64 = AtomicU64::new(0);
 static NEXT_ATTACHMENT_ID: AtomicU64 = AtomicU64::new(0);
 
 /// The stored statistics of one column in one zone. It is freed with the last checkpoint that has it.
 pub(super) type Slot<S> = Arc<OnceLock<S>>;
 
-/// A slot, and the digest of its zone's metadata blocks if that is known.
-type SlotEntry<S> = (Slot<S>, Option<u128>);
+struct SlotEntry<S> {
+    slot: Slot<S>,
+    /// The digest of the zone's metadata blocks, if it is known.
+    digest: Option<u128>,
+    /// Equal ids prove equal values. Only a direct successor inherits one: in a later checkpoint,
+    /// equal metadata can point to a data block that has been freed and reused.
+    content_id: u64,
+}
 
 struct Checkpoint<S> {
     id: CheckpointId,
@@ -99,13 +106,18 @@ impl<S: Clone> CheckpointZones<S> {
         let mut shared_slots = self.current.slots.lock();
         let get_slot = |(index, key): (usize, &u128)| {
             let digest = digests[index / layout.column_types.len()];
-            let carry_slot = || {
-                let (slot, previous_digest) = previous_slots.as_ref()?.get(key)?;
-                let has_same_blocks = digest.is_some() && digest == *previous_digest;
-                (self.is_successor || has_same_blocks).then(|| slot.clone())
+            let create_entry = || {
+                let previous = previous_slots.as_ref().and_then(|slots| slots.get(key));
+                let inherited = previous.filter(|_| self.is_successor);
+                let with_same_blocks =
+                    previous.filter(|old| digest.is_some() && digest == old.digest);
+                let slot = inherited.or(with_same_blocks).map(|old| old.slot.clone());
+                let create_id = || NEXT_CONTENT_ID.fetch_add(1, Relaxed);
+                let content_id = inherited.map_or_else(create_id, |old| old.content_id);
+                SlotEntry { slot: slot.unwrap_or_default(), digest, content_id }
             };
-            let create_entry = || (carry_slot().unwrap_or_default(), digest);
-            shared_slots.entry(*key).or_insert_with(create_entry).0.clone()
+            let entry = shared_slots.entry(*key).or_insert_with(create_entry);
+            (entry.slot.clone(), entry.content_id)
         };
         let slots = layout.keys.iter().enumerate().map(get_slot).collect();
         let usage_key = (table_name, layout.column_types.clone());

@@ -18,6 +18,8 @@ const MAX_REGION_COUNT: usize = 64;
 const ROW_GROUPS_PER_EXTREME: usize = 24;
 /// The other bits of a metadata pointer select a slot of the block.
 const BLOCK_ID_MASK: u64 = u64::MAX >> 8;
+/// The type of the pseudo column, which follows the stored ones. It has no statistics.
+const DELETES_TYPE: &str = "deletes";
 
 /// Returns for how many row groups at each end of a zone's range a scan has separate statistics.
 /// At least one row group remains for the others.
@@ -89,7 +91,8 @@ pub struct ZoneListBuilder {
 
 impl ZoneListBuilder {
     /// `column_types` has the name of each stored column's type.
-    pub fn new(shape: TableShape, column_types: Vec<String>) -> Self {
+    pub fn new(shape: TableShape, mut column_types: Vec<String>) -> Self {
+        column_types.push(DELETES_TYPE.into());
         Self {
             zone_rows: shape.count_zone_rows(),
             tail_index: shape.row_group_count.saturating_sub(1),
@@ -102,7 +105,8 @@ impl ZoneListBuilder {
         }
     }
 
-    /// `pointers` has the block pointer and the offset of each column's metadata.
+    /// `pointers` has the block pointer and the offset of each column's metadata, and then two
+    /// numbers that identify the stored deletes and the row count.
     /// `further_pointers` has the slots in which that continues, if the checkpoint lists them.
     pub fn add_row_group(
         &mut self,
@@ -138,7 +142,8 @@ impl ZoneListBuilder {
         }
         let zone_blocks = self.metadata_blocks.last_mut().expect("the row group is in a zone");
         *zone_blocks = zone_blocks.take().zip(further_pointers).map(|(mut blocks, further)| {
-            for pointer in pointers.iter().map(|[pointer, _]| pointer).chain(further) {
+            let stored_columns = pointers.iter().take(self.column_types.len() - 1);
+            for pointer in stored_columns.map(|[pointer, _]| pointer).chain(further) {
                 if let Err(index) = blocks.binary_search(&(pointer & BLOCK_ID_MASK)) {
                     blocks.insert(index, pointer & BLOCK_ID_MASK);
                 }

@@ -16,6 +16,7 @@
 mod cache;
 mod content_keys;
 mod layout;
+mod row_keys;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use std::ops::Range;
 pub use cache::{CheckpointZones, ZoneCache};
 pub use content_keys::{ColumnPointer, ContentKeys};
 pub use layout::{Span, TableShape, ZoneListBuilder, count_extremes};
+pub use row_keys::combine_keys;
 pub use table::TableZones;
 
 /// Given block ids, returns a digest of each block's content, or `None` after an error.

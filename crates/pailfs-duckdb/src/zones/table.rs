@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::cache::Slot;
 use super::layout::Layout;
+use super::row_keys::RowKeys;
 use super::usage::TableUsage;
 use super::warm_up::WarmUpProgress;
 use super::{Span, StatisticsSource};
@@ -19,11 +20,15 @@ pub(super) type Cell = (usize, usize);
 pub struct TableZones<S> {
     zone_count: usize,
     region_size: usize,
-    column_count: usize,
+    /// With the pseudo column of the deletes.
+    pub(super) column_count: usize,
     /// The stored statistics, ordered by zone and then by column.
     slots: Vec<Slot<S>>,
+    /// In the order of `slots`.
+    content_ids: Vec<u64>,
     pub(super) usage: Arc<Mutex<TableUsage>>,
     pub(super) progress: Mutex<WarmUpProgress>,
+    pub(super) row_keys: Mutex<RowKeys>,
     state: Mutex<State<S>>,
 }
 
@@ -38,7 +43,11 @@ struct State<S> {
 }
 
 impl<S: Clone> TableZones<S> {
-    pub(super) fn new(layout: Layout, slots: Vec<Slot<S>>, usage: Arc<Mutex<TableUsage>>) -> Self {
+    pub(super) fn new(
+        layout: Layout,
+        (slots, content_ids): (Vec<Slot<S>>, Vec<u64>),
+        usage: Arc<Mutex<TableUsage>>,
+    ) -> Self {
         let Layout { spans, zone_count, region_size, column_types, .. } = layout;
         let column_count = column_types.len();
         let state = Mutex::new(State {
@@ -52,8 +61,10 @@ impl<S: Clone> TableZones<S> {
             region_size,
             column_count,
             slots,
+            content_ids,
             usage,
             progress: Mutex::default(),
+            row_keys: Mutex::default(),
             state,
         }
     }
@@ -140,6 +151,15 @@ impl<S: Clone> TableZones<S> {
             state.spans[id].has_deletes = true;
             state.visible_counts.remove(&id);
         }
+    }
+
+    /// Returns the id of the stored content of a zone's column.
+    pub(super) fn get_content_id(&self, (zone, column): Cell) -> u64 {
+        self.content_ids[zone * self.column_count..][..self.column_count][column]
+    }
+
+    pub(super) fn locate_row_group(&self, row_group: u64) -> Option<[usize; 2]> {
+        self.find_spans(&self.state.lock(), row_group)
     }
 
     /// Returns the zone and the region of `row_group`, unless it is in the tail.

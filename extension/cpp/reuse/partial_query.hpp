@@ -1,0 +1,67 @@
+// What the scan and the operators of one partial aggregate share. It decides at each execution what is reused, so its
+// plan can run again on a later version.
+#pragma once
+
+#include "pailfs-extension/src/partials/bridge.rs.h"
+#include "reuse/partial_filters.hpp"
+#include "reuse/partial_rows.hpp"
+#include "reuse/reuse_cache.hpp"
+#include "tuning/zone_scan.hpp"
+
+namespace pailfs {
+
+struct CachedAdmission : ReusedValue {
+	rust::Box<PartialAdmission> state = create_partial_admission();
+};
+
+// The condition `column comparison value` of a join, as for `time >= (SELECT ...)`.
+struct JoinBound {
+	idx_t position;
+	StorageIndex column;
+	ExpressionType comparison;
+	// Refers to the columns of the joined input by their index.
+	unique_ptr<Expression> value;
+};
+
+// The build side of a join between the scan and the aggregate. A key covers its rows, so any plan can produce them.
+struct JoinedInput {
+	struct Rows {
+		ReuseKey digest;
+		// Empty unless there is exactly one row.
+		vector<Value> only_row;
+	};
+	// Not empty if these are all conditions, and the join only filters. With one row, they then replace the digest.
+	vector<JoinBound> bounds;
+	// Set once the current execution has read all rows.
+	std::optional<Rows> rows;
+};
+
+class PartialQuery : public RowGroupSelector {
+public:
+	// Returns the key of `base_key` and those of `filters` that are not a window, and moves the others to `windows`.
+	static ReuseKey SeparateWindows(ClientContext &context, ZoneReader &reader, bool may_read, ReuseKey base_key,
+	                                const vector<RangeFilter> &filters, vector<RangeFilter> &windows);
+
+	std::optional<vector<idx_t>> SelectRowGroups(ClientContext &context, TableFunctionInitInput &input,
+	                                             ZoneReader &reader) override;
+	// Gives the execution one unit with all rows, unless the scan has selected row groups.
+	void EnsureExecution(ClientContext &context);
+	// Records the new partials, and returns all rows except those that `execution` has refused.
+	rust::Vec<uint8_t> FinishExecution(ClientContext &context) const;
+
+	// Covers the operators, the settings, and all filters but `range_filters`.
+	ReuseKey fragment_key {};
+	vector<RangeFilter> range_filters;
+	vector<JoinedInput> joined_inputs;
+	// The storage indexes of the scanned columns.
+	std::vector<size_t> columns;
+	PartialLayout layout;
+	// The two stages of aggregation, for a PartialAggregator.
+	Expressions scan_calls;
+	Expressions merge_calls;
+	std::shared_ptr<const CachedAdmission> admission;
+	// Empty from the start of an execution until that of its scan.
+	std::optional<rust::Box<PartialExecution>> execution;
+};
+
+} // namespace pailfs

@@ -1,0 +1,109 @@
+//! The functions of [`pailfs_duckdb::partials`] that cross between Rust and C++.
+
+#![expect(unsafe_code, reason = "cxx generates `extern` functions")]
+
+use super::{
+    PartialAdmission, PartialExecution, PartialPage, create_partial_admission, create_partial_page,
+    create_unselected_execution, digest_row_set, get_deletes_column, record_row_change,
+    select_partials,
+};
+
+#[cxx::bridge(namespace = "pailfs")]
+pub(crate) mod ffi {
+    /// See [`pailfs_duckdb::partials::Query`].
+    struct PartialRequest {
+        key: ReuseKey,
+        has_repeated_windows: bool,
+        budget_bytes: usize,
+    }
+
+    /// A range of row ids, and the index of its unit if it has one.
+    struct UnitRows {
+        index: usize,
+        first_row: u64,
+        end_row: u64,
+    }
+
+    extern "C++" {
+        include!("pailfs-extension/src/bridge.rs.h");
+        include!("pailfs-extension/src/reuse/bridge.rs.h");
+
+        type TableZones = crate::zones::TableZones;
+        type ReuseKey = crate::partials::ReuseKey;
+    }
+
+    unsafe extern "C++" {
+        include!("reuse/partial_host.hpp");
+
+        /// See [`pailfs_duckdb::partials::TableSource`]. False stands for `None`.
+        type PartialSource;
+        fn CheckSpan(self: &PartialSource, id: usize, windows: &mut u64) -> bool;
+        fn CheckRowGroup(self: &PartialSource, row_group: u64, windows: &mut u64) -> bool;
+        fn ListRowGroups(self: &PartialSource, zone: usize, is_edge: bool) -> Vec<u64>;
+        fn CountRowGroups(self: &PartialSource) -> u64;
+        fn GetRows(self: &PartialSource, row_group: u64, first_row: &mut u64, end_row: &mut u64);
+        fn ReadKey(self: &PartialSource, row_group: u64, column: usize, key: &mut ReuseKey)
+        -> bool;
+
+        /// See [`pailfs_duckdb::partials::PartialStore`].
+        type PartialStore;
+        fn FindPage(self: &PartialStore, key: ReuseKey) -> Box<PartialPage>;
+        fn InsertPage(self: &PartialStore, key: ReuseKey, page: Box<PartialPage>, bytes: usize);
+        fn MergeRows(self: &PartialStore, rows: &[u8]) -> UniquePtr<CxxString>;
+    }
+
+    extern "Rust" {
+        fn get_deletes_column(zones: &TableZones) -> usize;
+        fn record_row_change(zones: &TableZones, row_group: u64, column: usize, description: &[u8]);
+        /// Adds the rows that end at the offsets `row_ends` of `bytes` to `digest`, in any order.
+        fn digest_row_set(digest: &mut ReuseKey, bytes: &[u8], row_ends: &[usize]);
+
+        type PartialPage;
+        fn create_partial_page() -> Box<PartialPage>;
+        fn clone_page(self: &PartialPage) -> Box<PartialPage>;
+
+        type PartialAdmission;
+        fn create_partial_admission() -> Box<PartialAdmission>;
+        fn admit_plan(self: &PartialAdmission) -> bool;
+
+        type PartialExecution;
+        fn select_partials(
+            query: &PartialRequest,
+            columns: &[usize],
+            window_keys: &[ReuseKey],
+            zones: &TableZones,
+            source: &PartialSource,
+            store: &PartialStore,
+        ) -> Box<PartialExecution>;
+        fn create_unselected_execution(budget_bytes: usize) -> Box<PartialExecution>;
+        fn count_reused(self: &PartialExecution) -> u64;
+        fn count_scanned(self: &PartialExecution) -> u64;
+        fn list_row_groups(self: &PartialExecution) -> Vec<u64>;
+        /// The range is empty if no unit has `row_id`.
+        fn find_unit(self: &PartialExecution, row_id: u64) -> UnitRows;
+        fn add_rows(
+            self: &PartialExecution,
+            unit: usize,
+            rows: &[u8],
+            input_count: usize,
+            output_count: usize,
+        ) -> bool;
+        fn finish_scan(
+            self: &PartialExecution,
+            store: &PartialStore,
+            admission: &PartialAdmission,
+        ) -> Vec<u8>;
+    }
+}
+
+// SAFETY: The main bridge declares this type under the same name, and C++ only refers to it.
+unsafe impl cxx::ExternType for crate::zones::TableZones {
+    type Id = cxx::type_id!("pailfs::TableZones");
+    type Kind = cxx::kind::Opaque;
+}
+
+// SAFETY: The bridge of `crate::reuse` defines this struct with the same fields.
+unsafe impl cxx::ExternType for super::ReuseKey {
+    type Id = cxx::type_id!("pailfs::ReuseKey");
+    type Kind = cxx::kind::Trivial;
+}
