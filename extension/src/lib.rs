@@ -13,6 +13,7 @@ mod reuse;
 mod row_conflicts;
 mod spill;
 mod timeouts;
+mod wakeups;
 mod writer;
 mod zones;
 

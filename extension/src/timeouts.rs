@@ -39,6 +39,3 @@ pub(crate) fn check_reader_wait(blocked_for: Duration) -> Result<()> {
 pub(crate) fn check_writer_wait(blocked_for: Duration) -> Result<()> {
     if HAS_TIMEOUT.get() { check_reader_wait(blocked_for) } else { check_interrupt(blocked_for) }
 }
-
-#[path = "wakeups/mod.rs"]
-mod wakeups;

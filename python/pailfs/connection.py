@@ -88,9 +88,17 @@ def _forward_attribute(name: str) -> object:
     def call_method(self: Connection, /, *args: Any, **kwargs: Any) -> Any:
         return self._call_from(sys._getframe(1), name, *args, **kwargs)
 
-    call_method.__name__ = call_method.__qualname__ = name
-    call_method.__doc__ = attribute.__doc__
-    return call_method
+    def fetch_result(self: Connection, /, *args: Any, **kwargs: Any) -> Any:
+        try:
+            return attribute(self.duckdb_connection, *args, **kwargs)
+        except duckdb.Error as error:
+            self._instance.raise_error(error)
+
+    # A fetch binds no statement, so it needs no variables of the caller.
+    method = fetch_result if name.startswith("fetch") else call_method
+    method.__name__ = method.__qualname__ = name
+    method.__doc__ = attribute.__doc__
+    return method
 
 
 for _name in dir(duckdb.DuckDBPyConnection):

@@ -188,3 +188,53 @@ def test_extreme_scans_only_the_ends_of_the_table(reader, writer, aggregate):
     assert get_counters(reader, "extremes")[0] == hit_count + 1
     [row_count] = re.findall(r'"total_rows_scanned": (\d+)', plan)
     assert int(row_count) < ROW_COUNT // 2
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "5",
+        "TIMESTAMP '2026-01-01'",
+        "'x'::INTEGER",
+        "NULL",
+        "(SELECT count(DISTINCT value) FROM items)",
+    ],
+)
+def test_variable_gets_the_value_or_the_error_of_an_optimized_plan(reader, writer, value):
+    script = f"SET VARIABLE v = {value}; SELECT getvariable('v'), typeof(getvariable('v'))"
+    hit_count, _ = get_counters(reader, "plans")
+    assert describe_outcome(reader, script) == describe_outcome(writer, script)
+    assert get_counters(reader, "plans")[0] - hit_count == ("SELECT" not in value)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "('db', 0, NULL)",
+        "('db', 0, 60.5)",
+        "('db', 0, -1)",
+        "('db', 0)",
+        "('db', 'zero', NULL)",
+        "('db', 0, 'soon')",
+        "('missing', 0, NULL)",
+        "('db', 0, NULL) SELECT typeof(1)",
+    ],
+)
+@pytest.mark.parametrize("is_in_transaction", [False, True])
+def test_snapshot_binding_equals_the_table_function(reader, writer, call, is_in_transaction):
+    def bind_snapshot(connection):
+        connection.execute("USE db; BEGIN" if is_in_transaction else "USE db")
+        try:
+            outcome = connection.sql(f"FROM system.main.pailfs_bind_snapshot{call}").columns[0]
+        except duckdb.Error as error:
+            outcome = f"{type(error).__name__}:{str(error).splitlines()[0]}".replace(" ", "_")
+        if is_in_transaction:
+            connection.execute("SELECT 1; COMMIT")
+        return outcome.split()[0]
+
+    planned, direct = reader.cursor().execute("SET pailfs_reuse = false"), reader.cursor()
+    assert bind_snapshot(direct) == bind_snapshot(planned)
+    writer.execute("DELETE FROM items WHERE id = 0")
+    wait_for_writer(reader, writer)
+    query = "SELECT count(*) FROM items"
+    assert fetch_row(direct, query) == fetch_row(planned, query)

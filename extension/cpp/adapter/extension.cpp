@@ -9,6 +9,7 @@
 #include "adapter/result_cache.hpp"
 #include "adapter/scan_optimizer.hpp"
 #include "adapter/secrets.hpp"
+#include "adapter/snapshot_binding.hpp"
 #include "adapter/spill_files.hpp"
 #include "adapter/sql_functions.hpp"
 #include "adapter/statement_hooks.hpp"
@@ -30,6 +31,7 @@
 #include "reuse/levers.hpp"
 #include "reuse/name_lookups.hpp"
 #include "reuse/parsed_statements.hpp"
+#include "reuse/planning_shortcuts.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "tuning/wal_limit.hpp"
@@ -183,6 +185,8 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RegisterScanOptimizer(instance);
 	RegisterCallingThreadExecution(instance);
 	RegisterParsedStatements(instance);
+	RegisterPlanningShortcuts(instance);
+	RegisterSnapshotBinding(instance);
 	InterceptSegmentFlushes(instance);
 	RetainedColumns::RegisterHooks(instance);
 	EnableHashIndexes(instance);

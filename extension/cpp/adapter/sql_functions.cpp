@@ -99,15 +99,11 @@ Value HoldSnapshot(const Call &call) {
 	return HoldVersion(call, pin->get_version());
 }
 
-// Holds the snapshot when it is bound, and has no rows. Its column is named "<version> <staleness> <warning>".
+// Holds the snapshot when it is bound, and has no rows.
 // A client that only binds it saves the execution of a query in each request. See journal/python-on-the-extension.md.
 unique_ptr<FunctionData> BindSnapshot(ClientContext &context, TableFunctionBindInput &input, vector<LogicalType> &types,
                                       vector<Identifier> &names) {
-	EnableCancellation(context);
-	auto hold = CallRust([&] { return HoldSnapshot(CreateCall(context, input.inputs)); });
-	auto &fields = StructValue::GetChildren(hold);
-	auto warning = fields[2].IsNull() ? "" : fields[2].ToString();
-	names.emplace_back(fields[0].ToString() + " " + fields[1].ToString() + " " + warning);
+	names.emplace_back(HoldAndDescribeSnapshot(context, input.inputs));
 	types.emplace_back(LogicalType::BOOLEAN);
 	return make_uniq<TableFunctionData>();
 }
@@ -148,6 +144,14 @@ ScalarFunction CreateFunction(const char *name, vector<LogicalType> types, const
 }
 
 } // namespace
+
+string HoldAndDescribeSnapshot(ClientContext &context, vector<Value> arguments) {
+	EnableCancellation(context);
+	auto hold = CallRust([&] { return HoldSnapshot(CreateCall(context, std::move(arguments))); });
+	auto &fields = StructValue::GetChildren(hold);
+	auto warning = fields[2].IsNull() ? "" : StringValue::Get(fields[2]);
+	return to_string(BigIntValue::Get(fields[0])) + " " + fields[1].ToString() + " " + warning;
+}
 
 void RegisterSqlFunctions(ExtensionLoader &loader) {
 	const LogicalType bigint = LogicalType::BIGINT;

@@ -8,4 +8,7 @@ namespace pailfs {
 
 void RegisterSqlFunctions(ExtensionLoader &loader);
 
+// Does what binding `pailfs_bind_snapshot` does, and returns the name of its column: "<version> <staleness> <warning>".
+string HoldAndDescribeSnapshot(ClientContext &context, vector<Value> arguments);
+
 } // namespace pailfs

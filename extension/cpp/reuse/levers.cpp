@@ -53,7 +53,8 @@ bool IsEnabledIn(SCOPE &scope, Lever lever) {
 	if (scope.TryGetCurrentSetting(REUSE_SETTING, value) && !value.IsNull() && !value.GetValue<bool>()) {
 		return false;
 	}
-	if (!scope.TryGetCurrentSetting(DISABLED_SETTING, value)) {
+	if (!scope.TryGetCurrentSetting(DISABLED_SETTING, value) ||
+	    (value.type().id() == LogicalTypeId::VARCHAR && !value.IsNull() && StringValue::Get(value).empty())) {
 		return true;
 	}
 	auto names = ParseLeverNames(value);

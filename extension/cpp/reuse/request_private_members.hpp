@@ -3,6 +3,7 @@
 
 #include "duckdb/main/parse_iterator.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
+#include "duckdb/planner/planner.hpp"
 #include "private_members.hpp"
 
 namespace pailfs {
@@ -17,5 +18,8 @@ PAILFS_EXPOSE_MEMBER(ParsedText, ParseIterator, sql, string)
 PAILFS_EXPOSE_MEMBER(IsOverrideResolved, ParseIterator, override_resolved, bool)
 PAILFS_EXPOSE_MEMBER(OverriddenStatements, ParseIterator, overridden_statements,
                      unique_ptr<vector<unique_ptr<SQLStatement>>>)
+
+// reuse/planning_shortcuts.cpp
+PAILFS_EXPOSE_METHOD(StatementPlanner, Planner::CreatePlan, void (Planner::*)(SQLStatement &))
 
 } // namespace pailfs
