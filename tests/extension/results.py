@@ -13,8 +13,11 @@ CREATE_TABLES = """
         range AS amount FROM range(100);
     CREATE TABLE tenants AS SELECT range::INTEGER AS tenant, 'name ' || range AS name
         FROM range(10);
+    CREATE TABLE commits (number INTEGER);
     CHECKPOINT
 """
+# After a checkpoint, the writer removes its WAL with the next commit, or else in a later version.
+COMMIT_TO_WAL = "INSERT INTO db.main.commits VALUES (0)"
 SUM_AMOUNTS = "SELECT sum(amount) FROM orders"
 
 
@@ -33,7 +36,7 @@ class Pair:
     reader: duckdb.DuckDBPyConnection
 
     def commit_change(self, statement):
-        self.writer.execute(statement)
+        self.writer.execute(statement).execute(COMMIT_TO_WAL)
         wait_for_writer(self.reader, self.writer)
 
     def execute_on_both(self, statement):
@@ -55,5 +58,5 @@ class Pair:
 
 @pytest.fixture(name="pair")
 def create_pair(attach):
-    writer = attach("writer", writer=True).execute(CREATE_TABLES)
+    writer = attach("writer", writer=True).execute(CREATE_TABLES).execute(COMMIT_TO_WAL)
     return Pair(writer, attach("reader"))

@@ -70,12 +70,9 @@ void LookUpResult(PlannerExtensionInput &input, SQLStatement &outer_statement) {
 	if (!query || !IsReuseEnabled(input.context, Lever::RESULTS)) {
 		return;
 	}
-	if (auto key = ComputeStatementKey(input.binder, *query)) {
-		auto &shared = static_cast<HookInfo &>(*input.info);
-		state->request = make_uniq<ResultRequest>(shared, input.binder, *key, state->is_explained);
-		if (state->request->FindResult()) {
-			ReplaceByPlaceholder(input.context, statement);
-		}
+	state->request = make_uniq<ResultRequest>(static_cast<HookInfo &>(*input.info), input.binder, state->is_explained);
+	if (state->request->FindResult(statement, *query)) {
+		ReplaceByPlaceholder(input.context, statement);
 	}
 }
 

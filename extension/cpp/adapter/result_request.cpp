@@ -33,22 +33,31 @@ struct ResultRequest::Entry : ReusedValue {
 	vector<string> variables;
 };
 
-ResultRequest::ResultRequest(ResultContext &shared, Binder &binder, StatementKey statement_key, bool is_explained)
+ResultRequest::ResultRequest(ResultContext &shared, Binder &binder, bool is_explained)
     : shared(shared), context(binder.context), binder(binder.shared_from_this()), cache(*context.db, Lever::RESULTS),
-      statement_key(statement_key), is_explained(is_explained), key(statement_key.key) {
+      is_explained(is_explained) {
 }
 
-bool ResultRequest::FindResult() {
+bool ResultRequest::FindResult(const SQLStatement &statement, SelectStatement &query) {
+	auto counted_key = ComputeTextKey(*binder, statement);
+	request_count = NumericCast<uint32_t>(cache.CountRequest(counted_key));
+	auto is_candidate = is_explained || shared.policy->may_admit_request(counted_key, request_count);
+	auto computed_key = is_candidate ? ComputeStatementKey(*binder, query) : std::nullopt;
+	if (!computed_key) {
+		return false;
+	}
+	statement_key = *computed_key;
+	key = statement_key.key;
 	auto entry = cache.FindValue<Entry>(key);
 	if (entry && !entry->result) {
-		key = AddVariables(context, key, entry->variables);
+		counted_key = key = AddVariables(context, key, entry->variables);
+		request_count = NumericCast<uint32_t>(cache.CountRequest(counted_key));
 		entry = cache.FindValue<Entry>(key);
 	}
-	request_count = NumericCast<uint32_t>(cache.CountRequest(key));
 	if (TryEntry(entry)) {
 		return IsHit();
 	}
-	if (!entry && !shared.policy->admit_request(key, request_count)) {
+	if (!entry && !is_explained && !shared.policy->admit_request(counted_key, request_count)) {
 		return false;
 	}
 	if (!TrySharedEntry(GuessReader(entry), entry) && !is_explained) {
@@ -120,7 +129,7 @@ bool ResultRequest::TrySharedEntry(optional_ptr<ProxyCatalog> reader, const std:
 		return false;
 	}
 	is_shared_hit = true;
-	StoreEntry(std::move(entry));
+	StoreEntry(std::move(entry), true);
 	return true;
 }
 
@@ -144,7 +153,7 @@ void ResultRequest::SelectKeyOfVariables() {
 	}
 	auto entry = std::make_shared<Entry>(lookups->variables);
 	auto bytes = sizeof(Entry) + StringUtil::Join(entry->variables, string(sizeof(string), ' ')).size();
-	cache.InsertValue(key, std::move(entry), bytes);
+	cache.InsertValue(key, std::move(entry), bytes, true);
 	key = AddVariables(context, key, lookups->variables);
 }
 
@@ -176,7 +185,7 @@ void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	RecordNextResult(context, [this, &source = *reader->reader, oid, is_shared](const string &payload) {
 		auto result = (*draft)->complete_result({const_data_ptr_cast(payload.data()), payload.size()});
 		auto entry = std::make_shared<Entry>(oid, std::move(result));
-		StoreEntry(entry);
+		StoreEntry(entry, (*draft)->is_cheap());
 		if (is_shared) {
 			(*entry->result)->share_result(source, key);
 		}
@@ -185,13 +194,13 @@ void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	});
 }
 
-void ResultRequest::StoreEntry(std::shared_ptr<Entry> entry) const {
+void ResultRequest::StoreEntry(std::shared_ptr<Entry> entry, bool is_cheap) const {
 	auto &result = **entry->result;
 	// A transaction on an old version must not displace the current one's result.
 	auto previous = cache.FindValue<Entry>(key);
 	if (!previous || !previous->result || previous->attachment_oid != entry->attachment_oid ||
 	    (*previous->result)->get_version() <= result.get_version()) {
-		cache.InsertValue(key, std::move(entry), sizeof(Entry) + result.count_bytes());
+		cache.InsertValue(key, std::move(entry), sizeof(Entry) + result.count_bytes(), is_cheap);
 	}
 }
 

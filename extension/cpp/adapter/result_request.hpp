@@ -19,10 +19,10 @@ struct ResultContext {
 class ResultRequest {
 public:
 	// An EXPLAIN ANALYZE only looks its result up. It runs the real plan, whose profile is what the user asks for.
-	ResultRequest(ResultContext &shared, Binder &binder, StatementKey statement_key, bool is_explained);
+	ResultRequest(ResultContext &shared, Binder &binder, bool is_explained);
 
 	// To be called before the binder binds. Returns whether it may bind a placeholder instead of the query.
-	bool FindResult();
+	bool FindResult(const SQLStatement &statement, SelectStatement &query);
 	// To be called when `bound_binder` has bound a statement. Replaces the plan after a hit. Otherwise it can wait for
 	// an equal request, and prepares the recording.
 	void CompletePlan(Binder &bound_binder, BoundStatement &statement);
@@ -48,7 +48,7 @@ private:
 	optional_ptr<ProxyCatalog> GuessReader(const std::shared_ptr<const Entry> &known_entry) const;
 	void SelectKeyOfVariables();
 	void PrepareRecording(LogicalOperator &plan);
-	void StoreEntry(std::shared_ptr<Entry> entry) const;
+	void StoreEntry(std::shared_ptr<Entry> entry, bool is_cheap) const;
 	void ReplacePlan(BoundStatement &statement);
 
 	ResultContext &shared;
@@ -56,10 +56,10 @@ private:
 	// Null once the statement is bound. The reference keeps a second attempt to bind it from getting this address.
 	shared_ptr<Binder> binder;
 	const ReuseCache cache;
-	const StatementKey statement_key;
+	StatementKey statement_key {};
 	const bool is_explained;
 	// `statement_key` with the variables that the statement reads.
-	ReuseKey key;
+	ReuseKey key {};
 	uint32_t request_count = 0;
 	std::shared_ptr<const Entry> hit;
 	bool is_shared_hit = false;

@@ -78,8 +78,9 @@ ReuseCache::ReuseCache(DatabaseInstance &instance, Lever lever)
     : instance(instance), lever_index(static_cast<idx_t>(lever)), entries(GetEntries(instance)) {
 }
 
-void ReuseCache::InsertValue(ReuseKey key, std::shared_ptr<ReusedValue> value, idx_t bytes) const {
-	(*entries)->insert_value(lever_index, key, std::move(value), bytes, InstanceMemory(instance, entries));
+void ReuseCache::InsertValue(ReuseKey key, std::shared_ptr<ReusedValue> value, idx_t bytes, bool is_transient) const {
+	(*entries)->insert_value(lever_index, key, std::move(value), bytes, is_transient,
+	                         InstanceMemory(instance, entries));
 }
 
 void ReuseCache::RemoveValue(ReuseKey key) const {

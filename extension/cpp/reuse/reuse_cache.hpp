@@ -20,8 +20,8 @@ public:
 		return std::static_pointer_cast<const VALUE>((*entries)->find_value(lever_index, key));
 	}
 	// Replaces the value of `key`. `bytes` is all the memory that `value` owns. A value above an eighth of
-	// GetReuseLimit is not kept.
-	void InsertValue(ReuseKey key, std::shared_ptr<ReusedValue> value, idx_t bytes) const;
+	// GetReuseLimit is not kept. A transient one is removed after five to ten minutes without a use.
+	void InsertValue(ReuseKey key, std::shared_ptr<ReusedValue> value, idx_t bytes, bool is_transient = false) const;
 	void RemoveValue(ReuseKey key) const;
 
 	// Counts a request for `key`, and returns the approximate number of its recent requests, from 1 to 255.

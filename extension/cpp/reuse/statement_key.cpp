@@ -82,6 +82,18 @@ optional_ptr<SelectStatement> FindQuery(SQLStatement &statement) {
 	return HasEmbeddedObjects(*query.node) ? nullptr : &query;
 }
 
+ReuseKey ComputeTextKey(Binder &binder, const SQLStatement &statement) {
+	KeyWriter key;
+	key.WriteText(statement.query);
+	try {
+		WriteParameters(key, binder, statement);
+	} catch (std::exception &) {
+		// ComputeStatementKey fails too.
+		return {};
+	}
+	return key.ComputeKey();
+}
+
 std::optional<StatementKey> ComputeStatementKey(Binder &binder, SelectStatement &query) {
 	try {
 		KeyWriter key;

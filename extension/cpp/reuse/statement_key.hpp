@@ -16,6 +16,9 @@ struct StatementKey {
 // Returns the query that `statement` runs, or null if it is no SELECT and no relation of SQL text.
 optional_ptr<SelectStatement> FindQuery(SQLStatement &statement);
 
+// Covers only the text and the parameters, and so is cheap. It serves to count requests, and never to find a result.
+ReuseKey ComputeTextKey(Binder &binder, const SQLStatement &statement);
+
 // Covers the syntax tree, the parameters, the settings and the search path. Returns nothing if one cannot be covered.
 std::optional<StatementKey> ComputeStatementKey(Binder &binder, SelectStatement &query);
 

@@ -38,7 +38,8 @@ pub(crate) mod ffi {
             lever: usize,
             key: ReuseKey,
             value: SharedPtr<ReusedValue>,
-            value_bytes: u64,
+            bytes: u64,
+            is_transient: bool,
             host: &MemoryHost,
         );
         fn remove_value(&self, lever: usize, key: ReuseKey);

@@ -34,13 +34,21 @@ impl ReuseEntries {
         lever: usize,
         key: ReuseKey,
         value: SharedPtr<ReusedValue>,
-        value_bytes: u64,
+        bytes: u64,
+        is_transient: bool,
         host: &MemoryHost,
     ) {
         // Without the reservation, the value displaces others.
         let reserve_memory = |bytes| host.ReserveMemory(bytes).unwrap_or(());
         let limit_bytes = host.GetLimit();
-        self.0.insert_value((lever, key.into()), value, value_bytes, limit_bytes, reserve_memory);
+        self.0.insert_value(
+            (lever, key.into()),
+            value,
+            bytes,
+            is_transient,
+            limit_bytes,
+            reserve_memory,
+        );
     }
 
     fn remove_value(&self, lever: usize, key: ReuseKey) {

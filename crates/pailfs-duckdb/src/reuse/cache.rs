@@ -4,8 +4,9 @@
 //! The host reserves more as the cache grows, and releases reservations when a query needs them.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -22,6 +23,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = 192;
 const TYPICAL_ENTRY_BYTES: u64 = 2048;
 /// A larger entry would displace too many others.
 const MIN_ENTRIES_IN_LIMIT: u64 = 8;
+/// A transient entry is removed after one to two such intervals without a use.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Returns the budget for an instance with `memory_limit` bytes.
 pub fn get_default_limit(memory_limit: u64) -> u64 {
@@ -62,6 +65,9 @@ pub struct ReuseStatus {
 struct Entry<V> {
     value: V,
     bytes: u64,
+    is_transient: bool,
+    /// Whether it has been inserted or found since the last sweep.
+    is_used: AtomicBool,
     counters: Arc<Counters>,
 }
 
@@ -93,6 +99,7 @@ pub struct ReuseCache<V> {
     budget: Mutex<Budget>,
     levers: Vec<(String, Arc<Counters>)>,
     request_counts: OnceLock<RequestCounts>,
+    swept_at: Mutex<Instant>,
 }
 
 impl<V: Clone> ReuseCache<V> {
@@ -111,26 +118,32 @@ impl<V: Clone> ReuseCache<V> {
             budget: Mutex::default(),
             levers: lever_names.into_iter().map(|name| (name, Arc::default())).collect(),
             request_counts: OnceLock::new(),
+            swept_at: Mutex::new(Instant::now()),
         }
     }
 
     /// Returns the value of `key`, and marks it as used.
     pub fn find_value(&self, lever: usize, key: Key) -> Option<V> {
-        self.entries.get(&(lever, key)).map(|entry| entry.value.clone())
+        let entry = self.entries.get(&(lever, key))?;
+        entry.is_used.store(true, Relaxed);
+        Some(entry.value.clone())
     }
 
-    /// Sets the value of `key`, unless its `value_bytes` are too large a part of `limit_bytes`.
+    /// Sets the value of `key`, unless its `bytes` are too large a part of `limit_bytes`.
+    /// A transient value is so cheap that it should not stay unused, even if the budget has room.
     /// `reserve_memory` must reserve the bytes that it is given, and call
     /// [`ReuseCache::add_reservation`].
     pub fn insert_value(
         &self,
         (lever, key): (usize, Key),
         value: V,
-        value_bytes: u64,
+        bytes: u64,
+        is_transient: bool,
         limit_bytes: u64,
         reserve_memory: impl FnOnce(u64),
     ) {
-        let bytes = value_bytes + ENTRY_OVERHEAD_BYTES;
+        self.sweep_if_due(Instant::now());
+        let bytes = bytes + ENTRY_OVERHEAD_BYTES;
         let reserved_bytes = self.change_budget(|budget| budget.limit_bytes = limit_bytes);
         if bytes > limit_bytes / MIN_ENTRIES_IN_LIMIT {
             return self.remove_value(lever, key);
@@ -144,7 +157,18 @@ impl<V: Clone> ReuseCache<V> {
         let counters = self.levers[lever].1.clone();
         counters.entry_count.fetch_add(1, Relaxed);
         counters.bytes.fetch_add(bytes, Relaxed);
-        self.entries.insert((lever, key), Arc::new(Entry { value, bytes, counters }));
+        let entry = Entry { value, bytes, is_transient, is_used: AtomicBool::new(true), counters };
+        self.entries.insert((lever, key), Arc::new(entry));
+    }
+
+    fn sweep_if_due(&self, now: Instant) {
+        if let Some(mut swept_at) = self.swept_at.try_lock()
+            && now >= *swept_at + SWEEP_INTERVAL
+        {
+            *swept_at = now;
+            self.entries
+                .retain(|_, entry| !entry.is_transient || entry.is_used.swap(false, Relaxed));
+        }
     }
 
     /// Removes the value of `key`, if it is present.
@@ -212,7 +236,7 @@ mod tests {
 
     fn insert_key(cache: &ReuseCache<u128>, lever: usize, key: Key, bytes: u64, limit_bytes: u64) {
         let reserve_memory = |bytes| cache.add_reservation(bytes);
-        cache.insert_value((lever, key), key, bytes, limit_bytes, reserve_memory);
+        cache.insert_value((lever, key), key, bytes, lever == 1, limit_bytes, reserve_memory);
     }
 
     fn count_bytes(cache: &ReuseCache<u128>) -> u64 {
@@ -251,6 +275,16 @@ mod tests {
         assert_eq!(count_bytes(&cache), 0);
         (0..500).for_each(|key| insert_key(&cache, 0, key, 10_000, LIMIT_BYTES));
         assert_eq!(cache.get_status().levers["first"].entry_count, 500);
+    }
+
+    #[test]
+    fn only_unused_transient_entries_expire() {
+        let (cache, keys) = (create_cache(), [(0, 0), (1, 1), (1, 2)]);
+        keys.iter().for_each(|&(lever, key)| insert_key(&cache, lever, key, 10, LIMIT_BYTES));
+        cache.sweep_if_due(Instant::now() + SWEEP_INTERVAL);
+        assert_eq!(cache.find_value(1, 1), Some(1));
+        cache.sweep_if_due(Instant::now() + 2 * SWEEP_INTERVAL);
+        assert_eq!(keys.map(|(lever, key)| cache.find_value(lever, key)), [Some(0), Some(1), None]);
     }
 
     #[test]

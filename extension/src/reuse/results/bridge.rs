@@ -23,6 +23,7 @@ pub(crate) mod ffi {
 
         type ResultPolicy;
         fn create_result_policy() -> Box<ResultPolicy>;
+        fn may_admit_request(self: &ResultPolicy, key: ReuseKey, request_count: u32) -> bool;
         fn admit_request(self: &ResultPolicy, key: ReuseKey, request_count: u32) -> bool;
         fn record_hit(self: &ResultPolicy, request_count: u32);
         fn claim_or_wait(
@@ -42,6 +43,7 @@ pub(crate) mod ffi {
             schemas: Vec<String>,
             version: u64,
         ) -> Box<ResultDraft>;
+        fn is_cheap(self: &ResultDraft) -> bool;
         fn complete_result(self: &mut ResultDraft, payload: &[u8]) -> Box<StoredResult>;
 
         type StoredResult;

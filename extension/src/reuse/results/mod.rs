@@ -18,7 +18,8 @@ pub(crate) struct ResultPolicy {
     executions: Arc<Executions>,
 }
 pub(crate) struct ExecutionClaim(Option<Claim>);
-pub(crate) struct ResultDraft(ResultSource);
+/// Also has the start of the execution.
+pub(crate) struct ResultDraft(ResultSource, Instant);
 pub(crate) struct StoredResult(results::StoredResult);
 pub(crate) struct FetchedResult(Option<results::StoredResult>);
 
@@ -51,10 +52,14 @@ fn create_result_draft(
     schemas: Vec<String>,
     version: u64,
 ) -> Box<ResultDraft> {
-    Box::new(ResultDraft(ResultSource { alias, functions, schemas, version }))
+    Box::new(ResultDraft(ResultSource { alias, functions, schemas, version }, Instant::now()))
 }
 
 impl ResultPolicy {
+    fn may_admit_request(&self, key: ReuseKey, request_count: u32) -> bool {
+        self.admission.may_admit_request(key.into(), request_count)
+    }
+
     fn admit_request(&self, key: ReuseKey, request_count: u32) -> bool {
         self.admission.admit_request(key.into(), request_count)
     }
@@ -89,6 +94,10 @@ impl FetchedResult {
 }
 
 impl ResultDraft {
+    fn is_cheap(&self) -> bool {
+        results::is_cheap_execution(self.1.elapsed())
+    }
+
     fn complete_result(&mut self, payload: &[u8]) -> Box<StoredResult> {
         let source = std::mem::take(&mut self.0);
         Box::new(StoredResult(results::StoredResult::new(source, payload.to_vec().into())))

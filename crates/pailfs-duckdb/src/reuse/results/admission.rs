@@ -5,6 +5,7 @@
 //! their hits earn back.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use crate::reuse::Key;
 
@@ -14,6 +15,7 @@ const CREDITS_PER_HIT: u32 = 16;
 /// One in this many keys needs no credit. They are the same in every process, so they also reveal
 /// requests that repeat only between processes.
 const SAMPLING_INTERVAL: u128 = 32;
+const MAX_CHEAP_DURATION: Duration = Duration::from_millis(100);
 
 /// The admission state of one instance.
 pub struct Admission {
@@ -26,11 +28,24 @@ impl Default for Admission {
     }
 }
 
+fn needs_no_credit(key: Key, request_count: u32) -> bool {
+    request_count > 1 || (key >> 32).is_multiple_of(SAMPLING_INTERVAL)
+}
+
+/// Whether a result whose execution took `duration` should leave the cache once it is unused.
+pub fn is_cheap_execution(duration: Duration) -> bool {
+    duration < MAX_CHEAP_DURATION
+}
+
 impl Admission {
+    /// Whether [`Self::admit_request`] can return true. If not, a request skips even its lookup.
+    pub fn may_admit_request(&self, key: Key, request_count: u32) -> bool {
+        needs_no_credit(key, request_count) || self.credit_count.load(Relaxed) > 0
+    }
+
     /// Whether a miss should ask the daemon, and record its result. `request_count` includes it.
     pub fn admit_request(&self, key: Key, request_count: u32) -> bool {
-        request_count > 1
-            || (key >> 32).is_multiple_of(SAMPLING_INTERVAL)
+        needs_no_credit(key, request_count)
             || self
                 .credit_count
                 .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1))
@@ -66,7 +81,9 @@ mod tests {
         assert!(admission.admit_request(1 << 32, 2));
         admission.record_hit(3);
         assert!(!admission.admit_request(1 << 32, 1));
+        assert!(!admission.may_admit_request(1 << 32, 1));
         admission.record_hit(2);
+        assert!(admission.may_admit_request(1 << 32, 1));
         assert_eq!(count_admitted(&admission, 20_000..20_016), 16);
     }
 }
