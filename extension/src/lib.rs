@@ -1,6 +1,7 @@
 //! Exposes `pailfs-duckdb` to the extension's C++, and the C++ to it. Holds no policy.
 
 mod bridge;
+mod changes;
 mod commits;
 mod content_keys;
 mod files;

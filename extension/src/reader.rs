@@ -53,6 +53,10 @@ impl Reader {
         &self.0
     }
 
+    pub fn has_fixed_version(&self) -> bool {
+        self.1
+    }
+
     pub fn start(&self, host: SharedPtr<ffi::ReplicaHost>) -> Result<()> {
         contain_panic(|| self.0.start(Box::new(Host(host))))
     }

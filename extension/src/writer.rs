@@ -105,7 +105,9 @@ impl Writer {
 
     pub fn get_directory(&self, verifier: SharedPtr<ffi::ReplicaHost>) -> Box<Directory> {
         let open_replica = Box::new(move |files| open_trial_replica(&verifier, files).map(drop));
-        Box::new(Directory(Arc::new(VerifiedFiles { files: self.files.clone(), open_replica })))
+        let (files, commit_tracker) =
+            (self.files.clone(), self.writer.get_commit_tracker().clone());
+        Box::new(Directory(Arc::new(VerifiedFiles { files, open_replica, commit_tracker })))
     }
 
     pub fn get_version(&self) -> Result<u64> {

@@ -4,6 +4,7 @@
 all storage work.
 """
 
+from .change import Change
 from .commands import history, restore, snapshot, status
 from .cursor import Cursor
 from .errors import (
@@ -20,6 +21,7 @@ from .writer import Writer, WriterCursor, open_writer
 __version__ = "0.1.0"
 
 __all__ = [
+    "Change",
     "Cursor",
     "DatabaseNotFoundError",
     "FencedError",

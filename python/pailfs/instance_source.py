@@ -11,6 +11,7 @@ import weakref
 import duckdb
 
 from .attachment import PrepareInstance
+from .change import Change, wait_for_change
 from .cursor import Cursor, open_newest, read_clock
 from .errors import MountError, StaleSnapshotError
 from .forking import register_for_fork
@@ -63,6 +64,21 @@ class InstanceSource:
             self._log_warning(warning)
         self._highest_version = max(self._highest_version, cursor.version)
         return cursor
+
+    def wait_for_change(self, after_version: int, timeout: float) -> Change | None:
+        """Returns the changes after `after_version`, or None after `timeout` seconds."""
+        instance, deadline = self._current, read_clock() + timeout
+        while True:
+            if instance is None or instance.is_invalidated:
+                instance = self._replace_instance(instance)
+            try:
+                return wait_for_change(instance, after_version, max(deadline - read_clock(), 0.0))
+            except duckdb.Error as error:
+                # A close interrupts the wait.
+                is_lost = isinstance(error, duckdb.ConnectionException | duckdb.FatalException)
+                if not is_lost and not self._is_closed:
+                    raise
+            instance = self._replace_instance(instance)
 
     def close(self) -> None:
         """Closes every instance, with its cursors."""

@@ -25,7 +25,7 @@ def execute_interruptibly(
 
     # The interpreter's exit would wait for the thread of a ThreadPoolExecutor.
     try:
-        threading.Thread(target=execute_statement, name="pailfs-standby", daemon=True).start()
+        threading.Thread(target=execute_statement, name="pailfs-wait", daemon=True).start()
     except RuntimeError:
         # Python 3.12 starts no thread in an exit handler.
         connection.execute(statement, parameters)

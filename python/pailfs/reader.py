@@ -12,6 +12,7 @@ from typing import NoReturn, Self
 import duckdb
 
 from .attachment import PrepareInstance
+from .change import Change, check_wait_arguments
 from .cursor import Cursor
 from .errors import MountError
 from .instance_source import InstanceSource
@@ -58,6 +59,15 @@ class Reader:
             sys._getframe(1), "sql", query, alias=alias, params=params
         )
         return relation
+
+    def wait_for_change(self, after_version: int, timeout: float | None = 30) -> Change | None:
+        """Returns once a commit after `after_version` has changed rows or definitions.
+
+        Args:
+            after_version: A version such as `Cursor.version`, or that of the last `Change`.
+            timeout: The seconds after which the result is None. None waits without a limit.
+        """
+        return self._source.wait_for_change(*check_wait_arguments(after_version, timeout))
 
     def close(self) -> None:
         """Closes the reader and all of its cursors."""

@@ -22,6 +22,20 @@ const CHECKSUM_BYTES: u64 = 8;
 const END_OF_CHAIN: u64 = u64::MAX;
 /// Bounds the work on a file that only looks like a database. It fits 2 million free blocks.
 const MAX_CHAIN_SLOTS: usize = 4096;
+pub(crate) const CHECKSUM_FIELD_BYTES: usize = CHECKSUM_BYTES as usize;
+const CHECKSUM_SEED: u64 = 5381;
+const CHECKSUM_FACTOR: u64 = 0xbf58_476d_1ce4_e5b9;
+
+/// Returns the term that the whole 8-byte words of `bytes` add to DuckDB's checksum, by XOR.
+pub(crate) fn hash_words(bytes: &[u8]) -> u64 {
+    let words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    words.fold(0, |sum, word| sum ^ word.wrapping_mul(CHECKSUM_FACTOR))
+}
+
+/// Returns the checksum that starts the unencrypted header `header`.
+pub(crate) fn compute_checksum(header: &[u8]) -> [u8; CHECKSUM_FIELD_BYTES] {
+    (CHECKSUM_SEED ^ hash_words(&header[CHECKSUM_FIELD_BYTES..])).to_le_bytes()
+}
 
 /// Returns the file offset of the block `block_id`.
 pub fn get_block_offset(block_id: u64, block_bytes: u64) -> u64 {

@@ -47,6 +47,9 @@ pub trait DatabaseFiles: Send + Sync {
         Ok(())
     }
 
+    /// Called once a writer's applied commits are all saved, and before it applies another.
+    fn record_saved_commits(&self) {}
+
     /// Returns whether the file existed.
     fn remove_file(&self, _suffix: &str) -> Result<bool> {
         report_read_only()

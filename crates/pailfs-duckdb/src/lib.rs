@@ -2,6 +2,7 @@
 //! extension. This crate links no DuckDB code.
 
 mod attach_options;
+pub mod changes;
 mod container;
 pub mod database_file;
 pub mod database_size;

@@ -10,6 +10,7 @@ void ReplicaManager::OnCheckpointLoaded() {
 }
 
 void ReplicaManager::PrepareReplayedTransaction() {
+	change_recorder.PrepareTransaction();
 	if (prefetch) {
 		prefetch->PrefetchCommits();
 	}
@@ -30,6 +31,9 @@ ErrorData ReplicaManager::CommitReplayedTransaction(ClientContext &context, Duck
 	std::optional<HiddenIndexes> hidden_indexes;
 	try {
 		ReplicaZones::RecordChanges(transaction);
+		if (IsReplayContext(context)) {
+			change_recorder.RecordCommit(transaction);
+		}
 		if (uses_delta_indexes) {
 			hidden_indexes.emplace(transaction);
 		}

@@ -3,6 +3,7 @@
 
 #include "replay/replay_manager.hpp"
 #include "tuning/replay_prefetch.hpp"
+#include "tuning/replayed_changes.hpp"
 
 namespace pailfs {
 
@@ -14,6 +15,7 @@ public:
 	bool uses_delta_indexes = false;
 	// Set during the replay of a read-only replica.
 	std::unique_ptr<ReplayPrefetch> prefetch;
+	ReplayedChanges change_recorder {db};
 
 protected:
 	void OnCheckpointLoaded() override;

@@ -142,6 +142,7 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 		});
 		manager.prefetch.reset();
 		manager.FinishReplay();
+		manager.change_recorder.SubmitReport(manager.replayed_changes.risk != ReplayRisk::NONE);
 	} catch (std::exception &exception) {
 		manager.prefetch.reset();
 		ReplayManager::ClearReplay();

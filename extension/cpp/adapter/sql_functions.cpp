@@ -1,5 +1,6 @@
 #include "adapter/sql_functions.hpp"
 
+#include "adapter/change_function.hpp"
 #include "adapter/connection_state.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/query_reads.hpp"
@@ -172,6 +173,7 @@ void RegisterSqlFunctions(ExtensionLoader &loader) {
 	                                      scan_nothing, BindSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_release_snapshot", {}, LogicalType::BOOLEAN, ReleaseSnapshot));
 	loader.RegisterFunction(CreateFunction("pailfs_status", {}, LogicalType::VARCHAR, GetStatus));
+	RegisterChangeFunction(loader);
 	loader.RegisterFunction(CreateQueryReadsFunction());
 	loader.RegisterFunction(CreateSpillDirectoryFunction());
 }

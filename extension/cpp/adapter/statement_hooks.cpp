@@ -1,5 +1,6 @@
 #include "adapter/statement_hooks.hpp"
 
+#include "adapter/change_function.hpp"
 #include "adapter/file_system.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/writer_catalog.hpp"
@@ -56,7 +57,7 @@ void QualifyHoldFunctions(SQLStatement &statement) {
 		auto &call = column->Cast<FunctionExpression>();
 		auto name = call.FunctionName();
 		if (name == "pailfs_release_snapshot" || name == "pailfs_hold_snapshot" || name == "pailfs_hold_version" ||
-		    name == "pailfs_wait_for_version") {
+		    name == "pailfs_wait_for_version" || name == "pailfs_wait_for_change") {
 			call.SetAlias(call.GetName());
 			call.SetQualifiedName(Identifier::SystemCatalog(), Identifier(DEFAULT_SCHEMA), name);
 		}
@@ -68,6 +69,7 @@ void InspectStatement(PlannerExtensionInput &input, SQLStatement &statement) {
 	EnableCancellation(input.context);
 	InspectSetting(input, statement);
 	QualifyHoldFunctions(statement);
+	QualifyChangeFunction(statement);
 	CheckAdbcCommit(input.context, statement);
 }
 

@@ -1,6 +1,7 @@
 #include "writer/commit_outcome.hpp"
 
 #include "replay/replay_isolation.hpp"
+#include "tuning/committed_changes.hpp"
 
 namespace pailfs {
 namespace {
@@ -16,6 +17,7 @@ void RecordPartialChange(const Writer &writer, const string &operation_name, con
 
 ErrorData ApplyCommit(ReplayManager &manager, const Writer &writer, ClientContext &context,
                       DuckTransaction &transaction) {
+	CommittedChanges changes(transaction);
 	InvalidationMask mask(manager.GetDB().GetDatabase());
 	ErrorData error;
 	bool is_reverted = false;
@@ -27,6 +29,9 @@ ErrorData ApplyCommit(ReplayManager &manager, const Writer &writer, ClientContex
 	}
 	if (error.HasError() && (mask.WithdrawInvalidation() || !is_reverted)) {
 		RecordPartialChange(writer, "commit", error);
+	}
+	if (!error.HasError()) {
+		changes.RecordCommit(writer);
 	}
 	return error;
 }

@@ -15,6 +15,7 @@ use super::replica_set::{HeldVersion, Replica, ReplicaSet, remove_time};
 use super::source::Source;
 use super::worker::Worker;
 use crate::AttachOptions;
+use crate::changes::ChangeLog;
 use crate::file_names::choose_existing_database;
 use crate::version_series::is_foreign_version;
 
@@ -36,6 +37,9 @@ pub struct Follower {
     pub(super) source: Arc<Source>,
     pub(super) state: Mutex<State>,
     pub(super) state_changed: Condvar,
+    /// Notified only for a new current version, since hundreds of threads can wait for one.
+    pub(super) version_changed: Condvar,
+    pub(super) change_log: Arc<ChangeLog>,
     /// Held by the background thread while it runs DuckDB's code.
     pub(super) host_lock: ReentrantMutex<()>,
     process_id: u32,
@@ -73,6 +77,8 @@ pub struct ReaderStatus {
     pub replay_count: u64,
     /// Replicas whose transactions were failed at the replica limit.
     pub revocation_count: u64,
+    /// The running waits for a change. Each keeps the reader from becoming idle.
+    pub change_wait_count: usize,
     /// Failed rounds of the background thread.
     pub failure_count: u64,
     /// The error of the last round, if it failed.
@@ -118,6 +124,8 @@ impl Follower {
             source,
             state: Mutex::new(state),
             state_changed: Condvar::new(),
+            version_changed: Condvar::new(),
+            change_log: Arc::default(),
             host_lock: ReentrantMutex::new(()),
             process_id: std::process::id(),
             check_interrupt,
@@ -206,7 +214,7 @@ impl Follower {
         })
     }
 
-    fn lock_state(&self) -> Result<MutexGuard<'_, State>> {
+    pub(super) fn lock_state(&self) -> Result<MutexGuard<'_, State>> {
         if self.is_inherited() {
             return Err(Error::create_fork_error());
         }
@@ -296,7 +304,12 @@ impl Follower {
     }
 
     /// Fails a request that is cancelled, or once `failure_limit` rounds have failed in total.
-    fn check_wait(&self, state: &State, arrived_at: Duration, failure_limit: u64) -> Result<()> {
+    pub(super) fn check_wait(
+        &self,
+        state: &State,
+        arrived_at: Duration,
+        failure_limit: u64,
+    ) -> Result<()> {
         match &state.last_error {
             _ if state.is_stopped => {
                 Err(state.last_error.clone().unwrap_or_else(Error::create_detach_error))

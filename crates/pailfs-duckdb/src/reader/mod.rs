@@ -16,6 +16,8 @@
 //! - A request that the current replica satisfies does not access the daemon.
 
 mod catalog_oids;
+mod change_recorder;
+mod change_wait;
 mod clock;
 mod column_blocks;
 mod follower;
@@ -37,6 +39,7 @@ mod worker;
 use std::sync::Arc;
 
 pub use catalog_oids::should_discard_absent_oids;
+pub use change_wait::ChangeWait;
 pub use follower::{Follower, Hold, Pin, ReaderStatus};
 pub use freshness::Requirements;
 pub use lookup_usage::{LookupUsage, UsedTable};

@@ -8,12 +8,14 @@ use std::time::Duration;
 use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 
+use super::change_recorder::{PendingStep, RecordedVersion};
 use super::clock::{read_clock, wait_for_notification, wait_while};
 use super::follower::State;
 use super::replay_monitor::ReplayMonitor;
 use super::replica_limit::ReplicaLimit;
 use super::replica_set::Replica;
 use super::{Follower, ReplicaFiles, ReplicaHost};
+use crate::changes::record_replay;
 use crate::wal::CheckpointId;
 
 /// The interval between rounds of an idle reader, and after a failure.
@@ -39,6 +41,8 @@ pub(super) struct Worker {
     is_blocked: bool,
     is_out_of_memory: Cell<bool>,
     next_warning_at: Duration,
+    /// The newest version in the change log.
+    recorded_version: Option<RecordedVersion>,
 }
 
 impl Worker {
@@ -55,6 +59,7 @@ impl Worker {
             is_blocked: false,
             is_out_of_memory: Cell::new(false),
             next_warning_at: Duration::ZERO,
+            recorded_version: None,
         }
     }
 
@@ -108,6 +113,7 @@ impl Worker {
             let idle_duration = read_clock().saturating_sub(state.last_request_at);
             idle_duration > follower.options.idle_timeout
                 && state.waiter_count == 0
+                && state.status.change_wait_count == 0
                 && !state.is_stopped
                 && !follower.source.is_named_snapshot()
         };
@@ -203,14 +209,21 @@ impl Worker {
         let checkpoint = CheckpointId::read(&*snapshot, &self.follower.database)?;
         let is_incremental =
             self.checkpoint.replace(checkpoint.clone()).as_ref() == Some(&checkpoint);
+        let (previous, database) = (self.recorded_version.as_ref(), &self.follower.database);
+        let step = PendingStep::prepare(previous, &snapshot, database, &checkpoint)?;
         // Frees the old checkpoint's standby before the new replica takes its memory.
         self.wait_for_outdated_standbys(&checkpoint);
         self.release_unneeded(false);
         let standby = self.wait_for_standby(&checkpoint);
-        let Some(replica) = self.advance_replica(standby, &snapshot)? else { return Ok(()) };
+        let log = self.follower.change_log.clone();
+        let (result, report) = record_replay(&log, step.get_known_position(), || {
+            self.advance_replica(standby, &snapshot)
+        });
+        let Some(replica) = result? else { return Ok(()) };
         if !is_incremental {
             self.follower.preload_blocks(&*self.host, replica.id);
         }
+        self.recorded_version = Some(step.finish(&log, report));
         self.checkpoint = replica.checkpoint.clone();
         self.needs_standby = is_incremental || self.is_last_advance_incremental;
         self.is_last_advance_incremental = is_incremental;
@@ -218,6 +231,7 @@ impl Worker {
         state.status.version = version;
         state.replicas.replace_current(Some(replica), read_clock());
         drop(state);
+        self.follower.version_changed.notify_all();
         self.follower.state_changed.notify_all();
         Ok(())
     }

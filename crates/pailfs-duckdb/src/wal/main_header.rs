@@ -7,23 +7,10 @@
 
 use std::ops::Range;
 
-use crate::database_file::read_last_checkpoint;
+use crate::database_file::{CHECKSUM_FIELD_BYTES, compute_checksum, read_last_checkpoint};
 
 const LIBRARY_VERSION_OFFSET: usize = 52;
 const IDENTIFIER_RANGE: Range<usize> = 124..140;
-const CHECKSUM_BYTES: usize = 8;
-const CHECKSUM_SEED: u64 = 5381;
-const CHECKSUM_FACTOR: u64 = 0xbf58_476d_1ce4_e5b9;
-
-/// Returns the term that the whole 8-byte words of `bytes` add to DuckDB's checksum, by XOR.
-pub(super) fn hash_words(bytes: &[u8]) -> u64 {
-    let words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
-    words.fold(0, |sum, word| sum ^ word.wrapping_mul(CHECKSUM_FACTOR))
-}
-
-fn compute_checksum(header: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    (CHECKSUM_SEED ^ hash_words(&header[CHECKSUM_BYTES..])).to_le_bytes()
-}
 
 /// Whether the database with the three headers `header` has been checkpointed.
 pub fn has_checkpoint(header: &[u8]) -> bool {
@@ -40,6 +27,6 @@ pub fn keep_database_identifier(old_header: &[u8], new_header: &[u8]) -> Option<
     let mut header = new_header.to_vec();
     header.get_mut(IDENTIFIER_RANGE)?.copy_from_slice(old_header.get(IDENTIFIER_RANGE)?);
     let checksum = compute_checksum(&header);
-    header[..CHECKSUM_BYTES].copy_from_slice(&checksum);
+    header[..CHECKSUM_FIELD_BYTES].copy_from_slice(&checksum);
     new_header.starts_with(&compute_checksum(new_header)).then_some(header)
 }

@@ -6,8 +6,8 @@
 //! See journal/bugs/replay-of-a-mount-omits-equal-values.md.
 
 use super::fields::{parse_field, parse_integer, parse_type, skip_field_id, skip_string_field};
-use super::main_header::hash_words;
 use super::scan::ENTRY_PREFIX_BYTES;
+use crate::database_file::hash_words;
 
 const FLOAT: u64 = 22;
 const DOUBLE: u64 = 23;

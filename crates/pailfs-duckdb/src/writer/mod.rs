@@ -36,8 +36,10 @@ pub use self::rewritten_blocks::RewrittenBlocks;
 pub use self::verified_files::{OpenReplica, VerifiedFiles};
 pub use self::wal_allowlist::{EntryDescription, EntryKind, is_allowed_in_wal};
 use crate::AttachOptions;
+use crate::changes::{CheckpointSummary, CommitTracker, read_headers};
 use crate::file_names::{
     CHECKPOINT_WAL_SUFFIX, RECOVERY_WAL_SUFFIX, WAL_SUFFIX, WAL_SUFFIXES, choose_writable_database,
+    is_wal_of,
 };
 use crate::files::{DatabaseFiles, File};
 use crate::reader::ReplicaFiles;
@@ -51,7 +53,8 @@ pub struct Writer {
     options: AttachOptions,
     database: String,
     /// Closes the writer when it is dropped.
-    _registration: Registration,
+    registration: Registration,
+    commit_tracker: Arc<CommitTracker>,
     confirmation: Arc<Confirmation>,
 }
 
@@ -73,7 +76,8 @@ impl Writer {
             session,
             options,
             database: String::new(),
-            _registration: registration,
+            registration,
+            commit_tracker: Arc::default(),
             confirmation,
         };
         writer.prepare_recovery()?;
@@ -87,12 +91,29 @@ impl Writer {
         let files = Arc::new(WriterFiles { session: self.session.clone(), files });
         let (url, requested) = (&self.options.command.url, self.options.database.as_deref());
         self.database = choose_writable_database(url, &*files, requested)?;
+        self.commit_tracker = Arc::new(self.create_commit_tracker(&files)?);
         match files.find_file(&self.database).map(|file| file.size) {
             None => Ok(()),
             // A writer that died while it created the database can leave an empty file.
             Some(0) => self.remove_file("").map(drop),
             Some(_) => self.reorder_wal(files),
         }
+    }
+
+    /// Continues the header's summary if the replaced writer has stored it, and no commit since.
+    fn create_commit_tracker(&self, files: &WriterFiles) -> Result<CommitTracker> {
+        let history = self.registration.get_history();
+        let has_wal = files.files.iter().any(|file| is_wal_of(&file.name, &self.database));
+        let headers = if has_wal { Vec::new() } else { read_headers(files, &self.database)? };
+        let inherited = CheckpointSummary::parse(&headers)
+            .filter(|summary| history.previous_ids.last() == Some(&summary.writer_id));
+        let version = self.session.call_daemon(&Request::GetVersion)?;
+        Ok(CommitTracker::new(history.current.writer_id, version, inherited))
+    }
+
+    /// Returns the record of what this writer's commits change.
+    pub fn get_commit_tracker(&self) -> &Arc<CommitTracker> {
+        &self.commit_tracker
     }
 
     /// To be called before each statement. Succeeds only if no newer writer had opened 15 s ago,
@@ -172,6 +193,10 @@ impl DatabaseFiles for Writer {
     fn prefetch_lookup(&self, offsets: &[u64]) -> Result<()> {
         let file = ScannedFile::Writable { name: self.format_name("")? };
         self.session.call_daemon(&Request::PrefetchLookup { file, offsets: offsets.to_vec() })
+    }
+
+    fn record_saved_commits(&self) {
+        self.commit_tracker.record_sync(|| self.session.call_daemon(&Request::GetVersion).ok());
     }
 
     fn remove_file(&self, suffix: &str) -> Result<bool> {

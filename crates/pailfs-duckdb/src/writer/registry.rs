@@ -68,6 +68,7 @@ pub(super) struct Registration {
     instance_id: usize,
     is_takeover: bool,
     identity: SharedIdentity,
+    history: OnceLock<WriterHistory>,
 }
 
 /// Returns the directory of a `file://` URL without symbolic links. It need not exist yet.
@@ -113,6 +114,7 @@ impl Registration {
             instance_id,
             is_takeover: options.is_takeover,
             identity,
+            history: OnceLock::new(),
         })
     }
 
@@ -142,7 +144,13 @@ impl Registration {
             volumes.entry(key).or_default().last_writer = Some(identity);
             log_last_writer(key, Some(identity));
         }
+        self.history.get_or_init(|| history);
         Ok(())
+    }
+
+    /// Returns this writer and its predecessors. Requires a successful [`Self::fence_writers`].
+    pub fn get_history(&self) -> &WriterHistory {
+        self.history.get().expect("the writer has fenced its predecessors")
     }
 
     /// Returns the key of the last writer that this process has opened at this URL after `writer`,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use pailfs_client::{Error, Result};
 
+use crate::changes::CommitTracker;
 use crate::files::{DatabaseFiles, File};
 
 /// The offsets of the two database headers, which checkpoints write in turn.
@@ -21,6 +22,8 @@ pub struct VerifiedFiles {
     pub files: Arc<dyn DatabaseFiles>,
     /// Called with the files as they would be after the write.
     pub open_replica: OpenReplica,
+    /// Adds its summary to each header, before the replica opens it.
+    pub commit_tracker: Arc<CommitTracker>,
 }
 
 #[derive(Clone)]
@@ -74,9 +77,11 @@ impl File for VerifiedFile {
     fn write_at(&self, offset: u64, data: &[u8]) -> Result<()> {
         // The first headers of a new database extend the file, and describe no checkpoint.
         if HEADER_OFFSETS.contains(&offset) && offset < self.file.get_size()? {
-            let (file, header) = (self.file.clone(), data.to_vec());
-            let checkpoint = PendingCheckpoint { file, header_offset: offset, header };
-            (self.files.open_replica)(Arc::new(checkpoint)).map_err(describe_failure)?;
+            let header = self.files.commit_tracker.add_summary(data).unwrap_or(data.to_vec());
+            let file = self.file.clone();
+            let checkpoint = Arc::new(PendingCheckpoint { file, header_offset: offset, header });
+            (self.files.open_replica)(checkpoint.clone()).map_err(describe_failure)?;
+            return self.file.write_at(offset, &checkpoint.header);
         }
         self.file.write_at(offset, data)
     }
@@ -168,7 +173,11 @@ mod tests {
             if bytes == [1, 3] { Ok(()) } else { Err(Error::new(ErrorKind::Storage, "invalid")) }
         });
         let stored = MemoryFile::default();
-        let files = Arc::new(VerifiedFiles { files: Arc::new(stored.clone()), open_replica });
+        let files = Arc::new(VerifiedFiles {
+            files: Arc::new(stored.clone()),
+            open_replica,
+            commit_tracker: Arc::default(),
+        });
         let file = files.open_file("", true).unwrap().unwrap();
         for offset in [0, 4096, 8192, 12288] {
             file.write_at(offset, &[1; 4096]).unwrap();

@@ -79,6 +79,7 @@ impl DeferredSyncs {
         // The failure precedes the close of `file`, which would leave its writes to the daemon.
         let result = result.inspect_err(|error| drop(self.failure.record_failure(error.clone())));
         if result.is_ok() {
+            self.files.record_saved_commits();
             let mut state = self.state.lock();
             state.has_unsynced_header = false;
             // The checkpoint is saved, so only the next commit reports this error.

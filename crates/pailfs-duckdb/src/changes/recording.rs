@@ -1,0 +1,75 @@
+//! Passes the changes of a replay from the host to the reader's background thread, which runs it.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::{ChangeLog, ChangedRows};
+
+/// How far a replica has replayed its WAL. Replicas of one version have equal positions.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ReplayPosition {
+    /// The commits with undo entries or local rows that it has replayed since its open.
+    pub commit_count: u64,
+    /// The row ids that its tables have used. A bulk load raises only this number.
+    pub row_count: u64,
+}
+
+/// What the new commits of one replay have changed.
+#[derive(Debug, Default)]
+pub struct ReplayReport {
+    /// The position after the replay.
+    pub position: ReplayPosition,
+    /// Whether a change can be missing, or another replay of the WAL can give other values.
+    pub is_incomplete: bool,
+    /// Whether a commit can refer to blocks of the database file.
+    pub has_bulk_load: bool,
+    /// Whether a catalog entry was created, altered or dropped.
+    pub has_definition_change: bool,
+    /// The changed tables and views, with their changed rows if those are known.
+    pub tables: BTreeMap<String, Option<Vec<ChangedRows>>>,
+    /// All tables and views, after the first replay of a replica.
+    pub names: Option<BTreeSet<String>>,
+}
+
+struct Recording {
+    log: Arc<ChangeLog>,
+    known_position: ReplayPosition,
+    report: Option<ReplayReport>,
+}
+
+thread_local! {
+    static RECORDING: RefCell<Option<Recording>> = const { RefCell::new(None) };
+}
+
+/// Runs `advance`, and returns the report of its replay, if it has had one. The report omits the
+/// commits up to `known_position`.
+pub(crate) fn record_replay<T>(
+    log: &Arc<ChangeLog>,
+    known_position: ReplayPosition,
+    advance: impl FnOnce() -> T,
+) -> (T, Option<ReplayReport>) {
+    RECORDING.set(Some(Recording { log: log.clone(), known_position, report: None }));
+    let result = advance();
+    (result, RECORDING.take().and_then(|recording| recording.report))
+}
+
+/// Returns where the report starts, or `None` if this thread's replay needs no report.
+pub fn find_known_position() -> Option<ReplayPosition> {
+    RECORDING.with_borrow(|recording| Some(recording.as_ref()?.known_position))
+}
+
+/// Returns the columns of `table` whose keys the report should have.
+pub fn list_watched_columns(table: &str) -> Vec<u64> {
+    let list = |recording: &Recording| recording.log.list_watched_columns(table);
+    RECORDING.with_borrow(|recording| recording.as_ref().map(list)).unwrap_or_default()
+}
+
+/// Ends this thread's replay.
+pub fn submit_report(report: ReplayReport) {
+    RECORDING.with_borrow_mut(|recording| {
+        if let Some(recording) = recording {
+            recording.report = Some(report);
+        }
+    });
+}

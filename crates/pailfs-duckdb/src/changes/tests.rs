@@ -1,0 +1,170 @@
+use std::collections::BTreeSet;
+
+use super::log::{MAX_KEY_COUNT, MAX_STEP_COUNT};
+use super::*;
+use crate::database_file::compute_checksum;
+use crate::version_series::SERIES_LENGTH;
+
+fn create_names(names: &[&str]) -> BTreeSet<String> {
+    names.iter().map(|&name| name.to_owned()).collect()
+}
+
+/// Returns the log of a reader that has opened version 10, with the tables `a` and `b`.
+fn create_log() -> ChangeLog {
+    let log = ChangeLog::default();
+    let step = Step { end_version: 10, first_covered_version: 10, ..Step::default() };
+    log.add_step(step, Some(create_names(&["a", "b"])));
+    log
+}
+
+fn add_change(log: &ChangeLog, version: u64, table: &str, rows: Option<ChangedRows>) {
+    let change = TableChange { version, rows: rows.map(|rows| vec![rows]) };
+    let step = Step {
+        start_version: version - 1,
+        end_version: version,
+        is_continuous: true,
+        tables: [(table.to_owned(), change)].into(),
+        ..Step::default()
+    };
+    log.add_step(step, None);
+}
+
+fn find_tables(log: &ChangeLog, after_version: u64) -> Option<BTreeSet<String>> {
+    log.find_change(after_version).map(|change| change.tables)
+}
+
+fn create_scan(read_columns: &[u64], conditions: &[(u64, i64, i64)]) -> [ScanDependency; 1] {
+    let create = |&(column, low, high)| Condition { column, ranges: vec![(low, high)] };
+    let conditions = conditions.iter().map(create).collect();
+    [ScanDependency { table: "a".into(), read_columns: read_columns.to_vec(), conditions }]
+}
+
+#[test]
+fn reports_the_tables_that_changed_after_a_version() {
+    let log = create_log();
+    add_change(&log, 11, "a", None);
+    add_change(&log, 12, "c", None);
+    assert_eq!(find_tables(&log, 12), None);
+    assert_eq!(find_tables(&log, 11), Some(create_names(&["c"])));
+    assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "c"])));
+    for unknown_version in [0, 9, SERIES_LENGTH + 11] {
+        assert_eq!(find_tables(&log, unknown_version), Some(create_names(&["a", "b", "c"])));
+    }
+    let scan = create_scan(&[0], &[]);
+    assert!(log.may_have_changed(10, 11, &scan) && log.may_have_changed(12, 13, &scan));
+    assert!(log.may_have_changed(9, 10, &[]) && !log.may_have_changed(11, 12, &scan));
+}
+
+#[test]
+fn a_gap_names_the_tables_that_it_has_dropped() {
+    let log = create_log();
+    let step =
+        Step { start_version: 10, end_version: 20, first_covered_version: 20, ..Step::default() };
+    log.add_step(step, Some(create_names(&["a"])));
+    assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "b"])));
+    assert_eq!(find_tables(&log, 20), None);
+}
+
+#[test]
+fn a_step_across_writers_covers_only_its_ends() {
+    let log = create_log();
+    let step = Step { start_version: 10, end_version: 20, is_continuous: true, ..Step::default() };
+    log.add_step(Step { first_covered_version: 20, ..step }, None);
+    assert_eq!(find_tables(&log, 10), None);
+    assert_eq!(find_tables(&log, 15), Some(create_names(&["a", "b"])));
+    assert!(!log.may_have_changed(10, 20, &[]));
+    assert!(log.may_have_changed(10, 15, &[]) && log.may_have_changed(15, 20, &[]));
+}
+
+#[test]
+fn merged_steps_keep_the_last_version_of_each_table() {
+    let log = create_log();
+    add_change(&log, 11, "a", None);
+    (12..12 + 2 * MAX_STEP_COUNT as u64).for_each(|version| add_change(&log, version, "b", None));
+    assert_eq!(find_tables(&log, 10), Some(create_names(&["a", "b"])));
+    assert_eq!(find_tables(&log, 11), Some(create_names(&["b"])));
+}
+
+#[test]
+fn a_row_matters_only_if_it_passes_every_condition() {
+    let log = create_log();
+    let columns = vec![ColumnKeys::new(0, vec![1, 3]), ColumnKeys::new(1, vec![100, 900])];
+    add_change(&log, 11, "a", Some(ChangedRows { updated_columns: vec![], columns }));
+    let may_have_changed = |conditions| log.may_have_changed(10, 11, &create_scan(&[], conditions));
+    assert!(may_have_changed(&[(0, 3, 3), (1, 800, 999)]) && may_have_changed(&[(7, 0, 0)]));
+    assert!(!may_have_changed(&[(0, 1, 1), (1, 800, 999)]) && !may_have_changed(&[(0, 2, 2)]));
+    let columns = vec![ColumnKeys::new(0, vec![0; MAX_KEY_COUNT])];
+    add_change(&log, 12, "b", Some(ChangedRows { updated_columns: vec![], columns }));
+    assert!(may_have_changed(&[(0, 2, 2)]) && !may_have_changed(&[(0, 4, 4)]));
+}
+
+#[test]
+fn an_update_matters_only_if_the_scan_uses_its_column() {
+    let log = create_log();
+    add_change(&log, 11, "a", Some(ChangedRows { updated_columns: vec![2], columns: vec![] }));
+    assert!(!log.may_have_changed(10, 11, &create_scan(&[0, 1], &[])));
+    assert!(log.may_have_changed(10, 11, &create_scan(&[2], &[])));
+    assert!(log.may_have_changed(10, 11, &create_scan(&[0], &[(2, 5, 5)])));
+}
+
+/// Returns the three headers of a file whose newest one has the summary of `tracker`.
+fn create_headers(tracker: &CommitTracker) -> Vec<u8> {
+    let mut header = vec![0; 4096];
+    header[8] = 1;
+    assert_eq!(tracker.add_summary(&header), None, "the checksum is invalid, as in ciphertext");
+    let checksum = compute_checksum(&header);
+    header[..8].copy_from_slice(&checksum);
+    let mut headers = vec![0; 8192];
+    headers[8..12].copy_from_slice(b"DUCK");
+    headers.extend(tracker.add_summary(&header).unwrap());
+    headers
+}
+
+fn read_summary(tracker: &CommitTracker) -> CheckpointSummary {
+    CheckpointSummary::parse(&create_headers(tracker)).unwrap()
+}
+
+fn record_commit(tracker: &CommitTracker, table: &str) {
+    tracker.record_commit(CommitChanges { tables: create_names(&[table]), ..Default::default() });
+}
+
+#[test]
+fn a_summary_has_unsaved_commits_and_covers_only_the_tables_that_fit() {
+    let tracker = CommitTracker::new(7, 10, None);
+    record_commit(&tracker, "a");
+    let summary = read_summary(&tracker);
+    assert_eq!((summary.first_covered_version, summary.tables), (10, vec![("a".into(), u64::MAX)]));
+    tracker.record_sync(|| Some(11));
+    for version in 12..1000 {
+        record_commit(&tracker, &format!("table_{version}"));
+        tracker.record_sync(|| Some(version));
+    }
+    for _ in 0..2 {
+        let CheckpointSummary { first_covered_version, tables, .. } = read_summary(&tracker);
+        let versions: Vec<u64> = tables.iter().rev().map(|&(_, version)| version).collect();
+        assert!(versions.len() > 100);
+        assert_eq!(versions, Vec::from_iter(first_covered_version + 1..1000));
+    }
+}
+
+#[test]
+fn the_next_writer_dates_inherited_commits_by_its_open() {
+    let first = CommitTracker::new(7, 10, None);
+    record_commit(&first, "a");
+    let summary = read_summary(&CommitTracker::new(8, 12, Some(read_summary(&first))));
+    assert_eq!((summary.writer_id, summary.first_covered_version), (8, 10));
+    assert_eq!(summary.tables, vec![("a".into(), 12)]);
+}
+
+#[test]
+fn a_summary_is_ignored_in_any_other_header() {
+    let headers = create_headers(&CommitTracker::new(7, 10, None));
+    for offset in 8192 + 8..headers.len() {
+        let mut changed = headers.clone();
+        changed[offset] ^= 2;
+        assert_eq!(CheckpointSummary::parse(&changed), None, "offset {offset}");
+    }
+    let mut with_newer_header = headers;
+    with_newer_header[4096 + 8] = 2;
+    assert_eq!(CheckpointSummary::parse(&with_newer_header), None);
+}

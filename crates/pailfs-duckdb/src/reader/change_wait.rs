@@ -1,0 +1,89 @@
+//! A wait for a commit that changes rows or definitions. It pins no replica.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use pailfs_client::Result;
+
+use super::Follower;
+use super::clock::{read_clock, wait_for_notification};
+use super::follower::{CHECK_INTERVAL, MAX_FAILURE_COUNT};
+use crate::changes::{Change, ChangeLog};
+
+/// Keeps the reader from becoming idle until it is dropped.
+pub struct ChangeWait {
+    follower: Arc<Follower>,
+    after_version: u64,
+    started_at: Duration,
+    timeout: Duration,
+    /// The last version in which no change was found.
+    checked_version: u64,
+    failure_limit: u64,
+}
+
+impl Follower {
+    /// Returns what has changed up to the newest version.
+    pub fn get_change_log(&self) -> &Arc<ChangeLog> {
+        &self.change_log
+    }
+
+    /// Starts to wait for a change after `after_version`.
+    pub fn start_change_wait(
+        self: &Arc<Self>,
+        after_version: u64,
+        timeout: Duration,
+    ) -> Result<ChangeWait> {
+        let mut state = self.lock_state()?;
+        state.status.change_wait_count += 1;
+        let failure_limit = state.status.failure_count + MAX_FAILURE_COUNT;
+        drop(state);
+        self.request_poll();
+        let (follower, started_at) = (self.clone(), read_clock());
+        Ok(ChangeWait {
+            follower,
+            after_version,
+            started_at,
+            timeout,
+            checked_version: 0,
+            failure_limit,
+        })
+    }
+}
+
+impl ChangeWait {
+    /// Waits for the next version, or until the caller should check for its cancellation. The
+    /// result is `None` after the timeout.
+    pub fn continue_wait(&mut self) -> Result<Poll<Option<Change>>> {
+        let follower = &self.follower;
+        let mut state = follower.lock_state()?;
+        let remaining = self.timeout.saturating_sub(read_clock() - self.started_at);
+        if state.status.version == self.checked_version && !remaining.is_zero() {
+            let timeout = remaining.min(CHECK_INTERVAL);
+            wait_for_notification(&follower.version_changed, &mut state, timeout);
+        }
+        if state.last_error.is_none() {
+            self.failure_limit = state.status.failure_count + MAX_FAILURE_COUNT;
+        }
+        follower.check_wait(&state, self.started_at, self.failure_limit)?;
+        // The log gets a version first, so a change waits until a request would read it.
+        let version = state.status.version;
+        drop(state);
+        if std::mem::replace(&mut self.checked_version, version) != version
+            && let Some(change) = follower.change_log.find_change(self.after_version)
+            && change.version == version
+        {
+            return Ok(Poll::Ready(Some(change)));
+        }
+        Ok(if remaining.is_zero() { Poll::Ready(None) } else { Poll::Pending })
+    }
+}
+
+impl Drop for ChangeWait {
+    fn drop(&mut self) {
+        if let Ok(mut state) = self.follower.lock_state() {
+            state.status.change_wait_count -= 1;
+            state.last_request_at = read_clock();
+        }
+    }
+}
