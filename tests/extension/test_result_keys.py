@@ -5,7 +5,7 @@ import time
 import duckdb
 import pytest
 
-from extension.attachments import create_attach_function, fetch_row, get_status  # noqa: F401
+from extension.attachments import create_attach_function, fetch_row, get_status, wait_for_writer  # noqa: F401
 from extension.results import SUM_AMOUNTS, create_pair, get_counters  # noqa: F401
 
 
@@ -188,3 +188,14 @@ def test_lookup_does_not_start_a_transaction_in_another_database(pair):
     connection.execute("BEGIN; SELECT 1").fetchall()
     pair.reader.execute("INSERT INTO memory.local VALUES (1)")
     assert connection.execute("FROM local").fetchall() == [(1,)]
+
+
+def test_revoked_transaction_gets_no_result(pair, attach):
+    reader = attach("reader", max_replicas=2)
+    transactions = [reader.cursor().execute("USE db; BEGIN") for _ in range(2)]
+    for transaction in transactions:
+        assert [fetch_row(transaction, SUM_AMOUNTS) for _ in range(2)] == [(4950,)] * 2
+        pair.writer.execute("INSERT INTO tenants VALUES (10, 'new')")
+        wait_for_writer(reader, pair.writer)
+    with pytest.raises(duckdb.Error, match="snapshot expired"):
+        fetch_row(transactions[0], SUM_AMOUNTS)

@@ -4,6 +4,7 @@
 #include "duckdb/planner/binder.hpp"
 #include "reuse/allowlist.hpp"
 #include "reuse/result_rows.hpp"
+#include "reuse/scan_dependencies.hpp"
 
 namespace pailfs {
 namespace {
@@ -96,7 +97,7 @@ bool ResultRequest::TryEntry(std::shared_ptr<const Entry> entry) {
 	auto reader = FindReader(Identifier(string(result.get_alias())));
 	const ResolvedNames names {ConvertNames(result.get_functions()), ConvertNames(result.get_schemas())};
 	if (!reader || reader->GetAttached().oid != entry->attachment_oid || !names.AreUnchanged(context) ||
-	    !result.is_valid_at(reader->GetVersion(context))) {
+	    !result.is_valid_at(*reader->reader, reader->GetVersion(context))) {
 		return false;
 	}
 	// A result without a payload is too large, so the statement runs without a recording.
@@ -181,6 +182,8 @@ void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	}
 	draft = create_result_draft(alias.GetIdentifierName(), ConvertNames(lookups->names.functions),
 	                            ConvertNames(lookups->names.schemas), version);
+	AddScanDependencies(context, plan, **draft);
+	(*draft)->watch_changes(*reader->reader);
 	claim = std::move(new_claim);
 	RecordNextResult(context, [this, &source = *reader->reader, oid, is_shared](const string &payload) {
 		auto result = (*draft)->complete_result({const_data_ptr_cast(payload.data()), payload.size()});

@@ -9,6 +9,12 @@ use super::{
 
 #[cxx::bridge(namespace = "pailfs")]
 pub(crate) mod ffi {
+    /// The inclusive limits of a `pailfs_duckdb::changes::Condition`.
+    struct KeyRange {
+        low: i64,
+        high: i64,
+    }
+
     unsafe extern "C++" {
         include!("pailfs-extension/src/reuse/bridge.rs.h");
 
@@ -43,6 +49,15 @@ pub(crate) mod ffi {
             schemas: Vec<String>,
             version: u64,
         ) -> Box<ResultDraft>;
+        fn add_scan(
+            self: &mut ResultDraft,
+            table: String,
+            read_columns: Vec<u64>,
+            reads_row_ids: bool,
+        );
+        /// Applies to the last scan.
+        fn add_condition(self: &mut ResultDraft, column: u64, ranges: &[KeyRange]);
+        fn watch_changes(self: &ResultDraft, reader: &Reader);
         fn is_cheap(self: &ResultDraft) -> bool;
         fn complete_result(self: &mut ResultDraft, payload: &[u8]) -> Box<StoredResult>;
 
@@ -53,7 +68,7 @@ pub(crate) mod ffi {
         fn get_version(self: &StoredResult) -> u64;
         fn get_payload(self: &StoredResult) -> &[u8];
         fn count_bytes(self: &StoredResult) -> usize;
-        fn is_valid_at(self: &StoredResult, version: u64) -> bool;
+        fn is_valid_at(self: &StoredResult, reader: &Reader, version: u64) -> bool;
         fn share_result(self: &StoredResult, reader: &Reader, key: ReuseKey);
         fn fetch_shared_result(
             reader: &Reader,

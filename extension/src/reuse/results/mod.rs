@@ -5,8 +5,10 @@ mod bridge;
 use std::sync::Arc;
 use std::time::Instant;
 
+use pailfs_duckdb::changes::{Condition, ScanDependency};
 use pailfs_duckdb::reuse::results::{self, Admission, Claim, Executions, ResultSource};
 
+use self::bridge::ffi::KeyRange;
 use crate::bridge::ffi::IsQueryInterrupted;
 use crate::reader::Reader;
 use crate::reuse::bridge::ffi::ReuseKey;
@@ -52,7 +54,10 @@ fn create_result_draft(
     schemas: Vec<String>,
     version: u64,
 ) -> Box<ResultDraft> {
-    Box::new(ResultDraft(ResultSource { alias, functions, schemas, version }, Instant::now()))
+    Box::new(ResultDraft(
+        ResultSource { alias, functions, schemas, version, ..ResultSource::default() },
+        Instant::now(),
+    ))
 }
 
 impl ResultPolicy {
@@ -94,6 +99,22 @@ impl FetchedResult {
 }
 
 impl ResultDraft {
+    fn add_scan(&mut self, table: String, read_columns: Vec<u64>, reads_row_ids: bool) {
+        self.0.scans.push(ScanDependency { table, read_columns, conditions: Vec::new() });
+        self.0.reads_row_ids |= reads_row_ids;
+    }
+
+    fn add_condition(&mut self, column: u64, ranges: &[KeyRange]) {
+        if let Some(scan) = self.0.scans.last_mut() {
+            let ranges = ranges.iter().map(|range| (range.low, range.high)).collect();
+            scan.conditions.push(Condition { column, ranges });
+        }
+    }
+
+    fn watch_changes(&self, reader: &Reader) {
+        reader.get_follower().get_change_log().watch_scans(&self.0.scans);
+    }
+
     fn is_cheap(&self) -> bool {
         results::is_cheap_execution(self.1.elapsed())
     }
@@ -129,8 +150,8 @@ impl StoredResult {
         self.0.count_bytes()
     }
 
-    fn is_valid_at(&self, version: u64) -> bool {
-        self.0.is_valid_at(version)
+    fn is_valid_at(&self, reader: &Reader, version: u64) -> bool {
+        self.0.is_valid_at(reader.get_follower().get_change_log(), version)
     }
 
     fn share_result(&self, reader: &Reader, key: ReuseKey) {

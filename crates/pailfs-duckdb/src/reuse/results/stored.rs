@@ -1,8 +1,12 @@
 //! A recorded result, and the versions at which it is valid.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::changes::{ChangeLog, Condition, ScanDependency};
 use crate::reader::Follower;
 use crate::reuse::Key;
 
@@ -22,12 +26,18 @@ pub struct ResultSource {
     pub schemas: Vec<String>,
     /// The version that the query read.
     pub version: u64,
+    /// The rows that can affect the result.
+    pub scans: Vec<ScanDependency>,
+    /// Whether the query reads row ids, which a checkpoint can change.
+    pub reads_row_ids: bool,
 }
 
 /// The result of a query, or the fact that it is too large.
 pub struct StoredResult {
     source: ResultSource,
     payload: Bytes,
+    /// The versions that are known to have this result.
+    valid_versions: Mutex<RangeInclusive<u64>>,
 }
 
 fn count_vector_bytes<T>(elements: &[T], count_owned_bytes: impl Fn(&T) -> usize) -> usize {
@@ -43,7 +53,8 @@ fn count_plain_bytes<T>(elements: impl AsRef<[T]>) -> usize {
 impl StoredResult {
     /// `payload` is empty for a result that is too large.
     pub fn new(source: ResultSource, payload: Bytes) -> Self {
-        Self { source, payload }
+        let valid_versions = Mutex::new(source.version..=source.version);
+        Self { source, payload, valid_versions }
     }
 
     /// Returns the result that another reader has given the daemon for `key`, unless it was
@@ -78,17 +89,38 @@ impl StoredResult {
 
     /// Returns the memory that the result takes.
     pub fn count_bytes(&self) -> usize {
+        let count_scan_bytes = |scan: &ScanDependency| {
+            let count_range_bytes = |condition: &Condition| count_plain_bytes(&condition.ranges);
+            count_plain_bytes(&scan.table)
+                + count_plain_bytes(&scan.read_columns)
+                + count_vector_bytes(&scan.conditions, count_range_bytes)
+        };
         let count_name_bytes =
             |names| count_vector_bytes(names, |name: &String| count_plain_bytes(name));
         size_of::<Self>()
             + count_plain_bytes(&self.source.alias)
             + count_name_bytes(&self.source.functions)
             + count_name_bytes(&self.source.schemas)
+            + count_vector_bytes(&self.source.scans, count_scan_bytes)
             + count_plain_bytes(&self.payload)
     }
 
-    /// Whether the query has this result at `version`.
-    pub fn is_valid_at(&self, version: u64) -> bool {
-        version == self.source.version
+    /// Whether the query has this result at `version`, by the changes of its attachment in `log`.
+    pub fn is_valid_at(&self, log: &ChangeLog, version: u64) -> bool {
+        let known_versions = self.valid_versions.lock().clone();
+        let nearest_version = version.clamp(*known_versions.start(), *known_versions.end());
+        if nearest_version == version {
+            return true;
+        }
+        if self.source.reads_row_ids {
+            return false;
+        }
+        log.watch_scans(&self.source.scans);
+        if log.may_have_changed(nearest_version, version, &self.source.scans) {
+            return false;
+        }
+        let mut versions = self.valid_versions.lock();
+        *versions = version.min(*versions.start())..=version.max(*versions.end());
+        true
     }
 }
