@@ -12,10 +12,12 @@ namespace pailfs {
 namespace {
 
 constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(20);
-// `exit` cannot be interrupted, so it cancels a task after this time.
-constexpr uint64_t EXIT_TIMEOUT_MILLISECONDS = 10000;
+// `exit` and `fork` cannot be interrupted, so they wait this long for a task. `exit` then cancels it.
+constexpr uint64_t TIMEOUT_MILLISECONDS = 10000;
 // DuckDB's binder recurses, so the thread gets the stack of a main thread.
 constexpr size_t STACK_BYTES = size_t(8) << 20U;
+
+enum class Waiter : uint8_t { CLIENT, EXIT, FORK };
 
 } // namespace
 
@@ -42,7 +44,7 @@ public:
 		state_changed->wait(guard, [&] { return stage != Stage::STARTED; });
 	}
 
-	void JoinThread(uint64_t timeout_milliseconds = UINT64_MAX) {
+	void JoinThread(Waiter waiter = Waiter::CLIENT) {
 		if (getpid() != process_id) {
 			std::ignore = state_changed.release();
 			return;
@@ -53,7 +55,10 @@ public:
 		auto get_deadline = [] { return std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL; };
 		for (uint64_t waited = 0; !state_changed->wait_until(guard, get_deadline(), has_ended);) {
 			waited += INTERRUPT_CHECK_INTERVAL.count();
-			if (waited >= timeout_milliseconds || is_wait_interrupted(waited)) {
+			if (waiter == Waiter::CLIENT ? is_wait_interrupted(waited) : waited >= TIMEOUT_MILLISECONDS) {
+				if (waiter == Waiter::FORK) {
+					return;
+				}
 				cancel_task();
 			}
 		}
@@ -103,10 +108,10 @@ public:
 		runs.erase(std::remove_if(runs.begin(), runs.end(), [](auto &other) { return other.expired(); }), runs.end());
 		runs.push_back(run);
 	}
-	void JoinThreads(uint64_t timeout_milliseconds) const {
+	void JoinThreads(Waiter waiter) const {
 		for (auto &entry : runs) {
 			if (auto run = entry.lock()) {
-				run->JoinThread(timeout_milliseconds);
+				run->JoinThread(waiter);
 			}
 		}
 	}
@@ -117,7 +122,7 @@ private:
 
 struct OwnerState : ClientContextState, RunList {
 	~OwnerState() override {
-		JoinThreads(UINT64_MAX);
+		JoinThreads(Waiter::CLIENT);
 	}
 };
 
@@ -125,6 +130,20 @@ struct OwnerState : ClientContextState, RunList {
 mutex process_lock;
 RunList process_runs;
 bool is_exiting = false;
+
+void JoinAllThreads(Waiter waiter) {
+	unique_lock<mutex> guard(process_lock);
+	is_exiting |= waiter == Waiter::EXIT;
+	auto runs = process_runs;
+	guard.unlock();
+	runs.JoinThreads(waiter);
+}
+
+// A child would inherit the locks that a task holds, such as the one that the close of a connection needs.
+void PrepareFork() {
+	JoinAllThreads(Waiter::FORK);
+	process_lock.lock();
+}
 
 } // namespace
 
@@ -138,9 +157,8 @@ BackgroundTask::~BackgroundTask() {
 
 bool BackgroundTask::TryStart(ClientContext &owner, Task task) {
 	static std::once_flag registration;
-	std::call_once(registration, [] {
-		pthread_atfork([] { process_lock.lock(); }, [] { process_lock.unlock(); }, [] { process_lock.unlock(); });
-	});
+	std::call_once(registration,
+	               [] { pthread_atfork(PrepareFork, [] { process_lock.unlock(); }, [] { process_lock.unlock(); }); });
 	lock_guard<mutex> guard(lock);
 	if (last_run) {
 		last_run->JoinThread();
@@ -171,11 +189,7 @@ void BackgroundTask::Stop() {
 }
 
 void StopBackgroundTasks() {
-	unique_lock<mutex> guard(process_lock);
-	is_exiting = true;
-	auto runs = process_runs;
-	guard.unlock();
-	runs.JoinThreads(EXIT_TIMEOUT_MILLISECONDS);
+	JoinAllThreads(Waiter::EXIT);
 }
 
 } // namespace pailfs

@@ -1,5 +1,6 @@
 // A task on a thread of its own, with a connection of its own. That connection keeps the instance alive, whose close
-// must not move to this thread. So the connection that starts the task waits for it when it closes, and so does `exit`.
+// must not move to this thread. So the connection that starts the task waits for it when it closes, and so do `exit`
+// and `fork`.
 #pragma once
 
 #include "common.hpp"
