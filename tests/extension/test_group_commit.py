@@ -84,6 +84,8 @@ def test_failed_sync_fails_only_its_group_which_no_query_has_seen(store, attach,
             while True:
                 results.add(fetch_row(cursor, f"{SUM_VALUES} WHERE id IN (0, {MEMBER_COUNT})"))
                 results.add(fetch_row(cursor, SUM_VALUES))
+                # DuckDB can answer this from statistics.
+                results.add(fetch_row(cursor, "SELECT min(id) FROM db.items"))
 
     with ThreadPoolExecutor(4) as pool:
         queries = [pool.submit(repeat_query, writer.cursor()) for _ in range(4)]

@@ -108,6 +108,7 @@ std::optional<ErrorData> SharedCheckpoints::CommitAsMember(Member &member, Check
 	if (member.has_joined && !has_result) {
 		// Another thread can be committing this transaction. Its result then replaces the failure.
 		auto leader_permit = gate.lead_checkpoint(true);
+		lock_guard<mutex> guard(members_lock);
 		auto &members = group.members;
 		members.erase(std::remove(members.begin(), members.end(), &member), members.end());
 	}
@@ -226,6 +227,7 @@ std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &con
 	while (true) {
 		Attempt attempt;
 		if (auto leader_permit = gate.lead_checkpoint(false); leader_permit->is_held()) {
+			lock_guard<mutex> guard(members_lock);
 			if (member && member->result) {
 				return member->result;
 			}

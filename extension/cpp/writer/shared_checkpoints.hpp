@@ -110,6 +110,8 @@ private:
 	atomic<idx_t> logged_index_bytes {0};
 	// The memory of all indexes of the instance, before the WAL's first commit.
 	atomic<idx_t> checkpointed_index_memory {0};
+	// Taken under the leader's permit, whose order ThreadSanitizer does not see.
+	mutex members_lock;
 
 public:
 	CheckpointGroup group;
