@@ -45,6 +45,7 @@ from benchmarks import (
     tail,
     transfer,
     wal_size,
+    write_path,
 )
 from benchmarks.context import Context, Options, open_context
 from benchmarks.report import Report, print_report, print_targets
@@ -67,6 +68,8 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "peer-throughput": peer_throughput.measure_peer_throughput,
     "small-sync": sync.measure_small_sync,
     "commit": commit.measure_commit,
+    "commit-rate": write_path.measure_commit_rate,
+    "checkpoint-stall": write_path.measure_checkpoint_stall,
     "random-keys": ingest_cost.measure_random_keys,
     "advance": ingest_cost.measure_advance,
     "large-sync": sync.measure_large_sync,
@@ -142,7 +145,12 @@ def _parse_arguments() -> argparse.Namespace:
     add("--latency-ms", type=int, nargs=2, default=(50, 150), help="MIN MAX (default: 50 150)")
     add("--link-mbit", type=int, nargs="+", default=link_rate.RATES, help="link-rate: the rates")
     add("--cold-cache", action="store_true", help="dashboard: do not preload the readers' cache")
-    add("--subjects", default="", metavar="REGEX", help="cache-miss: run only these subjects")
+    add(
+        "--subjects",
+        default="",
+        metavar="REGEX",
+        help="run only these subjects of cache-miss, or cases of commit-rate and checkpoint-stall",
+    )
     add("--work-dir", type=Path, default=work_directory, help="keeps generated inputs and peers")
     add("--scratch-dir", type=Path, default=tempfile.gettempdir(), help="caches and local files")
     add("--store-dir", type=Path, help="the store's objects (default: the scratch directory)")
