@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/instance_state.hpp"
+#include "pailfs-extension/src/equality/bridge.rs.h"
 #include "tuning/stored_indexes.hpp"
 
 namespace pailfs {
@@ -12,6 +13,7 @@ struct ExtensionState : InstanceState {
 	}
 
 	StoredIndexes stored_indexes;
+	rust::Box<BuildCredit> build_credit = create_build_credit();
 	// The attachment with `main_database=true`, which is every connection's default. Guarded by `lock`.
 	Identifier main_database;
 	idx_t main_database_oid = DConstants::INVALID_INDEX;

@@ -6,6 +6,7 @@
 #include "duckdb/catalog/catalog.hpp"
 #include "duckdb/execution/partition_info.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
+#include "reuse/equality_reader.hpp"
 #include "tuning/lookup_prefetch.hpp"
 #include "tuning/scan_prefetch.hpp"
 #include "writer/index_builds.hpp"
@@ -18,19 +19,36 @@ namespace {
 struct WrappedScan : GlobalTableFunctionState {
 	WrappedScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
 	    : lookup(context, input), zones(context, input, IndexBuilds::InitializeScan),
-	      prefetch(input, zones, is_drained) {
+	      prefetch(input, zones, is_drained), equality(EqualityPlan::TryCreate(context, input, *zones.stock_state, is_drained, *ExtensionState::Get(*context.db).build_credit)) {
 	}
 
 	idx_t MaxThreads() const override {
-		return MinValue(zones.stock_state->MaxThreads(), zones.max_thread_count);
+		auto thread_count = MinValue(zones.stock_state->MaxThreads(), zones.max_thread_count);
+		return equality ? MinValue(thread_count, equality->GetThreadLimit()) : thread_count;
 	}
 
 	const LookupPrefetch lookup;
 	ZoneScan zones;
 	ScanPrefetch prefetch;
+	// If set, it reads the first row groups, and the local state is a LocalEqualityScan.
+	unique_ptr<EqualityPlan> equality;
 	// A scan that never waits for a block does not use `prefetch`.
 	atomic<bool> has_blocked {false};
 };
+
+struct LocalEqualityScan : LocalTableFunctionState {
+	LocalEqualityScan(ExecutionContext &context, EqualityPlan &plan) : context(context), reader(plan) {
+	}
+
+	ExecutionContext context;
+	EqualityReader reader;
+	// Created when the plan has ended with a remainder, because DuckDB's local state can claim a row group.
+	unique_ptr<LocalTableFunctionState> stock_state;
+};
+
+optional_ptr<LocalEqualityScan> FindEqualityScan(const GlobalTableFunctionState &state, LocalTableFunctionState &local_state) {
+	return state.Cast<WrappedScan>().equality ? &local_state.Cast<LocalEqualityScan>() : nullptr;
+}
 
 GlobalTableFunctionState *GetStockState(const GlobalTableFunctionState *state) {
 	return state->Cast<WrappedScan>().zones.stock_state.get();
@@ -43,7 +61,7 @@ unique_ptr<GlobalTableFunctionState> CreateScanState(ClientContext &context, Tab
 	return make_uniq<WrappedScan>(context, input, IS_DRAINED);
 }
 
-void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
+void RunStockScan(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
 	auto &scan = input.global_state->Cast<WrappedScan>();
 	scan.lookup.PrefetchRows(context, *scan.zones.stock_state);
 	input.global_state = scan.zones.stock_state.get();
@@ -61,12 +79,34 @@ void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &out
 	}
 }
 
+void ScanTable(ClientContext &context, TableFunctionInput &input, DataChunk &output) {
+	auto local_scan = FindEqualityScan(*input.global_state, *input.local_state);
+	if (!local_scan) {
+		return RunStockScan(context, input, output);
+	}
+	if (!local_scan->stock_state) {
+		auto &scan = input.global_state->Cast<WrappedScan>();
+		local_scan->reader.ReadChunk(output);
+		if (output.size() > 0 || !scan.equality->HasRemainder()) {
+			return;
+		}
+		auto stock_input = scan.equality->input;
+		local_scan->stock_state = GetStockScan().init_local(local_scan->context, stock_input, GetStockState(&scan));
+	}
+	input.local_state = local_scan->stock_state.get();
+	RunStockScan(context, input, output);
+	input.local_state = local_scan.get();
+}
+
 // Replaces every callback of the table scan that receives the global state.
 void WrapScan(BoundTableFunction &function, bool is_drained) {
 	function.init_global = is_drained ? CreateScanState<true> : CreateScanState<false>;
 	function.function = ScanTable;
 	function.init_local = [](ExecutionContext &context, TableFunctionInitInput &input,
-	                         GlobalTableFunctionState *state) {
+	                         GlobalTableFunctionState *state) -> unique_ptr<LocalTableFunctionState> {
+		if (auto &equality = state->Cast<WrappedScan>().equality) {
+			return make_uniq<LocalEqualityScan>(context, *equality);
+		}
 		return GetStockScan().init_local(context, input, GetStockState(state));
 	};
 	function.table_scan_progress = [](ClientContext &context, const FunctionData *bind_data,
@@ -76,12 +116,27 @@ void WrapScan(BoundTableFunction &function, bool is_drained) {
 	function.get_partition_data = [](ClientContext &context, TableFunctionGetPartitionInput &input) {
 		auto stock_input = input;
 		stock_input.global_state = GetStockState(input.global_state.get());
+		if (auto local_scan = FindEqualityScan(*input.global_state, *input.local_state)) {
+			if (!local_scan->stock_state) {
+				return OperatorPartitionData(local_scan->reader.GetBatchIndex());
+			}
+			stock_input.local_state = local_scan->stock_state.get();
+		}
 		return GetStockScan().get_partition_data(context, stock_input);
 	};
 	function.get_metrics = [](TableFunctionGetMetricsInput &input) {
 		auto stock_input = input;
 		stock_input.global_state = GetStockState(input.global_state.get());
-		GetStockScan().get_metrics(stock_input);
+		auto local_scan = FindEqualityScan(*input.global_state, *input.local_state);
+		if (local_scan) {
+			stock_input.local_state = local_scan->stock_state.get();
+		}
+		if (stock_input.local_state) {
+			GetStockScan().get_metrics(stock_input);
+		}
+		if (local_scan) {
+			local_scan->reader.AddMetrics(input.operator_metrics);
+		}
 	};
 }
 

@@ -25,6 +25,34 @@ bool IsString(const LogicalType &type) {
 
 } // namespace
 
+MissingBlocks ListScanBlocks(ClientContext &context, TransactionData transaction,
+                             const ParallelCollectionScanState &row_groups, TableScanState &scan, SegmentNode<RowGroup> &node) {
+	auto &state = scan.table_state;
+	auto &row_group = node.GetNode();
+	auto end_row = MinValue<idx_t>(node.GetRowStart() + row_group.count, row_groups.max_row);
+	PrefetchState prefetch;
+	MissingBlocks blocks;
+	if (RowGroupCollection::InitializeScanInRowGroup(context, state, *row_groups.collection, node, 0, end_row) &&
+	    row_group.PrepareScan(ScanOptions(transaction), state)) {
+		auto row_count = row_group.PrefetchRowCount(state);
+		auto start_row = state.vector_index * STANDARD_VECTOR_SIZE;
+		for (idx_t index = 0; index < state.GetColumnIds().size(); index++) {
+			auto &path = state.GetColumnIds()[index];
+			auto &column = row_group.GetRawColumnData(path);
+			column.InitializePrefetch(prefetch, state.column_scans[index], row_count);
+			// DuckDB's own list omits the pages of a ZSTD segment.
+			if (row_count > 0 && TypeVisitor::Contains(column.type, IsString)) {
+				ListRangeBlocks(column, path, {start_row, start_row + row_count}, blocks);
+			}
+		}
+	}
+	state.ReleasePins();
+	for (auto &block : prefetch.blocks) {
+		blocks.AddBlock(block);
+	}
+	return blocks;
+}
+
 // Visits the row groups in the order of a scan, with its filters, and reads no data.
 class RowGroupCursor {
 public:
@@ -66,32 +94,8 @@ public:
 		return order.batch_index;
 	}
 
-	// Returns the blocks that the scan needs from `node`, and that are not in DuckDB's memory.
 	MissingBlocks ListMissingBlocks(SegmentNode<RowGroup> &node) {
-		auto &state = scan.table_state;
-		auto &row_group = node.GetNode();
-		auto end_row = MinValue<idx_t>(node.GetRowStart() + row_group.count, order.max_row);
-		PrefetchState prefetch;
-		MissingBlocks blocks;
-		if (RowGroupCollection::InitializeScanInRowGroup(context, state, *order.collection, node, 0, end_row) &&
-		    row_group.PrepareScan(ScanOptions(transaction), state)) {
-			auto row_count = row_group.PrefetchRowCount(state);
-			auto start_row = state.vector_index * STANDARD_VECTOR_SIZE;
-			for (idx_t index = 0; index < state.GetColumnIds().size(); index++) {
-				auto &path = state.GetColumnIds()[index];
-				auto &column = row_group.GetRawColumnData(path);
-				column.InitializePrefetch(prefetch, state.column_scans[index], row_count);
-				// DuckDB's own list omits the pages of a ZSTD segment.
-				if (row_count > 0 && TypeVisitor::Contains(column.type, IsString)) {
-					ListRangeBlocks(column, path, {start_row, start_row + row_count}, blocks);
-				}
-			}
-		}
-		state.ReleasePins();
-		for (auto &block : prefetch.blocks) {
-			blocks.AddBlock(block);
-		}
-		return blocks;
+		return ListScanBlocks(context, transaction, order, scan, node);
 	}
 
 private:

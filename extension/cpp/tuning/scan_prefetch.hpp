@@ -1,6 +1,9 @@
 // Tells the daemon which blocks a table scan will read next. See journal/scan-prefetch.md.
 #pragma once
 
+#include "duckdb/storage/table/scan_state.hpp"
+#include "duckdb/transaction/transaction_data.hpp"
+#include "tuning/missing_blocks.hpp"
 #include "tuning/scanned_blocks.hpp"
 #include "tuning/zone_scan.hpp"
 
@@ -9,6 +12,11 @@
 namespace pailfs {
 
 class RowGroupCursor;
+
+// Returns the blocks that a scan of `row_groups` with the columns and filters of `scan` needs from `node`, and that are
+// not in DuckDB's memory.
+MissingBlocks ListScanBlocks(ClientContext &context, TransactionData transaction,
+                             const ParallelCollectionScanState &row_groups, TableScanState &scan, SegmentNode<RowGroup> &node);
 
 // The prefetch of one scan. All threads of that scan use it.
 class ScanPrefetch {

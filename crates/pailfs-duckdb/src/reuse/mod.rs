@@ -9,6 +9,7 @@
 //!   toward `memory_limit`. DuckDB takes it back before it fails a query.
 
 mod cache;
+pub mod equality;
 mod request_counts;
 pub mod results;
 

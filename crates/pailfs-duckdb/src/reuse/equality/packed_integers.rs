@@ -1,0 +1,73 @@
+//! Bit-packed integers with random access.
+
+/// A value of at most this many bits lies within the 8 bytes that start with its first bit.
+const MAX_UNALIGNED_WIDTH: u32 = 56;
+
+/// Stores each value as its offset from the minimum.
+pub(super) struct PackedIntegers {
+    bytes: Box<[u8]>,
+    minimum: i64,
+    width: u32,
+    length: usize,
+}
+
+/// Returns the minimum of `values`, and the distance from it to their maximum.
+pub(super) fn find_range(values: impl Iterator<Item = i64>) -> (i64, u64) {
+    let bounds = (i64::MAX, i64::MIN);
+    let (minimum, maximum) = values.fold(bounds, |(low, high), n| (low.min(n), high.max(n)));
+    if minimum > maximum { (0, 0) } else { (minimum, maximum.abs_diff(minimum)) }
+}
+
+impl PackedIntegers {
+    pub fn new(values: impl ExactSizeIterator<Item = i64> + Clone) -> Self {
+        Self::with_range(find_range(values.clone()), values)
+    }
+
+    /// `minimum` and `distance` must cover all `values`.
+    pub fn with_range(
+        (minimum, distance): (i64, u64),
+        values: impl ExactSizeIterator<Item = i64>,
+    ) -> Self {
+        let width = u64::BITS - distance.leading_zeros();
+        let width = if width > MAX_UNALIGNED_WIDTH { u64::BITS } else { width };
+        let length = values.len();
+        let mut bytes = Vec::with_capacity(length * width as usize / 64 * 8 + 16);
+        let (mut buffer, mut buffered_bits) = (0_u128, 0);
+        for value in values {
+            buffer |= u128::from(value.abs_diff(minimum)) << buffered_bits;
+            buffered_bits += width;
+            if buffered_bits >= u64::BITS {
+                bytes.extend_from_slice(&(buffer as u64).to_le_bytes());
+                (buffer, buffered_bits) = (buffer >> u64::BITS, buffered_bits - u64::BITS);
+            }
+        }
+        bytes.extend_from_slice(&buffer.to_le_bytes());
+        Self { bytes: bytes.into(), minimum, width, length }
+    }
+
+    #[inline]
+    pub fn get_value(&self, index: usize) -> i64 {
+        let bit = index * self.width as usize;
+        let word = self.bytes[bit / 8..].first_chunk().expect("the bytes end with padding");
+        let mask = u64::MAX.unbounded_shr(u64::BITS - self.width);
+        self.minimum.wrapping_add_unsigned(u64::from_le_bytes(*word) >> (bit % 8) & mask)
+    }
+
+    /// Returns the index of `value`. The values must ascend.
+    pub fn find_sorted(&self, value: i64) -> Option<usize> {
+        let (mut start, mut end) = (0, self.length);
+        while start < end {
+            let middle = start.midpoint(end);
+            if self.get_value(middle) < value { start = middle + 1 } else { end = middle }
+        }
+        (start < self.length && self.get_value(start) == value).then_some(start)
+    }
+
+    pub fn iterate_values(&self) -> impl ExactSizeIterator<Item = i64> + Clone {
+        (0..self.length).map(|index| self.get_value(index))
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}

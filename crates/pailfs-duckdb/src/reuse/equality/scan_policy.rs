@@ -1,0 +1,182 @@
+//! Decides how a scan reads each row group, what it builds, and how it is divided into tasks.
+//!
+//! Costs are estimates in nanoseconds. See `journal/equality-index.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+const VECTOR_ROW_COUNT: u64 = 2048;
+const SCANNED_VALUE_COST: u64 = 2;
+const COPIED_VALUE_COST: u64 = 5;
+/// A row group costs this much besides its values.
+const ROW_GROUP_COST: u64 = 4_000;
+/// A smaller task does not repay the wake-up of a thread and its operator states.
+const TASK_COST: u64 = 900_000;
+
+/// A smaller table is scanned in about the time that planning takes.
+const MIN_TABLE_ROW_COUNT: u64 = 32_768;
+/// The keys of a scan are at most this part of a column's distinct values.
+const MAX_SELECTIVITY: f64 = 1.0 / 8.0;
+/// A row group with a larger part of matching rows is scanned.
+const MIN_ROWS_PER_MATCH: u64 = 4;
+/// Fewer rows are fetched, so that a nearly unique key causes no copies.
+const MIN_COPIED_MATCH_COUNT: u64 = 4;
+const MIN_REQUEST_COUNT: u32 = 3;
+/// For a column with blocks that DuckDB's scan skips, which the build would have to wait for.
+const MIN_REQUEST_COUNT_WITH_READS: u32 = 16;
+
+/// With its builds, a scan costs at most this percentage of DuckDB's scan, plus one build.
+const MAX_SCAN_COST_PERCENT: i64 = 130;
+/// Once the initial credit is spent, builds take this percentage of the scans' cost in DuckDB...
+const CREDITED_SCAN_PERCENT: i64 = 2;
+/// ...and this percentage of what indexes have saved.
+const CREDITED_SAVINGS_PERCENT: i64 = 25;
+const MAX_CREDIT: i64 = 2_000_000_000;
+
+/// How a column is stored, as far as that determines its costs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ColumnKind {
+    /// Whether it is compressed, unlike replayed rows.
+    pub is_stored: bool,
+    /// Whether it has strings or values of 16 bytes.
+    pub has_dictionary: bool,
+}
+
+impl ColumnKind {
+    fn get_fetch_cost(self) -> u64 {
+        match (self.is_stored, self.has_dictionary) {
+            (false, _) => 60,
+            (true, false) => 400,
+            // DuckDB decodes the lengths of a segment's whole dictionary for each row.
+            (true, true) => 12_000,
+        }
+    }
+
+    fn get_build_cost(self) -> u64 {
+        if self.has_dictionary { 22 } else { 8 }
+    }
+}
+
+/// Returns the part of a column's distinct values that a scan selects, unless no index pays.
+pub fn estimate_selectivity(row_count: u64, distinct_count: u64, key_count: u64) -> Option<f64> {
+    let selectivity = key_count as f64 / distinct_count.max(1) as f64;
+    (row_count >= MIN_TABLE_ROW_COUNT && selectivity <= MAX_SELECTIVITY).then_some(selectivity)
+}
+
+/// Returns how many rows of a row group that still grows are indexed. The index is built three
+/// times until the row group has `full_row_count` rows.
+pub fn count_indexable_rows(row_count: u64, full_row_count: u64) -> u64 {
+    let step = (full_row_count / 4).max(1).next_multiple_of(VECTOR_ROW_COUNT);
+    row_count / step * step
+}
+
+/// Limits the builds of one instance, so that entries that are evicted or invalidated before they
+/// are used cost little.
+pub struct BuildCredit(AtomicI64);
+
+impl Default for BuildCredit {
+    fn default() -> Self {
+        Self(AtomicI64::new(MAX_CREDIT))
+    }
+}
+
+/// What a scan would do in one row group with its index.
+#[derive(Debug, Default)]
+pub struct RowGroupWork {
+    /// All rows.
+    pub row_count: u64,
+    /// The rows that the index does not cover.
+    pub scanned_row_count: u64,
+    /// The rows that the index returns.
+    pub match_count: u64,
+    /// The cost of one match in the columns that have no copy.
+    fetch_cost: u64,
+}
+
+impl RowGroupWork {
+    /// Returns the work for a row group without an index.
+    pub fn new(row_count: u64) -> Self {
+        Self { row_count, scanned_row_count: row_count, ..Self::default() }
+    }
+
+    /// Records a column that has no copy.
+    pub fn add_fetched_column(&mut self, kind: ColumnKind) {
+        self.fetch_cost += kind.get_fetch_cost();
+    }
+
+    /// Whether a copy of a column of `kind` would make this work cheaper.
+    pub fn needs_copy(&self, kind: ColumnKind) -> bool {
+        kind.is_stored && self.match_count >= MIN_COPIED_MATCH_COUNT && self.is_selective()
+    }
+
+    fn is_selective(&self) -> bool {
+        self.match_count * MIN_ROWS_PER_MATCH <= self.row_count
+    }
+}
+
+/// The budget and the tasks of one scan.
+pub struct ScanPolicy {
+    credit: Arc<BuildCredit>,
+    column_count: u64,
+    /// What builds may still cost.
+    allowance: i64,
+    task_cost: u64,
+}
+
+impl ScanPolicy {
+    /// `column_count` is the number of columns that the scan reads.
+    pub fn new(credit: Arc<BuildCredit>, column_count: u64) -> Self {
+        Self { credit, column_count, allowance: 0, task_cost: 0 }
+    }
+
+    /// Whether `work` is cheaper than a scan of its row group.
+    pub fn should_use_index(&self, work: &RowGroupWork) -> bool {
+        work.is_selective() && self.estimate_cost(work) < self.estimate_scan_cost(work.row_count)
+    }
+
+    /// Returns whether the scan builds an index or a copy of `row_count` rows, and charges for it.
+    /// `is_loaded` says whether the column's blocks are in memory.
+    pub fn admit_build(
+        &mut self,
+        kind: ColumnKind,
+        row_count: u64,
+        request_count: u32,
+        is_loaded: bool,
+    ) -> bool {
+        let is_admitted = request_count >= MIN_REQUEST_COUNT
+            && self.allowance >= 0
+            && self.credit.0.load(Relaxed) > 0
+            && (request_count >= MIN_REQUEST_COUNT_WITH_READS || is_loaded);
+        if is_admitted {
+            let cost = row_count * kind.get_build_cost();
+            self.allowance -= cost as i64;
+            self.credit.0.fetch_sub(cost as i64, Relaxed);
+            self.task_cost += cost;
+        }
+        is_admitted
+    }
+
+    /// Records how a row group is read. Returns whether the current task ends with it.
+    pub fn finish_row_group(&mut self, work: &RowGroupWork) -> bool {
+        let cost = self.estimate_cost(work) as i64;
+        let scan_cost = self.estimate_scan_cost(work.row_count) as i64;
+        self.allowance += scan_cost * MAX_SCAN_COST_PERCENT / 100 - cost;
+        let income = scan_cost * CREDITED_SCAN_PERCENT + (scan_cost - cost) * CREDITED_SAVINGS_PERCENT;
+        self.credit.0.update(Relaxed, Relaxed, |credit| MAX_CREDIT.min(credit + income / 100));
+        self.task_cost += cost as u64 + ROW_GROUP_COST;
+        let is_task_full = self.task_cost >= TASK_COST;
+        if is_task_full {
+            self.task_cost = 0;
+        }
+        is_task_full
+    }
+
+    fn estimate_scan_cost(&self, row_count: u64) -> u64 {
+        row_count * self.column_count * SCANNED_VALUE_COST
+    }
+
+    fn estimate_cost(&self, work: &RowGroupWork) -> u64 {
+        let match_cost = work.fetch_cost + self.column_count * COPIED_VALUE_COST;
+        self.estimate_scan_cost(work.scanned_row_count) + work.match_count * match_cost
+    }
+}

@@ -1,0 +1,226 @@
+#include "reuse/equality_reader.hpp"
+
+#include "duckdb/common/vector/string_vector.hpp"
+#include "duckdb/execution/adaptive_filter.hpp"
+#include "duckdb/main/query_profiler.hpp"
+#include "duckdb/storage/table/column_segment.hpp"
+#include "duckdb/storage/table/standard_column_data.hpp"
+#include "private_members.hpp"
+
+#include <numeric>
+
+namespace pailfs {
+namespace {
+
+// A larger piece is returned without a copy.
+constexpr idx_t MAX_COPIED_ROW_COUNT = STANDARD_VECTOR_SIZE / 4;
+
+struct EntryReference : AuxiliaryDataHolder {
+	explicit EntryReference(std::shared_ptr<const ReusedValue> entry) : entry(std::move(entry)) {
+	}
+	std::shared_ptr<const ReusedValue> entry;
+};
+
+template <class ENTRY>
+void DecodeEntry(const vector<int64_t> &integers, const ENTRY &entry, Vector &result) {
+	DecodeValues(integers.data(), integers.size(), **entry->value, result);
+	if (result.GetType().InternalType() == PhysicalType::VARCHAR) {
+		StringVector::AddAuxiliaryData(result, make_uniq<EntryReference>(entry));
+	}
+}
+
+void ApplyUpdates(TransactionData transaction, ColumnData &column, const vector<idx_t> &rows, Vector &result) {
+	lock_guard<mutex> guard(GetUpdateLock(column));
+	if (auto &updates = GetUpdates(column)) {
+		updates->FetchRows(transaction, rows.data(), *FlatVector::IncrementalSelectionVector(), rows.size(), result, 0);
+	}
+}
+
+} // namespace
+
+EqualityReader::EqualityReader(EqualityPlan &plan)
+    : plan(plan), projection(plan.input.projection_ids), max_piece_count(plan.is_drained ? STANDARD_VECTOR_SIZE : 1) {
+	scan_state.Initialize(plan.columns, plan.context, plan.input.filters);
+	piece.Initialize(plan.context, plan.types);
+	if (!plan.input.CanRemoveFilterColumns()) {
+		projection.resize(plan.columns.size());
+		std::iota(projection.begin(), projection.end(), 0);
+	}
+}
+
+void EqualityReader::ReadChunk(DataChunk &output) {
+	idx_t row_count = 0, piece_count = 0;
+	while (piece_count < max_piece_count) {
+		if (!std::exchange(is_piece_pending, false) && !ReadPiece()) {
+			// A chunk belongs to one batch.
+			auto next_task = row_count == 0 ? plan.ClaimTask() : std::nullopt;
+			if (!next_task) {
+				break;
+			}
+			task = std::move(*next_task);
+			row_group_index = 0;
+		} else if (row_count == 0 && piece.size() > MAX_COPIED_ROW_COUNT) {
+			return output.ReferenceColumns(piece, projection);
+		} else if (row_count + piece.size() > STANDARD_VECTOR_SIZE) {
+			is_piece_pending = true;
+			break;
+		} else if (piece.size() > 0) {
+			for (idx_t index = 0; index < projection.size(); index++) {
+				output.data[index].Append(piece.data[projection[index]], piece.size());
+			}
+			row_count += piece.size();
+			piece_count++;
+		}
+	}
+	max_piece_count = MinValue<idx_t>(max_piece_count * 2, STANDARD_VECTOR_SIZE);
+	output.SetChildCardinality(row_count);
+}
+
+bool EqualityReader::ReadPiece() {
+	piece.Reset();
+	for (; row_group_index < task.row_groups.size(); row_group_index++, range_index = 0) {
+		auto &row_group = task.row_groups[row_group_index];
+		auto &node = row_group.node;
+		if (range_index == 0 && !is_range_started && !StartRowGroup(row_group)) {
+			continue;
+		}
+		for (; range_index < row_group.ranges.size(); range_index++, is_range_started = false) {
+			auto [start, end, is_indexed] = row_group.ranges[range_index];
+			auto is_new = !std::exchange(is_range_started, true);
+			while (is_new && match_index < matches.size() && matches[match_index].row < start) {
+				match_index++;
+			}
+			if (is_new && !is_indexed &&
+			    !RowGroupCollection::InitializeScanInRowGroup(plan.context, scan_state.table_state, plan.collection, node,
+			                                                  start / STANDARD_VECTOR_SIZE, node.GetRowStart() + end)) {
+				continue;
+			}
+			if (is_indexed ? ReadMatches(row_group, end) : ScanVector(node.GetNode())) {
+				return true;
+			}
+		}
+	}
+	return false;
+}
+
+// Returns false if a top-N filter has excluded the row group since it was planned.
+bool EqualityReader::StartRowGroup(const RowGroupPlan &row_group) {
+	plan.context.InterruptCheck();
+	auto first_row = row_group.node.GetRowStart();
+	// This also marks the filters that ApplyFilters skips.
+	if (!row_group.node.GetNode().CheckZonemap(plan.context, scan_state.GetFilterInfo(), first_row)) {
+		return false;
+	}
+	row_group_count++;
+	plan.BuildEntries(row_group);
+	match_index = 0;
+	if (row_group.ranges.size() == 1 && !row_group.ranges[0].is_indexed) {
+		matches.clear();
+	} else if (row_group.index) {
+		matches = (*row_group.index->value)->list_matches(*plan.filter.keys);
+	} else {
+		matches = list_row_id_matches(*plan.filter.keys, row_t(first_row), row_t(first_row + row_group.indexed_row_count));
+	}
+	return true;
+}
+
+bool EqualityReader::ScanVector(RowGroup &row_group) {
+	ScanOptions options(plan.transaction);
+	if (!row_group.PrepareScan(options, scan_state.table_state)) {
+		scan_state.ReleasePins();
+		return false;
+	}
+	row_group.ProcessPreparedScan(options, scan_state.table_state, piece);
+	return true;
+}
+
+bool EqualityReader::ReadMatches(const RowGroupPlan &row_group, idx_t end_row) {
+	auto candidates = matches.data() + match_index;
+	auto candidate_end = candidates + MinValue<idx_t>(matches.size() - match_index, STANDARD_VECTOR_SIZE);
+	candidate_end = std::partition_point(candidates, candidate_end, [&](auto &match) { return match.row < end_row; });
+	auto candidate_count = idx_t(candidate_end - candidates);
+	if (candidate_count == 0) {
+		return false;
+	}
+	match_index += candidate_count;
+	piece_rows.resize(candidate_count);
+	std::transform(candidates, candidate_end, piece_rows.begin(), [](auto &match) { return match.row; });
+	// Fetch leaves `visible_matches` unchanged if all rows are visible.
+	auto row_count = row_group.node.GetNode().Fetch(plan.transaction, piece_rows.data(), candidate_count, visible_matches);
+	piece_matches.assign(candidates, candidates + row_count);
+	piece_rows.resize(row_count);
+	for (idx_t row = 0; row_count < candidate_count && row < row_count; row++) {
+		piece_matches[row] = candidates[visible_matches.get_index(row)];
+		piece_rows[row] = piece_matches[row].row;
+	}
+	if (row_count > 0) {
+		read_match_count += row_count;
+		integers.resize(row_count);
+		fetch_state.emplace().context = plan.context;
+		for (idx_t position = 0; position < plan.columns.size(); position++) {
+			ReadColumn(row_group, position);
+		}
+		piece.SetChildCardinality(row_count);
+		ApplyFilters(row_count);
+	}
+	return true;
+}
+
+void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
+	auto &column = plan.columns[position];
+	auto &result = piece.data[position];
+	auto &storage = row_group.node.GetNode();
+	if (column.IsRowIdColumn()) {
+		std::transform(piece_rows.begin(), piece_rows.end(), FlatVector::GetDataMutable<row_t>(result),
+		               [&](idx_t row) { return row_t(row_group.node.GetRowStart() + row); });
+	} else if (position == plan.filter.position) {
+		std::transform(piece_matches.begin(), piece_matches.end(), integers.begin(),
+		               [](auto &match) { return match.value; });
+		DecodeEntry(integers, row_group.index, result);
+	} else if (auto &copy = row_group.copies[position]) {
+		rust::Slice<const RowMatch> rows {piece_matches.data(), piece_matches.size()};
+		(*copy->value)->read_values(rows, {integers.data(), integers.size()});
+		for (auto row : (*copy->value)->list_nulls(rows)) {
+			FlatVector::SetNull(result, row, true);
+		}
+		DecodeEntry(integers, copy, result);
+		if (HasReplayedUpdates(storage, column.GetPrimaryIndex())) {
+			auto &data = storage.GetRawColumnData(column).Cast<StandardColumnData>();
+			ApplyUpdates(plan.transaction, data, piece_rows, result);
+			ApplyUpdates(plan.transaction, data.GetValidityData(), piece_rows, result);
+		}
+	} else {
+		storage.GetRawColumnData(column).FetchRows(plan.transaction, *fetch_state, column, piece_rows.data(),
+		                                           *FlatVector::IncrementalSelectionVector(), piece_rows.size(), result, 0);
+	}
+}
+
+// Evaluates the filters of all columns, the key column included, in the order of DuckDB's scan.
+void EqualityReader::ApplyFilters(idx_t row_count) {
+	auto &filters = scan_state.GetFilterInfo();
+	SelectionVector selection;
+	auto selected_count = row_count;
+	for (auto index : filters.GetAdaptiveFilter()->GetPermutation()) {
+		auto &filter = filters.GetFilterList()[index];
+		if (!filter.IsAlwaysTrue() && selected_count > 0) {
+			ColumnSegment::FilterSelection(selection, piece.data[filter.scan_column_index], *filter.filter_state,
+			                               row_count, selected_count);
+		}
+	}
+	if (selected_count == 0) {
+		piece.Reset();
+	} else if (selected_count < row_count) {
+		piece.Slice(selection, selected_count);
+	}
+}
+
+void EqualityReader::AddMetrics(OperatorMetrics &metrics) const {
+	metrics.rows_scanned += read_match_count + scan_state.RowsScanned();
+	metrics.row_groups_scanned += row_group_count;
+	metrics.total_row_groups_to_scan = plan.collection.GetRowGroupCount();
+	if (plan.indexed_count > 0) {
+		metrics.AddExtraInfo("Indexed Row Groups", to_string(plan.indexed_count));
+	}
+}
+
+} // namespace pailfs
