@@ -2,11 +2,13 @@
 
 #include "tuning/delta_index.hpp"
 #include "tuning/replica_zones.hpp"
+#include "tuning/shared_buffers.hpp"
 
 namespace pailfs {
 
 void ReplicaManager::OnCheckpointLoaded() {
 	ReplicaZones::LoadTables(db);
+	SharedBuffers::RecordCheckpoint(db);
 }
 
 void ReplicaManager::PrepareReplayedTransaction() {

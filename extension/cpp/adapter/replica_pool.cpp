@@ -15,6 +15,7 @@
 #include "patches/string_bounds.hpp"
 #include "replay/row_group_loading.hpp"
 #include "replay/row_replay.hpp"
+#include "reuse/reuse_cache.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/metadata_blocks.hpp"
 #include "tuning/replica_schema.hpp"
@@ -157,6 +158,16 @@ uint64_t ReplicaPool::RunReplay(Replica &replica, FUNCTION replay) const {
 		catalog_oids.AssignOids(*replica.database);
 	}
 	replica.database->GetCatalog().Cast<ReplicaCatalog>().state_id = ++last_state_id;
+	if (!is_trial && IsReuseEnabled(instance, Lever::BUFFERS)) {
+		// Only this thread changes `replicas`.
+		vector<reference<AttachedDatabase>> others;
+		for (auto &[id, other] : replicas) {
+			if (&other != &replica) {
+				others.emplace_back(*other.database);
+			}
+		}
+		ReuseCache(instance, Lever::BUFFERS).RecordHits(SharedBuffers::ImportBuffers(others, *replica.database));
+	}
 	return replica.database->GetStorageManager().GetWALSize();
 }
 

@@ -19,7 +19,9 @@ namespace {
 struct WrappedScan : GlobalTableFunctionState {
 	WrappedScan(ClientContext &context, TableFunctionInitInput &input, bool is_drained)
 	    : lookup(context, input), zones(context, input, IndexBuilds::InitializeScan),
-	      prefetch(input, zones, is_drained), equality(EqualityPlan::TryCreate(context, input, *zones.stock_state, is_drained, *ExtensionState::Get(*context.db).build_credit)) {
+	      prefetch(input, zones, is_drained),
+	      equality(EqualityPlan::TryCreate(context, input, *zones.stock_state, is_drained,
+		                                   *ExtensionState::Get(*context.db).build_credit)) {
 	}
 
 	idx_t MaxThreads() const override {
@@ -46,7 +48,8 @@ struct LocalEqualityScan : LocalTableFunctionState {
 	unique_ptr<LocalTableFunctionState> stock_state;
 };
 
-optional_ptr<LocalEqualityScan> FindEqualityScan(const GlobalTableFunctionState &state, LocalTableFunctionState &local_state) {
+optional_ptr<LocalEqualityScan> FindEqualityScan(const GlobalTableFunctionState &state,
+                                                 LocalTableFunctionState &local_state) {
 	return state.Cast<WrappedScan>().equality ? &local_state.Cast<LocalEqualityScan>() : nullptr;
 }
 

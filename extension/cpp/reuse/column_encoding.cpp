@@ -30,7 +30,8 @@ bool EncodeStrings(const Vector &source, idx_t row_count, ColumnValues &values, 
 			auto &text = FlatVector::GetData<string_t>(source)[row];
 			codes[row] = values.encode_string({const_data_ptr_cast(text.GetData()), text.GetSize()});
 		} else {
-			codes[row] = values.encode_string({FlatVector::GetData(source) + row * sizeof(hugeint_t), sizeof(hugeint_t)});
+			codes[row] =
+			    values.encode_string({FlatVector::GetData(source) + row * sizeof(hugeint_t), sizeof(hugeint_t)});
 		}
 		if (codes[row] < 0) {
 			return false;

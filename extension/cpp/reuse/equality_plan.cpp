@@ -43,7 +43,8 @@ unique_ptr<EqualityPlan> EqualityPlan::TryCreate(ClientContext &context, const T
                                                  GlobalTableFunctionState &stock_state, bool is_drained,
                                                  const BuildCredit &credit) {
 	auto &bind_data = input.bind_data->Cast<TableScanBindData>();
-	if (!input.filters || bind_data.is_create_index || strcmp(typeid(stock_state).name(), IndexScanLayout::TYPE_NAME) == 0 ||
+	if (!input.filters || bind_data.is_create_index ||
+	    strcmp(typeid(stock_state).name(), IndexScanLayout::TYPE_NAME) == 0 ||
 	    ClientConfig::GetConfig(context).verify_parallelism) {
 		return nullptr;
 	}
@@ -98,7 +99,8 @@ void EqualityPlan::PlanRowGroups() {
 	while (auto node = row_groups.current_row_group) {
 		context.InterruptCheck();
 		auto &row_group = node->GetNode();
-		auto can_match = row_group.count > 0 && row_group.CheckZonemap(context, scan_state.GetFilterInfo(), node->GetRowStart());
+		auto can_match =
+		    row_group.count > 0 && row_group.CheckZonemap(context, scan_state.GetFilterInfo(), node->GetRowStart());
 		if (can_match && remaining_count-- == 0) {
 			return;
 		}
@@ -193,8 +195,9 @@ bool EqualityPlan::PlanIndexedRead(RowGroupPlan &plan, const std::optional<Conte
 		scanned_row_count += range.is_indexed ? 0 : range.end - range.start;
 	}
 	auto first_row = NumericCast<row_t>(plan.node.GetRowStart());
-	auto match_count = plan.index ? (*plan.index->value)->count_matches(*filter.keys)
-	                              : list_row_id_matches(*filter.keys, first_row, first_row + row_t(row_group.count)).size();
+	auto match_count = plan.index
+	                       ? (*plan.index->value)->count_matches(*filter.keys)
+	                       : list_row_id_matches(*filter.keys, first_row, first_row + row_t(row_group.count)).size();
 	policy->use_index(scanned_row_count, match_count);
 	plan.copies.resize(columns.size());
 	auto can_fetch = true;
@@ -203,7 +206,8 @@ bool EqualityPlan::PlanIndexedRead(RowGroupPlan &plan, const std::optional<Conte
 			continue;
 		}
 		auto key = index_key ? content_keys.FindKey(row_group, columns[position].GetPrimaryIndex()) : std::nullopt;
-		ColumnKind kind {key ? key->is_stored : !row_group.GetColumnStartPointers().empty(), HasDictionary(types[position])};
+		ColumnKind kind {key ? key->is_stored : !row_group.GetColumnStartPointers().empty(),
+		                 HasDictionary(types[position])};
 		if (key && key->is_stored) {
 			key->key = CombineKeys(index_key->key, key->key);
 			auto copy = cache.FindValue<EqualityEntry<ColumnCopy>>(key->key);
@@ -263,7 +267,8 @@ void EqualityPlan::BuildEntries(const RowGroupPlan &row_group) const {
 		auto &column = row_group.node.GetNode().GetRawColumnData(columns[position]);
 		auto values = ReadBaseData(context, column, row_group.indexed_row_count, max_bytes);
 		if (position == filter.position) {
-			InsertEntry(cache, key, values ? std::optional(build_row_index(std::move(*values))) : std::nullopt, max_bytes);
+			InsertEntry(cache, key, values ? std::optional(build_row_index(std::move(*values))) : std::nullopt,
+			            max_bytes);
 		} else {
 			auto &index = **row_group.index->value;
 			InsertEntry(cache, key, values ? std::optional(build_column_copy(std::move(*values), index)) : std::nullopt,

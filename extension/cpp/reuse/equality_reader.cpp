@@ -91,8 +91,9 @@ bool EqualityReader::ReadPiece() {
 				match_index++;
 			}
 			if (is_new && !is_indexed &&
-			    !RowGroupCollection::InitializeScanInRowGroup(plan.context, scan_state.table_state, plan.collection, node,
-			                                                  start / STANDARD_VECTOR_SIZE, node.GetRowStart() + end)) {
+			    !RowGroupCollection::InitializeScanInRowGroup(plan.context, scan_state.table_state, plan.collection,
+			                                                  node, start / STANDARD_VECTOR_SIZE,
+			                                                  node.GetRowStart() + end)) {
 				continue;
 			}
 			if (is_indexed ? ReadMatches(row_group, end) : ScanVector(node.GetNode())) {
@@ -119,7 +120,8 @@ bool EqualityReader::StartRowGroup(const RowGroupPlan &row_group) {
 	} else if (row_group.index) {
 		matches = (*row_group.index->value)->list_matches(*plan.filter.keys);
 	} else {
-		matches = list_row_id_matches(*plan.filter.keys, row_t(first_row), row_t(first_row + row_group.indexed_row_count));
+		matches =
+		    list_row_id_matches(*plan.filter.keys, row_t(first_row), row_t(first_row + row_group.indexed_row_count));
 	}
 	return true;
 }
@@ -146,7 +148,8 @@ bool EqualityReader::ReadMatches(const RowGroupPlan &row_group, idx_t end_row) {
 	piece_rows.resize(candidate_count);
 	std::transform(candidates, candidate_end, piece_rows.begin(), [](auto &match) { return match.row; });
 	// Fetch leaves `visible_matches` unchanged if all rows are visible.
-	auto row_count = row_group.node.GetNode().Fetch(plan.transaction, piece_rows.data(), candidate_count, visible_matches);
+	auto row_count =
+	    row_group.node.GetNode().Fetch(plan.transaction, piece_rows.data(), candidate_count, visible_matches);
 	piece_matches.assign(candidates, candidates + row_count);
 	piece_rows.resize(row_count);
 	for (idx_t row = 0; row_count < candidate_count && row < row_count; row++) {
@@ -191,7 +194,8 @@ void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
 		}
 	} else {
 		storage.GetRawColumnData(column).FetchRows(plan.transaction, *fetch_state, column, piece_rows.data(),
-		                                           *FlatVector::IncrementalSelectionVector(), piece_rows.size(), result, 0);
+		                                           *FlatVector::IncrementalSelectionVector(), piece_rows.size(), result,
+		                                           0);
 	}
 }
 

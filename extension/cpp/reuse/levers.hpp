@@ -5,10 +5,10 @@
 
 namespace pailfs {
 
-enum class Lever : uint8_t { RESULTS, SHARED_RESULTS, PARTIALS, PLANS, EQUALITY, THREAD, PARSING, EXTREMES };
+enum class Lever : uint8_t { RESULTS, SHARED_RESULTS, PARTIALS, PLANS, EQUALITY, THREAD, PARSING, EXTREMES, BUFFERS };
 // The names in `pailfs_disabled_reuse` and in the status, in the order of Lever.
-constexpr const char *LEVER_NAMES[] = {"results",  "shared_results", "partials", "plans",
-                                       "equality", "thread",         "parsing",  "extremes"};
+constexpr const char *LEVER_NAMES[] = {"results", "shared_results", "partials", "plans",  "equality",
+                                       "thread",  "parsing",        "extremes", "buffers"};
 
 void RegisterReuseSettings(DatabaseInstance &instance);
 

@@ -26,7 +26,8 @@ bool IsString(const LogicalType &type) {
 } // namespace
 
 MissingBlocks ListScanBlocks(ClientContext &context, TransactionData transaction,
-                             const ParallelCollectionScanState &row_groups, TableScanState &scan, SegmentNode<RowGroup> &node) {
+                             const ParallelCollectionScanState &row_groups, TableScanState &scan,
+                             SegmentNode<RowGroup> &node) {
 	auto &state = scan.table_state;
 	auto &row_group = node.GetNode();
 	auto end_row = MinValue<idx_t>(node.GetRowStart() + row_group.count, row_groups.max_row);

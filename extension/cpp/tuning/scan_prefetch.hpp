@@ -16,7 +16,8 @@ class RowGroupCursor;
 // Returns the blocks that a scan of `row_groups` with the columns and filters of `scan` needs from `node`, and that are
 // not in DuckDB's memory.
 MissingBlocks ListScanBlocks(ClientContext &context, TransactionData transaction,
-                             const ParallelCollectionScanState &row_groups, TableScanState &scan, SegmentNode<RowGroup> &node);
+                             const ParallelCollectionScanState &row_groups, TableScanState &scan,
+                             SegmentNode<RowGroup> &node);
 
 // The prefetch of one scan. All threads of that scan use it.
 class ScanPrefetch {

@@ -6,6 +6,7 @@
 #include "tuning/column_identities.hpp"
 #include "tuning/replica_zones.hpp"
 #include "tuning/resident_blocks.hpp"
+#include "tuning/shared_buffers.hpp"
 
 namespace pailfs {
 
@@ -17,6 +18,7 @@ struct TunedCatalog {
 
 	ReplicaZones zones;
 	ColumnIdentities identities;
+	SharedBuffers shared_buffers;
 	std::shared_ptr<ResidentSet> resident_set;
 };
 

@@ -32,14 +32,15 @@ pub(crate) mod ffi {
             block_ids: &[u64],
             files: &Directory,
         ) -> OptionalKey;
-        /// Whether `block_id`, which holds data of both checkpoints, has the same content in both.
-        fn has_equal_block(
+        /// Returns the indexes of those `block_ids` that have the same content in both checkpoints.
+        /// Each must hold data of both.
+        fn list_equal_blocks(
             &self,
             files: &Directory,
             other: &CheckpointKeys,
             other_files: &Directory,
-            block_id: u64,
-        ) -> bool;
+            block_ids: &[u64],
+        ) -> Vec<usize>;
     }
 }
 

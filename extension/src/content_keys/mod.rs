@@ -51,21 +51,18 @@ impl CheckpointKeys {
         self.keys.as_deref().and_then(add_column).into()
     }
 
-    fn has_equal_block(
+    fn list_equal_blocks(
         &self,
         files: &Directory,
         other: &Self,
         other_files: &Directory,
-        block_id: u64,
-    ) -> bool {
-        let Some((keys, other_keys)) = self.keys.as_ref().zip(other.keys.as_ref()) else {
-            return false;
+        block_ids: &[u64],
+    ) -> Vec<usize> {
+        let Some((keys, other_keys)) = self.keys.as_deref().zip(other.keys.as_deref()) else {
+            return Vec::new();
         };
-        if Arc::ptr_eq(keys, other_keys) {
-            return true;
-        }
-        let digest = keys.find_digest(block_id, &|ids| digest_blocks(files, self.block_bytes, ids));
+        let digest = |ids: &[u64]| digest_blocks(files, self.block_bytes, ids);
         let digest_other = |ids: &[u64]| digest_blocks(other_files, other.block_bytes, ids);
-        digest.is_some() && digest == other_keys.find_digest(block_id, &digest_other)
+        keys.list_equal_blocks(other_keys, block_ids, [&digest, &digest_other])
     }
 }

@@ -18,6 +18,8 @@ use crate::reuse::{Key, compute_key};
 
 /// One request to the daemon returns the digests of this many adjacent blocks.
 const BLOCKS_PER_PAGE: u64 = 64;
+/// Keeps a request below the limit on a message.
+const MAX_REQUEST_BLOCK_COUNT: usize = 16 << 10;
 
 /// The block pointer and the offset of a column's metadata, and its row count.
 pub type ColumnPointer = [u64; 3];
@@ -72,8 +74,29 @@ impl ContentKeys {
         Some(key)
     }
 
+    /// Returns the indexes of those `block_ids` that have the same content in `other`. Each must
+    /// hold data of both checkpoints. `digest_blocks` reads this checkpoint and the other one.
+    pub fn list_equal_blocks(
+        &self,
+        other: &Self,
+        block_ids: &[u64],
+        digest_blocks: [DigestBlocks; 2],
+    ) -> Vec<usize> {
+        if std::ptr::eq(self, other) {
+            return (0..block_ids.len()).collect();
+        }
+        let digest_both =
+            |ids| Some(digest_blocks[0](ids)?.into_iter().zip(digest_blocks[1](ids)?));
+        let digests = block_ids.chunks(MAX_REQUEST_BLOCK_COUNT).map_while(digest_both).flatten();
+        digests
+            .enumerate()
+            .filter(|(_, (own, other))| own == other)
+            .map(|(index, _)| index)
+            .collect()
+    }
+
     /// Returns the digest of `block_id`, which must hold data of this checkpoint.
-    pub fn find_digest(&self, block_id: u64, digest_blocks: DigestBlocks) -> Option<u128> {
+    fn find_digest(&self, block_id: u64, digest_blocks: DigestBlocks) -> Option<u128> {
         let (page, index) = (block_id / BLOCKS_PER_PAGE, (block_id % BLOCKS_PER_PAGE) as usize);
         if let Some(digests) = self.digest_pages.lock().get(&page) {
             return digests.get(index).copied();

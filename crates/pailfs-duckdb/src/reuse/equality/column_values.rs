@@ -2,8 +2,8 @@
 
 use std::hash::BuildHasher;
 
-use hashbrown::hash_table::{Entry, HashTable};
 use hashbrown::DefaultHashBuilder;
+use hashbrown::hash_table::{Entry, HashTable};
 
 /// Numbers distinct byte strings. A string's number is its **code**.
 #[derive(Default)]
@@ -91,7 +91,8 @@ impl ColumnValues {
 
     /// Returns the code of `string`, or `None` if the dictionary could exceed its limit.
     pub fn encode_string(&mut self, string: &[u8]) -> Option<i64> {
-        let is_within_limit = self.dictionary.bytes.len() + string.len() <= self.max_dictionary_bytes;
+        let is_within_limit =
+            self.dictionary.bytes.len() + string.len() <= self.max_dictionary_bytes;
         is_within_limit.then(|| self.dictionary.add_string(string))
     }
 

@@ -79,7 +79,8 @@ impl RowIndex {
         let range = find_range(column.integers.iter().copied());
         let pairs = column.integers.iter().copied().zip(0_u32..);
         let pairs = pairs.filter(|&(_, row)| !is_null[row as usize]);
-        let SortedRows { values, mut starts, rows } = if range.1 < row_count * MAX_COUNTERS_PER_ROW {
+        let SortedRows { values, mut starts, rows } = if range.1 < row_count * MAX_COUNTERS_PER_ROW
+        {
             sort_by_counting(pairs, range)
         } else {
             sort_by_comparison(pairs)
@@ -122,7 +123,8 @@ impl RowIndex {
     /// Returns the memory of the index.
     pub fn count_bytes(&self) -> usize {
         let arrays = [&self.values, &self.starts, &self.rows];
-        arrays.map(PackedIntegers::count_bytes).iter().sum::<usize>() + self.dictionary.count_bytes()
+        arrays.map(PackedIntegers::count_bytes).iter().sum::<usize>()
+            + self.dictionary.count_bytes()
     }
 
     fn find_groups(&self, keys: &ColumnValues) -> impl Iterator<Item = (i64, Range<usize>)> {
@@ -133,7 +135,8 @@ impl RowIndex {
                 self.dictionary.find_code(keys.dictionary.get_string(key))?
             };
             let group = self.values.find_sorted(value)?;
-            let [start, end] = [group, group + 1].map(|index| self.starts.get_value(index) as usize);
+            let [start, end] =
+                [group, group + 1].map(|index| self.starts.get_value(index) as usize);
             Some((value, start..end))
         })
     }
@@ -142,7 +145,8 @@ impl RowIndex {
 /// Returns the rows of the row group `row_ids` whose ids are among `keys`, ascending. They have no
 /// positions.
 pub fn list_row_id_matches(keys: &ColumnValues, row_ids: Range<i64>) -> Vec<Match> {
-    let create_match = |&value: &i64| Match { row: (value - row_ids.start) as u32, position: 0, value };
+    let create_match =
+        |&value: &i64| Match { row: (value - row_ids.start) as u32, position: 0, value };
     let mut matches: Vec<_> =
         keys.integers.iter().filter(|key| row_ids.contains(key)).map(create_match).collect();
     matches.sort_by_key(|entry| entry.row);

@@ -161,7 +161,8 @@ impl ScanPolicy {
         let cost = self.estimate_cost(work) as i64;
         let scan_cost = self.estimate_scan_cost(work.row_count) as i64;
         self.allowance += scan_cost * MAX_SCAN_COST_PERCENT / 100 - cost;
-        let income = scan_cost * CREDITED_SCAN_PERCENT + (scan_cost - cost) * CREDITED_SAVINGS_PERCENT;
+        let income =
+            scan_cost * CREDITED_SCAN_PERCENT + (scan_cost - cost) * CREDITED_SAVINGS_PERCENT;
         self.credit.0.update(Relaxed, Relaxed, |credit| MAX_CREDIT.min(credit + income / 100));
         self.task_cost += cost as u64 + ROW_GROUP_COST;
         let is_task_full = self.task_cost >= TASK_COST;

@@ -1,0 +1,212 @@
+"""Indexes and column copies answer equality filters, and never change an answer or its order."""
+
+import duckdb
+import pytest
+
+from extension.attachments import (  # noqa: F401
+    create_attach_function,
+    fetch_row,
+    get_status,
+    wait_for_writer,
+)
+
+ROW_GROUP_ROWS = 8_192
+ROW_COUNT = 5 * ROW_GROUP_ROWS + 100
+# More rounds than the requests before a build.
+STABLE_ROUND_COUNT = 4
+TENANT_ID = "md5('7')::UUID"
+FILTERS = [
+    "tenant = 7",
+    "tenant = 7 AND amount > 500 AND label <> 'label of row 3'",
+    "tenant IN (-20, 7, 7, 1000)",
+    "tenant IN (6, 7, 8)",
+    # A join does not preserve the order of rows.
+    "tenant = (SELECT max(chosen) FROM choices) ORDER BY id",
+    "tenant IN (SELECT chosen FROM choices) ORDER BY id",
+    "name = 'the tenant number 7'",
+    "name IN ('the tenant number 7', 'the tenant number 9', '')",
+    f"tenant_id = {TENANT_ID}",
+    "wide = 7 * 1000000000000",
+]
+QUERIES = [
+    *(f"SELECT rowid, COLUMNS(*) FROM items WHERE {condition}" for condition in FILTERS),
+    "SELECT count(*) FROM items WHERE tenant = 7",
+    "SELECT id, label FROM items WHERE tenant = 7 LIMIT 3 OFFSET 100",
+    "FROM items WHERE tenant = 7 ORDER BY id DESC LIMIT 5",
+]
+
+
+def build_rows(start, stop):
+    return f"""SELECT range AS id, tenant, 'the tenant number ' || tenant AS name,
+        md5(tenant::VARCHAR)::UUID AS tenant_id, tenant * 1000000000000 AS wide,
+        if(range % 5 = 0, NULL, range % 1000)::SMALLINT AS amount, range / 7 AS ratio,
+        if(range % 3 = 0, NULL, 'label of row ' || range % 40) AS label, range % 4 = 0 AS flag,
+        to_days(range::INTEGER) AS delay
+        FROM (SELECT range, if(range % 11 = 0, NULL, range % 200 - 50)::INTEGER AS tenant
+            FROM range({start}, {stop}))"""
+
+
+def get_counters(reader):
+    return get_status(reader)["reuse"]["equality"]
+
+
+def build_entries(reader, query):
+    """Repeats `query` until it builds nothing more."""
+    entry_counts = []
+    while (
+        len(entry_counts) < STABLE_ROUND_COUNT or len(set(entry_counts[-STABLE_ROUND_COUNT:])) > 1
+    ):
+        reader.execute(query).fetchall()
+        entry_counts.append(get_counters(reader)["entry_count"])
+
+
+def count_row_groups(reader, query):
+    """Returns the numbers of row groups that `query` reads with an index and without one."""
+    before = get_counters(reader)
+    reader.execute(query).fetchall()
+    after = get_counters(reader)
+    return tuple(after[name] - before[name] for name in ["hit_count", "miss_count"])
+
+
+def compare_answers(reader, writer, queries=QUERIES):
+    """Compares each query with the existing entries, and with new ones. The writer has none."""
+    wait_for_writer(reader, writer)
+    for query in queries:
+        expected = writer.execute(query).fetchall()
+        assert reader.execute(query).fetchall() == expected, query
+        build_entries(reader, query)
+        assert reader.execute(query).fetchall() == expected, query
+
+
+@pytest.fixture
+def items_writer(attach):
+    writer = attach("writer", clause=f"(WRITER, ROW_GROUP_SIZE {ROW_GROUP_ROWS})")
+    return writer.execute(f"""CREATE TABLE items AS {build_rows(0, ROW_COUNT)};
+        CREATE TABLE choices AS FROM (VALUES (7), (-3), (-40)) AS choices(chosen); CHECKPOINT""")
+
+
+@pytest.fixture
+def reader(attach, items_writer):
+    return attach("reader").execute("SET pailfs_disabled_reuse = 'results, partials'")
+
+
+def test_each_kind_of_key_uses_an_index(reader, items_writer):
+    compare_answers(reader, items_writer)
+    for query in QUERIES:
+        assert count_row_groups(reader, query)[0] >= 3, query
+    reader.execute("SET VARIABLE chosen = 7; PREPARE panel AS FROM items WHERE tenant = $1")
+    for query in ["EXECUTE panel(7)", "FROM items WHERE tenant = getvariable('chosen')"]:
+        assert count_row_groups(reader, query)[0] >= 5, query
+    [_, plan] = fetch_row(reader, f"EXPLAIN ANALYZE {QUERIES[0]}")
+    assert "Indexed Row Groups" in plan
+    reader.execute("SET pailfs_reuse = false")
+    assert count_row_groups(reader, QUERIES[0]) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        [
+            "DELETE FROM items WHERE id IN (57, 9057) OR id BETWEEN 20000 AND 23000",
+            "DELETE FROM items WHERE id % 400 = 257; CHECKPOINT",
+        ],
+        [
+            "UPDATE items SET amount = -1, label = 'a long new label' WHERE id % 600 = 57",
+            "UPDATE items SET amount = NULL, label = NULL, flag = NULL WHERE id % 1000 = 257",
+            "CHECKPOINT",
+        ],
+        [
+            f"""UPDATE items SET tenant = 7, name = 'the tenant number 7', tenant_id = {TENANT_ID}
+                WHERE id IN (0, 2049, 12000);
+            UPDATE items SET tenant = 8, name = '' WHERE id IN (4257, 30057);
+            UPDATE items SET tenant = NULL, name = NULL WHERE id = 18057""",
+            "CHECKPOINT",
+        ],
+        [
+            "ALTER TABLE items DROP ratio; ALTER TABLE items ADD extra INTEGER DEFAULT 4",
+            "ALTER TABLE items ALTER amount TYPE INTEGER USING amount + 1",
+            f"CREATE OR REPLACE TABLE items AS {build_rows(3, ROW_COUNT + 3)}; CHECKPOINT",
+        ],
+    ],
+    ids=["deletes", "updates", "key_updates", "schema_changes"],
+)
+def test_answers_follow_replays_and_checkpoints(reader, items_writer, changes):
+    compare_answers(reader, items_writer)
+    for statements in changes:
+        items_writer.execute(statements)
+        compare_answers(reader, items_writer)
+        assert count_row_groups(reader, QUERIES[0])[0] >= 4
+
+
+def test_replayed_rows_are_indexed_while_they_grow(reader, items_writer):
+    queries = [f"{QUERIES[index]} AND id >= {ROW_COUNT}" for index in [0, 7]]
+    # A replica's row groups have the default size, and a commit of a full one is not replayed.
+    for start in range(ROW_COUNT, ROW_COUNT + 140_000, 35_000):
+        for first_row in range(start, start + 35_000, 7_000):
+            items_writer.execute(f"INSERT INTO items {build_rows(first_row, first_row + 7_000)}")
+        items_writer.execute(f"UPDATE items SET amount = -1 WHERE tenant = 7 AND id > {start}")
+        compare_answers(reader, items_writer, queries)
+        assert count_row_groups(reader, queries[0])[0] == 1
+
+
+def test_entries_survive_a_checkpoint_that_rewrites_another_column(reader, items_writer):
+    query = "SELECT sum(amount), max(label) FROM items WHERE tenant = 7"
+    build_entries(reader, query)
+    expected = get_counters(reader)["entry_count"], count_row_groups(reader, query)
+    items_writer.execute("UPDATE items SET ratio = 0 WHERE id % 1000 = 0; CHECKPOINT")
+    wait_for_writer(reader, items_writer)
+    assert (get_counters(reader)["entry_count"], count_row_groups(reader, query)) == expected
+
+
+def test_row_groups_that_are_not_in_memory_use_duckdbs_scan(reader, items_writer):
+    items_writer.execute("""CREATE TABLE wide AS SELECT range AS id, range % 100 AS tenant,
+        md5(range::VARCHAR) || md5((-range)::VARCHAR) AS payload FROM range(100000); CHECKPOINT""")
+    wait_for_writer(reader, items_writer)
+    query = "FROM wide WHERE tenant = 7"
+    first_rows = f"{query} AND id < {3 * ROW_GROUP_ROWS}"
+    assert count_row_groups(reader, first_rows) == (0, 0)
+    build_entries(reader, first_rows)
+    hit_count = get_counters(reader)["hit_count"]
+    assert reader.execute(query).fetchall() == items_writer.execute(query).fetchall()
+    assert get_counters(reader)["hit_count"] == hit_count + 3
+
+
+def test_values_that_are_equal_with_other_bits_match(reader, items_writer):
+    items_writer.execute(f"""CREATE TABLE others AS SELECT range AS id,
+        (range % 100 * if(range % 200 < 100, 1, -1)::DOUBLE) AS number,
+        if(range % 200 < 100, to_months(range::INTEGER % 100), to_days(range::INTEGER % 100 * 30))
+            AS delay,
+        (if(range % 200 < 100, 'name ', 'NAME ') || range % 100) COLLATE nocase AS name,
+        range % 100 AS tenant, [range] AS nested FROM range({ROW_COUNT}); CHECKPOINT""")
+    conditions = ["number = 0", "delay = INTERVAL 1 MONTH", "name = 'name 7'"]
+    conditions += [
+        "name IN ('name 7', 'name 9')",
+        "name IN (SELECT 'name ' || chosen FROM choices)",
+    ]
+    queries = [f"SELECT id FROM others WHERE {condition} ORDER BY id" for condition in conditions]
+    compare_answers(reader, items_writer, [*queries, "SELECT nested FROM others WHERE tenant = 7"])
+
+
+def test_failing_filter_fails_as_on_the_writer(reader, items_writer):
+    items_writer.execute(f"""CREATE TABLE texts AS SELECT range % 100 AS tenant,
+        if(range % 100 = 8, 'text', (range % 7)::VARCHAR) AS number FROM range({ROW_COUNT});
+        CHECKPOINT""")
+
+    def run_query(connection, condition):
+        try:
+            return fetch_row(connection, f"SELECT count(*) FROM texts WHERE {condition}")
+        except duckdb.ConversionException:
+            return "failed"
+
+    compare_answers(reader, items_writer, ["SELECT max(number) FROM texts WHERE tenant = 7"])
+    for key_filter in ["tenant = 7", "tenant = 8", "tenant IN (7, 20)"]:
+        condition = f"{key_filter} AND number::INTEGER > 2"
+        assert run_query(reader, condition) == run_query(items_writer, condition)
+
+
+def test_entries_stay_within_the_memory_limit(reader, items_writer):
+    reader.execute("SET GLOBAL pailfs_reuse_memory = '256KiB'")
+    expected = items_writer.execute(QUERIES[0]).fetchall()
+    for _ in range(40):
+        assert reader.execute(QUERIES[0]).fetchall() == expected
+    assert 0 < get_counters(reader)["bytes"] <= 256 << 10
