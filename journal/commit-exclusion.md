@@ -29,9 +29,21 @@ An `ALTER` or `CREATE INDEX` holds the exclusive commit permit for its statement
 | Take the permit in the `ALTER` operator | An index's scan counts its rows in an earlier pipeline |
 | Take it at bind time | A statement that is only prepared would keep it |
 | **Take it when the pipelines are built, and drop it at the statement's end** | Chosen |
-| A lock for each table | Not built. Commits to other tables would continue during a long index build |
+| A lock for each table | Built later, for `CREATE INDEX` only: see below |
 
 The permit cannot order an `UPDATE`'s binding, so a commit also fails if it has updated an indexed column in place.
+
+## An index build admits the commits of other tables
+
+A `CREATE INDEX` takes the exclusive permit, so every earlier commit is saved, and prepares its table. It then turns that permit into one
+that admits row commits. A commit that has changed that table, which it checks under the permit, gives the permit back and waits for the
+build's end. Schema changes, their rollbacks and checkpoints wait too, and row commits pass them.
+
+- The WAL now grows during a build, which blocks checkpoints. At the WAL's limit the build would be cancelled after 30 s, so a long one could
+  never finish beside an ingest. A commit at the limit therefore waits for the build, as every commit did before.
+- An `ALTER` keeps the whole permit. It commits by a checkpoint, which needs every other write transaction to have ended, and it pauses new ones
+  so that they do not fail against it. Admitting commits during its rewrite would need that pause for each table, but a transaction names no
+  table when it starts.
 
 ## A migration beside a long query
 

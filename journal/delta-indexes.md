@@ -19,6 +19,8 @@ one by one. A preload with 64 threads hid some of the waiting, and none of the m
 - An index of 8,192 buffers or more is never built if its key ascends through 32 sampled row groups.
 - The writer, its recovery and its trial opens keep real indexes: a trial must fail where the recovery would.
 
+A later change [defers the keys of an unused index](row-replay.md), and abandons a delta that outgrows `memory_limit`.
+
 ## Options not taken (reasoned, not built)
 
 - **Only the lazy build,** with no test of the key's order. A dashboard that filters the key would pay for the whole

@@ -13,6 +13,9 @@ alters a table or adds stored rows, since later entries depend on that.
 **Rejected.** Committing such updates by a checkpoint. It rewrites each touched column of each row group, and helps neither against a
 mount's writer, nor against many small commits.
 
+A reader now replays the commits that have only row changes [without their blocks](../row-replay.md), so the rest concerns only other commits,
+encrypted databases and a writer's recovery.
+
 **What remains.** The window is a sixteenth of the cache, so a small cache still makes a replay slow. An encrypted database has no hint for its metadata,
 which a replay reads one block at a time: 300 updates among 54 million rows took 8 s with a cache of 256 MiB, at 50 to 150 ms of latency.
 An independent tester (a model) measured 22 to 46 s with `--cache-size=0 --memory-limit=32MiB`, and reports that the overflow blocks of long strings are not announced.

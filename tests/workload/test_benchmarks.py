@@ -46,6 +46,8 @@ def test_benchmark_reports_pailfs_and_its_floor(tmp_path, name, metric, subjects
             "request p99",
             {"zinfandel", "zinfandel+scan", "wide", "wide+scan", "threads"},
         ),
+        ("advance", "advance CPU per commit", {"pailfs"}),
+        ("random-keys", "uploaded per byte", {"pailfs"}),
         ("commands", "writer.close", {"tiny", "large"}),
         ("disruption", "staleness max", {"undisturbed", "writer fenced", "50% throttled"}),
         ("history-space", "restore points", {"sequential keys", "UUID keys", "scattered updates"}),

@@ -61,6 +61,9 @@ public:
 			CheckTableIsNewest(build->table);
 			manager->index_builds.BeginBuild(transaction, build->table);
 			CheckNewCollatedIndex(transaction, *build);
+			if (!alter) {
+				(*permit)->begin_index_build();
+			}
 		}
 	}
 

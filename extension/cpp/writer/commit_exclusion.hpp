@@ -4,7 +4,8 @@
 // them. DuckDB's schema changes and constraint checks read the tables without a snapshot, and take no commit lock.
 //
 // - No commit is in progress while an ALTER or a CREATE INDEX executes. Otherwise the new version of the table keeps a
-//   reverted row, or the new index lacks a committed one.
+//   reverted row, or the new index lacks a committed one. Once a CREATE INDEX has begun, it admits the row commits of
+//   other tables. See IndexBuilds::LockRowCommits.
 // - Nor is one while a DROP or a CREATE TABLE changes the catalog, so no table gets a new version between a commit's
 //   validation and its end.
 // - A constraint error is returned only after the commits in progress have ended, since it can name one of their keys.

@@ -6,6 +6,7 @@
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/delete_info.hpp"
+#include "duckdb/transaction/update_info.hpp"
 #include "patches/wrong_expressions.hpp"
 #include "private_members.hpp"
 #include "writer/writer_manager.hpp"
@@ -21,6 +22,22 @@ void ScanDeletes(DuckTransaction &transaction, DataTableInfo &table,
 			callback(*deletion);
 		}
 	});
+}
+
+bool HasChangedRows(DuckTransaction &transaction, const DataTableInfo *table) {
+	bool has_changed = false;
+	auto record_change = [&](DataTable &storage) { has_changed |= storage.GetDataTableInfo().get() == table; };
+	ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
+		if (type == UndoFlags::UPDATE_TUPLE) {
+			record_change(reinterpret_cast<UpdateInfo *>(payload)->table->GetStorage());
+		} else if (type == UndoFlags::DELETE_TUPLE) {
+			record_change(reinterpret_cast<DeleteInfo *>(payload)->table->GetStorage());
+		}
+	});
+	for (auto &rows : ListAppends(transaction)) {
+		record_change(rows->table_ref);
+	}
+	return has_changed;
 }
 
 // An index keeps the keys of deleted rows in a delta for older snapshots. The cleanup of a delete only removes them.
@@ -62,9 +79,27 @@ void IndexBuilds::BeginBuild(DuckTransaction &creator, DuckTableEntry &table) {
 		}
 		preceding_commits[&info] = manager.GetLastCommit();
 	}
+	built_table = &info;
 	FinishDeleteCleanups(manager, info);
 	// The commit reads the keys of a deleted row from this version of the table. An earlier one can lack their columns.
 	ScanDeletes(creator, info, [&](DeleteInfo &deletion) { deletion.table = &table; });
+}
+
+rust::Box<Permit> IndexBuilds::LockRowCommits(const CommitGate &gate, DuckTransaction &transaction) const {
+	while (true) {
+		// No build can begin while this permit is held.
+		if (auto permit = CallRust([&] { return gate.lock_row_commits(); });
+		    !gate.has_index_build() || !HasChangedRows(transaction, built_table)) {
+			return permit;
+		}
+		WaitForBuild(gate);
+	}
+}
+
+void IndexBuilds::WaitForBuild(const CommitGate &gate) {
+	if (gate.has_index_build()) {
+		CallRust([&] { gate.lock_commits(); });
+	}
 }
 
 unique_ptr<GlobalTableFunctionState> IndexBuilds::InitializeScan(ClientContext &context,

@@ -18,6 +18,7 @@
 #include "duckdb/function/table_function.hpp"
 #include "duckdb/storage/storage_lock.hpp"
 #include "duckdb/transaction/duck_transaction.hpp"
+#include "pailfs-extension/src/commits/bridge.rs.h"
 
 #include <map>
 
@@ -25,8 +26,12 @@ namespace pailfs {
 
 class IndexBuilds {
 public:
-	// Precedes the build of an index on `table` by `creator`. No commit may be in progress until that build has ended.
+	// Precedes the build of an index on `table` by `creator`. Requires the exclusive commit permit.
 	void BeginBuild(DuckTransaction &creator, DuckTableEntry &table);
+	// Returns the permit for the row changes of `transaction`, once none of its tables has a running build.
+	rust::Box<Permit> LockRowCommits(const CommitGate &gate, DuckTransaction &transaction) const;
+	// Returns once a running build has ended.
+	static void WaitForBuild(const CommitGate &gate);
 	// Initializes DuckDB's table scan, as an index scan only if the second invariant allows that.
 	static unique_ptr<GlobalTableFunctionState> InitializeScan(ClientContext &context, TableFunctionInitInput &input);
 
@@ -38,6 +43,8 @@ private:
 	StorageLock lock;
 	// The last commit before each table's last build, as long as a snapshot can precede that commit.
 	std::map<DataTableInfo *, transaction_t> preceding_commits;
+	// The table of the last build. The commit permit guards it.
+	std::atomic<DataTableInfo *> built_table {nullptr};
 };
 
 } // namespace pailfs

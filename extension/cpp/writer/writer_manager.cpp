@@ -151,6 +151,8 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 	case Route::PreferredCheckpoint:
 		return checkpoints.Commit(context, transaction, CheckpointReason::WalSize, changes.wal_bytes);
 	case Route::CheckpointAtLimit:
+		// The limit would cancel every build that outlasts its grace period.
+		IndexBuilds::WaitForBuild(*gate);
 		return checkpoints.CommitAtWalLimit(context, transaction, MaxValue(changes.wal_bytes, changes.index_bytes));
 	default:
 		return checkpoints.Commit(context, transaction, CheckpointReason::CatalogChange, 0);
@@ -160,7 +162,8 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 ErrorData WriterManager::CommitToWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes) {
 	std::optional<rust::Box<Permit>> permit, start_permit;
 	try {
-		permit = CallRust([&] { return has_catalog_changes ? gate->lock_commits() : gate->lock_row_commits(); });
+		permit = has_catalog_changes ? CallRust([&] { return gate->lock_commits(); })
+		                             : index_builds.LockRowCommits(*gate, transaction);
 		ValidateCommit(transaction);
 		saved_sequences.AddUnsavedValues(transaction);
 		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction), EstimateLoggedIndexBytes(transaction));

@@ -94,6 +94,7 @@ pub(crate) mod ffi {
         /// False if a duty was refused.
         fn is_held(self: &Permit) -> bool;
         fn poll_grant(self: &Permit) -> Result<bool>;
+        fn begin_index_build(self: &Permit);
 
         type SyncDeferral;
 
@@ -116,6 +117,7 @@ pub(crate) mod ffi {
         fn request_commit_permit(self: &CommitGate) -> Result<Box<Permit>>;
         fn lead_checkpoint(self: &CommitGate, must_wait: bool) -> Box<Permit>;
         fn claim_automatic_checkpoint(self: &CommitGate) -> Box<Permit>;
+        fn has_index_build(self: &CommitGate) -> bool;
         fn should_share_group(self: &CommitGate) -> bool;
         fn defer_syncs(self: &CommitGate) -> Box<SyncDeferral>;
         fn has_unsynced_header(self: &CommitGate) -> bool;

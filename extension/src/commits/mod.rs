@@ -99,6 +99,10 @@ impl Permit {
     pub fn poll_grant(&self) -> Result<bool> {
         contain_panic(|| self.0.as_ref().map_or(Ok(false), commit::Permit::poll_grant))
     }
+
+    pub fn begin_index_build(&self) {
+        self.0.iter().for_each(commit::Permit::begin_index_build);
+    }
 }
 
 impl GroupMember {
@@ -154,6 +158,10 @@ impl CommitGate {
 
     pub fn claim_automatic_checkpoint(&self) -> Box<Permit> {
         Box::new(Permit(self.gate.claim_automatic_checkpoint()))
+    }
+
+    pub fn has_index_build(&self) -> bool {
+        self.gate.has_index_build()
     }
 
     pub fn should_share_group(&self) -> bool {

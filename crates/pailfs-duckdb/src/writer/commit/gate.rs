@@ -309,6 +309,11 @@ impl CommitGate {
         GroupMember { gate: self.clone(), membership: Some(membership) }
     }
 
+    /// Whether a permit has had [`Permit::begin_index_build`], and has not been dropped.
+    pub fn has_index_build(&self) -> bool {
+        self.state.lock().machine.has_index_build()
+    }
+
     /// Returns how many commits, schema changes and checkpoints wait for the commit permit.
     pub fn count_queued_commits(&self) -> usize {
         self.state.lock().machine.count_queued_tickets()
@@ -341,6 +346,13 @@ impl Permit {
             (self.gate.check_interrupt)(requested_at.elapsed())?;
         }
         self.gate.check_failure().map(|()| is_granted)
+    }
+
+    /// Makes this exclusive permit admit row commits, and nothing else, until it is dropped.
+    pub fn begin_index_build(&self) {
+        if let Role::Commit { ticket, .. } = self.role {
+            self.gate.update_machine(|state| state.machine.begin_index_build(ticket));
+        }
     }
 
     fn wait_for_grant(&self) -> bool {

@@ -5,7 +5,9 @@
 //!
 //! Invariants:
 //!
-//! - At most one ticket has the permit. No ticket passes an earlier exclusive one, except a rollback.
+//! - At most one ticket has the permit. No ticket passes an earlier exclusive one, except a rollback,
+//!   and row commits during an index build.
+//! - An index build begins under the exclusive permit. Until its end, only row commits get the permit.
 //! - Only an open group accepts commits, and its sync starts only while no one has the permit.
 //! - An exclusive holder finds every earlier commit saved, or the writer failed.
 //! - No transaction starts while a group is in memory without a snapshot that precedes it.
@@ -100,6 +102,8 @@ pub(super) struct Machine {
     /// The tickets that wait for the permit, in the order of their requests.
     queue: BTreeMap<u64, Access>,
     holder: Option<(u64, Access)>,
+    /// The ticket of the running index build. The caller keeps row commits out of its table.
+    index_build: Option<u64>,
     last_ticket: u64,
     duties: Vec<Duty>,
 
@@ -197,9 +201,18 @@ impl Machine {
         self.last_ticket
     }
 
+    fn is_blocked_by_build(&self, access: Access) -> bool {
+        self.index_build.is_some() && access != Access::Rows
+    }
+
+    /// Returns the waiting tickets, without those that wait for the end of an index build.
+    fn list_candidates(&self) -> impl Iterator<Item = (&u64, &Access)> {
+        self.queue.iter().filter(|(_, access)| !self.is_blocked_by_build(**access))
+    }
+
     fn admits(&self, access: Access) -> bool {
         match access {
-            _ if self.holder.is_some() => false,
+            _ if self.holder.is_some() || self.is_blocked_by_build(access) => false,
             _ if self.failure.is_some() => true,
             Access::Rows => self.phase == Phase::Open,
             Access::Exclusive => self.group_kind.is_none() && self.live_member_count == 0,
@@ -209,8 +222,9 @@ impl Machine {
 
     /// Returns the ticket that should call [`Self::try_grant`] now.
     pub fn find_next_holder(&self) -> Option<u64> {
-        let first = self.queue.first_key_value().filter(|(_, access)| self.admits(**access));
-        let find_rollback = || self.queue.iter().find(|(_, access)| **access == Access::Rollback);
+        let first = self.list_candidates().next().filter(|(_, access)| self.admits(**access));
+        let find_rollback =
+            || self.list_candidates().find(|(_, access)| **access == Access::Rollback);
         let next = first.or_else(|| self.holder.is_none().then(find_rollback).flatten());
         next.map(|(ticket, _)| *ticket)
     }
@@ -224,7 +238,8 @@ impl Machine {
         let may_pass = |(_, earlier): (&u64, &Access)| {
             access == Access::Rollback || (access == Access::Rows && *earlier == Access::Rows)
         };
-        let is_granted = self.admits(access) && self.queue.range(..ticket).all(may_pass);
+        let is_granted = self.admits(access)
+            && self.list_candidates().take_while(|(other, _)| **other < ticket).all(may_pass);
         if is_granted {
             self.holder = self.queue.remove_entry(&ticket);
         }
@@ -234,6 +249,18 @@ impl Machine {
     pub fn release_ticket(&mut self, ticket: u64) {
         self.queue.remove(&ticket);
         self.holder.take_if(|(holder, _)| *holder == ticket);
+        self.index_build.take_if(|builder| *builder == ticket);
+    }
+
+    /// Frees the permit for row commits, if `ticket` holds it exclusively.
+    pub fn begin_index_build(&mut self, ticket: u64) {
+        if self.holder.take_if(|holder| *holder == (ticket, Access::Exclusive)).is_some() {
+            self.index_build = Some(ticket);
+        }
+    }
+
+    pub fn has_index_build(&self) -> bool {
+        self.index_build.is_some()
     }
 
     pub fn count_queued_tickets(&self) -> usize {
@@ -252,7 +279,8 @@ impl Machine {
 
     /// Returns when a commit has first reached `limit_bytes` since the last checkpoint.
     pub fn record_reached_limit(&mut self, limit_bytes: u64, now: Instant) -> Instant {
-        self.reached_limit.take_if(|(other_bytes, _)| *other_bytes != limit_bytes);
+        // The limit varies with the indexes' memory, so only a clear increase restarts the time.
+        self.reached_limit.take_if(|(other_bytes, _)| limit_bytes / 3 > *other_bytes / 2);
         self.reached_limit.get_or_insert((limit_bytes, now)).1
     }
 }
@@ -263,7 +291,7 @@ impl Machine {
     /// before the group, which makes DuckDB copy each key that the commit deletes.
     pub fn should_share_group(&self, now: Instant) -> bool {
         self.group_kind.is_some()
-            || !self.queue.is_empty()
+            || self.list_candidates().next().is_some()
             || self.waiting_start_count > 0
             || self.delay.expects_others(now)
     }
@@ -336,8 +364,10 @@ impl Machine {
     }
 
     fn find_closing_time(&self) -> Option<Instant> {
-        let next_access =
-            self.holder.map(|(_, access)| access).or(self.queue.values().next().copied());
+        let next_access = self
+            .holder
+            .map(|(_, access)| access)
+            .or(self.list_candidates().next().map(|(_, access)| *access));
         match next_access {
             // No commit can pass it, and it waits for this group.
             Some(Access::Exclusive) => None,

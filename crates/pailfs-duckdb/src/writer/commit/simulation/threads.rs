@@ -67,6 +67,26 @@ fn grants_one_commit_permit_and_forgets_an_interrupted_waiter() {
 }
 
 #[test]
+fn admits_only_row_commits_during_an_index_build() {
+    run_with_interrupted_gate(|gate, _| {
+        let build = gate.lock_commits(Access::Exclusive).unwrap();
+        let waiters = [Access::Rollback, Access::Exclusive]
+            .map(|access| gate.request_permit(access).unwrap());
+        assert!(gate.lock_commits(Access::Rows).is_err());
+        build.begin_index_build();
+        assert!(waiters.iter().all(|waiter| waiter.poll_grant().is_err()));
+        let rows = gate.lock_commits(Access::Rows).unwrap();
+        drop(build);
+        assert!(!gate.has_index_build() && waiters[0].poll_grant().is_err());
+        drop(rows);
+        assert!(gate.lock_commits(Access::Rows).is_err());
+        for waiter in waiters {
+            assert_eq!(waiter.poll_grant(), Ok(true));
+        }
+    });
+}
+
+#[test]
 fn only_a_rollback_passes_an_exclusive_request() {
     run_with_interrupted_gate(|gate, store| {
         let exclusive_permit = gate.request_permit(Access::Exclusive).unwrap();
