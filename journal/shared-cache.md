@@ -159,3 +159,21 @@ The message threads' slowest requests follow commits and checkpoints, when all 6
 Zinfandel at 80 requests a second on 4 CPUs took 12.6 ms of CPU time for each request, and 10.2 ms from a local file, a ratio of 0.81 (one run, load average 95). The daemon had 0.6 ms of the
 difference, the background thread 0.3, and the extension's own code 0.25, with no function above 0.2% of a request. The rest is in DuckDB, `malloc` and page faults, probably from the
 replayed rows and from reloading blocks after each checkpoint. Nothing there was changed.
+
+## A join by one listing, and notices of new versions
+
+Each member read every other's record, so N members that started together sent N² requests. A record now also has a copy whose key contains it.
+The listing shows those, and a member that gets more than three unknown certificates in a burst lists once a second instead of reading each.
+The record itself stays, since only it grants membership, and earlier releases read it. Members that join more than a second apart still cost each other member one GET.
+
+A reader that polls a new version tells the others, and those with active clients poll at once. The notice is a probe with a query, so an earlier
+release answers it, where an unknown path would close the connection. A group sends about two notices a second at most, which bounds the further polls.
+
+60 mounts that start within a second, a commit every 0.9 s, and the store at 50 to 150 ms. One run each, at a load average of 70:
+
+| | Requests to join: GET; PUT; LIST | Staleness p50/p99, ms | Polls a second |
+|---|---|---|---|
+| Before | 3,920; 60; 60 | 537/1,029 | 60 |
+| After | 207; 120; 174 | 125/244 | 114 |
+
+The first poll after a commit comes early only in a large group. A writer that is a member does not announce its commits, which would help a small one.

@@ -12,6 +12,7 @@ fn write_seeds() {
         Request::GetValue([7; 16]),
         Request::GetCompressedValue([7; 16]),
         Request::Preload(7),
+        Request::Notice(7),
     ]
     .map(|r| r.format_path().into_bytes());
     for (index, seed) in paths.into_iter().chain([record.encode()]).enumerate() {

@@ -25,6 +25,7 @@ class MockPeer:
         self.fingerprint = hashlib.sha256(certificate).hexdigest()
         self.chunk_paths = []
         self.probe_count = 0
+        self.noticed_versions = []
         self.server = ThreadingHTTPServer(("127.0.0.1", 0), self._define_handler(send_chunk))
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(*self.files)
@@ -49,6 +50,8 @@ class MockPeer:
                     send_chunk(self)
                 else:
                     peer.probe_count += 1
+                    if version := self.path.partition("?version=")[2]:
+                        peer.noticed_versions.append(int(version, 16))
                     send_reply(self, 200, b"")
 
             def log_message(self, *arguments):

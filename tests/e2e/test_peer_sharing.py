@@ -124,6 +124,7 @@ def test_records_of_ended_members_are_removed(store, start_peer):
     assert len(store.list_objects("volume/peers/default/")) == 2
     mounts[1].kill()
     wait_until(lambda: len(store.list_objects("volume/peers/default/")) == 1)
+    wait_until(lambda: len(store.list_objects("volume/peers/default.")) == 1)
     wait_for_members(mounts[:1], 1)
     wait_for_preload(mounts[:1], SHARED_BYTES)
 
@@ -134,12 +135,15 @@ def test_joining_takes_one_listing_for_each_member(store, start_peer):
     wait_for_preload(mounts, 2 * SHARED_BYTES)
     for index in range(3):
         assert store.count_requests(client=f"peer-{index}", operation="ListObjects") == 1
+    # The listing has shown the last one the records of the others.
+    assert store.count_requests(client="peer-2", operation="GetObject", key_contains="peers") == 0
 
 
 @pytest.mark.emulator_only
 def test_collection_and_verification_ignore_the_records(store, url, start_peer):
     start_peer("peer")
-    records = wait_until(lambda: store.list_objects("volume/peers/"))
+    wait_until(lambda: len(store.list_objects("volume/peers/")) == 2)
+    records = store.list_objects("volume/peers/")
     store.set_clock_offset(7 * 24 * 3600)
     assert json.loads(run_successfully("gc", url, "--json"))["orphaned_objects"] == 0
     run_successfully("verify", url)

@@ -12,12 +12,14 @@ use pailfs_store::{Store, StoreError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::fetch::RequestLimits;
 use crate::member::{Member, list_present_members};
 use crate::membership::Records;
+use crate::notices::Notice;
 use crate::protocol::ValueHash;
 use crate::record::{GroupName, MemberRecord};
 use crate::tls::{Fingerprint, Identity};
@@ -107,6 +109,7 @@ pub struct PeerGroup {
     pub(crate) cache: Arc<dyn LocalCache>,
     pub(crate) limits: RequestLimits,
     pub(crate) counters: Counters,
+    pub(crate) last_notice: watch::Sender<Option<Notice>>,
     pub(crate) shutdown: CancellationToken,
     name: GroupName,
 }
@@ -132,6 +135,7 @@ impl PeerGroup {
             cache,
             limits: RequestLimits::default(),
             counters: Counters::default(),
+            last_notice: watch::Sender::default(),
             shutdown: CancellationToken::new(),
             name,
         });

@@ -14,6 +14,7 @@ mod fetch;
 mod group;
 mod member;
 mod membership;
+mod notices;
 mod ownership;
 pub mod protocol;
 pub mod record;

@@ -1,20 +1,22 @@
 //! Finding the members in the bucket.
 //!
-//! A member writes its record, then lists the others and probes each. A member that is probed by an
-//! unknown certificate reads that record, and probes back. Of two members that join at once, at
-//! least one lists the other, so a join needs no further listing. The periodic refresh, one PUT and
+//! A member writes its record, then lists the others and probes each. The listing has their records. A
+//! member that is probed by an unknown certificate reads that record, and probes back; while many join,
+//! it lists them once a second instead. Of two members that join at once, at least one lists the other.
+//! The periodic refresh, one PUT and
 //! one LIST, only removes records and repairs what an outage has missed. Once clients without a
 //! record have used up the reads, an unknown certificate causes an early refresh instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, try_join_all};
 use pailfs_store::{Result, Store};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::PeerGroup;
 use crate::group::spawn_task;
@@ -28,6 +30,19 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_FAILED_LOOKUP_COUNT: u32 = 256;
 /// A larger object is not a record.
 const MAX_RECORD_BYTES: u64 = 4096;
+/// Lookups that are at most this far apart form a burst. Its listings are this far apart too.
+const BURST_INTERVAL: Duration = Duration::from_secs(1);
+/// The lookups of a burst that read one record each. The others share listings.
+const MAX_BURST_READ_COUNT: u32 = 3;
+
+/// One listing of a group.
+#[derive(Default)]
+struct Listing {
+    /// When each record was written.
+    write_times: BTreeMap<Fingerprint, SystemTime>,
+    /// The record in the key of each copy, and when that was written.
+    copies: BTreeMap<Fingerprint, (MemberRecord, SystemTime)>,
+}
 
 /// The records of one group.
 pub(crate) struct Records {
@@ -37,6 +52,11 @@ pub(crate) struct Records {
     /// The lookups since the last refresh that are running, or have found no record.
     failed_lookup_count: AtomicU32,
     refresh_request: Notify,
+    is_own_copy_listed: AtomicBool,
+    /// The number of lookups in the last burst, and the time of the last one.
+    burst: Mutex<(u32, Instant)>,
+    /// When the last listing for a lookup started. Locked during the next one.
+    burst_listed_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Records {
@@ -47,11 +67,45 @@ impl Records {
             prefix: name.format_prefix(),
             failed_lookup_count: 0.into(),
             refresh_request: Notify::new(),
+            is_own_copy_listed: false.into(),
+            burst: Mutex::new((0, Instant::now())),
+            burst_listed_at: tokio::sync::Mutex::default(),
         }
     }
 
     fn format_key(&self, fingerprint: Fingerprint) -> String {
-        format!("{}{fingerprint}", self.prefix)
+        format!("{}/{fingerprint}", self.prefix)
+    }
+
+    fn format_copy_key(&self, fingerprint: Fingerprint, record: &MemberRecord) -> String {
+        format!("{}.{}/{fingerprint}", self.prefix, record.format_name())
+    }
+
+    async fn list_records(&self) -> Result<Listing> {
+        let mut listing = Listing::default();
+        for object in self.store.list(&self.prefix).await? {
+            let parts = object.key.strip_prefix(&self.prefix).and_then(|rest| rest.split_once('/'));
+            let Some((suffix, Ok(fingerprint))) =
+                parts.map(|(suffix, name)| (suffix, name.parse()))
+            else {
+                continue;
+            };
+            if let Some(record) = suffix.strip_prefix('.').and_then(MemberRecord::parse_name) {
+                listing.copies.insert(fingerprint, (record, object.modified_at));
+            } else if suffix.is_empty() && object.size <= MAX_RECORD_BYTES {
+                listing.write_times.insert(fingerprint, object.modified_at);
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Counts a lookup, and returns whether it should share a listing.
+    fn count_lookup(&self) -> bool {
+        let (lookup_count, last_lookup_at) = &mut *self.burst.lock();
+        let is_same_burst = last_lookup_at.elapsed() < BURST_INTERVAL;
+        *lookup_count = if is_same_burst { lookup_count.saturating_add(1) } else { 1 };
+        *last_lookup_at = Instant::now();
+        *lookup_count > MAX_BURST_READ_COUNT
     }
 }
 
@@ -88,17 +142,21 @@ impl PeerGroup {
 
     async fn refresh_members(self: &Arc<Self>) -> Result<()> {
         let (records, own_fingerprint) = (&self.records, self.identity.fingerprint);
-        let own_key = records.format_key(own_fingerprint);
-        records.store.put(&own_key, records.own_record.encode().into()).await?;
+        let put_record = async |key: String| {
+            records.store.put(&key, records.own_record.encode().into()).await.map(drop)
+        };
+        let put_copy = (!records.is_own_copy_listed.load(Relaxed))
+            .then(|| put_record(records.format_copy_key(own_fingerprint, &records.own_record)));
+        // Without the copy, the others read the record.
+        join(put_record(records.format_key(own_fingerprint)), OptionFuture::from(put_copy))
+            .await
+            .0?;
         // A member that is added after this can be missing from the listing.
         let known: Vec<Fingerprint> = self.members.lock().listed.keys().copied().collect();
-        let mut write_times = BTreeMap::new();
-        for object in records.store.list(&records.prefix).await? {
-            let fingerprint = object.key.strip_prefix(&records.prefix).and_then(|s| s.parse().ok());
-            if let Some(fingerprint) = fingerprint.filter(|_| object.size <= MAX_RECORD_BYTES) {
-                write_times.insert(fingerprint, object.modified_at);
-            }
-        }
+        let listing = records.list_records().await?;
+        self.add_members(&listing);
+        let Listing { mut write_times, mut copies } = listing;
+        records.is_own_copy_listed.store(copies.remove(&own_fingerprint).is_some(), Relaxed);
         // The record that was just written gives the store's time, so no local clock matters.
         let store_time = write_times.remove(&own_fingerprint);
         known
@@ -106,16 +164,23 @@ impl PeerGroup {
             .filter(|known| !write_times.contains_key(*known))
             .for_each(|&f| self.remove_member(f));
         let members = try_join_all(write_times.keys().map(|&f| self.find_member(f))).await?;
+        let is_expired = |record: &MemberRecord, written_at| {
+            let age = store_time.and_then(|time| time.duration_since(written_at).ok());
+            age.is_some_and(|age| age.as_secs() > record.lifetime_seconds.into())
+        };
         let mut expired_keys = Vec::new();
-        for ((&fingerprint, &written_at), member) in write_times.iter().zip(members) {
-            if let Some(member) = member
-                && let Some(Ok(age)) = store_time.map(|time| time.duration_since(written_at))
-                && age.as_secs() > member.record.lifetime_seconds.into()
-            {
+        for ((fingerprint, written_at), member) in write_times.into_iter().zip(members) {
+            if member.is_some_and(|member| is_expired(&member.record, written_at)) {
                 self.remove_member(fingerprint);
                 expired_keys.push(records.format_key(fingerprint));
+            } else {
+                copies.remove(&fingerprint);
             }
         }
+        // These have no live record. A new one can have been stored just before its record.
+        copies.retain(|_, (record, written_at)| is_expired(record, *written_at));
+        expired_keys
+            .extend(copies.iter().map(|(&f, (record, _))| records.format_copy_key(f, record)));
         records.store.delete(&expired_keys).await
     }
 
@@ -145,9 +210,34 @@ impl PeerGroup {
             .fetch_update(Relaxed, Relaxed, |n| (n < MAX_FAILED_LOOKUP_COUNT).then_some(n + 1))
             .inspect_err(|_| self.records.refresh_request.notify_one())
             .ok()?;
+        if self.records.count_lookup() {
+            self.wait_for_listing(fingerprint).await;
+        }
         let member = self.find_member(fingerprint).await.ok()??;
         count.update(Relaxed, Relaxed, |n| n.saturating_sub(1));
         Some(member)
+    }
+
+    /// Returns once `fingerprint` is a member, or a listing that started after this call has ended.
+    async fn wait_for_listing(self: &Arc<Self>, fingerprint: Fingerprint) {
+        let arrived_at = Instant::now();
+        let mut listed_at = self.records.burst_listed_at.lock().await;
+        if *listed_at > Some(arrived_at) || self.get_member(fingerprint).is_some() {
+            return;
+        }
+        OptionFuture::from(listed_at.map(|time| sleep_until(time + BURST_INTERVAL))).await;
+        *listed_at = Some(Instant::now());
+        // After a failure, the caller reads the record.
+        self.records.list_records().await.iter().for_each(|listing| self.add_members(listing));
+    }
+
+    /// Adds the other members whose record has a copy.
+    fn add_members(self: &Arc<Self>, Listing { write_times, copies }: &Listing) {
+        for (&fingerprint, (record, _)) in copies {
+            if write_times.contains_key(&fingerprint) && fingerprint != self.identity.fingerprint {
+                self.add_member(fingerprint, record.clone());
+            }
+        }
     }
 
     fn get_member(&self, fingerprint: Fingerprint) -> Option<Arc<Member>> {
@@ -174,6 +264,8 @@ impl PeerGroup {
     }
 
     pub(crate) async fn delete_own_record(&self) -> Result<()> {
-        self.records.store.delete(&[self.records.format_key(self.identity.fingerprint)]).await
+        let (records, fingerprint) = (&self.records, self.identity.fingerprint);
+        let copy_key = records.format_copy_key(fingerprint, &records.own_record);
+        records.store.delete(&[records.format_key(fingerprint), copy_key]).await
     }
 }

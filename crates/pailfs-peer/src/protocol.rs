@@ -3,6 +3,8 @@
 use hex::FromHex;
 
 const PROBE_PATH: &str = "/v1/probe";
+/// A release without notices ignores the query, and answers a probe.
+const NOTICE_PATH_PREFIX: &str = "/v1/probe?version=";
 const VALUE_PATH_PREFIX: &str = "/v1/chunks/";
 const COMPRESSED_PATH_SUFFIX: &str = ".zst";
 const PRELOAD_PATH_PREFIX: &str = "/v1/preload/";
@@ -22,10 +24,12 @@ pub enum Request {
     /// The reply is 200 without a body, once the member has downloaded its share of the values that
     /// are new in this version, or has failed to.
     Preload(u64),
+    /// The sender has seen this version in the bucket. The reply is 200 without a body.
+    Notice(u64),
 }
 
 impl Request {
-    /// Returns the path of the request.
+    /// Returns the path of the request, with its query.
     pub fn format_path(&self) -> String {
         match self {
             Self::Probe => PROBE_PATH.to_owned(),
@@ -34,6 +38,7 @@ impl Request {
                 Self::GetValue(*hash).format_path() + COMPRESSED_PATH_SUFFIX
             }
             Self::Preload(version) => format!("{PRELOAD_PATH_PREFIX}{version:016x}"),
+            Self::Notice(version) => format!("{NOTICE_PATH_PREFIX}{version:016x}"),
         }
     }
 
@@ -42,8 +47,12 @@ impl Request {
         if path == PROBE_PATH {
             return Some(Self::Probe);
         }
+        let parse_version = |text| FromHex::from_hex(text).ok().map(u64::from_be_bytes);
         if let Some(version) = path.strip_prefix(PRELOAD_PATH_PREFIX) {
-            return FromHex::from_hex(version).ok().map(u64::from_be_bytes).map(Self::Preload);
+            return parse_version(version).map(Self::Preload);
+        }
+        if let Some(version) = path.strip_prefix(NOTICE_PATH_PREFIX) {
+            return parse_version(version).map(Self::Notice);
         }
         let name = path.strip_prefix(VALUE_PATH_PREFIX)?;
         match name.strip_suffix(COMPRESSED_PATH_SUFFIX) {

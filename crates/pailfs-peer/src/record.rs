@@ -1,4 +1,7 @@
 //! A member's record in the bucket: the JSON object at `peers/GROUP/FINGERPRINT`.
+//!
+//! Only that object grants membership. A copy at `peers/GROUP.RECORD/FINGERPRINT` has the record in its
+//! key, so that a listing shows it.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -34,9 +37,9 @@ impl fmt::Display for GroupName {
 }
 
 impl GroupName {
-    /// Returns what the keys of the group's records start with.
+    /// Returns what the keys of the group's records and their copies start with.
     pub(crate) fn format_prefix(&self) -> String {
-        format!("peers/{self}/")
+        format!("peers/{self}")
     }
 }
 
@@ -56,6 +59,22 @@ impl MemberRecord {
     /// Returns the body of the object.
     pub fn encode(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("every record has a JSON encoding")
+    }
+
+    /// Returns the part of a key that holds the record.
+    pub(crate) fn format_name(&self) -> String {
+        hex::encode(format!("{} {} {}", self.address, self.is_owner, self.lifetime_seconds))
+    }
+
+    /// Returns the record of a result of [`Self::format_name`].
+    pub(crate) fn parse_name(name: &str) -> Option<Self> {
+        let text = String::from_utf8(hex::decode(name).ok()?).ok()?;
+        let mut fields = text.split(' ');
+        Some(Self {
+            address: fields.next()?.parse().ok()?,
+            is_owner: fields.next()?.parse().ok()?,
+            lifetime_seconds: fields.next()?.parse().ok()?,
+        })
     }
 
     /// Returns `None` if `body` is not a record.

@@ -105,10 +105,14 @@ impl PeerGroup {
         if !request.body().is_end_stream() {
             return create_refusal(StatusCode::PAYLOAD_TOO_LARGE);
         }
-        match Request::parse_path(request.uri().path()).filter(|_| request.method() == Method::GET)
-        {
+        let path = request.uri().path_and_query().map_or("", |path| path.as_str());
+        match Request::parse_path(path).filter(|_| request.method() == Method::GET) {
             None => create_refusal(StatusCode::BAD_REQUEST),
             Some(Request::Probe) => create_reply(StatusCode::OK, Bytes::new()),
+            Some(Request::Notice(version)) => {
+                self.record_notice(version);
+                create_reply(StatusCode::OK, Bytes::new())
+            }
             Some(Request::GetValue(hash)) => self.serve_value(hash, false).await,
             Some(Request::GetCompressedValue(hash)) => self.serve_value(hash, true).await,
             Some(Request::Preload(version)) => {

@@ -4,6 +4,7 @@
 //! object, so its download is one or two requests, and compaction does not change its owners.
 //! Write-ahead logs and file headers are not shared: every reader needs them as soon as they exist.
 
+mod notices;
 mod owner;
 mod share;
 mod source;
@@ -22,9 +23,9 @@ use share::Share;
 pub use share::ShareStatus;
 use source::Source;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{FileRecord, Namespace, Role};
+use crate::{FileRecord, Namespace, Role, SnapshotSet};
 
 const LONG_RUN_CHUNK_COUNT: u64 = 16;
 /// The first 8 GiB of a file have short runs. With few runs for each member, the shares differ so
@@ -121,10 +122,16 @@ impl SharedCache {
             .map(|snapshot| self.join_once(&snapshot));
         let cache = self.clone();
         self.volume.spawn_task(&self.shutdown, async move {
-            let mut share = Share::default();
+            let (mut share, mut notice_task) = (Share::default(), None);
             loop {
                 let role = get_role();
                 cache.owner.set_role(role.clone());
+                match (&role, cache.source.get()) {
+                    (Some(Role::Reader(snapshots)), Some(source)) => {
+                        notice_task.get_or_insert_with(|| cache.start_notices(source, snapshots));
+                    }
+                    _ => notice_task = None,
+                }
                 let has_more_work = match role.as_ref().map(find_current_snapshot) {
                     None => false,
                     Some(None) => return cache.leave_group().await,
@@ -139,6 +146,15 @@ impl SharedCache {
                 }
             }
         });
+    }
+
+    /// Exchanges notices until the result is dropped.
+    fn start_notices(&self, source: &Arc<Source>, snapshots: &Arc<SnapshotSet>) -> DropGuard {
+        let (source, snapshots, end) =
+            (source.clone(), snapshots.clone(), CancellationToken::new());
+        let task = async move { notices::exchange_notices(&source.group, &snapshots).await };
+        self.volume.spawn_task(&end, task);
+        end.drop_guard()
     }
 
     fn join_once(&self, snapshot: &Snapshot) -> &Source {
