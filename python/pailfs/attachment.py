@@ -20,6 +20,8 @@ _THREAD_SETTINGS = {"threads", "worker_threads"}
 # DuckDB's own ratio and limit. It applies them to the machine's cores, whatever `threads` is.
 _ASYNC_THREADS_PER_THREAD = 4
 _MAX_ASYNC_THREAD_COUNT = 256
+# The daemon prefetches a scan's blocks, so more gain nothing. See journal/many-volumes.md.
+_READER_ASYNC_THREAD_COUNT = 8
 
 
 def create_root(options: Options) -> duckdb.DuckDBPyConnection:
@@ -30,6 +32,8 @@ def create_root(options: Options) -> duckdb.DuckDBPyConnection:
         with suppress(ValueError):
             thread_count = _ASYNC_THREADS_PER_THREAD * int(str(config[name]))
             config.setdefault("async_threads", max(0, min(thread_count, _MAX_ASYNC_THREAD_COUNT)))
+    if not options.attach_options.get("writer"):
+        config.setdefault("async_threads", _READER_ASYNC_THREAD_COUNT)
     root = connect_with_extension(options.extension_path, config)
     # The volume would otherwise become this connection's default, which it cannot detach.
     root.execute("USE memory")

@@ -122,6 +122,10 @@ def test_async_threads_follow_threads(open_writer, open_reader, config, expected
         assert result.fetchall() == [(expected_count,)]
 
 
+def test_reader_has_few_async_threads(writer, open_reader):
+    assert open_reader().execute("SELECT current_setting('async_threads')").fetchall() == [(8,)]
+
+
 def test_config_can_have_a_setting_of_the_extension(open_writer, open_reader):
     config = {"PAILFS_max_wal_size": "1GB", "lock_configuration": True}
     for connection in (open_writer(config=config).cursor(), open_reader(config=config)):
