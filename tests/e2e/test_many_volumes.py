@@ -3,6 +3,7 @@
 import json
 import shlex
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.parse import urlencode
@@ -217,6 +218,29 @@ def test_volume_of_a_dead_client_is_closed(store, writers, start_python, open_re
     process.kill()
     wait_until(lambda: count_leases() == 1)
     assert reader.execute("FROM items").fetchall() == [("a",)]
+
+
+def test_closed_volumes_leave_no_descriptor(writers, readers):
+    def count_volume_descriptors():
+        # The connections to the store stay in the daemon's pool.
+        table = Path("/proc/net/unix").read_text(errors="replace")
+        inodes = {f"socket:[{line.split()[6]}]" for line in table.splitlines() if "@" in line}
+        return sum(target in inodes or "pidfd" in target for target in list_descriptor_targets(pid))
+
+    readers.attach_volume("a")
+    [pid] = readers.list_daemon_pids("a")
+    for _ in range(20):
+        readers.attach_volume("b")
+        readers.check_volume("b")
+        readers.execute("DETACH b")
+    # Two listeners, and the process and at most five connections of one session.
+    wait_until(lambda: 2 <= count_volume_descriptors() <= 9)
+
+
+def list_descriptor_targets(pid):
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            yield str(path.readlink())
 
 
 def test_replaced_volume_opens_beside_its_old_reader(store, writers, readers):

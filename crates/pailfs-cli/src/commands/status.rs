@@ -15,7 +15,7 @@ use crate::connection::{connect_backend, create_volume, parse_url};
 use crate::local_path::resolve_path;
 use crate::mount_table::list_own_mountpoints;
 use crate::output::{format_json, print_text};
-use crate::socket_table::list_own_sockets;
+use crate::socket_table::{DAEMON_ID_SEPARATOR, list_own_sockets};
 use crate::status::{BucketStatus, MountStatus, write_row};
 
 /// A mount answers from memory, so one that takes longer is paused.
@@ -56,8 +56,16 @@ async fn print_all_mounts(as_json: bool) -> Result<()> {
         let name = mountpoint.to_string_lossy().into_owned();
         results.push(("mountpoint", name, read_mount_status(&mountpoint).await));
     }
+    // A paused daemon costs one timeout, however many volumes it has.
+    let mut daemon_failures = BTreeMap::new();
     for name in list_own_sockets()? {
-        match request_status(&name, MOUNT_TIMEOUT) {
+        let daemon_id = name.rsplit(DAEMON_ID_SEPARATOR).next().unwrap_or_default().to_owned();
+        let failure = daemon_failures.get(&daemon_id).cloned();
+        let result = failure.map_or_else(|| request_status(&name, MOUNT_TIMEOUT), Err);
+        if let Err(error @ pailfs_client::Error { kind: ErrorKind::DaemonFailed, .. }) = &result {
+            daemon_failures.insert(daemon_id, error.clone());
+        }
+        match result {
             // The daemon has exited since the listing.
             Err(error) if error.kind == ErrorKind::Disconnected => {}
             result => results.push(("socket", format!("@{name}"), parse_daemon_status(result))),

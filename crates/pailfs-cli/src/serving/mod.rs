@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::Result;
 use pailfs_engine::Options;
 use pailfs_socket::{OpeningClient, accept_connection};
-use pailfs_store::{StoreConnection, VolumeUrl};
+use pailfs_store::{Platform, StoreConnection, SystemPlatform, VolumeUrl};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::runtime::Handle;
@@ -35,6 +35,8 @@ use crate::{metrics, runtime};
 const CLIENT_EXIT_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Daemon {
+    /// Random. The names of the volumes' sockets end with it.
+    id: u32,
     token: String,
     connection: StoreConnection,
     options: Options,
@@ -92,6 +94,7 @@ impl Daemon {
         // This fails if the starting client was interrupted or killed.
         local.report_ready()?;
         Ok(Arc::new(Self {
+            id: SystemPlatform::default().generate_random() as u32,
             token,
             connection,
             options,

@@ -19,6 +19,7 @@ use super::{CLIENT_EXIT_WAIT, Daemon};
 use crate::cache_directory::compute_partition;
 use crate::connection::{create_store, describe_process};
 use crate::output::format_json;
+use crate::socket_table::DAEMON_ID_SEPARATOR;
 use crate::standby::classify_failed_takeover;
 use crate::start_mode::StartMode;
 use crate::startup::open_writer;
@@ -104,10 +105,11 @@ impl Daemon {
             .iter()
             .for_each(|error| volume.record_outcome("listen", &Err::<(), _>(error)));
         // The descriptor is acquired before the lease, whose release a failure would skip.
-        let address = DaemonAddress::generate()?;
+        let mut address = DaemonAddress::generate()?;
+        address.name += &format!("{DAEMON_ID_SEPARATOR}{:08x}", self.id);
         let listener = bind_socket(&address.name).context("cannot listen on an abstract socket")?;
-        let is_refused =
-            || matches!(plan.access, Access::Proven(_)) && volume.get_store().is_read_rejected();
+        let (store, is_proven) = (volume.get_store(), matches!(plan.access, Access::Proven(_)));
+        let is_refused = || is_proven && store.is_read_rejected() && !store.has_answered();
         let wait_for_refusal = async {
             while !is_refused() {
                 sleep(REJECTION_CHECK_INTERVAL).await;
