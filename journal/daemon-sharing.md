@@ -1,5 +1,7 @@
 # Which processes share a daemon
 
+[Many volumes](many-volumes.md) extends these rules to the volumes of a bucket, and to writers.
+
 ## Problem
 
 A daemon's address hashed the `AWS_*` variables and `HOME`. Two containers with different `~/.aws` files at equal paths got one

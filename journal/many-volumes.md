@@ -1,0 +1,54 @@
+# Many volumes in one daemon
+
+## Problem
+
+Each volume had a daemon. For 200 volumes, readers needed 201 processes and 2,200 threads, and writers took 340 s to open and 544 s to close in one
+DuckDB instance. Each daemon's disk cache scanned all its neighbors every second, so the idle CPU time grew with the square of their number.
+
+## Decisions
+
+The rejected options were judged by reasoning, and were not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How a session names its volume | Each open volume has a socket, and the daemon one more for opens. The session protocol and `pailfs status @SOCKET` are unchanged | A volume field in `Hello`: one descriptor fewer for each volume, but a new syntax for the status |
+| Which writers share | Those of one process, and never two of one URL | All of a machine: a daemon is in its starter's control group, so stopping one service would end the writers of another, and a standby would die with its predecessor |
+| Who chooses a successor's daemon | The client, from its own list of writers | A refusal by the daemon: a paused one refuses only by a timeout of 10 s |
+| The proof of access | `pailfs serve` reads the manifest with its own keys. With static keys, a process's later opens send a request only, and the daemon's read is the proof. The client first compares the environment and the content of the AWS and resolver files | The same for roles, for a limited time: a process that can no longer assume its role would keep access |
+| Store health, throttling and request limits | One set for each volume, over shared connections and keys. S3 throttles by prefix | One set for the daemon: one tenant's 403 or 503 would make the store unreachable for all, or lower everyone's rate |
+| Memory for transfers | A volume may use the whole budget. Others then still get their equal share, within a further quarter, and always one request | One queue: a stalled volume holds the whole buffer until its timeouts. Fixed shares: a thousandth of the buffer for one large scan |
+| Disk cache entries | One cache. Each record has a 64-bit partition, from SHA-256 of the URL, so a record has 24 bytes instead of 16 | A tag inside the 64-bit key hash: 10,000 volumes collide in 20 bits, and 2 TB of chunks in the remaining 44. Ownership in memory only: nothing would sweep an earlier process's dead chunks |
+| Fair eviction | The clock skips an open volume that has at most its equal share of half the cache | Protecting closed volumes too: a thousand former tenants would keep almost all of it |
+| A panic | The hook ends the volume's task group before the stack unwinds. An ended group sends no request and no reply | Catching it in the task alone: a sync could publish the completed part of a write. Waiting in the hook for the group's other tasks: one can need a lock that the panicking thread holds |
+| The bucket's probe | A success serves the daemon's volumes for an hour. Others wait at most 3 s for a running probe | Sharing failures, or the flag for ETag quotes: one volume's refusal would reset it for all |
+
+The cache's subdirectory is named after the daemon's first volume, so a daemon with one volume still adopts the cache of a mount or of another role.
+One with several volumes leaves a marker, by which its successor finds the directory whichever volume it starts with.
+
+## In the host process
+
+- One lock serialized all attaches of writers in an instance. It is now one for each name and one for each URL.
+- Each open and close of a writer searched `/proc/self/fd` several times for the log of the process's writers, and parsed all of it, under one lock. The
+  descriptor and the records are now kept. An open still sends one entry for each unclosed writer of its process, which is quadratic with a small constant.
+- DuckDB starts four `async_threads` for each core. The daemon prefetches a scan, so they gain nothing. Seconds for a cold query, in three alternating runs at a load average of 70:
+
+| `async_threads` | 0 | 8 (chosen for `open_reader`) | 16 | 128 |
+|---|---|---|---|---|
+| Two columns of 16 million rows | 0.66-0.73 | 0.56-0.71 | 0.65-0.87 | 0.71-0.82 |
+| A filtered scan | 0.40-0.51 | 0.43-0.57 | 0.47-0.51 | 0.44-0.59 |
+| A range of 3 million rows | 0.24-0.28 | 0.24-0.26 | 0.23-0.25 | 0.26-0.27 |
+
+A writer keeps DuckDB's default, because it can load remote files that no daemon prefetches.
+
+## Measurements
+
+`scripts/benchmark many-databases` opened 1,000 new writers from 32 threads in 27.5 s, and their readers in 10.3 s, with two daemons.
+
+After 720 opens and closes of a writer and of a reader, with `--memory-limit=16MiB`, both daemons had grown by at most 2 MiB, and had no further descriptor.
+At the default limit they first grew by 270 KB for each cycle, which looked like a leak. It was the chunk cache, in which a closed volume's entries stay until they are evicted.
+
+## Not done
+
+- The caches in memory have no shares. They resist scans, but a busy volume can displace a quiet one, which then reads from disk.
+- There is no limit on the requests of all volumes together, apart from the bytes of their transfers.
+- A daemon with peers still serves one volume. One port for all would need a proof of access for each volume on a shared connection.
