@@ -13,6 +13,7 @@ use percent_encoding::percent_decode_str;
 use crate::MemoryBudget;
 
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const DEFAULT_DORMANCY_TIMEOUT: Duration = Duration::from_secs(60);
 /// One replica serves requests while another advances.
 const MIN_REPLICAS: usize = 2;
 const NO_LEASE_ARGUMENT: &str = "--no-lease";
@@ -30,6 +31,8 @@ pub struct AttachOptions {
     pub max_staleness: Duration,
     /// A reader stops advancing after this long without a transaction.
     pub idle_timeout: Duration,
+    /// An idle reader closes its replicas after this long without a transaction.
+    pub dormancy_timeout: Duration,
     /// Overrides the limit that follows from `memory_limit`.
     pub max_replicas: Option<usize>,
     /// Whether to name the database after its file, and make it every connection's default.
@@ -120,7 +123,7 @@ pub fn find_default_cache_directory(environment: &BTreeMap<OsString, OsString>) 
 
 impl AttachOptions {
     /// The names of the query parameters, which are also accepted as options of `ATTACH`.
-    pub const NAMES: [&str; 17] = [
+    pub const NAMES: [&str; 18] = [
         "writer",
         "takeover",
         "if_active",
@@ -131,6 +134,7 @@ impl AttachOptions {
         "cache_directory",
         "max_staleness",
         "idle_timeout",
+        "dormancy_timeout",
         "max_replicas",
         "mount_options",
         "url",
@@ -165,6 +169,7 @@ impl AttachOptions {
             cache_directory: PathBuf::new(),
             max_staleness: Duration::MAX,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
+            dormancy_timeout: DEFAULT_DORMANCY_TIMEOUT,
             max_replicas: None,
             is_main_database: false,
             is_takeover: false,
@@ -213,6 +218,11 @@ impl AttachOptions {
             "database" => self.database = Some(value),
             "max_staleness" => self.max_staleness = parse_seconds_or_duration(name, &value)?,
             "idle_timeout" => self.idle_timeout = parse_seconds_or_duration(name, &value)?,
+            "dormancy_timeout" => {
+                self.dormancy_timeout = parse_seconds_or_duration(name, &value)?;
+                let milliseconds = self.dormancy_timeout.as_millis().clamp(1, i64::MAX as u128);
+                self.command.arguments.push(format!("--dormancy-timeout={milliseconds}ms").into());
+            }
             "max_replicas" => match value.trim().parse() {
                 Ok(count @ MIN_REPLICAS..) => self.max_replicas = Some(count),
                 _ => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use pailfs_disk_cache::{DiskCache, KeySet};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::cache::wait_unless_slow;
 use crate::format::ContentHash;
@@ -88,7 +88,7 @@ impl Volume {
         let Some(disk) = self.cache.get_disk() else { return };
         let (mut swept_inputs, mut swept_at) = (SweepInputs::default(), self.get_time());
         loop {
-            sleep(CHECK_INTERVAL).await;
+            self.sleep_interval(CHECK_INTERVAL, MIN_SWEEP_INTERVAL).await;
             let Some((inputs, index_entry_count)) = self.get_sweep_inputs() else { continue };
             let entry_count = index_entry_count + (disk.count_keys() + inputs.staged_count) as u64;
             let insert_threshold = MIN_INSERT_COUNT.max(entry_count / ENTRIES_PER_INSERT);

@@ -75,15 +75,18 @@ pub(crate) struct Protection {
     has_outdated_settings: bool,
 }
 
+/// Whether the object of `record` is part of one of `versions`.
+pub(crate) fn is_referenced(record: &ObjectRecord, versions: &BTreeSet<Version>) -> bool {
+    let first_version = versions.range(record.added..).next();
+    first_version.is_some_and(|&version| record.retired.is_none_or(|retired| version < retired))
+}
+
 impl Protection {
     pub fn allows_deletion(&self, record: &ObjectRecord) -> bool {
         record.retired.is_some_and(|retired| {
-            let is_referenced = |versions: &BTreeSet<Version>| {
-                versions.range(record.added..).next().is_some_and(|&version| version < retired)
-            };
             retired <= self.oldest_version
-                && !is_referenced(&self.named_versions)
-                && !is_referenced(&self.history.thinned_versions)
+                && !is_referenced(record, &self.named_versions)
+                && !is_referenced(record, &self.history.thinned_versions)
         })
     }
 

@@ -189,6 +189,22 @@ impl Lease {
         Ok(())
     }
 
+    /// Ends and deletes the lease of a dormant volume, once it lacks the whole lease duration. The
+    /// next [`Lease::acquire`] takes a new id, so it need not wait for the DELETE.
+    pub async fn release_if_dormant(&self) {
+        let end_term = || {
+            let _no_write = self.last_etag.try_lock().ok()?;
+            let term = self.current.lock().take_if(|term| !term.has_full_duration())?;
+            term.limit_end(Duration::ZERO);
+            self.volume.known_leases.lock().own = None;
+            term.id
+        };
+        if let Some(id) = self.volume.run_if_dormant(end_term).flatten() {
+            // A lease that remains expires.
+            drop(self.volume.store.delete(&[format_lease_key(id)]).await);
+        }
+    }
+
     /// Deletes the lease, whose renewals must have been cancelled. If that fails, it expires.
     pub async fn release(&self) {
         if self.get_valid_term().is_none() {

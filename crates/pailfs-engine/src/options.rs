@@ -26,6 +26,8 @@ pub struct Options {
     pub maintenance_interval: Duration,
     /// The interval at which an active reader polls the manifest.
     pub poll_interval: Duration,
+    /// How long after its last use a volume becomes dormant, and stops or slows its requests.
+    pub dormancy_timeout: Duration,
     /// The size at which a log object is sealed and uploaded.
     pub log_object_bytes: u64,
     /// How many bytes of log objects a manifest may carry inline.
@@ -57,6 +59,7 @@ impl Default for Options {
             has_reader_lease: true,
             maintenance_interval: Duration::from_secs(60),
             poll_interval: Duration::from_secs(1),
+            dormancy_timeout: Duration::MAX,
             log_object_bytes: 8 << 20,
             max_inline_bytes: 1 << 20,
             max_inline_entries: 256,
@@ -112,6 +115,12 @@ impl Options {
 
     pub(crate) fn get_lease_renewal_interval(&self) -> Duration {
         self.lease_duration / 30
+    }
+
+    /// The interval of a dormant writer's maintenance once no retired object is left but those of
+    /// the history: 2 hours by default.
+    pub fn get_dormant_round_interval(&self) -> Duration {
+        self.maintenance_interval * 120
     }
 
     /// How long a holder relies on a lease after sending a renewal, and keeps a superseded

@@ -1,5 +1,7 @@
 //! What all users of a volume in one process share: the store, its part of the caches, and the settings.
 
+mod dormancy;
+
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -12,6 +14,7 @@ use pailfs_store::{
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use self::dormancy::Dormancy;
 use crate::cache::ChunkCache;
 use crate::fetch::Downloads;
 use crate::format::{
@@ -38,6 +41,7 @@ pub struct Volume {
     pub(crate) table_preload: tokio::sync::Mutex<()>,
     pub(crate) downloads: Downloads,
     sync_latency: LatencyHistogram,
+    dormancy: Dormancy,
     pub(crate) peer_source: OnceLock<Arc<dyn PeerSource>>,
     /// Each read that waits for a download holds a clone.
     pub(crate) waiting_reads: Arc<()>,
@@ -84,6 +88,7 @@ impl Volume {
             table_preload: tokio::sync::Mutex::default(),
             sync_latency: LatencyHistogram::default(),
             downloads: Downloads::new(&resources.downloads),
+            dormancy: Dormancy::new(store.get_platform().get_time()),
             peer_source: OnceLock::new(),
             waiting_reads: Arc::default(),
             task_errors: Mutex::default(),

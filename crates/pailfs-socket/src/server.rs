@@ -153,6 +153,7 @@ impl Server {
     }
 
     pub(crate) fn get_directory(&self) -> Result<Arc<WritableDirectory>> {
+        self.config.volume.record_use();
         match self.get_role() {
             Some(Role::Writer(directory)) => Ok(directory),
             Some(Role::Reader(_)) => Err(describe_invalid_request("the daemon is not the writer")),

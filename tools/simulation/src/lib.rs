@@ -28,4 +28,4 @@ pub use scenario::run_simulation;
 pub use script::{Step, run_script};
 pub use seeds::{Summary, run_seeds};
 pub use session::{ConcurrentSync, Operation};
-pub use world::{Coverage, Report};
+pub use world::{Coverage, FIRST_DORMANCY_SEED, Report};

@@ -123,6 +123,11 @@ async fn wait_for_convergence(world: &World, release_delay: Duration, includes_p
     let sweep_round_count = 3 * world.bucket.lock().objects.len() / world.settings.max_page_size;
     let round_count = MAX_ROUND_COUNT + IDLE_ROUND_COUNT + sweep_round_count as u32;
     let deadline = world.get_time() + release_delay + (interval + MAX_ROUND_DURATION) * round_count;
+    // A dormant writer deletes restore points, probes and late orphans in its rare rounds.
+    let options = &world.settings.options;
+    let dormant_round_count =
+        if options.dormancy_timeout < Duration::MAX { round_count } else { 0 };
+    let deadline = deadline + options.get_dormant_round_interval() * dormant_round_count;
     let (mut version, mut idle_round_count) = (None, 0);
     loop {
         sleep(interval).await;

@@ -16,6 +16,9 @@ use crate::network::{Connection, Fault};
 use crate::random::Random;
 use crate::scheduler::Scheduler;
 
+/// From this seed on, unused volumes become dormant.
+pub const FIRST_DORMANCY_SEED: u64 = 1 << 32;
+
 /// The number of versions that some writers skip at their takeover.
 pub(crate) const VERSION_OFFSET: u64 = 1000;
 
@@ -101,7 +104,11 @@ impl World {
         create_main: impl FnOnce(Arc<Self>) -> F,
     ) -> Report {
         Scheduler::run_main(seed, async |scheduler| {
-            let settings = Settings::generate(&scheduler.random);
+            let mut settings = Settings::generate(&scheduler.random);
+            if seed >= FIRST_DORMANCY_SEED {
+                settings.options.dormancy_timeout =
+                    Duration::from_secs(scheduler.random.choose_value(&[2, 3, 6]));
+            }
             let clock_offset = scheduler.random.generate_duration(Duration::from_secs(1 << 30));
             let accepts_missing_key = seed % 3 == 2;
             if prints_trace {

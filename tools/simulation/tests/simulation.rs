@@ -1,6 +1,6 @@
 //! The quick set of seeds, and the seeds that have failed in the past.
 
-use pailfs_simulation::{run_late_restore_point, run_seeds, run_simulation};
+use pailfs_simulation::{FIRST_DORMANCY_SEED, run_late_restore_point, run_seeds, run_simulation};
 
 const QUICK_SEED_COUNT: u64 = 600;
 
@@ -73,6 +73,15 @@ fn quick_seeds_pass_and_reach_every_code_path() {
     assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
     for event in REQUIRED_EVENTS {
         assert!(summary.coverage.contains_key(*event), "no seed reached {event:?}");
+    }
+}
+
+#[test]
+fn seeds_with_dormancy_pass() {
+    let summary = run_seeds(FIRST_DORMANCY_SEED..FIRST_DORMANCY_SEED + 200, 4, 1);
+    assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
+    for event in ["wake with a lease", "wake without a lease", "failover after a death"] {
+        assert!(summary.coverage.contains_key(event), "no seed reached {event:?}");
     }
 }
 

@@ -100,7 +100,7 @@ fn parse_daemon_duration(text: &str) -> Result<Duration> {
     duration.ok_or_else(|| anyhow!("expected a duration such as 90s or 5m, from 100ms to 24h"))
 }
 
-fn parse_age(text: &str) -> Result<Duration> {
+pub(super) fn parse_age(text: &str) -> Result<Duration> {
     let age = parse_duration(text).filter(|age| !age.is_zero());
     age.ok_or_else(|| anyhow!("expected a duration above 0, such as 90s or 26h"))
 }

@@ -9,6 +9,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::absolute;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Command, FromArgMatches};
@@ -20,7 +21,7 @@ use pailfs_store::{VolumeUrl, list_configuration_files};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixListener;
 
-use super::daemon_arguments::DaemonArguments;
+use super::daemon_arguments::{DaemonArguments, parse_age};
 use crate::connection::{create_volume, parse_url};
 use crate::election::{Election, elect_daemon, list_shared_addresses};
 use crate::serving::{Daemon, convert_open_error, read_stored_volume};
@@ -49,6 +50,9 @@ pub struct Arguments {
     /// Refuse an attach while the daemon has this many open volumes
     #[arg(long, value_name = "COUNT", default_value = "16384")]
     pub max_volumes: std::num::NonZeroUsize,
+    /// Stop the polls of a volume that no client has used for this long, unless there are peers
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_age)]
+    dormancy_timeout: Duration,
     /// Replace a daemon that has exited
     #[arg(long, hide = true)]
     restart: bool,
@@ -153,7 +157,11 @@ async fn find_or_start_daemon(
     client: &UnixStream,
 ) -> Result<(ElectedDaemon, Option<(Arc<Daemon>, UnixListener)>)> {
     let mode = arguments.get_start_mode();
-    let (url, options) = (parse_url(&arguments.url)?, arguments.daemon.build_options()?);
+    let (url, mut options) = (parse_url(&arguments.url)?, arguments.daemon.build_options()?);
+    // Peers read this daemon's share, whatever its own clients do.
+    if !arguments.daemon.peers.is_enabled() {
+        options.dormancy_timeout = arguments.dormancy_timeout;
+    }
     reject_unused_options(&arguments.daemon)?;
     // The files are read first, so that the client notices a change during this command.
     let files = FileDigest::new(list_configuration_files());

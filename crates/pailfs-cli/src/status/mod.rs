@@ -80,7 +80,10 @@ pub struct MountStatus {
     #[serde(skip)]
     pub is_healthy: bool,
     pub fenced_by_epoch: Option<Epoch>,
-    /// `None` for a writer.
+    /// Whether the volume is unused, and has stopped or slowed its periodic requests.
+    #[serde(default)]
+    pub dormant: bool,
+    /// `None` for a writer, and for a dormant reader, whose next request waits for a poll.
     pub staleness_seconds: Option<f64>,
     /// The time until a reader's lease ends, unless it is renewed.
     pub lease_remaining_seconds: Option<f64>,
@@ -179,11 +182,14 @@ impl MountStatus {
             }
         };
         let store = volume.get_store();
-        let freshness = snapshots.map(|snapshots| snapshots.get_freshness());
+        let dormant = volume.is_dormant();
+        let active_snapshots = snapshots.filter(|_| !dormant);
+        let freshness = active_snapshots.map(|snapshots| snapshots.get_freshness());
         let staleness_seconds =
             freshness.as_ref().and_then(|f| f.staleness_seconds.values().next_back().copied());
         let oldest_open = snapshots.and_then(|snapshots| snapshots.find_oldest_open_snapshot());
-        let lease_error = snapshots.and_then(|snapshots| snapshots.get_reader().get_lease_error());
+        let lease_error =
+            active_snapshots.and_then(|snapshots| snapshots.get_reader().get_lease_error());
         let degradation = (lease_error.as_ref().map(ToString::to_string))
             .or_else(|| find_task_failure(volume, pailfs_fuse::RECOVERY_TASK_NAME))
             .or_else(|| find_task_failure(volume, pailfs_fuse::REFUSAL_TASK_NAME))
@@ -218,6 +224,7 @@ impl MountStatus {
             error: message,
             is_healthy: state == MountState::Ok,
             fenced_by_epoch: error.as_ref().and_then(find_fencing_epoch),
+            dormant,
             staleness_seconds,
             lease_remaining_seconds: freshness.and_then(|f| f.lease_remaining_seconds),
             oldest_open_snapshot_age_seconds: oldest_open.map(|open| open.age.as_secs_f64()),

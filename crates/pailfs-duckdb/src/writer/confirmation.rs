@@ -3,6 +3,7 @@
 //!
 //! The deadline is kept in this process, on a clock that counts suspension, so it also passes while
 //! the daemon or the whole machine is paused. A thread renews it, so a statement only reads it.
+//! That thread ends while the writer is unused, which lets the daemon's volume become dormant.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -10,35 +11,62 @@ use std::time::Duration;
 
 use pailfs_client::protocol::Request;
 use pailfs_client::{Error, ErrorKind, Result, Session, read_clock};
+use parking_lot::Mutex;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The thread ends after this many renewals without a statement.
+const IDLE_RENEWAL_COUNT: u32 = 5;
 
 pub(super) struct Confirmation {
     session: Arc<Session>,
     /// The [`read_clock`] time at which the last confirmation expires.
     deadline_milliseconds: AtomicU64,
+    /// The renewals that the thread has left. `None` if no thread runs.
+    remaining_renewals: Mutex<Option<u32>>,
 }
 
 impl Confirmation {
     /// Returns a confirmation that has expired.
     pub fn new(session: Arc<Session>) -> Arc<Self> {
-        Arc::new(Self { session, deadline_milliseconds: AtomicU64::new(0) })
+        Arc::new(Self {
+            session,
+            deadline_milliseconds: AtomicU64::new(0),
+            remaining_renewals: Mutex::default(),
+        })
     }
 
-    /// Starts the thread, which ends with this value or with the writer's failure.
+    /// Gets the first confirmation, and starts the thread.
     pub fn start_renewals(self: &Arc<Self>) -> Result<()> {
         self.renew_deadline(false)?;
-        let confirmation = Arc::downgrade(self);
-        let thread = std::thread::Builder::new().name("pailfs-writer".into());
-        thread.spawn(move || renew_periodically(&confirmation)).map(drop).map_err(|error| {
-            Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
-        })
+        self.continue_renewals()
+    }
+
+    /// Starts the thread if none runs. It also ends with this value, or with the writer's failure.
+    fn continue_renewals(self: &Arc<Self>) -> Result<()> {
+        let mut remaining_renewals = self.remaining_renewals.lock();
+        if remaining_renewals.is_none() {
+            let confirmation = Arc::downgrade(self);
+            let thread = std::thread::Builder::new().name("pailfs-writer".into());
+            thread.spawn(move || renew_periodically(&confirmation)).map_err(|error| {
+                Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
+            })?;
+        }
+        *remaining_renewals = Some(IDLE_RENEWAL_COUNT);
+        Ok(())
+    }
+
+    /// Returns whether the thread continues.
+    fn count_renewal(&self) -> bool {
+        let mut remaining_renewals = self.remaining_renewals.lock();
+        *remaining_renewals = remaining_renewals.and_then(|count| count.checked_sub(1));
+        remaining_renewals.is_some()
     }
 
     /// Succeeds only if no newer writer had opened 15 s before this call. After the deadline, waits
     /// for the daemon to confirm the epoch.
-    pub fn wait_until_valid(&self) -> Result<()> {
+    pub fn wait_until_valid(self: &Arc<Self>) -> Result<()> {
         self.session.check_failure()?;
+        self.continue_renewals()?;
         if read_clock() < Duration::from_millis(self.deadline_milliseconds.load(SeqCst)) {
             return Ok(());
         }
@@ -58,8 +86,9 @@ fn renew_periodically(confirmation: &Weak<Confirmation>) {
     loop {
         std::thread::sleep(RENEWAL_INTERVAL);
         let Some(confirmation) = confirmation.upgrade() else { return };
-        if confirmation.renew_deadline(false).is_err()
-            && confirmation.session.check_failure().is_err()
+        if !confirmation.count_renewal()
+            || confirmation.renew_deadline(false).is_err()
+                && confirmation.session.check_failure().is_err()
         {
             return;
         }

@@ -74,6 +74,9 @@ pub struct Heartbeat {
     /// The last manifest of a sender that has closed. Earlier releases store none.
     #[prost(message, optional, tag = "5")]
     pub last_manifest: Option<OwnerRecord>,
+    /// Above 0 if the sender is dormant: the interval at which it then looks for a request.
+    #[prost(uint64, tag = "6")]
+    pub dormant_poll_milliseconds: u64,
 }
 
 impl TaggedRecord for Heartbeat {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use futures::future::join;
 
 use super::{Maintenance, RoundState};
-use crate::collector::{Protection, RoundBasis};
+use crate::collector::{Protection, RoundBasis, is_referenced};
 use crate::format::{Manifest, ObjectId, PreviousMinAge};
 use crate::lease_expiry::LeaseExpiry;
 use crate::writer::Edit;
@@ -33,7 +33,7 @@ impl Maintenance {
             round.pass_page_count.map_or(usize::MAX, |count| count.div_ceil(ROUNDS_PER_PASS));
         let max_clean_pages = MAX_CLEAN_PAGES.max(if is_periodic { pass_share } else { 0 });
         // The sweep waits for these reads too, because they show a rollback of the manifest.
-        let (retired, protection) = self.find_deletable(store_time).await?;
+        let (retired, protection) = self.find_deletable(round, store_time).await?;
         let delete_retired = self.delete_retired(retired, &protection);
         let (collected, swept) = join(
             delete_retired,
@@ -44,7 +44,11 @@ impl Maintenance {
     }
 
     /// Returns the retired objects that nothing protects.
-    async fn find_deletable(&self, store_time: SystemTime) -> Result<(Vec<ObjectId>, Protection)> {
+    async fn find_deletable(
+        &self,
+        round: &mut RoundState,
+        store_time: SystemTime,
+    ) -> Result<(Vec<ObjectId>, Protection)> {
         let (state, volume) = (&self.state, &self.state.volume);
         let (retired, origin, version) = {
             let mut liveness = self.liveness.lock().await;
@@ -71,6 +75,8 @@ impl Maintenance {
             Error::RolledBack { .. } => state.fail(error),
             _ => error,
         })?;
+        let kept_versions = &protection.history.kept_versions;
+        round.has_garbage = retired.iter().any(|(_, record)| !is_referenced(record, kept_versions));
         let deletable = retired.iter().filter(|(_, record)| protection.allows_deletion(record));
         Ok((deletable.map(|(object_id, _)| *object_id).collect(), protection))
     }

@@ -60,6 +60,14 @@ struct RoundState {
     /// The pages that the sweep has listed in this pass over the volume, and in the last whole one.
     swept_page_count: usize,
     pass_page_count: Option<usize>,
+    /// Whether the last round has found a retired object that no kept restore point protects.
+    has_garbage: bool,
+}
+
+impl RoundState {
+    fn has_remaining_work(&self) -> bool {
+        self.has_garbage || self.sweep_cursor.is_some()
+    }
 }
 
 impl Maintenance {
@@ -90,9 +98,16 @@ impl Maintenance {
         sleep(self.get_flush_delay()).await;
         loop {
             let next_round = sleep(interval);
+            let get_version = || self.state.get_snapshot().get_manifest().version;
+            let version = get_version();
             // The round records its own errors.
-            drop(self.run_round(self.get_flush_delay()).await);
+            let has_succeeded = self.run_round(self.get_flush_delay()).await.is_ok();
+            let is_complete = has_succeeded && !self.round.lock().await.has_remaining_work();
             next_round.await;
+            if is_complete && version == get_version() {
+                let volume = &self.state.volume;
+                volume.wait_while_dormant(volume.options.get_dormant_round_interval()).await;
+            }
         }
     }
 

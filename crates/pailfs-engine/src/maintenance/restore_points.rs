@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join;
 use pailfs_store::{Condition, Priority, PutOutcome, StoreError};
-use tokio::time::sleep;
 
 use super::Maintenance;
 use crate::format::{Envelope, Manifest};
@@ -42,7 +41,8 @@ impl Maintenance {
                 drop(self.store_restore_point().await);
                 check_count = 0;
             }
-            sleep(check_interval).await;
+            let volume = &self.state.volume;
+            volume.sleep_interval(check_interval, volume.options.maintenance_interval).await;
             check_count += 1;
             idle_check_count = match get_sync_version() == sync_version {
                 true => CHECKS_UNTIL_IDLE.min(idle_check_count + 1),

@@ -227,11 +227,26 @@ impl Reader {
     /// Keeps the reader polling at its full rate. Returns whether it was idle.
     pub fn record_activity(&self) -> bool {
         let was_idle = self.0.is_idle();
+        self.0.volume.record_use();
         self.0.state.lock().last_activity_at = self.0.volume.get_time();
         if was_idle {
             self.0.start_poll(self.0.volume.options.poll_interval);
         }
         was_idle
+    }
+
+    /// Stops the polls and renewals until the next use, if dormancy is due. No snapshot may be in
+    /// use. A reader whose polls or renewals fail continues, so that its status shows their recovery.
+    pub fn enter_dormancy_if_due(&self) {
+        let state = self.0.state.lock();
+        let is_healthy = state.running_count == 0
+            && state.store_error.is_none()
+            && state.manifest_error.is_none()
+            && state.renewal_failure.is_none();
+        drop(state);
+        if is_healthy && self.0.stored_version.is_none() && self.get_head().has_full_lease() {
+            self.0.volume.enter_dormancy();
+        }
     }
 
     /// Whether no client has asked for the head recently.
@@ -254,6 +269,7 @@ impl Reader {
         evidence: OutageEvidence,
     ) -> Result<Head> {
         let Poller { volume, .. } = &*self.0;
+        volume.record_use();
         let arrived_at = volume.get_time();
         let required_at = arrived_at.saturating_sub(max_staleness);
         let mut heads = self.subscribe();

@@ -84,6 +84,11 @@ impl Poller {
         let interval = self.volume.options.poll_interval;
         for tick in 1_u64.. {
             sleep(interval).await;
+            while self.volume.is_dormant() {
+                self.lease.release_if_dormant().await;
+                let check_interval = self.volume.options.get_lease_renewal_interval();
+                self.volume.wait_while_dormant(check_interval).await;
+            }
             // A renewal follows a poll, and a short lease would end between two idle polls.
             let is_due = tick % u64::from(INTERVALS_PER_IDLE_POLL) == 0
                 || !self.head.borrow().has_full_lease();

@@ -31,6 +31,8 @@ pub(super) struct FailureDetector {
     /// between its last two, and recently before those.
     longest_gaps: [Duration; 3],
     last_heartbeat: Heartbeat,
+    /// The silence so far that the poll interval of a dormant writer explains.
+    dormant_silence: Duration,
 }
 
 impl FailureDetector {
@@ -42,7 +44,7 @@ impl FailureDetector {
     pub fn record_activity(&mut self) {
         self.longest_gaps = self.longest_gaps.map(|gap| gap.mul_f64(GAP_DECAY));
         self.longest_gaps[0] = self.longest_gaps[0].max(self.undisturbed);
-        (self.total, self.undisturbed) = Default::default();
+        (self.total, self.undisturbed, self.dormant_silence) = Default::default();
     }
 
     /// Deducts the new pauses that `heartbeat` reports from the gaps that can contain them. The
@@ -65,6 +67,10 @@ impl FailureDetector {
     /// `has_faults` tells whether a request has failed or was throttled since then.
     pub fn record_silent_poll(&mut self, duration: Duration, has_faults: bool) {
         let increment = duration.min(MAX_SILENCE_PER_POLL);
+        if self.dormant_silence.as_millis() < self.last_heartbeat.dormant_poll_milliseconds.into() {
+            self.dormant_silence += increment;
+            return;
+        }
         self.total += increment;
         self.undisturbed += increment;
         if has_faults || duration > MAX_POLL_DURATION {
@@ -106,6 +112,26 @@ mod tests {
         assert_eq!(count_polls_until_timeout(&[(9, 0)]), 27);
         assert_eq!(count_polls_until_timeout(&[(9, 4000)]), 12);
         assert_eq!(count_polls_until_timeout(&[(9, 0), (0, 4000)]), 12);
+    }
+
+    #[test]
+    fn the_poll_interval_of_a_dormant_writer_extends_one_timeout_and_is_no_gap() {
+        let count_polls = |detector: &mut FailureDetector, max_count| {
+            (1..=max_count).find(|_| {
+                detector.record_silent_poll(POLL_DURATION, false);
+                detector.has_timed_out()
+            })
+        };
+        let dormant =
+            Heartbeat { nonce: 1, dormant_poll_milliseconds: 20_000, ..Default::default() };
+        let [mut dead, mut woken] = [(); 2].map(|()| FailureDetector::default());
+        dead.record_heartbeat(&dormant);
+        assert_eq!(count_polls(&mut dead, 100), Some(52));
+        woken.record_heartbeat(&dormant);
+        assert_eq!(count_polls(&mut woken, 40), None);
+        woken.record_activity();
+        woken.record_heartbeat(&Heartbeat { nonce: 2, ..Heartbeat::default() });
+        assert_eq!(count_polls(&mut woken, 100), Some(12));
     }
 
     #[test]

@@ -1,12 +1,14 @@
 //! A writer's heartbeats. It sends them only on a standby's request, so that a volume without a
 //! standby costs one GET a second and no PUT. They never touch the manifest, or delay a commit.
+//!
+//! A writer becomes dormant only after it has stored a heartbeat with its longer poll interval, by
+//! which a standby extends its timeout. A request for heartbeats wakes it.
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::select;
 use pailfs_store::{Condition, Priority, PutOutcome, Store};
 use parking_lot::Mutex;
@@ -19,6 +21,9 @@ use crate::{Error, Result, Volume};
 
 /// The interval of heartbeats, and of the polls for a request.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a dormant writer polls for a request in the duration of its dormancy timeout.
+const DORMANT_POLLS_PER_TIMEOUT: u32 = 3;
+const MAX_DORMANT_POLL_INTERVAL: Duration = Duration::from_secs(20);
 /// The number of heartbeats that answer one request. A standby repeats its request before the last
 /// one.
 const HEARTBEATS_PER_REQUEST: usize = 60;
@@ -59,6 +64,9 @@ impl<'a> PauseTimer<'a> {
 pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
     let (store, mut last_etag) = (state.get_store(Priority::Control), None);
     let (mut condition, mut paused_duration) = (Condition::IfAbsent, Duration::ZERO);
+    let (volume, mut has_announced_dormancy) = (&state.volume, false);
+    let dormant_interval = (volume.options.dormancy_timeout / DORMANT_POLLS_PER_TIMEOUT)
+        .clamp(HEARTBEAT_INTERVAL, MAX_DORMANT_POLL_INTERVAL);
     sleep(HEARTBEAT_INTERVAL).await;
     loop {
         let object = store.get(HEARTBEAT_REQUEST_KEY).await.ok().flatten();
@@ -66,12 +74,24 @@ pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
             .filter(|object| last_etag.replace(object.etag.clone()).as_ref() != Some(&object.etag))
             .and_then(|object| HeartbeatRequest::decode(HEARTBEAT_REQUEST_KEY, &object.body).ok());
         if request.is_none_or(|request| request.writer_id != state.allocator.writer_id.0) {
-            sleep(HEARTBEAT_INTERVAL).await;
+            let is_due = volume.is_dormancy_due();
+            if is_due != has_announced_dormancy {
+                let interval = if is_due { dormant_interval } else { Duration::ZERO };
+                let outcome = state.announce_poll_interval(interval, paused_duration).await;
+                volume.record_outcome("heartbeat", &outcome);
+                has_announced_dormancy ^= matches!(outcome, Ok(true));
+            }
+            if has_announced_dormancy {
+                volume.enter_dormancy();
+            }
+            volume.sleep_interval(HEARTBEAT_INTERVAL, dormant_interval).await;
             continue;
         }
+        has_announced_dormancy = false;
         let timer = PauseTimer::new(&state.volume, paused_duration);
         let send_heartbeats = async {
             for _ in 0..HEARTBEATS_PER_REQUEST {
+                volume.record_use();
                 let reported_duration = timer.measure_pauses();
                 let outcome = state.put_heartbeat(&store, &mut condition, reported_duration).await;
                 state.volume.record_outcome("heartbeat", &outcome);
@@ -87,11 +107,32 @@ pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
 }
 
 impl WriterState {
-    fn encode_heartbeat(&self, is_closed: bool, paused_duration: Duration) -> Bytes {
+    fn create_heartbeat(&self, is_closed: bool, paused_duration: Duration) -> Heartbeat {
         let (writer_id, nonce) = (self.allocator.writer_id.0, self.volume.generate_random());
         let paused_milliseconds = paused_duration.as_millis() as u64;
         let last_manifest = is_closed.then(|| OwnerRecord::new(self.get_snapshot().get_manifest()));
-        Heartbeat { writer_id, nonce, is_closed, paused_milliseconds, last_manifest }.encode()
+        let heartbeat = Heartbeat { writer_id, nonce, is_closed, ..Heartbeat::default() };
+        Heartbeat { paused_milliseconds, last_manifest, ..heartbeat }
+    }
+
+    /// Stores the poll interval of dormancy, or 0 for its end. Returns whether the PUT was applied.
+    /// The epoch is confirmed after the condition is read, so no successor's heartbeat is replaced.
+    async fn announce_poll_interval(
+        &self,
+        interval: Duration,
+        paused_duration: Duration,
+    ) -> Result<bool> {
+        let store = &self.volume.store;
+        let stored = store.get(HEARTBEAT_KEY).await?;
+        let condition =
+            stored.map_or(Condition::IfAbsent, |object| Condition::IfMatch(object.etag));
+        self.check_ownership().await?;
+        let heartbeat = Heartbeat {
+            dormant_poll_milliseconds: interval.as_millis() as u64,
+            ..self.create_heartbeat(false, paused_duration)
+        };
+        let outcome = store.put_if(HEARTBEAT_KEY, heartbeat.encode(), condition).await?;
+        Ok(matches!(outcome, PutOutcome::Applied(_)))
     }
 
     /// The PUT is conditional, so that a late copy cannot replace the record of the close.
@@ -102,7 +143,7 @@ impl WriterState {
         paused_duration: Duration,
     ) -> Result<()> {
         loop {
-            let body = self.encode_heartbeat(false, paused_duration);
+            let body = self.create_heartbeat(false, paused_duration).encode();
             *condition = match store.put_if(HEARTBEAT_KEY, body, condition.clone()).await? {
                 PutOutcome::Applied(etag) => {
                     *condition = Condition::IfMatch(etag);
@@ -118,7 +159,7 @@ impl WriterState {
     pub(super) async fn announce_close(&self, failure: &Error) {
         // The key then belongs to another writer, or to no volume.
         if !matches!(failure, Error::Fenced(_) | Error::VolumeReplaced(_)) {
-            let body = self.encode_heartbeat(true, Duration::ZERO);
+            let body = self.create_heartbeat(true, Duration::ZERO).encode();
             let outcome = self.volume.store.put(HEARTBEAT_KEY, body).await;
             self.volume.record_outcome("heartbeat", &outcome);
         }

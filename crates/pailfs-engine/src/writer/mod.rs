@@ -249,6 +249,12 @@ impl Writer {
         self.state.check_failure()
     }
 
+    /// To be called before a file changes. Wakes the volume, and fails if this writer has ended.
+    pub fn begin_change(&self) -> Result<()> {
+        self.state.volume.record_use();
+        self.check_failure()
+    }
+
     /// Waits for the error that ends this writer, which is [`Error::Closed`] after a close.
     pub async fn wait_for_failure(&self) -> Error {
         self.state.shutdown.cancelled().await;
@@ -269,7 +275,7 @@ impl Writer {
     /// Like [`Writer::stage_chunk`], for `length` bytes that the caller supplies afterwards.
     /// Returns `None` if `stage_chunk` would wait or fail.
     pub fn try_reserve_chunk(&self, key: ChunkKey, length: usize) -> Option<ChunkSlot> {
-        validate_chunk_length(length).and(self.check_failure()).ok()?;
+        validate_chunk_length(length).and(self.begin_change()).ok()?;
         self.uploader.try_reserve_chunk(key, length as u32)
     }
 
@@ -305,6 +311,7 @@ impl Writer {
         prepare: impl Future<Output = Result<Edit>>,
     ) -> Result<Version> {
         let state = &self.state;
+        state.volume.record_use();
         if self.is_flush_overdue() {
             state.run_until_failure(Box::pin(self.maintenance.run_flush())).await?;
         } else if self.is_flush_lagging() {

@@ -14,6 +14,8 @@ use crate::keys::TAKEOVER_KEY;
 
 /// How often a writer that has committed since the last check looks for a takeover notice.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a dormant writer checks whether it has been fenced.
+const DORMANT_CHECK_INTERVAL: Duration = Duration::from_secs(5 * 60);
 /// Bounds what a notice can cost the current writer, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 /// Replaces [`MAX_PAUSE`] for a sender that an earlier pause has not helped, and that is still alive.
@@ -29,10 +31,11 @@ pub(super) fn start_monitoring(state: &Arc<WriterState>) {
 }
 
 impl WriterState {
-    /// Returns once `interval` has passed, with whether a manifest was published in it.
+    /// Returns once `interval` has passed, with whether a manifest was published in it. A dormant
+    /// writer waits for its next use, or for [`DORMANT_CHECK_INTERVAL`].
     pub(super) async fn observe_commits(&self, interval: Duration) -> bool {
         let version = self.get_snapshot().get_manifest().version;
-        sleep(interval).await;
+        self.volume.sleep_interval(interval, DORMANT_CHECK_INTERVAL).await;
         self.get_snapshot().get_manifest().version != version
     }
 }
@@ -79,8 +82,11 @@ async fn renew_periodically(state: Arc<WriterState>) {
     if !state.shutdown.is_cancelled() {
         state.lease.renew().await;
     }
+    // A dormant writer keeps its lease, which shows it to the commands and is evidence of commits.
+    let options = &state.volume.options;
     let renew = async || {
-        sleep(state.volume.options.get_lease_renewal_interval()).await;
+        let dormant_interval = options.lease_duration / 2;
+        state.volume.sleep_interval(options.get_lease_renewal_interval(), dormant_interval).await;
         state.lease.renew().await;
     };
     while state.shutdown.run_until_cancelled(renew()).await.is_some() {}

@@ -148,8 +148,14 @@ impl SnapshotSet {
             {
                 latest.start_prefetch();
             }
+            if set.retained.lock().values().any(Retained::is_open) {
+                set.volume.record_use();
+            }
+            set.reader.enter_dormancy_if_due();
+            let volume = set.volume.clone();
             drop(set);
             drop(timeout(RELEASE_INTERVAL, heads.changed()).await);
+            volume.wait_while_dormant(Duration::MAX).await;
         }
     }
 
@@ -220,6 +226,7 @@ impl SnapshotSet {
 
     /// Returns the latest snapshot, without checking how current it is.
     pub fn get_latest(&self) -> Arc<SnapshotDirectory> {
+        self.volume.record_use();
         let mut retained = self.retained.lock();
         let latest =
             retained.values_mut().next_back().expect("the latest snapshot is never released");
@@ -271,6 +278,7 @@ impl SnapshotSet {
 
     /// Returns the snapshot `version`, and starts its grace period again.
     pub fn get_snapshot(&self, version: Version) -> Result<Arc<SnapshotDirectory>> {
+        self.volume.record_use();
         let mut retained = self.retained.lock();
         if retained.range(version..).next().is_none() {
             return Err(Error::NotFound);

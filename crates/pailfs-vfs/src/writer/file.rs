@@ -169,7 +169,7 @@ impl WritableFile {
         }
         let _guard = self.write_lock.lock().await;
         let writer = &self.directory.writer;
-        writer.check_failure()?;
+        writer.begin_change()?;
         change.await.map_err(|error| writer.fail(error))?;
         self.with_state(|file| file.record.raise_revision());
         Ok(())

@@ -83,7 +83,7 @@ impl WritableDirectory {
         };
         let published = Published { namespace: published, completed_sync_count: 0 }.into();
         let directory = Arc::new(Self { writer, prefetcher, state: Mutex::new(state), published });
-        let publisher = run_idle_publisher(Arc::downgrade(&directory));
+        let publisher = run_idle_publisher(volume.clone(), Arc::downgrade(&directory));
         volume.spawn_task(&CancellationToken::new(), publisher);
         Ok(directory)
     }
@@ -131,7 +131,7 @@ impl WritableDirectory {
 
     /// Creates and opens an empty file.
     pub fn create_file(self: &Arc<Self>, name: &str) -> Result<WritableFile> {
-        self.writer.check_failure()?;
+        self.writer.begin_change()?;
         validate_name(name)?;
         let mut state = self.state.lock();
         if state.names.contains_key(name) {
@@ -151,7 +151,7 @@ impl WritableDirectory {
     /// Like a truncation of `name` to 0 bytes, but the returned file has a new id. As after a
     /// truncation, versions keep the old content until the file is closed or synced.
     pub fn replace_file(self: &Arc<Self>, name: &str) -> Result<WritableFile> {
-        self.writer.check_failure()?;
+        self.writer.begin_change()?;
         let mut state = self.state.lock();
         let old_file = &state.files[&state.find_id(name)?];
         let older_id = old_file.replaced_id.filter(|_| old_file.closed_record.size == 0);
@@ -166,13 +166,13 @@ impl WritableDirectory {
 
     /// Removes a name. Open handles keep working.
     pub fn unlink_file(&self, name: &str) -> Result<()> {
-        self.writer.check_failure()?;
+        self.writer.begin_change()?;
         self.state.lock().names.remove(name).map(drop).ok_or(Error::NotFound)
     }
 
     /// Renames a file, replacing any file called `new_name`.
     pub fn rename_file(&self, name: &str, new_name: &str) -> Result<()> {
-        self.writer.check_failure()?;
+        self.writer.begin_change()?;
         validate_name(new_name)?;
         let mut state = self.state.lock();
         let file_id = state.names.remove(name).ok_or(Error::NotFound)?;

@@ -14,14 +14,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use pailfs_engine::{Batch, FileId, Writer};
-use tokio::time::sleep;
+use pailfs_engine::{Batch, FileId, Volume, Writer};
 
 use super::changes::{Changes, FileState};
 use super::{DirectoryState, WritableDirectory};
 use crate::{FileRecord, Namespace, Result};
 
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A change wakes the volume, so this check only ends the task of a dropped directory.
+const DORMANT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// An idle publish starts once this many consecutive checks have found changes and no sync. A sync
 /// that follows sooner carries the changes, and does not queue behind a second manifest write.
 const IDLE_CHECK_COUNT: u32 = 5;
@@ -82,6 +83,11 @@ impl DirectoryState {
         let is_closed = |file_id| !self.files.get(file_id).is_some_and(FileState::is_open);
         published.unlinked_files.iter().any(is_closed)
             || self.select_files(published, Trigger::Idle) != published.files
+    }
+
+    /// Whether a linked file has changed since its last close or sync.
+    fn has_open_changes(&self) -> bool {
+        self.names.values().map(|id| &self.files[id]).any(|file| file.record != file.closed_record)
     }
 
     /// Moves the closed changes into a batch, and returns it with the namespace that goes with it.
@@ -204,10 +210,10 @@ impl WritableDirectory {
 }
 
 /// Publishes the changes that no sync follows. Ends when the directory is dropped or has failed.
-pub(super) async fn run_idle_publisher(directory: Weak<WritableDirectory>) {
+pub(super) async fn run_idle_publisher(volume: Arc<Volume>, directory: Weak<WritableDirectory>) {
     let (mut check_count, mut sync_count) = (0, 0);
     loop {
-        sleep(IDLE_CHECK_INTERVAL).await;
+        volume.sleep_interval(IDLE_CHECK_INTERVAL, DORMANT_CHECK_INTERVAL).await;
         let Some(directory) = directory.upgrade() else { return };
         if directory.writer.check_failure().is_err() {
             return;
@@ -217,6 +223,9 @@ pub(super) async fn run_idle_publisher(directory: Weak<WritableDirectory>) {
             (check_count, sync_count) = (0, published.completed_sync_count);
         }
         let has_changes = directory.state.lock().has_idle_changes(&published.namespace);
+        if has_changes || directory.state.lock().has_open_changes() {
+            volume.record_use();
+        }
         check_count = if has_changes { check_count + 1 } else { 0 };
         if check_count == IDLE_CHECK_COUNT {
             check_count = 0;

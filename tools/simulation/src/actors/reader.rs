@@ -40,6 +40,10 @@ async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: 
     let (random, lease_duration) = (world.get_random(), world.settings.options.lease_duration);
     while context.is_running() {
         let arrived_at = world.get_time();
+        if node.volume.is_dormant() {
+            let has_lease = snapshots.get_latest_snapshot().check_lease().is_ok();
+            world.count_event(if has_lease { "wake with a lease" } else { "wake without a lease" });
+        }
         match snapshots.wait_for_latest().await {
             Ok(directory) => {
                 let previous = std::mem::replace(&mut *newest_version.lock(), directory.version);

@@ -1,0 +1,139 @@
+"""Unused volumes become dormant, and keep the guarantees when they wake."""
+
+import json
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.commands import run_expecting_error, run_successfully
+from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
+from e2e.support import count_rows, get_extension_status, wait_for_requests, wait_until
+
+OPTIONS = {"dormancy_timeout": 1}
+# A dormant reader releases its lease once a sixth of this duration has passed.
+SHORT_LEASE = ["--lease-duration=12s"]
+
+
+def get_daemon_status(url, role):
+    statuses = json.loads(run_successfully("status", "--json")).values()
+    [status] = [item for item in statuses if (item.get("url"), item.get("role")) == (url, role)]
+    return status
+
+
+def wait_until_dormant(url, role):
+    wait_until(lambda: get_daemon_status(url, role)["dormant"])
+
+
+def list_reader_leases(url):
+    leases = json.loads(run_successfully("status", url, "--json"))["leases"]
+    return [lease for lease in leases if not lease["is_writer"]]
+
+
+@pytest.fixture
+def open_dormant_reader(open_reader, writer, url):
+    def open_and_wait(**arguments):
+        reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS, **arguments)
+        assert count_rows(reader) == 1
+        wait_until_dormant(url, "reader")
+        return reader
+
+    return open_and_wait
+
+
+@pytest.fixture
+def dormant_writer(open_writer, url):
+    # The timeout makes it poll for a standby's request each 3 s.
+    writer = open_writer(attach_options={"dormancy_timeout": 9})
+    writer.execute("CREATE TABLE items (id BIGINT PRIMARY KEY); INSERT INTO items VALUES (0)")
+    wait_until_dormant(url, "writer")
+    return writer
+
+
+def test_dormant_reader_sends_no_request_and_wakes_on_the_newest_commit(
+    open_dormant_reader, writer, store, url
+):
+    reader = open_dormant_reader(mount_options=SHORT_LEASE)
+    wait_until(lambda: not list_reader_leases(url))
+    status = get_daemon_status(url, "reader")
+    assert (status["state"], status["staleness_seconds"]) == ("ok", None)
+    request_count = store.count_requests(client="reader")
+    writer.execute("INSERT INTO items VALUES (1); CHECKPOINT")
+    # These polls of the writer outlast the 10 s between those of an idle reader.
+    wait_for_requests(store, 20, client="default", operation="GetObject")
+    assert store.count_requests(client="reader") == request_count
+    with reader.cursor() as cursor:
+        assert count_rows(cursor) == 2
+        assert len(list_reader_leases(url)) == 1
+
+
+def test_open_cursor_prevents_dormancy(open_reader, writer, store, url):
+    reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS, mount_options=SHORT_LEASE)
+    with reader.cursor() as cursor:
+        writer.execute("INSERT INTO items VALUES (1); CHECKPOINT")
+        wait_for_requests(store, 8, client="reader", operation="PutObject", key_contains="leases/")
+        assert not get_daemon_status(url, "reader")["dormant"]
+        assert count_rows(cursor) == 1
+    wait_until_dormant(url, "reader")
+
+
+def test_dormant_reader_closes_its_replicas_and_survives_its_daemon(
+    open_dormant_reader, writer, url
+):
+    reader = open_dormant_reader()
+
+    def list_replica_counts():
+        readers = get_daemon_status(url, "reader")["readers"]
+        return [report["replica_count"] for report in readers.values()]
+
+    wait_until(lambda: list_replica_counts() == [0])
+    kill_daemons(url, "reader")
+    writer.execute("INSERT INTO items VALUES (1)")
+    with reader.cursor() as cursor:
+        assert count_rows(cursor) == 2
+        assert get_extension_status(cursor)["reader"]["replica_count"] >= 1
+
+
+def test_dormant_writer_counts_as_active_and_commits(dormant_writer, url, open_writer, tmp_path):
+    with pytest.raises(pailfs.WriterActiveError):
+        open_writer(if_active="error", cache_directory=tmp_path / "second")
+    dormant_writer.execute("INSERT INTO items VALUES (1)")
+    assert count_rows(dormant_writer) == 2
+
+
+def test_delete_refuses_the_volume_of_a_dormant_writer(dormant_writer, url):
+    assert "has it open" in run_expecting_error("delete", url, "--yes")
+    assert count_rows(dormant_writer) == 1
+
+
+def test_dormant_writer_collects_what_a_lease_has_protected(open_writer, open_reader, store, url):
+    # Its rare rounds are 120 s apart.
+    writer = open_writer(attach_options=OPTIONS, mount_options=["--maintenance-interval=1s"])
+    run_successfully("retention", url, "0s")
+    writer.execute("CREATE TABLE items AS SELECT hash(range) AS id FROM range(500000); CHECKPOINT")
+    reader = open_reader()
+    with reader.cursor():
+        writer.execute("DROP TABLE items; CHECKPOINT; CHECKPOINT")
+        wait_until_dormant(url, "writer")
+        assert sum(store.list_objects().values()) > 4_000_000
+        reader.close()
+    wait_until(lambda: sum(store.list_objects().values()) < 2_000_000)
+    assert get_daemon_status(url, "writer")["dormant"]
+
+
+def test_standby_waits_for_the_poll_interval_of_a_dormant_writer(
+    dormant_writer, store, url, open_writer
+):
+    kill_daemons(url, "writer")
+    store.reset_counters()
+    assert count_rows(open_writer(if_active="error")) == 1
+    # Each poll adds at most 0.75 s to the silence, whose limit is 6 s without dormancy.
+    assert store.count_requests(operation="GetObject", key_contains="/heartbeat") >= (6 + 3) / 0.75
+
+
+def test_fenced_dormant_writer_commits_nothing(dormant_writer, url, start_python, open_reader):
+    successor = start_python("pailfs.open_writer(url).close(); print('closed')")
+    assert successor.read_line() == "closed"
+    with pytest.raises(duckdb.Error, match="fenced"):
+        dormant_writer.execute("INSERT INTO items VALUES (1)")
+    assert count_rows(open_reader()) == 1
