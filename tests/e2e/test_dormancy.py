@@ -110,14 +110,18 @@ def test_dormant_writer_collects_what_a_lease_has_protected(open_writer, open_re
     # Its rare rounds are 120 s apart.
     writer = open_writer(attach_options=OPTIONS, mount_options=["--maintenance-interval=1s"])
     run_successfully("retention", url, "0s")
-    writer.execute("CREATE TABLE items AS SELECT hash(range) AS id FROM range(500000); CHECKPOINT")
+    load = "CREATE OR REPLACE TABLE items AS SELECT random() FROM range(500000); CHECKPOINT"
+    writer.execute(load)
+    large_keys = {key for key, size in store.list_objects().items() if size > 1_000_000}
     reader = open_reader()
     with reader.cursor():
-        writer.execute("DROP TABLE items; CHECKPOINT; CHECKPOINT")
+        # The second of these overwrites the blocks of the first load.
+        writer.execute(f"{load}; {load}")
         wait_until_dormant(url, "writer")
-        assert sum(store.list_objects().values()) > 4_000_000
+        assert large_keys
+        assert large_keys <= store.list_objects().keys()
         reader.close()
-    wait_until(lambda: sum(store.list_objects().values()) < 2_000_000)
+    wait_until(lambda: large_keys.isdisjoint(store.list_objects()))
     assert get_daemon_status(url, "writer")["dormant"]
 
 

@@ -27,8 +27,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const MAX_FAILURE_COUNT: u64 = 2;
 /// In an outage, the time that a running advance gets to reach a request's `min_version`.
 const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
-/// DuckDB's binder recurses, so the background thread gets the stack of a main thread.
-const STACK_BYTES: usize = 8 << 20;
 
 /// Follows the versions of one database.
 pub struct Follower {
@@ -60,6 +58,10 @@ pub(super) struct State {
     /// The number of rounds that have failed since the last successful one.
     pub consecutive_failure_count: u64,
     pub is_stopped: bool,
+    /// The background thread's state, while the reader is dormant.
+    pub dormant_worker: Option<Box<Worker>>,
+    /// Whether no thread runs, or has been started for `dormant_worker`.
+    pub is_dormant: bool,
 }
 
 /// What a reader has done since it was attached.
@@ -134,19 +136,18 @@ impl Follower {
 
     /// Starts the background thread, and waits for the first replica.
     pub fn start(self: &Arc<Self>, host: Box<dyn ReplicaHost>) -> Result<()> {
-        let worker = Worker::new(self.clone(), host);
-        let thread =
-            std::thread::Builder::new().name("pailfs-reader".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || worker.run()).map_err(|error| {
-            Error::new(ErrorKind::Storage, format!("cannot start a thread: {error}"))
-        })?;
+        self.state.lock().enter_dormancy(Box::new(Worker::new(self.clone(), host)));
         self.pin_newest(self.get_requirements()).map(drop)
     }
 
     /// Ends the background thread, and returns once it has left DuckDB's code.
     pub fn stop(&self) {
         if !self.is_inherited() {
-            self.state.lock().is_stopped = true;
+            let mut state = self.state.lock();
+            state.is_stopped = true;
+            // The worker refers to this value, and its thread drops it.
+            state.end_dormancy().unwrap_or(());
+            drop(state);
             self.state_changed.notify_all();
             self.source.close();
             drop(self.host_lock.lock());
@@ -157,6 +158,7 @@ impl Follower {
     pub fn request_poll(&self) {
         if let Ok(mut state) = self.lock_state()
             && state.replicas.current.is_none()
+            && state.end_dormancy().is_ok()
         {
             state.is_poll_requested = true;
             state.last_request_at = read_clock();
@@ -227,6 +229,7 @@ impl Follower {
         // After an idle period, the daemon may be polling at a tenth of its rate.
         let mut must_poll = state.replicas.current.is_none() && state.status.version > 0;
         state.last_request_at = arrived_at;
+        state.end_dormancy()?;
         let (failure_count, mut next_poll_at) = (state.status.failure_count, arrived_at);
         let mut polled_version = 0;
         loop {

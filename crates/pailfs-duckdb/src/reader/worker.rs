@@ -41,6 +41,8 @@ pub(super) struct Worker {
     is_blocked: bool,
     is_out_of_memory: Cell<bool>,
     next_warning_at: Duration,
+    /// Whether the last round has closed all replicas for dormancy, and has told the daemon.
+    is_dormancy_reported: bool,
     /// The newest version in the change log.
     recorded_version: Option<RecordedVersion>,
 }
@@ -59,17 +61,31 @@ impl Worker {
             is_blocked: false,
             is_out_of_memory: Cell::new(false),
             next_warning_at: Duration::ZERO,
+            is_dormancy_reported: false,
             recorded_version: None,
         }
     }
 
-    pub fn run(mut self) {
-        if catch_unwind(AssertUnwindSafe(|| while self.run_round() {})).is_err() {
-            let error = Error::new(ErrorKind::Storage, "the reader's background thread panicked");
-            self.follower.state.lock().last_error = Some(error);
-            self.follower.stop();
-            self.host.release_instance();
+    pub fn get_follower(&self) -> Arc<Follower> {
+        self.follower.clone()
+    }
+
+    /// Runs rounds until the reader stops or becomes dormant.
+    pub fn run(mut self: Box<Self>) {
+        let follower = self.get_follower();
+        while let Ok(may_continue) = catch_unwind(AssertUnwindSafe(|| self.run_round())) {
+            if !may_continue {
+                return;
+            }
+            let mut state = follower.state.lock();
+            if self.is_dormancy_reported && state.is_dormancy_due(&follower.options) {
+                return state.enter_dormancy(self);
+            }
         }
+        let error = Error::new(ErrorKind::Storage, "the reader's background thread panicked");
+        self.follower.state.lock().last_error = Some(error);
+        self.follower.stop();
+        self.host.release_instance();
     }
 
     /// Waits for something to do, and does it. Returns false once the reader has stopped.
@@ -94,6 +110,7 @@ impl Worker {
             follower.state.lock().replicas.draining_id = None;
         }
         self.release_unneeded(is_idle);
+        self.is_dormancy_reported = is_idle && self.close_replicas_if_dormant();
         self.record_result(&result);
         self.host.release_instance();
         drop(host_guard);
@@ -418,6 +435,18 @@ impl Worker {
         self.follower.warm_up_replica(&*self.host, replica.id);
         self.add_standby(replica);
         Ok(())
+    }
+
+    /// Returns whether dormancy is due.
+    fn close_replicas_if_dormant(&self) -> bool {
+        let mut state = self.follower.state.lock();
+        if !state.is_dormancy_due(&self.follower.options) {
+            return false;
+        }
+        let replicas = std::mem::take(&mut state.replicas.standbys);
+        drop(state);
+        replicas.iter().for_each(|replica| self.host.close_replica(replica.id));
+        true
     }
 
     /// Closes replicas and releases snapshots. An idle reader keeps one replica, and no snapshot.

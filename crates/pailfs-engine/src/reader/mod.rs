@@ -239,12 +239,14 @@ impl Reader {
     /// use. A reader whose polls or renewals fail continues, so that its status shows their recovery.
     pub fn enter_dormancy_if_due(&self) {
         let state = self.0.state.lock();
-        let is_healthy = state.running_count == 0
-            && state.store_error.is_none()
+        let is_healthy = state.store_error.is_none()
             && state.manifest_error.is_none()
             && state.renewal_failure.is_none();
         drop(state);
-        if is_healthy && self.0.stored_version.is_none() && self.get_head().has_full_lease() {
+        let head = self.get_head();
+        let staleness = self.0.volume.get_time().saturating_sub(head.confirmed_at);
+        let is_current = staleness < MIN_SILENCE_DURATION && head.has_full_lease();
+        if is_healthy && is_current && self.0.stored_version.is_none() {
             self.0.volume.enter_dormancy();
         }
     }
