@@ -54,7 +54,8 @@ def test_dormant_reader_sends_no_request_and_wakes_on_the_newest_commit(
     open_dormant_reader, writer, store, url
 ):
     reader = open_dormant_reader(mount_options=SHORT_LEASE)
-    wait_until(lambda: not list_reader_leases(url))
+    wait_until(lambda: store.count_requests(client="reader", operation="DeleteObjects"))
+    assert not list_reader_leases(url)
     status = get_daemon_status(url, "reader")
     assert (status["state"], status["staleness_seconds"]) == ("ok", None)
     request_count = store.count_requests(client="reader")

@@ -35,8 +35,10 @@ impl State {
         };
         let follower = worker.get_follower();
         let run_worker = move || {
-            let worker = follower.state.lock().dormant_worker.take();
-            worker.into_iter().for_each(Worker::run);
+            let mut state = follower.state.lock();
+            let (worker, is_stopped) = (state.dormant_worker.take(), state.is_stopped);
+            drop(state);
+            worker.into_iter().filter(|_| !is_stopped).for_each(Worker::run);
         };
         let thread =
             std::thread::Builder::new().name("pailfs-reader".into()).stack_size(STACK_BYTES);

@@ -60,7 +60,7 @@ pub(super) struct State {
     pub is_stopped: bool,
     /// The background thread's state, while the reader is dormant.
     pub dormant_worker: Option<Box<Worker>>,
-    /// Whether no thread runs, or has been started for `dormant_worker`.
+    /// False once a thread has been started, which then takes `dormant_worker`.
     pub is_dormant: bool,
 }
 

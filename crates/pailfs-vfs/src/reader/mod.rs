@@ -226,7 +226,6 @@ impl SnapshotSet {
 
     /// Returns the latest snapshot, without checking how current it is.
     pub fn get_latest(&self) -> Arc<SnapshotDirectory> {
-        self.volume.record_use();
         let mut retained = self.retained.lock();
         let latest =
             retained.values_mut().next_back().expect("the latest snapshot is never released");
