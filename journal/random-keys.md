@@ -1,4 +1,54 @@
 # Random index keys postpone the checkpoint
 
-With indexes on random keys, 16 MiB of WAL change nearly every index buffer, and each checkpoint uploads them all. The default
-`checkpoint_threshold` therefore grows to a quarter of the old index buffers that the checkpoint would rewrite, up to 128 MiB.
+## Problem
+
+With indexes on random keys, 16 MiB of WAL change nearly every index buffer, and each checkpoint uploads them all. At 10 million rows
+of 112 bytes, with a primary key and two such indexes, the writer uploaded 11.5 bytes for each ingested byte. The target was 3.
+
+## Decision
+
+The default `checkpoint_threshold` grows to a quarter of the old index buffers that the checkpoint would rewrite, up to 128 MiB. The
+default limit of the WAL stays four thresholds.
+
+- The measure is the growth of the instance's index memory since the WAL's first commit, less 64 bytes for each new entry. It costs
+  no pass over the buffers, needs no earlier checkpoint, and is about zero for ordered keys.
+- It does not grow if those buffers take half of `memory_limit`, if `pailfs_max_wal_size` is too low for it, or if the user has set another
+  threshold. A single commit above 16 MiB is still a checkpoint.
+- A longer WAL needs more memory in each reader, so [a delta index can now give way to scans](row-replay.md).
+
+## Measurements
+
+`scripts/benchmark random-keys`: commits of 50,000 rows at 50 to 150 ms, and one reader that looks up every index. One run each, at a load
+average of 50 to 85 on 32 cores, so trust the bytes more than the times. A cycle has about 20 commits, and a run ends anywhere in one.
+
+| Build; rate | Commits | Rows/s | Uploaded; downloaded per byte | Staleness p50; p99, s | Request p99, ms |
+|---|---|---|---|---|---|
+| `217cbbd`; unlimited | 16 | 20,700 | 13.0; 16.1 | 0.72; 1.32 | 97 |
+| This one with `'16MB'`; `--rate 0.4` | 12 | 21,500 | 11.5; 14.8 | 0.78; 1.24 | 16 |
+| This one; `--rate 0.4` | 26 | 20,700 | **2.44**; 4.4 | 1.05; 1.58 | 11 |
+| This one; unlimited | 22 | 51,200 | **2.79**; 5.1 | 1.35; 2.78 | 30 |
+| This one; unlimited, an earlier build | 52 | 63,800 | **2.55**; 3.4 | 1.27; 3.38 | 31 |
+
+The second row isolates the threshold. The requests' gain comes from other changes.
+
+**Staleness is not shown to be as good.** At the old rate it is 0.3 s higher, which one run cannot separate from the phase of the reader's
+poll. At three times the rate its p99 is 3 s. The first guess was that commits now follow a checkpoint at once, and wait for
+[the preload of its index blocks](checkpoint-preload.md). But a run of 18 commits without any checkpoint had 3.3 s too. The reader's first
+preload of 375 MB, or the loaded machine, may be the cause. It was not traced.
+
+**A takeover replays more.** With an empty cache, the first commit of the next writer took 15.3 s behind 18 commits, and 7.5 s behind about 6. That of `217cbbd` took
+9.7 s behind one, and a run that ended with a checkpoint 1.7 s.
+
+## Other designs
+
+| Design | Result |
+|---|---|
+| A fixed threshold of 64 MB | 4.14 bytes per byte at 43,000 rows/s, and a staleness p99 of 1.9 s, before the faster replay. It misses the target, and ordered keys would pay for the longer WAL too |
+| Uploading a block's difference | [Built earlier](deltas.md), and not again: it cut the upload 10 times at first, and 4 times after 16 checkpoints. It needs a new format, bases in collection, `verify` and `restore`, and a compaction that does not scan |
+| Keeping new entries apart | Rejected by reading. The file must open in stock DuckDB, whose checkpoint stores one complete ART for each index, and whose WAL has no entry for keys alone |
+
+## What remains
+
+The cost follows the change only up to the cap. Beyond 10 million rows the ratio rises with the index again, at an eighth of the earlier
+slope. Only differences of blocks would end that. A stock reader on a mount replays the whole WAL for each snapshot, so it pays for the longer one;
+that was not measured.

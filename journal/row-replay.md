@@ -38,6 +38,9 @@ No query runs, so the keyed figure has the gain of both changes.
 | No index (the replay alone) | 11.7 ms | 7.1 ms |
 | Keyed | 32.2 ms | 11.4 ms |
 
+`scripts/benchmark advance` has wider rows, three indexes on 2 million rows, and a reader that looks up two of them. One run each gave
+40.3 ms for `217cbbd`, and 28.0 ms now, which includes the gain of [rarer checkpoints](random-keys.md).
+
 400 scattered updates among 12 million rows, with `--cache-size=0 --memory-limit=32MiB` and 300 ms of latency, missed the bound of 15 s,
 and now meet it. The profile is flat: the one append is 19%, the socket 11%, page faults 11%.
 
