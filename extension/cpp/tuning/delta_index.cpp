@@ -80,13 +80,14 @@ void DeltaIndex::BuildStoredIndex(IndexEntry &entry) {
 	if (!stored_info) {
 		return;
 	}
+	auto &info = *stored_info;
 	db.GetDatabase().GetObjectCache().GetOrCreate<IndexUse>(IndexUse::GetKey(*this));
 	InsertDeferredKeys();
 	if (is_abandoned) {
 		return;
 	}
 	GetScannedDelta(GetDeltas(entry)) = make_uniq<ART>(name, index_constraint_type, column_ids, table_io_manager,
-	                                                   unbound_expressions, db, nullptr, *stored_info);
+	                                                   unbound_expressions, db, nullptr, info);
 	stored_info.reset();
 	index_type = TYPE_NAME;
 }
