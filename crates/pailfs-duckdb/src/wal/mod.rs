@@ -166,7 +166,7 @@ enum FileScan {
     Opaque,
     /// The database's header is newer.
     Checkpointed,
-    Commits(FileTail),
+    Commits(Box<FileTail>),
 }
 
 fn scan_file(
@@ -191,7 +191,7 @@ fn scan_file(
     }
     let offset = start.map_or(header.bytes.len() as u64, |prefix| prefix.length);
     let commits = scan_commits(files, file, offset)?;
-    Ok(FileScan::Commits(FileTail { file: file.clone(), header, start, commits }))
+    Ok(FileScan::Commits(Box::new(FileTail { file: file.clone(), header, start, commits })))
 }
 
 /// Returns the files whose commits belong to the snapshot, or `None` if one is opaque.
@@ -211,14 +211,14 @@ fn scan_files(
         FileScan::Opaque => return Ok(None),
         FileScan::Checkpointed => {}
         FileScan::Commits(tail) => match tail.commits.marker_root_block {
-            None => return Ok(Some(vec![tail])),
-            Some(block) => tails.extend((block != root_block).then_some(tail)),
+            None => return Ok(Some(vec![*tail])),
+            Some(block) => tails.extend((block != root_block).then_some(*tail)),
         },
     }
     match scan(CHECKPOINT_WAL_SUFFIX, tails.len())? {
         FileScan::Absent => {}
         FileScan::Opaque | FileScan::Checkpointed => return Ok(None),
-        FileScan::Commits(tail) => tails.push(tail),
+        FileScan::Commits(tail) => tails.push(*tail),
     }
     Ok(Some(tails))
 }
