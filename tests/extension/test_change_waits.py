@@ -9,7 +9,7 @@ import pytest
 
 import pailfs
 from e2e.commands import start_program
-from e2e.support import get_daemon_pid, get_extension_status, wait_until
+from e2e.support import count_open_snapshots, get_daemon_pid, get_extension_status, wait_until
 from extension.attachments import create_attach_function, fetch_row, kill_process  # noqa: F401
 from testkit.mount import REPOSITORY_ROOT
 
@@ -54,12 +54,31 @@ def test_wait_keeps_an_idle_reader_advancing(writer, open_reader, pool):
     assert wait.result(60).version == writer.version
 
 
+def test_idle_reader_advances_before_a_timeout_of_zero(writer, open_reader):
+    reader, version = open_reader(idle_timeout=0.01), writer.version
+    pid = get_daemon_pid(reader)
+    wait_until(lambda: count_open_snapshots(pid) == 0)
+    writer.execute(INSERT)
+    assert reader.wait_for_change(version, timeout=0).version == writer.version
+
+
 def test_wait_survives_a_killed_daemon(writer, open_reader, pool):
     reader = open_reader()
     wait = pool.submit(reader.wait_for_change, writer.version, None)
     wait_for_waiters(reader)
     kill_process(get_daemon_pid(reader))
     writer.execute(INSERT)
+    assert wait.result(60).tables == {"main.items"}
+
+
+@pytest.mark.emulator_only
+def test_wait_survives_an_outage(store, writer, open_reader, pool):
+    reader = open_reader()
+    wait = pool.submit(reader.wait_for_change, writer.version, None)
+    wait_for_waiters(reader)
+    with store.add_rule("reset", client="reader") as rule:
+        writer.execute(INSERT)
+        wait_until(lambda: rule.get_status().triggered_count >= 5)
     assert wait.result(60).tables == {"main.items"}
 
 
@@ -129,6 +148,7 @@ def test_sql_wait_pins_no_replica(writer, attach, pool, clause):
     reader, query = attach("reader"), f"{clause} pailfs_wait_for_change('db', ?, ?)"
     observer = reader.cursor().execute("USE db")
     after_timeout = reader.execute(query, [writer.version, 0.1]).fetchall()
+    assert reader.execute(f"{clause} pailfs_wait_for_change('db', 0)").fetchall() != after_timeout
     assert after_timeout == {"FROM": [], "SELECT": [(None,)]}[clause]
     wait = pool.submit(lambda version: reader.execute(query, [version, None]), writer.version)
     wait_for_waiters(observer)
@@ -143,7 +163,8 @@ def test_sql_wait_pins_no_replica(writer, attach, pool, clause):
 
 
 def test_interrupt_and_detach_end_a_sql_wait(writer, attach, pool):
-    reader, query = attach("reader"), f"FROM pailfs_wait_for_change('db', {writer.version}, NULL)"
+    reader = attach("reader")
+    query = f"FROM pailfs_wait_for_change('db', {writer.version}, timeout := NULL)"
     observer = reader.cursor().execute("USE db")
     for end_wait, message in [
         (reader.interrupt, "Interrupted"),

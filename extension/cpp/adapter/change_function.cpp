@@ -20,7 +20,7 @@ constexpr double DEFAULT_TIMEOUT_SECONDS = 30;
 struct WaitArguments : TableFunctionData {
 	string database_name;
 	uint64_t after_version = 0;
-	double timeout_seconds = DEFAULT_TIMEOUT_SECONDS;
+	double timeout_seconds = 0;
 };
 
 struct WaitState : GlobalTableFunctionState {
@@ -36,11 +36,9 @@ unique_ptr<FunctionData> BindWait(ClientContext &, TableFunctionBindInput &input
 	auto arguments = make_uniq<WaitArguments>();
 	arguments->database_name = values[0].ToString();
 	arguments->after_version = values[1].GetValue<uint64_t>();
-	if (values.size() > 2) {
-		arguments->timeout_seconds = values[2].IsNull() ? INFINITY : values[2].GetValue<double>();
-		if (!(arguments->timeout_seconds >= 0)) {
-			throw InvalidInputException("timeout must be at least 0 seconds, not %s", values[2].ToString());
-		}
+	arguments->timeout_seconds = values[2].IsNull() ? INFINITY : values[2].GetValue<double>();
+	if (!(arguments->timeout_seconds >= 0)) {
+		throw InvalidInputException("timeout must be at least 0 seconds, not %s", values[2].ToString());
 	}
 	names = {Identifier("version"), Identifier("tables"), Identifier("has_definition_change")};
 	types = {LogicalType::BIGINT, LogicalType::LIST(LogicalType::VARCHAR), LogicalType::BOOLEAN};
@@ -99,15 +97,14 @@ void ScanChange(ClientContext &, TableFunctionInput &input, DataChunk &output) {
 } // namespace
 
 void RegisterChangeFunction(ExtensionLoader &loader) {
-	TableFunctionSet functions {Identifier(FUNCTION_NAME)};
-	vector<LogicalType> types {LogicalType::VARCHAR, LogicalType::BIGINT};
-	for (; types.size() <= 3; types.emplace_back(LogicalType::DOUBLE)) {
-		TableFunction function(Identifier(FUNCTION_NAME), types, ScanChange, BindWait, WaitForChange);
-		// The wait then blocks the client's thread. A scalar function could block each thread of DuckDB's pool.
-		function.global_initialization = TableFunctionInitialization::INITIALIZE_ON_SCHEDULE;
-		functions.AddFunction(std::move(function));
-	}
-	loader.RegisterFunction(std::move(functions));
+	TableFunction function(Identifier(FUNCTION_NAME), vector<LogicalType>(), ScanChange, BindWait, WaitForChange);
+	function.GetSignature()
+	    .AddParameter(Identifier("db"), LogicalType::VARCHAR)
+	    .AddParameter(Identifier("after_version"), LogicalType::BIGINT)
+	    .AddParameter(Identifier("timeout"), LogicalType::DOUBLE, Value::DOUBLE(DEFAULT_TIMEOUT_SECONDS));
+	// The wait then blocks the client's thread. A scalar function could block each thread of DuckDB's pool.
+	function.global_initialization = TableFunctionInitialization::INITIALIZE_ON_SCHEDULE;
+	loader.RegisterFunction(std::move(function));
 	loader.RegisterFunction(*DefaultFunctionGenerator::CreateInternalMacroInfo(
 	    {DEFAULT_SCHEMA, FUNCTION_NAME,
 		 "(db, after_version, timeout := 30) AS (SELECT system.main.struct_pack(version, tables, "

@@ -1,11 +1,9 @@
 //! Adds each advance of the current replica to the change log, with what it can prove.
 
-use std::sync::Arc;
-
 use pailfs_client::{Result, Snapshot};
 
 use crate::changes::{
-    ChangeLog, CheckpointSummary, ReplayPosition, ReplayReport, Step, TableChange, read_headers,
+    ChangeLog, CheckpointSummary, ReplayPosition, ReplayReport, Step, TableChange,
 };
 use crate::database_file::{is_encrypted, read_last_checkpoint};
 use crate::file_names::is_wal_of;
@@ -17,7 +15,6 @@ pub(super) struct RecordedVersion {
     /// `None` if the manifest no longer records it.
     writer_id: Option<u64>,
     checkpoint: CheckpointId,
-    headers: Arc<[u8]>,
     /// The name, size and digest of each WAL.
     wals: Vec<(String, u64, u128)>,
     replayed: ReplayedWal,
@@ -39,16 +36,7 @@ pub(super) struct PendingStep {
 }
 
 impl RecordedVersion {
-    fn read(
-        snapshot: &Snapshot,
-        database: &str,
-        checkpoint: &CheckpointId,
-        previous: Option<&Self>,
-    ) -> Result<Self> {
-        let headers = match previous.filter(|previous| previous.checkpoint == *checkpoint) {
-            Some(previous) => previous.headers.clone(),
-            None => read_headers(snapshot, database)?.into(),
-        };
+    fn read(snapshot: &Snapshot, database: &str, checkpoint: &CheckpointId) -> Result<Self> {
         let info = snapshot.get_info();
         let wals = (info.files.iter())
             .filter(|file| is_wal_of(&file.name, database) && file.size > 0)
@@ -59,14 +47,13 @@ impl RecordedVersion {
             version: info.version,
             writer_id: info.is_writer_exact.then_some(info.writer_id),
             checkpoint: checkpoint.clone(),
-            headers,
             wals: wals.collect::<Result<_>>()?,
             replayed: ReplayedWal::default(),
         })
     }
 
     fn find_iteration(&self) -> Option<u64> {
-        read_last_checkpoint(&self.headers).map(|(iteration, _)| iteration)
+        read_last_checkpoint(self.checkpoint.get_headers()).map(|(iteration, _)| iteration)
     }
 
     /// Whether the commits in the WALs of `snapshot`, which has equal headers, start with these.
@@ -84,9 +71,10 @@ impl RecordedVersion {
     /// Whether equal headers and WAL bytes of another writer imply equal blocks. After a restore they
     /// need not, but a summary makes a header unique, and a new database has no block.
     fn is_identified_by_bytes(&self) -> bool {
-        let is_new = self.find_iteration() == Some(0) && !is_encrypted(&self.headers);
+        let is_new =
+            self.find_iteration() == Some(0) && !is_encrypted(self.checkpoint.get_headers());
         !self.replayed.has_bulk_load
-            && (is_new || CheckpointSummary::parse(&self.headers).is_some())
+            && (is_new || CheckpointSummary::parse(self.checkpoint.get_headers()).is_some())
     }
 }
 
@@ -98,7 +86,7 @@ impl PendingStep {
         database: &str,
         checkpoint: &CheckpointId,
     ) -> Result<Self> {
-        let mut next = RecordedVersion::read(snapshot, database, checkpoint, previous)?;
+        let mut next = RecordedVersion::read(snapshot, database, checkpoint)?;
         let mut step = Step {
             start_version: previous.map_or(0, |previous| previous.version),
             end_version: next.version,
@@ -106,7 +94,7 @@ impl PendingStep {
             ..Step::default()
         };
         match previous {
-            Some(previous) if previous.headers == next.headers => {
+            Some(previous) if previous.checkpoint.get_headers() == checkpoint.get_headers() => {
                 let has_same_writer = previous.checkpoint == next.checkpoint;
                 if (has_same_writer || previous.is_identified_by_bytes())
                     && previous.is_wal_continued(snapshot)?
@@ -166,7 +154,7 @@ impl PendingStep {
 
 /// Adds what the checkpoint of `next` includes to `step`, if its summary belongs to this history.
 fn apply_summary(step: &mut Step, previous: Option<&RecordedVersion>, next: &RecordedVersion) {
-    let Some(summary) = CheckpointSummary::parse(&next.headers) else { return };
+    let Some(summary) = CheckpointSummary::parse(next.checkpoint.get_headers()) else { return };
     let writer_id = Some(summary.writer_id);
     let covers_start = step.start_version >= summary.first_covered_version;
     // A restore can install any earlier checkpoint of that writer.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use pailfs_client::Result;
+use pailfs_client::{ErrorKind, Result};
 
 use super::Follower;
 use super::clock::{read_clock, wait_for_notification};
@@ -34,12 +34,20 @@ impl Follower {
         after_version: u64,
         timeout: Duration,
     ) -> Result<ChangeWait> {
+        let started_at = read_clock();
+        // An idle reader has missed commits, which even a `timeout` of 0 must report.
+        if self.lock_state()?.replicas.current.is_none()
+            && let Err(error) = self.pin_newest(self.get_requirements())
+            && error.kind != ErrorKind::StaleSnapshot
+        {
+            return Err(error);
+        }
         let mut state = self.lock_state()?;
         state.status.change_wait_count += 1;
         let failure_limit = state.status.failure_count + MAX_FAILURE_COUNT;
         drop(state);
         self.request_poll();
-        let (follower, started_at) = (self.clone(), read_clock());
+        let follower = self.clone();
         Ok(ChangeWait {
             follower,
             after_version,

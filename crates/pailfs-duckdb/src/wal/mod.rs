@@ -34,7 +34,8 @@ use pailfs_client::{Error, ErrorKind, Result, Snapshot};
 pub use scan::COMMIT_ENTRY;
 use scan::{CommitRun, Entries, WalHeader, append_run, read_wal_header, scan_commits};
 
-use crate::database_file::{HEADER_BYTES, has_one_new_header, read_last_checkpoint};
+use crate::changes::read_headers;
+use crate::database_file::{has_one_new_header, read_last_checkpoint};
 use crate::file_names::{CHECKPOINT_WAL_SUFFIX, WAL_SUFFIX};
 use crate::files::File;
 
@@ -94,9 +95,13 @@ impl CheckpointId {
             let message = format!("the volume no longer has the database '{database}'");
             Error::new(ErrorKind::DatabaseNotFound, message)
         })?;
-        let mut header = vec![0; file.size.min(HEADER_BYTES.into()) as usize];
-        files.read_at(file, 0, &mut header)?;
-        Ok(Self { writer_id: files.get_writer_id(), file_id: file.id, header: header.into() })
+        let header = read_headers(files, database)?.into();
+        Ok(Self { writer_id: files.get_writer_id(), file_id: file.id, header })
+    }
+
+    /// Returns the three headers of the database file.
+    pub(crate) fn get_headers(&self) -> &[u8] {
+        &self.header
     }
 
     /// Whether the same writer has written both checkpoints, to the same file.

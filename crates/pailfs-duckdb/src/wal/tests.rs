@@ -3,6 +3,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use proptest::prelude::*;
 
 use super::*;
+use crate::database_file::HEADER_BYTES;
 
 const DATABASE: &str = "x.duckdb";
 const ITERATION: u8 = 5;
