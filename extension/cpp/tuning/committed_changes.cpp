@@ -12,18 +12,20 @@ CommittedChanges::CommittedChanges(DuckTransaction &transaction) noexcept {
 		ChangedDefinitions definitions;
 		definitions.AddTransaction(transaction);
 		unordered_set<DuckTableEntry *> tables;
+		auto add_table = [&](DuckTableEntry *table) {
+			if (tables.insert(table).second) {
+				definitions.names.insert(FindTableName(*table));
+			}
+		};
 		ScanUndoEntries(transaction, [&](UndoFlags type, data_ptr_t payload) {
 			if (type == UndoFlags::UPDATE_TUPLE) {
-				tables.insert(reinterpret_cast<UpdateInfo *>(payload)->table);
+				add_table(reinterpret_cast<UpdateInfo *>(payload)->table);
 			} else if (type == UndoFlags::DELETE_TUPLE) {
-				tables.insert(reinterpret_cast<DeleteInfo *>(payload)->table);
+				add_table(reinterpret_cast<DeleteInfo *>(payload)->table);
 			}
 		});
 		for (auto &rows : ListAppends(transaction)) {
-			tables.insert(&*rows->table_entry);
-		}
-		for (auto table : tables) {
-			names.push_back(rust::String::lossy(FindTableName(*table)));
+			add_table(&*rows->table_entry);
 		}
 		for (auto &name : definitions.names) {
 			names.push_back(rust::String::lossy(name));
