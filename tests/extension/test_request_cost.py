@@ -238,3 +238,31 @@ def test_snapshot_binding_equals_the_table_function(reader, writer, call, is_in_
     wait_for_writer(reader, writer)
     query = "SELECT count(*) FROM items"
     assert fetch_row(direct, query) == fetch_row(planned, query)
+
+
+def repeat_until_shortened(reader, query, parameters):
+    """Runs `query` until its plan is that of a short statement."""
+    hit_count, _ = get_counters(reader, "plans")
+
+    def has_short_plan():
+        reader.execute(query, parameters).fetchall()
+        return get_counters(reader, "plans")[0] > hit_count
+
+    wait_until(has_short_plan)
+
+
+@pytest.mark.parametrize(
+    ("query", "thread_count"),
+    [
+        ("FROM items WHERE value = 7 AND id < ? ORDER BY time DESC LIMIT 5", 4),
+        (
+            "SELECT avg(n), sum(n) FROM (SELECT count(*) n FROM items WHERE id < ? GROUP BY time)",
+            2,
+        ),
+    ],
+)
+def test_plan_for_few_rows_is_right_for_many(reader, writer, query, thread_count):
+    reader.execute(f"SET threads = {thread_count}")
+    repeat_until_shortened(reader, query, [3000])
+    expected = writer.execute(query, [ROW_COUNT]).fetchall()
+    assert reader.execute(query, [ROW_COUNT]).fetchall() == expected

@@ -17,6 +17,7 @@ pub mod row_conflicts;
 mod scan_window;
 mod secret;
 mod spill_directory;
+pub mod statement_history;
 pub mod version_series;
 pub mod wakeups;
 pub mod wal;

@@ -3,7 +3,7 @@
 //!
 //! Invariants:
 //!
-//! - A wake-up is either delivered within the delay, or its statement has ended. So a client that
+//! - A wake-up is either delivered within its delay, or its statement has ended. So a client that
 //!   runs no task itself, or that is stuck in one, still gets its result.
 //! - Once a statement's workers have been woken, none of its wake-ups is deferred.
 //!
@@ -20,10 +20,6 @@ use rustix::time::{
     timerfd_settime,
 };
 
-/// The most time that a long statement runs without the workers.
-/// See journal/fixed-cost-of-a-request.md.
-pub const WAKEUP_DELAY: Duration = Duration::from_millis(2);
-
 /// The worker threads of a DuckDB instance.
 pub trait Workers: Send + Sync + 'static {
     /// Wakes a worker for each queued task, and at most `max_count`. Is called only between a
@@ -36,14 +32,12 @@ pub struct DeferredWakeups(Arc<Shared>);
 
 struct Shared {
     workers: Box<dyn Workers>,
-    delay: Duration,
     timer: OwnedFd,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// In the order of their deadlines.
     statements: Vec<Statement>,
     armed_deadline: Option<Instant>,
     is_closed: bool,
@@ -58,9 +52,9 @@ struct Statement {
 
 impl DeferredWakeups {
     /// Starts the timer's thread, which exits when the result is dropped.
-    pub fn start(workers: Box<dyn Workers>, delay: Duration) -> io::Result<Self> {
+    pub fn start(workers: Box<dyn Workers>) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared { workers, delay, timer, state: Mutex::default() });
+        let shared = Arc::new(Shared { workers, timer, state: Mutex::default() });
         let thread_shared = Arc::clone(&shared);
         let thread = std::thread::Builder::new().name("pailfs-wakeups".into());
         thread.spawn(move || thread_shared.run_timer())?;
@@ -68,14 +62,14 @@ impl DeferredWakeups {
     }
 
     /// Records `count` newly queued tasks of the statement `id`. Returns false if the caller must
-    /// wake workers for them itself.
-    pub fn defer_wakeups(&self, id: u64, count: u64) -> bool {
+    /// wake workers for them itself. `delay` counts from the statement's first call.
+    pub fn defer_wakeups(&self, id: u64, count: u64, delay: Duration) -> bool {
         let mut state = self.0.state.lock();
         if let Some(statement) = state.statements.iter_mut().find(|statement| statement.id == id) {
             statement.wakeup_count += count;
             return statement.deadline.is_some();
         }
-        let deadline = Some(Instant::now() + self.0.delay);
+        let deadline = Some(Instant::now() + delay);
         state.statements.push(Statement { id, deadline, wakeup_count: count });
         self.0.update_timer(&mut state);
         true
@@ -130,7 +124,7 @@ impl Shared {
     }
 
     fn update_timer(&self, state: &mut State) {
-        let deadline = state.statements.iter().find_map(|statement| statement.deadline);
+        let deadline = state.statements.iter().filter_map(|statement| statement.deadline).min();
         if std::mem::replace(&mut state.armed_deadline, deadline) != deadline {
             self.set_timer(deadline);
         }
@@ -162,39 +156,41 @@ mod tests {
         }
     }
 
-    fn start_wakeups(delay: Duration) -> (DeferredWakeups, Receiver<u64>) {
+    fn start_wakeups() -> (DeferredWakeups, Receiver<u64>) {
         let (sender, receiver) = channel();
-        (DeferredWakeups::start(Box::new(sender), delay).unwrap(), receiver)
+        (DeferredWakeups::start(Box::new(sender)).unwrap(), receiver)
     }
 
     #[test]
     fn short_statement_wakes_no_worker_and_the_thread_exits() {
-        let (wakeups, receiver) = start_wakeups(LONG_DELAY);
-        assert!(wakeups.defer_wakeups(1, 4) && wakeups.defer_wakeups(1, 1));
+        let (wakeups, receiver) = start_wakeups();
+        assert!(wakeups.defer_wakeups(1, 4, LONG_DELAY) && wakeups.defer_wakeups(1, 1, LONG_DELAY));
         assert!(wakeups.end_statement(1));
         drop(wakeups);
         assert_eq!(receiver.iter().count(), 0);
     }
 
     #[test]
-    fn timer_wakes_the_workers_of_each_statement_once() {
-        let (wakeups, receiver) = start_wakeups(Duration::from_millis(1));
-        assert!(wakeups.defer_wakeups(1, 4) && wakeups.defer_wakeups(2, 3));
+    fn timer_wakes_the_workers_of_each_due_statement_once() {
+        let (wakeups, receiver) = start_wakeups();
+        let delay = Duration::from_millis(1);
+        assert!(wakeups.defer_wakeups(0, 9, LONG_DELAY));
+        assert!(wakeups.defer_wakeups(1, 4, delay) && wakeups.defer_wakeups(2, 3, delay));
         assert_eq!(receiver.iter().take(2).collect::<Vec<_>>(), [4, 3]);
-        assert!(!wakeups.defer_wakeups(1, 1));
+        assert!(!wakeups.defer_wakeups(1, 1, delay));
         assert!(!wakeups.end_statement(1));
-        assert!(wakeups.defer_wakeups(1, 2));
+        assert!(wakeups.defer_wakeups(1, 2, delay));
         assert_eq!(receiver.recv(), Ok(2));
     }
 
     #[test]
     fn delivery_affects_only_its_statement() {
-        let (wakeups, receiver) = start_wakeups(LONG_DELAY);
-        assert!(wakeups.defer_wakeups(1, 4) && wakeups.defer_wakeups(2, 3));
-        assert!(wakeups.defer_wakeups(2, 2));
+        let (wakeups, receiver) = start_wakeups();
+        let defer_wakeups = |id, count| wakeups.defer_wakeups(id, count, LONG_DELAY);
+        assert!(defer_wakeups(1, 4) && defer_wakeups(2, 3) && defer_wakeups(2, 2));
         wakeups.deliver_wakeups(2);
         wakeups.deliver_wakeups(2);
         assert_eq!(receiver.try_iter().collect::<Vec<_>>(), [5]);
-        assert!(wakeups.defer_wakeups(1, 1) && !wakeups.defer_wakeups(2, 1));
+        assert!(defer_wakeups(1, 1) && !defer_wakeups(2, 1));
     }
 }

@@ -32,6 +32,7 @@
 #include "reuse/name_lookups.hpp"
 #include "reuse/parsed_statements.hpp"
 #include "reuse/planning_shortcuts.hpp"
+#include "reuse/short_plans.hpp"
 #include "tuning/checkpoint_merges.hpp"
 #include "tuning/container_limits.hpp"
 #include "tuning/wal_limit.hpp"
@@ -186,6 +187,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RegisterCallingThreadExecution(instance);
 	RegisterParsedStatements(instance);
 	RegisterPlanningShortcuts(instance);
+	RegisterShortPlans(instance);
 	RegisterSnapshotBinding(instance);
 	InterceptSegmentFlushes(instance);
 	RetainedColumns::RegisterHooks(instance);

@@ -12,6 +12,7 @@
 #include "reuse/request_private_members.hpp"
 #include "reuse/reuse_cache.hpp"
 
+#include <chrono>
 #include <thread>
 
 namespace pailfs {
@@ -72,41 +73,73 @@ public:
 		return state && state->calling_thread.load() != std::thread::id() ? state : nullptr;
 	}
 
+	// To be called when the current statement has been bound, which can happen several times.
+	void BeginPrediction(ClientContext &context, const string &text) {
+		if (has_prediction) {
+			return;
+		}
+		prediction = (*wakeups)->predict_work({const_data_ptr_cast(text.data()), text.size()});
+		has_prediction = true;
+		if (prediction.wakeup_delay_nanoseconds > 0 && context.db->NumberOfThreads() > 1) {
+			calling_thread = std::this_thread::get_id();
+		}
+	}
+
+	bool IsShort() const {
+		return has_prediction && prediction.is_short;
+	}
+
 	// Wakes workers for `count` tasks that are already queued, now or later.
 	void RequestWakeups(TaskScheduler &scheduler, idx_t count) {
-		has_tasks = true;
-		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count)) {
+		if (!(*wakeups)->defer_wakeups(CastPointerToValue(this), count, prediction.wakeup_delay_nanoseconds)) {
 			scheduler.Signal(count);
 		}
 	}
 
-	void StatementBegin(ClientContext &) override {
-		calling_thread = std::thread::id();
-	}
-	// Another thread is either reading a block for the statement, or has used up the wake-up of another's task.
 	void OnTaskStart(ClientContext &) override {
+		if (!has_prediction) {
+			return;
+		}
+		work_nanoseconds -= ReadNanoseconds();
+		// Another thread is either reading a block for the statement, or has used up the wake-up of another's task.
 		auto thread = calling_thread.load();
 		if (thread != std::thread::id() && thread != std::this_thread::get_id()) {
 			calling_thread = std::thread::id();
-			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1);
+			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, prediction.wakeup_delay_nanoseconds);
 			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
-			has_tasks = true;
 		}
 	}
-	void StatementEnd(ClientContext &context) override {
+	void OnTaskStop(ClientContext &) override {
+		if (has_prediction) {
+			work_nanoseconds += ReadNanoseconds();
+		}
+	}
+	void StatementEnd(ClientContext &context, optional_ptr<ErrorData> error) override {
+		if (!has_prediction.exchange(false)) {
+			return;
+		}
 		calling_thread = std::thread::id();
-		if (has_tasks.exchange(false)) {
-			ReuseCache counters(*context.db, Lever::THREAD);
-			(*wakeups)->end_statement(CastPointerToValue(this)) ? counters.RecordHits() : counters.RecordMisses();
+		ReuseCache counters(*context.db, Lever::THREAD);
+		(*wakeups)->end_statement(CastPointerToValue(this)) ? counters.RecordHits() : counters.RecordMisses();
+		auto work = work_nanoseconds.exchange(0);
+		if (!error || !error->HasError()) {
+			(*wakeups)->record_work(prediction.shape, work);
 		}
 	}
-
-	// No thread, unless the current statement's wake-ups may be deferred.
-	atomic<std::thread::id> calling_thread {};
 
 private:
+	static uint64_t ReadNanoseconds() {
+		return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+	}
+
 	const SharedWakeups wakeups;
-	atomic<bool> has_tasks {false};
+	atomic<bool> has_prediction {false};
+	// Valid while `has_prediction`.
+	WorkPrediction prediction {};
+	// No thread, unless the current statement's wake-ups may be deferred.
+	atomic<std::thread::id> calling_thread {};
+	// The sum of the tasks' end times, less that of their start times.
+	atomic<uint64_t> work_nanoseconds {0};
 };
 
 // One of a pipeline's parallel tasks. It does nothing if another has finished before it starts, since the pipeline
@@ -174,17 +207,24 @@ void ScheduleTasks(TaskScheduler &scheduler, ProducerToken &token, vector<shared
 
 void SelectCallingThread(PlannerExtensionInput &input, BoundStatement &) {
 	auto &context = input.context;
-	if (!stock_launch || !IsReaderStatement(context, input.binder.GetStatementProperties()) ||
-	    context.db->NumberOfThreads() == 1 || !IsReuseEnabled(context, Lever::THREAD)) {
+	// A binding outside a query has no tasks, and one inside a task is not that of the query.
+	auto &query = GetActiveQuery(context);
+	if (!stock_launch || !query || query->executor ||
+	    !IsReaderStatement(context, input.binder.GetStatementProperties()) || !IsReuseEnabled(context, Lever::THREAD)) {
 		return;
 	}
 	if (auto wakeups = static_cast<InstanceWakeups &>(*input.info).GetWakeups(context)) {
 		auto state = context.registered_state->GetOrCreate<StatementWakeups>(STATE_NAME, std::move(wakeups));
-		state->calling_thread = std::this_thread::get_id();
+		state->BeginPrediction(context, query->query);
 	}
 }
 
 } // namespace
+
+bool IsStatementShort(ClientContext &context) {
+	auto state = context.registered_state->Get<StatementWakeups>(STATE_NAME);
+	return state && state->IsShort();
+}
 
 void RegisterCallingThreadExecution(DatabaseInstance &instance) {
 	RedirectHostCalls(instance,

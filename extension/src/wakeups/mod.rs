@@ -1,12 +1,19 @@
-//! The calls between `cpp/reuse/calling_thread.cpp` and [`pailfs_duckdb::wakeups`].
+//! The calls of `cpp/reuse/calling_thread.cpp` to [`pailfs_duckdb::wakeups`] and
+//! [`pailfs_duckdb::statement_history`].
 
 mod bridge;
 
-use bridge::ffi::WorkerHost;
-use cxx::UniquePtr;
-use pailfs_duckdb::wakeups::{DeferredWakeups, WAKEUP_DELAY, Workers};
+use std::time::Duration;
 
-pub(crate) struct Wakeups(DeferredWakeups);
+use bridge::ffi::{WorkPrediction, WorkerHost};
+use cxx::UniquePtr;
+use pailfs_duckdb::statement_history::{Prediction, StatementHistory, compute_shape};
+use pailfs_duckdb::wakeups::{DeferredWakeups, Workers};
+
+pub(crate) struct Wakeups {
+    deferred: DeferredWakeups,
+    history: StatementHistory,
+}
 
 struct HostWorkers(UniquePtr<WorkerHost>);
 
@@ -17,19 +24,30 @@ impl Workers for HostWorkers {
 }
 
 fn start_wakeups(host: UniquePtr<WorkerHost>) -> std::io::Result<Box<Wakeups>> {
-    Ok(Box::new(Wakeups(DeferredWakeups::start(Box::new(HostWorkers(host)), WAKEUP_DELAY)?)))
+    let deferred = DeferredWakeups::start(Box::new(HostWorkers(host)))?;
+    Ok(Box::new(Wakeups { deferred, history: StatementHistory::default() }))
 }
 
 impl Wakeups {
-    fn defer_wakeups(&self, id: u64, count: u64) -> bool {
-        self.0.defer_wakeups(id, count)
+    fn predict_work(&self, text: &[u8]) -> WorkPrediction {
+        let shape = compute_shape(text);
+        let Prediction { wakeup_delay, is_short } = self.history.predict_work(shape);
+        WorkPrediction { shape, wakeup_delay_nanoseconds: wakeup_delay.as_nanos() as u64, is_short }
+    }
+
+    fn record_work(&self, shape: u64, nanoseconds: u64) {
+        self.history.record_work(shape, Duration::from_nanos(nanoseconds));
+    }
+
+    fn defer_wakeups(&self, id: u64, count: u64, delay_nanoseconds: u64) -> bool {
+        self.deferred.defer_wakeups(id, count, Duration::from_nanos(delay_nanoseconds))
     }
 
     fn deliver_wakeups(&self, id: u64) {
-        self.0.deliver_wakeups(id);
+        self.deferred.deliver_wakeups(id);
     }
 
     fn end_statement(&self, id: u64) -> bool {
-        self.0.end_statement(id)
+        self.deferred.end_statement(id)
     }
 }
