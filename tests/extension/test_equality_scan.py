@@ -149,6 +149,23 @@ def test_replayed_rows_are_indexed_while_they_grow(reader, items_writer):
         assert count_row_groups(reader, queries[0])[0] == 1
 
 
+def test_rows_of_a_bulk_commit_are_indexed(reader, items_writer):
+    compare_answers(reader, items_writer, QUERIES[:1])
+    items_writer.execute(f"INSERT INTO items {build_rows(ROW_COUNT, 2 * ROW_COUNT)}")
+    items_writer.execute("UPDATE items SET label = 'new' WHERE id % 1000 = 57")
+    compare_answers(reader, items_writer, QUERIES[:3])
+    assert count_row_groups(reader, QUERIES[0])[0] >= 9
+
+
+def test_columns_that_differ_only_in_a_constant_or_in_nulls_have_their_own_copies(
+    reader, items_writer
+):
+    items_writer.execute(f"""CREATE TABLE similar_columns AS SELECT range % 100 AS tenant,
+        1 AS one, 2 AS two, if(range % 3 = 0, NULL, 1) AS first_nulls,
+        if(range % 3 = 1, NULL, 1) AS second_nulls FROM range({ROW_COUNT}); CHECKPOINT""")
+    compare_answers(reader, items_writer, ["FROM similar_columns WHERE tenant = 7"])
+
+
 def test_entries_survive_a_checkpoint_that_rewrites_another_column(reader, items_writer):
     query = "SELECT sum(amount), max(label) FROM items WHERE tenant = 7"
     build_entries(reader, query)

@@ -1,5 +1,6 @@
 #include "reuse/column_encoding.hpp"
 
+#include "duckdb/common/types/hash.hpp"
 #include "duckdb/storage/table/scan_state.hpp"
 
 namespace pailfs {
@@ -23,15 +24,29 @@ void VisitIntegerType(const LogicalType &type, FUNCTION visit) {
 bool EncodeStrings(const Vector &source, idx_t row_count, ColumnValues &values, int64_t *codes) {
 	auto is_string = source.GetType().InternalType() == PhysicalType::VARCHAR;
 	auto &validity = FlatVector::Validity(source);
+	auto input = FlatVector::GetData(source);
+	// Most values repeat an earlier row's 16 bytes, which for a long string include its address.
+	constexpr idx_t SLOT_BITS = 10;
+	int16_t encoded_rows[1 << SLOT_BITS];
+	std::fill_n(encoded_rows, 1 << SLOT_BITS, -1);
 	for (idx_t row = 0; row < row_count; row++) {
 		if (!validity.RowIsValid(row)) {
 			codes[row] = 0;
-		} else if (is_string) {
+			continue;
+		}
+		auto value = input + row * WIDE_VALUE_BYTES;
+		auto &encoded_row =
+		    encoded_rows[MurmurHash64(Load<uint64_t>(value) + Load<uint64_t>(value + 8)) >> (64 - SLOT_BITS)];
+		if (encoded_row >= 0 && memcmp(value, input + idx_t(encoded_row) * WIDE_VALUE_BYTES, WIDE_VALUE_BYTES) == 0) {
+			codes[row] = codes[encoded_row];
+			continue;
+		}
+		encoded_row = int16_t(row);
+		if (is_string) {
 			auto &text = FlatVector::GetData<string_t>(source)[row];
 			codes[row] = values.encode_string({const_data_ptr_cast(text.GetData()), text.GetSize()});
 		} else {
-			codes[row] =
-			    values.encode_string({FlatVector::GetData(source) + row * sizeof(hugeint_t), sizeof(hugeint_t)});
+			codes[row] = values.encode_string({value, WIDE_VALUE_BYTES});
 		}
 		if (codes[row] < 0) {
 			return false;

@@ -10,6 +10,10 @@
 
 namespace pailfs {
 
+// The size in a vector of a value that has a dictionary.
+constexpr idx_t WIDE_VALUE_BYTES = 16;
+static_assert(sizeof(string_t) == WIDE_VALUE_BYTES && sizeof(hugeint_t) == WIDE_VALUE_BYTES);
+
 // Whether the values of `type` are encoded as codes of a dictionary.
 inline bool HasDictionary(const LogicalType &type) {
 	return GetTypeIdSize(type.InternalType()) > sizeof(int64_t);
@@ -37,15 +41,26 @@ void DecodeValues(const int64_t *integers, idx_t row_count, const DICTIONARY &di
 	auto &validity = FlatVector::Validity(result);
 	auto is_string = result.GetType().InternalType() == PhysicalType::VARCHAR;
 	auto output = FlatVector::GetDataMutable(result);
+	// Repeats of a code copy the row that was last decoded with the same low bits.
+	constexpr int64_t SLOT_COUNT = 64;
+	int64_t decoded_rows[SLOT_COUNT];
+	std::fill_n(decoded_rows, SLOT_COUNT, -1);
 	for (idx_t row = 0; row < row_count; row++) {
 		if (!validity.RowIsValid(row)) {
 			continue;
 		}
+		auto target = output + row * WIDE_VALUE_BYTES;
+		auto &decoded_row = decoded_rows[integers[row] & (SLOT_COUNT - 1)];
+		if (decoded_row >= 0 && integers[decoded_row] == integers[row]) {
+			memcpy(target, output + idx_t(decoded_row) * WIDE_VALUE_BYTES, WIDE_VALUE_BYTES);
+			continue;
+		}
+		decoded_row = int64_t(row);
 		auto bytes = dictionary.get_string(integers[row]);
 		if (is_string) {
-			reinterpret_cast<string_t *>(output)[row] = {const_char_ptr_cast(bytes.data()), uint32_t(bytes.size())};
+			Store(string_t(const_char_ptr_cast(bytes.data()), uint32_t(bytes.size())), target);
 		} else {
-			memcpy(output + row * sizeof(hugeint_t), bytes.data(), sizeof(hugeint_t));
+			memcpy(target, bytes.data(), WIDE_VALUE_BYTES);
 		}
 	}
 }

@@ -163,6 +163,15 @@ bool EqualityPlan::CanScan(RowGroupPlan &plan) {
 	return true;
 }
 
+ColumnKind EqualityPlan::GetColumnKind(RowGroup &row_group, idx_t position) const {
+	auto &pointers = row_group.GetColumnStartPointers();
+	auto column = columns[position].GetPrimaryIndex();
+	// A bulk commit adds persistent columns that have no pointers.
+	auto is_compressed =
+	    (column < pointers.size() && pointers[column].IsValid()) || row_group.GetRawColumnData(column).IsPersistent();
+	return {is_compressed, HasDictionary(types[position])};
+}
+
 bool EqualityPlan::IsColumnLoaded(RowGroup &row_group, idx_t position) const {
 	MissingBlocks missing;
 	ListRangeBlocks(row_group.GetRawColumnData(columns[position]), columns[position], {0, row_group.count}, missing);
@@ -200,15 +209,14 @@ bool EqualityPlan::PlanIndexedRead(RowGroupPlan &plan, const std::optional<Conte
 	                       : list_row_id_matches(*filter.keys, first_row, first_row + row_t(row_group.count)).size();
 	policy->use_index(scanned_row_count, match_count);
 	plan.copies.resize(columns.size());
-	auto can_fetch = true;
+	auto can_read = true;
 	for (idx_t position = 0; match_count > 0 && position < columns.size(); position++) {
 		if (position == filter.position || columns[position].IsRowIdColumn()) {
 			continue;
 		}
 		auto key = index_key ? content_keys.FindKey(row_group, columns[position].GetPrimaryIndex()) : std::nullopt;
-		ColumnKind kind {key ? key->is_stored : !row_group.GetColumnStartPointers().empty(),
-		                 HasDictionary(types[position])};
-		if (key && key->is_stored) {
+		auto kind = GetColumnKind(row_group, position);
+		if (key && kind.is_compressed) {
 			key->key = CombineKeys(index_key->key, key->key);
 			auto copy = cache.FindValue<EqualityEntry<ColumnCopy>>(key->key);
 			if (copy && copy->value) {
@@ -219,10 +227,10 @@ bool EqualityPlan::PlanIndexedRead(RowGroupPlan &plan, const std::optional<Conte
 				RequestBuild(plan, position, *key);
 			}
 		}
-		policy->add_fetched_column(kind);
-		can_fetch = can_fetch && IsColumnLoaded(row_group, position);
+		policy->add_uncopied_column(kind);
+		can_read = can_read && IsColumnLoaded(row_group, position);
 	}
-	return can_fetch && policy->should_use_index();
+	return can_read && policy->should_use_index();
 }
 
 // The index has the key column's base data, so a vector in which that column has updates is scanned.
@@ -251,7 +259,7 @@ void EqualityPlan::PlanRanges(RowGroupPlan &plan) const {
 
 void EqualityPlan::RequestBuild(RowGroupPlan &plan, idx_t position, ContentKey key) {
 	auto request_count = NumericCast<uint32_t>(cache.CountRequest(key.key));
-	if (policy->admit_build({key.is_stored, HasDictionary(types[position])}, plan.indexed_row_count, request_count,
+	if (policy->admit_build(GetColumnKind(plan.node.GetNode(), position), plan.indexed_row_count, request_count,
 	                        IsColumnLoaded(plan.node.GetNode(), position))) {
 		plan.builds.push_back({position, key.key});
 	}

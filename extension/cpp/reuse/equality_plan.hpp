@@ -42,7 +42,7 @@ struct RowGroupPlan {
 	IndexEntryPointer index;
 	// The rows from which the index is built.
 	idx_t indexed_row_count = 0;
-	// By the position of the column. A column without a copy is fetched.
+	// By the position of the column. A column without a copy is read from DuckDB's storage.
 	vector<CopyEntryPointer> copies;
 	vector<Build> builds;
 };
@@ -74,6 +74,7 @@ public:
 	idx_t GetThreadLimit() const {
 		return thread_limit;
 	}
+	ColumnKind GetColumnKind(RowGroup &row_group, idx_t position) const;
 	// Builds and caches the entries that the plan has admitted for `row_group`.
 	void BuildEntries(const RowGroupPlan &row_group) const;
 

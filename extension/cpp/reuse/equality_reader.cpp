@@ -1,5 +1,6 @@
 #include "reuse/equality_reader.hpp"
 
+#include "duckdb/common/types/vector_cache.hpp"
 #include "duckdb/common/vector/string_vector.hpp"
 #include "duckdb/execution/adaptive_filter.hpp"
 #include "duckdb/main/query_profiler.hpp"
@@ -193,9 +194,36 @@ void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
 			ApplyUpdates(plan.transaction, data.GetValidityData(), piece_rows, result);
 		}
 	} else {
-		storage.GetRawColumnData(column).FetchRows(plan.transaction, *fetch_state, column, piece_rows.data(),
-		                                           *FlatVector::IncrementalSelectionVector(), piece_rows.size(), result,
-		                                           0);
+		ReadUncopiedColumn(storage, position);
+	}
+}
+
+void EqualityReader::ReadUncopiedColumn(RowGroup &row_group, idx_t position) {
+	auto &path = plan.columns[position];
+	auto &column = row_group.GetRawColumnData(path);
+	auto &result = piece.data[position];
+	auto vector_count = piece_rows.back() / STANDARD_VECTOR_SIZE - piece_rows[0] / STANDARD_VECTOR_SIZE + 1;
+	if (!should_decode_vectors(plan.GetColumnKind(row_group, position), piece_rows.size(), vector_count)) {
+		return column.FetchRows(plan.transaction, *fetch_state, path, piece_rows.data(),
+		                        *FlatVector::IncrementalSelectionVector(), piece_rows.size(), result, 0);
+	}
+	ColumnScanState scan(nullptr);
+	scan.Initialize(plan.context, column.type, path, scan_state.options);
+	column.InitializeScan(scan);
+	VectorCache buffers(Allocator::Get(plan.context), column.type);
+	Vector selected(buffers);
+	SelectionVector selection(STANDARD_VECTOR_SIZE);
+	idx_t next_vector_index = 0;
+	for (auto row = piece_rows.begin(); row != piece_rows.end();) {
+		auto vector_index = *row / STANDARD_VECTOR_SIZE;
+		idx_t count = 0;
+		for (; row != piece_rows.end() && *row / STANDARD_VECTOR_SIZE == vector_index; row++) {
+			selection.set_index(count++, *row % STANDARD_VECTOR_SIZE);
+		}
+		column.Skip(scan, (vector_index - std::exchange(next_vector_index, vector_index + 1)) * STANDARD_VECTOR_SIZE);
+		selected.ResetFromCache(buffers);
+		column.Select(plan.transaction, vector_index, scan, selected, selection, count);
+		result.Append(selected, count);
 	}
 }
 

@@ -27,6 +27,7 @@ private:
 
 	bool StartRowGroup(const RowGroupPlan &row_group);
 	void ReadColumn(const RowGroupPlan &row_group, idx_t position);
+	void ReadUncopiedColumn(RowGroup &row_group, idx_t position);
 	void ApplyFilters(idx_t row_count);
 
 	EqualityPlan &plan;

@@ -7,7 +7,7 @@ use pailfs_duckdb::reuse::equality::count_indexable_rows;
 use super::{
     BuildCredit, ColumnCopy, ColumnValues, RowIndex, ScanPolicy, build_column_copy,
     build_row_index, create_build_credit, create_column_values, estimate_selectivity,
-    list_row_id_matches,
+    list_row_id_matches, should_decode_vectors,
 };
 
 #[cxx::bridge(namespace = "pailfs")]
@@ -22,7 +22,7 @@ pub(crate) mod ffi {
 
     /// A `pailfs_duckdb::reuse::equality::ColumnKind`.
     struct ColumnKind {
-        is_stored: bool,
+        is_compressed: bool,
         has_dictionary: bool,
     }
 
@@ -62,6 +62,7 @@ pub(crate) mod ffi {
 
         /// Returns infinity if no index pays.
         fn estimate_selectivity(row_count: u64, distinct_count: u64, key_count: u64) -> f64;
+        fn should_decode_vectors(kind: ColumnKind, match_count: u64, vector_count: u64) -> bool;
         fn count_indexable_rows(row_count: u64, full_row_count: u64) -> u64;
     }
 
@@ -70,7 +71,7 @@ pub(crate) mod ffi {
         type ScanPolicy;
         fn use_scan(&mut self, row_count: u64);
         fn use_index(&mut self, scanned_row_count: u64, match_count: u64);
-        fn add_fetched_column(&mut self, kind: ColumnKind);
+        fn add_uncopied_column(&mut self, kind: ColumnKind);
         fn needs_copy(&self, kind: ColumnKind) -> bool;
         fn should_use_index(&self) -> bool;
         fn admit_build(

@@ -20,12 +20,13 @@ pub(crate) struct ScanPolicy {
 }
 
 impl From<ffi::ColumnKind> for ColumnKind {
-    fn from(ffi::ColumnKind { is_stored, has_dictionary }: ffi::ColumnKind) -> Self {
-        Self { is_stored, has_dictionary }
+    fn from(ffi::ColumnKind { is_compressed, has_dictionary }: ffi::ColumnKind) -> Self {
+        Self { is_compressed, has_dictionary }
     }
 }
 
 impl From<RowMatch> for Match {
+    #[inline]
     fn from(RowMatch { row, position, value }: RowMatch) -> Self {
         Self { row, position, value }
     }
@@ -58,6 +59,10 @@ fn create_build_credit() -> Box<BuildCredit> {
 
 fn estimate_selectivity(row_count: u64, distinct_count: u64, key_count: u64) -> f64 {
     equality::estimate_selectivity(row_count, distinct_count, key_count).unwrap_or(f64::INFINITY)
+}
+
+fn should_decode_vectors(kind: ffi::ColumnKind, match_count: u64, vector_count: u64) -> bool {
+    ColumnKind::from(kind).should_decode_vectors(match_count, vector_count)
 }
 
 impl ColumnValues {
@@ -129,8 +134,8 @@ impl ScanPolicy {
         (self.work.scanned_row_count, self.work.match_count) = (scanned_row_count, match_count);
     }
 
-    fn add_fetched_column(&mut self, kind: ffi::ColumnKind) {
-        self.work.add_fetched_column(kind.into());
+    fn add_uncopied_column(&mut self, kind: ffi::ColumnKind) {
+        self.work.add_uncopied_column(kind.into());
     }
 
     fn needs_copy(&self, kind: ffi::ColumnKind) -> bool {

@@ -13,6 +13,7 @@ pub struct ColumnCopy {
     dictionary: Dictionary,
 }
 
+#[inline]
 fn subtract_line(value: i64, slope: i64, row: i64) -> i64 {
     value.wrapping_sub(slope.wrapping_mul(row))
 }

@@ -15,6 +15,7 @@ pub struct Dictionary {
     hasher: DefaultHashBuilder,
 }
 
+#[inline]
 fn slice_string<'a>(bytes: &'a [u8], ends: &[u32], code: usize) -> &'a [u8] {
     let start = code.checked_sub(1).map_or(0, |previous| ends[previous]);
     &bytes[start as usize..ends[code] as usize]
@@ -22,6 +23,7 @@ fn slice_string<'a>(bytes: &'a [u8], ends: &[u32], code: usize) -> &'a [u8] {
 
 impl Dictionary {
     /// Returns the string of `code`.
+    #[inline]
     pub fn get_string(&self, code: i64) -> &[u8] {
         slice_string(&self.bytes, &self.ends, code as usize)
     }

@@ -31,17 +31,16 @@ impl PackedIntegers {
         let width = u64::BITS - distance.leading_zeros();
         let width = if width > MAX_UNALIGNED_WIDTH { u64::BITS } else { width };
         let length = values.len();
-        let mut bytes = Vec::with_capacity(length * width as usize / 64 * 8 + 16);
-        let (mut buffer, mut buffered_bits) = (0_u128, 0);
-        for value in values {
-            buffer |= u128::from(value.abs_diff(minimum)) << buffered_bits;
-            buffered_bits += width;
-            if buffered_bits >= u64::BITS {
-                bytes.extend_from_slice(&(buffer as u64).to_le_bytes());
-                (buffer, buffered_bits) = (buffer >> u64::BITS, buffered_bits - u64::BITS);
-            }
+        let mut bytes = vec![0; length * width as usize / 8 + size_of::<u64>()];
+        // `word` has the bits that start at `byte_index`. A store for each value needs no branch.
+        let (mut word, mut bit_count, mut byte_index) = (0_u64, 0, 0);
+        for value in values.take(if width == 0 { 0 } else { length }) {
+            word |= value.wrapping_sub(minimum).cast_unsigned() << bit_count;
+            bytes[byte_index..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
+            let byte_count = (bit_count + width) / 8;
+            (word, bit_count) = (word.unbounded_shr(byte_count * 8), (bit_count + width) % 8);
+            byte_index += byte_count as usize;
         }
-        bytes.extend_from_slice(&buffer.to_le_bytes());
         Self { bytes: bytes.into(), minimum, width, length }
     }
 

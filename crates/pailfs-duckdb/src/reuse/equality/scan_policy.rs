@@ -36,20 +36,28 @@ const MAX_CREDIT: i64 = 2_000_000_000;
 /// How a column is stored, as far as that determines its costs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ColumnKind {
-    /// Whether it is compressed, unlike replayed rows.
-    pub is_stored: bool,
+    /// Whether it is in blocks of the file, unlike rows that were replayed one by one.
+    pub is_compressed: bool,
     /// Whether it has strings or values of 16 bytes.
     pub has_dictionary: bool,
 }
 
 impl ColumnKind {
-    fn get_fetch_cost(self) -> u64 {
-        match (self.is_stored, self.has_dictionary) {
-            (false, _) => 60,
-            (true, false) => 400,
-            // DuckDB decodes the lengths of a segment's whole dictionary for each row.
-            (true, true) => 12_000,
-        }
+    /// Whether `match_count` rows in `vector_count` vectors are cheaper to read by decoding those
+    /// vectors than by fetching each row.
+    pub fn should_decode_vectors(self, match_count: u64, vector_count: u64) -> bool {
+        let (fetch_cost, decode_cost) = self.estimate_read_costs(match_count, vector_count);
+        decode_cost < fetch_cost
+    }
+
+    fn estimate_read_costs(self, match_count: u64, vector_count: u64) -> (u64, u64) {
+        let (row_cost, vector_cost) = match (self.is_compressed, self.has_dictionary) {
+            (false, _) => (300, 800),
+            (true, false) => (700, 2_500),
+            // DuckDB decodes the lengths of a segment's whole dictionary for each fetched row.
+            (true, true) => (12_000, 3_000),
+        };
+        (match_count * row_cost, vector_count.min(match_count) * vector_cost)
     }
 
     fn get_build_cost(self) -> u64 {
@@ -89,8 +97,8 @@ pub struct RowGroupWork {
     pub scanned_row_count: u64,
     /// The rows that the index returns.
     pub match_count: u64,
-    /// The cost of one match in the columns that have no copy.
-    fetch_cost: u64,
+    /// The cost of the columns that have no copy.
+    uncopied_cost: u64,
 }
 
 impl RowGroupWork {
@@ -100,13 +108,15 @@ impl RowGroupWork {
     }
 
     /// Records a column that has no copy.
-    pub fn add_fetched_column(&mut self, kind: ColumnKind) {
-        self.fetch_cost += kind.get_fetch_cost();
+    pub fn add_uncopied_column(&mut self, kind: ColumnKind) {
+        let vector_count = self.row_count.div_ceil(VECTOR_ROW_COUNT);
+        let (fetch_cost, decode_cost) = kind.estimate_read_costs(self.match_count, vector_count);
+        self.uncopied_cost += fetch_cost.min(decode_cost);
     }
 
     /// Whether a copy of a column of `kind` would make this work cheaper.
     pub fn needs_copy(&self, kind: ColumnKind) -> bool {
-        kind.is_stored && self.match_count >= MIN_COPIED_MATCH_COUNT && self.is_selective()
+        kind.is_compressed && self.match_count >= MIN_COPIED_MATCH_COUNT && self.is_selective()
     }
 
     fn is_selective(&self) -> bool {
@@ -177,7 +187,7 @@ impl ScanPolicy {
     }
 
     fn estimate_cost(&self, work: &RowGroupWork) -> u64 {
-        let match_cost = work.fetch_cost + self.column_count * COPIED_VALUE_COST;
-        self.estimate_scan_cost(work.scanned_row_count) + work.match_count * match_cost
+        let match_cost = work.match_count * self.column_count * COPIED_VALUE_COST;
+        self.estimate_scan_cost(work.scanned_row_count) + match_cost + work.uncopied_cost
     }
 }

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::*;
 
 const ROW_COUNT: u64 = 122_880;
-const INTEGERS: ColumnKind = ColumnKind { is_stored: true, has_dictionary: false };
+const INTEGERS: ColumnKind = ColumnKind { is_compressed: true, has_dictionary: false };
 
 fn create_column<T>(
     values: &[Option<T>],
