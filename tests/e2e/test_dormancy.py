@@ -102,6 +102,16 @@ def test_dormant_writer_counts_as_active_and_commits(dormant_writer, url, open_w
     assert count_rows(dormant_writer) == 2
 
 
+def test_open_transaction_keeps_the_writer_awake(open_writer, store, url):
+    writer = open_writer(attach_options=OPTIONS)
+    writer.execute("CREATE TABLE items (id BIGINT); BEGIN; INSERT INTO items VALUES (0)")
+    # Without the transaction, the writer is dormant after about 8 of its polls of 1 s.
+    wait_for_requests(store, 20, operation="GetObject")
+    assert not get_daemon_status(url, "writer")["dormant"]
+    writer.execute("COMMIT")
+    wait_until_dormant(url, "writer")
+
+
 def test_delete_refuses_the_volume_of_a_dormant_writer(dormant_writer, url):
     assert "has it open" in run_expecting_error("delete", url, "--yes")
     assert count_rows(dormant_writer) == 1

@@ -54,6 +54,7 @@ void RunningTransactions::AddTransaction(ClientContext &context, DuckTransaction
 	auto cancellation = TransactionCancellation::Get(context);
 	auto now = Clock::now();
 	activity->active_at = now;
+	gate.record_transaction_start();
 	lock_guard<mutex> guard(lock);
 	records.emplace(transaction.GetTransactionId(),
 	                Record {context, std::move(activity), std::move(cancellation), now, &transaction});

@@ -109,6 +109,7 @@ pub(crate) mod ffi {
             connection_id: u64,
             is_inside_task: bool,
         ) -> Result<Box<Permit>>;
+        fn record_transaction_start(self: &CommitGate);
         fn record_transaction_end(self: &CommitGate, connection_id: u64, is_refused: bool);
         fn block_starts(self: &CommitGate) -> Result<Box<Permit>>;
         fn lock_commits(self: &CommitGate) -> Result<Box<Permit>>;

@@ -128,7 +128,12 @@ impl CommitGate {
         })
     }
 
+    pub fn record_transaction_start(&self) {
+        self.writer.record_transaction_start();
+    }
+
     pub fn record_transaction_end(&self, connection_id: u64, is_refused: bool) {
+        self.writer.record_transaction_end();
         self.gate.record_transaction_end(connection_id, is_refused);
     }
 

@@ -50,7 +50,7 @@ pub struct Arguments {
     /// Refuse an attach while the daemon has this many open volumes
     #[arg(long, value_name = "COUNT", default_value = "16384")]
     pub max_volumes: std::num::NonZeroUsize,
-    /// Stop the polls of a volume that no client has used for this long, unless there are peers
+    /// Stop the polls of a volume that no client has used for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_age)]
     dormancy_timeout: Duration,
     /// Replace a daemon that has exited
@@ -158,8 +158,11 @@ async fn find_or_start_daemon(
 ) -> Result<(ElectedDaemon, Option<(Arc<Daemon>, UnixListener)>)> {
     let mode = arguments.get_start_mode();
     let (url, mut options) = (parse_url(&arguments.url)?, arguments.daemon.build_options()?);
-    // Peers read this daemon's share, whatever its own clients do.
-    if !arguments.daemon.peers.is_enabled() {
+    // Peers read this daemon's share, whatever its own clients do. Only polls show a reader
+    // the age of the last commit.
+    let is_monitoring_commits =
+        arguments.daemon.max_commit_age.is_some() && !arguments.daemon.writer;
+    if !arguments.daemon.peers.is_enabled() && !is_monitoring_commits {
         options.dormancy_timeout = arguments.dormancy_timeout;
     }
     reject_unused_options(&arguments.daemon)?;

@@ -14,7 +14,7 @@ use pailfs_client::{Error, ErrorKind, Result, Session, read_clock};
 use parking_lot::Mutex;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// The thread ends after this many renewals without a statement.
+/// The thread ends after this many renewals without a statement or an open transaction.
 const IDLE_RENEWAL_COUNT: u32 = 5;
 
 pub(super) struct Confirmation {
@@ -23,6 +23,8 @@ pub(super) struct Confirmation {
     deadline_milliseconds: AtomicU64,
     /// The renewals that the thread has left. `None` if no thread runs.
     remaining_renewals: Mutex<Option<u32>>,
+    /// The number of open transactions.
+    pub transaction_count: AtomicU64,
 }
 
 impl Confirmation {
@@ -32,6 +34,7 @@ impl Confirmation {
             session,
             deadline_milliseconds: AtomicU64::new(0),
             remaining_renewals: Mutex::default(),
+            transaction_count: AtomicU64::new(0),
         })
     }
 
@@ -58,7 +61,9 @@ impl Confirmation {
     /// Returns whether the thread continues.
     fn count_renewal(&self) -> bool {
         let mut remaining_renewals = self.remaining_renewals.lock();
-        *remaining_renewals = remaining_renewals.and_then(|count| count.checked_sub(1));
+        if self.transaction_count.load(SeqCst) == 0 {
+            *remaining_renewals = remaining_renewals.and_then(|count| count.checked_sub(1));
+        }
         remaining_renewals.is_some()
     }
 

@@ -19,6 +19,7 @@ mod verified_files;
 mod wal_allowlist;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use pailfs_client::protocol::{FileInfo, Request, ScannedFile};
 use pailfs_client::{Error, ErrorKind, InterruptCheck, Result, Session, WritableFile};
@@ -120,6 +121,16 @@ impl Writer {
     /// and waits through an outage, as a commit does, if that is unknown.
     pub fn confirm_epoch(&self) -> Result<()> {
         self.confirmation.wait_until_valid()
+    }
+
+    /// Keeps the volume from becoming dormant until [`Writer::record_transaction_end`].
+    pub fn record_transaction_start(&self) {
+        self.confirmation.transaction_count.fetch_add(1, Relaxed);
+    }
+
+    /// To be called once for each [`Writer::record_transaction_start`].
+    pub fn record_transaction_end(&self) {
+        self.confirmation.transaction_count.fetch_sub(1, Relaxed);
     }
 
     /// Replaces the WAL files with one that DuckDB can replay, if it cannot replay their order.
