@@ -35,14 +35,19 @@ SLIDING_QUERIES = [
         GROUP BY ALL ORDER BY ALL""",
     TOTALS + " WHERE time >= {start} AND shop IN (SELECT shop FROM shops WHERE city = 'city 1')",
     TOTALS + " WHERE time >= {start} AND shop IN (1, 3, 4, 6, 8, 9, 11) AND label <> 'label 2'",
+    TOTALS + " WHERE time >= (SELECT min(id) + {start} FROM sales)",
+    # DuckDB builds the hash table from the large table.
+    """SELECT title, sum(price) FROM sales JOIN products USING (amount)
+        WHERE id_hash = 77 AND time >= {start} GROUP BY ALL ORDER BY ALL""",
     "SELECT count(DISTINCT amount) FROM sales WHERE time >= {start}",
     "SELECT day, count(*) FROM sales WHERE day >= {start} // 1000 GROUP BY ALL ORDER BY ALL",
 ]
 
 
 def build_rows(start, stop):
-    return f"""SELECT range AS id, if(range % 9973 = 5, NULL, range) AS time,
+    return f"""SELECT 0 AS unused, range AS id, if(range % 9973 = 5, NULL, range) AS time,
         (range // 3000)::INTEGER + 100 AS day, (hash(range) % 20)::INTEGER AS shop,
+        hash(range, 1) % 5000 AS id_hash,
         (hash(-range) % 100)::INTEGER AS amount, (range % 1000 / 100)::DECIMAL(9, 2) AS price,
         if(range % 11 = 0, NULL, 'label ' || range % 3 || repeat('!', range % 3 // 2 * 20)) AS label
         FROM range({start}, {stop})"""
@@ -54,7 +59,9 @@ def writer(attach):
     return attach("writer", clause=WRITER_CLAUSE).execute(f"""
         CREATE TABLE sales AS {build_rows(0, ROW_COUNT)};
         CREATE TABLE shops AS SELECT range::INTEGER AS shop, 'city ' || range % 4 AS city,
-            range::INTEGER + 1 AS rate FROM range(20); CHECKPOINT""")
+            range::INTEGER + 1 AS rate FROM range(20);
+        CREATE TABLE products AS SELECT range::INTEGER AS amount, 'product ' || range % 7 AS title
+            FROM range(3000); CHECKPOINT""")
 
 
 @pytest.fixture
@@ -127,12 +134,22 @@ def test_answers_follow_every_kind_of_change(reader, writer):
         "INSERT INTO shops VALUES (4, 'city 0', 5)",
         "DELETE FROM sales WHERE id BETWEEN 250000 AND 260000; CHECKPOINT",
         "ALTER TABLE sales ALTER amount TYPE INTEGER USING amount + 1; CHECKPOINT",
-        "ALTER TABLE sales DROP id; CHECKPOINT",
+        "ALTER TABLE sales DROP unused; CHECKPOINT",
         "DELETE FROM shops",
     ]:
         writer.execute(change)
         for query in queries:
             compare_answer(reader, writer, query)
+
+
+def test_updates_of_one_row_differ_by_their_values(reader, writer):
+    """The two checkpoints have the same column, and each is followed by one update of a row."""
+    writer.execute("UPDATE sales SET amount = 0 WHERE id = 7; CHECKPOINT")
+    record_partials(reader, writer, TOTALS)
+    for amount in [1000, 2000, 3000]:
+        writer.execute(f"UPDATE sales SET {amount=} WHERE id = 7")
+        compare_answer(reader, writer, TOTALS)
+        writer.execute("UPDATE sales SET amount = 0 WHERE id = 7; CHECKPOINT")
 
 
 def test_skipped_checkpoints_can_reuse_pointers_and_blocks(reader, writer):
@@ -169,7 +186,7 @@ def test_open_transaction_keeps_its_version(reader, writer):
         "SELECT count(*) FILTER (shop < {value}), sum(amount) FROM sales",
         "SELECT amount % {value}, count(*) FROM sales GROUP BY ALL ORDER BY ALL",
         TOTALS + " WHERE amount > (SELECT max(rate) - {value} FROM shops)",
-        TOTALS + " WHERE time > {value} * 10000 + 1",
+        TOTALS + " WHERE time > 30000 + {value}",
         # The joined row is both a bound and an operand.
         """SELECT sum(time - start)
             FROM sales, (SELECT max(rate)::BIGINT + {value}0000 AS start FROM shops)
@@ -190,9 +207,53 @@ def test_similar_queries_share_no_wrong_partial(reader, writer, template):
 
 
 def test_window_that_rejects_null_is_in_the_key(reader, writer):
-    query = "SELECT count(*), count(time), sum(amount) FROM sales"
+    query = "SELECT sum(time), count(*) FROM sales"
     record_partials(reader, writer, query + " WHERE time > 5000")
     record_partials(reader, writer, query)
+
+
+@pytest.mark.parametrize(
+    ("time_zone", "calendar"),
+    [("UTC", "gregorian"), ("Pacific/Apia", "gregorian"), ("UTC", "buddhist")],
+)
+def test_window_of_local_times_can_slide(reader, writer, time_zone, calendar):
+    """Apia was at UTC-10 until it skipped 2011-12-30, and then at UTC+14."""
+    writer.execute("""CREATE TABLE visits AS SELECT id, amount,
+        TIMESTAMP '2011-12-20' + to_seconds(id * 10) AS local_time, local_time::DATE AS day,
+        local_time::TIMESTAMPTZ AS instant FROM sales; CHECKPOINT""")
+    for connection in [reader, writer]:
+        connection.execute(f"SET TimeZone = '{time_zone}'; SET Calendar = '{calendar}'")
+    for condition in [
+        "local_time >= {start}",
+        "local_time < {start}",
+        "day > {start}",
+        "local_time::DATE >= ({start})::DATE",
+        "date_trunc('hour', instant) >= {start}",
+        "local_time < (SELECT min(instant) - min(instant) + {start} FROM visits)",
+    ]:
+        query = f"SELECT count(*), sum(amount) FROM visits WHERE {condition}"
+        for seconds in [1_324_800_000, 1_324_830_000, 1_324_900_000, 1_325_300_000, 1_325_600_000]:
+            start = f"to_timestamp({seconds})"
+            reused_count, _ = compare_answer(reader, writer, query.format(start=start))
+        assert reused_count > 0 or calendar != "gregorian", condition
+
+
+def test_join_that_sorts_both_sides(reader, writer):
+    """Its rows do not reach the aggregate in the order of the scan."""
+    writer.execute("CREATE TABLE periods AS SELECT range * 1000 AS start FROM range(2000)")
+    query = TOTALS + " JOIN periods ON time >= start AND time < start + 3"
+    assert "IE_JOIN" in fetch_row(writer, f"EXPLAIN (FORMAT JSON) {query}")[1]
+    record_partials(reader, writer, query)
+    writer.execute("UPDATE periods SET start = start + 5")
+    compare_answer(reader, writer, query)
+
+
+def test_row_group_of_the_tail_can_grow_after_its_first_use(reader, writer):
+    """Both replicas of the reader see it while it is the last one, and after it is full."""
+    for start in range(ROW_COUNT, ROW_COUNT + 12 * 700, 700):
+        writer.execute(f"""INSERT INTO sales {build_rows(start, start + 700)};
+            DELETE FROM sales WHERE id = {start - 1000}""")
+        compare_answer(reader, writer, TOTALS)
 
 
 def test_settings_are_in_the_key(reader, writer):
@@ -217,6 +278,10 @@ def test_other_queries_run_as_in_stock_duckdb(reader, writer):
         "SELECT max(amount, 3), median(amount) FROM sales",
         """SELECT count(*), sum(amount) FROM sales
             FULL JOIN (FROM shops UNION SELECT 99, '', 1) USING (shop)""",
+        """WITH RECURSIVE steps(start, total) AS (SELECT 0::BIGINT, 0::HUGEINT UNION ALL
+            SELECT min(id) + 250000, sum(amount) FROM sales
+            WHERE id >= (SELECT max(start) FROM steps) HAVING count(*) > 0)
+            FROM steps ORDER BY ALL""",
         "SELECT [shop], sum(amount) FROM sales GROUP BY ALL ORDER BY ALL",
     ]:
         for state["factor"] in range(4):

@@ -19,6 +19,8 @@
 namespace pailfs {
 namespace {
 
+// An identity function, which a patch adds around times with a time zone.
+constexpr auto WIDEN_BOUNDS = "__internal_pailfs_widen_bounds";
 const identifier_set_t BUILT_IN_EXTENSIONS {"", "core_functions", "icu", "json"};
 
 // DuckDB declares these consistent, although they read statistics, a catalog, a random number or run-time state.
@@ -219,7 +221,7 @@ optional_ptr<CatalogEntry> FindSystemEntry(ClientContext &context, CatalogType t
 bool IsBuiltInEntry(CatalogEntry &entry) {
 	// A client registers a function in a transaction of its own.
 	return entry.internal && entry.timestamp <= SYSTEM_TRANSACTION_TIMESTAMP &&
-	       BUILT_IN_EXTENSIONS.count(entry.extension_name);
+	       (BUILT_IN_EXTENSIONS.count(entry.extension_name) || entry.name == WIDEN_BOUNDS);
 }
 
 bool IsDeterministicFunction(CatalogEntry &entry) {

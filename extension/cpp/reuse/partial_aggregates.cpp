@@ -15,6 +15,8 @@ namespace {
 
 // A shorter window is mostly its two edges, which are scanned anyway.
 constexpr idx_t MIN_ROW_GROUP_COUNT = 4;
+// A probe side of this size may become the build side, which each execution hashes twice.
+constexpr idx_t MAX_SWAPPED_ROW_COUNT = 5000;
 
 unique_ptr<Expression> CreateReference(const LogicalType &type, TableIndex table, idx_t column) {
 	return make_uniq<BoundColumnRefExpression>(type, ColumnBinding(table, ProjectionIndex(column)));
@@ -233,7 +235,47 @@ void RewriteFragment(Binder &binder, PartialFragment &fragment, const shared_ptr
 	fragment.aggregate.ResolveOperatorTypes();
 }
 
-// `is_below_selective_join` says whether the run-time filter of a join above `plan` probably skips most rows.
+// `is_below_selective_join` says whether the run-time filter of a join above it probably skips most rows.
+bool TryRewriteAggregate(Optimizer &optimizer, LogicalAggregate &aggregate, bool is_below_selective_join) {
+	auto &context = optimizer.GetContext();
+	auto fragment = PartialFragment::FindFragment(context, aggregate);
+	if (!fragment || !IsReuseEnabled(context, Lever::PARTIALS)) {
+		return false;
+	}
+	auto has_outer_filter =
+	    idx_t(fragment->scan.dynamic_filters.use_count()) > 1 + ListOwnJoinFilters(*fragment).size();
+	auto query = has_outer_filter && is_below_selective_join ? nullptr : AdmitQuery(context, *fragment);
+	if (query) {
+		RewriteFragment(optimizer.binder, *fragment, query);
+	}
+	return query != nullptr;
+}
+
+// Returns the inner join below `aggregate` if its probe side is a small scan. DuckDB chooses that for a selective
+// filter on the large table.
+optional_ptr<LogicalComparisonJoin> FindReversedJoin(LogicalAggregate &aggregate) {
+	auto node = aggregate.children[0].get();
+	while (node->type == LogicalOperatorType::LOGICAL_PROJECTION) {
+		node = node->children[0].get();
+	}
+	if (node->type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
+		return nullptr;
+	}
+	auto &join = node->Cast<LogicalComparisonJoin>();
+	auto &probe = *join.children[0];
+	auto is_reversed = join.join_type == JoinType::INNER && probe.type == LogicalOperatorType::LOGICAL_GET &&
+	                   probe.estimated_cardinality <= MAX_SWAPPED_ROW_COUNT && !join.HasArbitraryConditions();
+	return is_reversed ? &join : nullptr;
+}
+
+void SwapSides(LogicalComparisonJoin &join) {
+	std::swap(join.children[0], join.children[1]);
+	std::swap(join.left_projection_map, join.right_projection_map);
+	for (auto &condition : join.conditions) {
+		condition.Swap();
+	}
+}
+
 void VisitAggregates(Optimizer &optimizer, LogicalOperator &plan, bool is_below_selective_join) {
 	// DuckDB binds a prepared statement again for each execution. A recursive CTE runs its operators repeatedly.
 	if (plan.type == LogicalOperatorType::LOGICAL_PREPARE || plan.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE) {
@@ -246,15 +288,17 @@ void VisitAggregates(Optimizer &optimizer, LogicalOperator &plan, bool is_below_
 	if (plan.type != LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
 		return;
 	}
-	auto fragment = PartialFragment::FindFragment(plan.Cast<LogicalAggregate>());
-	if (!fragment || !IsReuseEnabled(optimizer.GetContext(), Lever::PARTIALS)) {
+	auto &aggregate = plan.Cast<LogicalAggregate>();
+	if (TryRewriteAggregate(optimizer, aggregate, is_below_selective_join)) {
 		return;
 	}
-	auto has_outer_filter =
-	    idx_t(fragment->scan.dynamic_filters.use_count()) > 1 + ListOwnJoinFilters(*fragment).size();
-	if (auto query =
-	        has_outer_filter && is_below_selective_join ? nullptr : AdmitQuery(optimizer.GetContext(), *fragment)) {
-		RewriteFragment(optimizer.binder, *fragment, query);
+	if (auto join = FindReversedJoin(aggregate)) {
+		SwapSides(*join);
+		auto own_pushdown = std::move(join->filter_pushdown);
+		if (!TryRewriteAggregate(optimizer, aggregate, is_below_selective_join)) {
+			SwapSides(*join);
+			join->filter_pushdown = std::move(own_pushdown);
+		}
 	}
 }
 

@@ -25,10 +25,12 @@ public:
 	idx_t position;
 	StorageIndex column;
 	ReuseKey key;
-	// Whether this is a comparison of the column itself with constants.
+	// Whether this is a comparison of the column, or of its cast to TIMESTAMPTZ, with constants.
 	bool rejects_null;
 
 private:
+	// Whether `filter` refers to the column after its cast to TIMESTAMPTZ, for which DuckDB derives no bounds.
+	bool has_zone_cast = false;
 	std::shared_ptr<const ExpressionFilter> filter;
 };
 

@@ -91,7 +91,7 @@ bool IsDynamicFilter(const Expression &conjunct) {
 	       ExpressionFilter::ContainsInternalFunction(conjunct, "__internal_tablefilter_dynamic");
 }
 
-std::optional<PartialFragment> PartialFragment::FindFragment(LogicalAggregate &aggregate) {
+std::optional<PartialFragment> PartialFragment::FindFragment(ClientContext &context, LogicalAggregate &aggregate) {
 	vector<reference<LogicalOperator>> path;
 	auto node = aggregate.children[0].get();
 	for (; IsRowwise(*node); node = node->children[0].get()) {
@@ -110,7 +110,7 @@ std::optional<PartialFragment> PartialFragment::FindFragment(LogicalAggregate &a
 		if (join.children.size() == 2) {
 			auto &joined = *join.children[1];
 			joined.ResolveOperatorTypes();
-			if (joined.estimated_cardinality > max_row_count || joined.types.empty() ||
+			if (joined.EstimateCardinality(context) > max_row_count || joined.types.empty() ||
 			    !std::all_of(joined.types.begin(), joined.types.end(), IsFlatType)) {
 				return std::nullopt;
 			}
@@ -152,23 +152,56 @@ idx_t PartialFragment::CountUses(ColumnBinding binding, optional_ptr<LogicalOper
 	return count;
 }
 
+std::optional<ColumnExpression> PartialFragment::TraceRange(const Expression &expression,
+                                                            ExpressionType comparison) const {
+	auto traced = expression.Copy();
+	std::set<idx_t> positions;
+	auto has_other_input = false;
+	ExpressionIterator::VisitExpressionMutable<BoundColumnRefExpression>(
+	    traced, [&](BoundColumnRefExpression &column, unique_ptr<Expression> &slot) {
+		    optional_ptr<const ColumnBinding> binding = &column.Binding();
+		    for (auto node : path) {
+			    auto projected = FindProjected(node, binding);
+			    binding = projected ? FindBinding(**projected) : binding;
+		    }
+		    has_other_input |= !binding || binding->table_index != scan.table_index;
+		    positions.insert(binding ? binding->column_index.GetIndex() : 0);
+		    slot = make_uniq<BoundReferenceExpression>(column.GetReturnType(), 0U);
+	    });
+	if (has_other_input || positions.size() != 1) {
+		return std::nullopt;
+	}
+	auto &id = scan.GetColumnIds()[*positions.begin()];
+	if (!RangeFilter::IsRange(comparison, scan.GetColumnType(id))) {
+		return std::nullopt;
+	}
+	return ColumnExpression {*positions.begin(), scan.GetTable()->GetStorageIndex(id), std::move(traced)};
+}
+
 void PartialFragment::WriteExpression(KeyWriter &key, const Expression &expression) {
 	described_expressions.push_back(expression);
 	key.WriteObject(expression);
 }
 
-void PartialFragment::WriteOperator(KeyWriter &key, LogicalOperator &node) {
+void PartialFragment::WriteOperator(KeyWriter &key, LogicalOperator &node, PartialQuery &query) {
 	key.WriteNumber(static_cast<uint64_t>(node.type));
 	for (auto index : node.GetTableIndex()) {
 		key.WriteNumber(index.index);
 	}
-	key.WriteNumber(node.expressions.size());
 	for (auto &expression : node.expressions) {
+		auto is_filter = node.type == LogicalOperatorType::LOGICAL_FILTER;
+		if (auto range = is_filter ? TraceRange(*expression, expression->GetExpressionType()) : std::nullopt) {
+			described_expressions.push_back(*expression);
+			query.range_filters.emplace_back(range->position, range->column, *range->expression, false);
+			continue;
+		}
+		key.WriteNumber(1);
 		auto is_compression =
 		    std::any_of(compressions.begin(), compressions.end(), [&](auto slot) { return slot.get() == &expression; });
 		WriteExpression(key,
 		                is_compression ? *expression->Cast<BoundFunctionExpression>().GetChildren()[0] : *expression);
 	}
+	key.WriteNumber(0);
 	if (node.children.size() < 2) {
 		return;
 	}
@@ -248,9 +281,9 @@ void PartialFragment::DescribeQuery(PartialQuery &query) {
 			WriteExpression(key, *aggregate.groups[index]);
 		}
 	}
-	WriteOperator(key, aggregate);
+	WriteOperator(key, aggregate, query);
 	for (auto node : path) {
-		WriteOperator(key, node);
+		WriteOperator(key, node, query);
 	}
 	WriteScan(key, query);
 	query.fragment_key = key.ComputeKey();
@@ -274,18 +307,9 @@ vector<JoinBound> PartialFragment::ListBounds(idx_t index) const {
 	}
 	vector<JoinBound> bounds;
 	for (auto &condition : join.conditions) {
-		auto binding = condition.IsComparison() ? FindBinding(condition.GetLHS()) : nullptr;
-		for (auto below = index + 1; below < path.size(); below++) {
-			if (auto projected = FindProjected(path[below], binding)) {
-				binding = FindBinding(**projected);
-			}
-		}
-		if (!binding || binding->table_index != scan.table_index) {
-			return {};
-		}
-		auto &id = scan.GetColumnIndex(*binding);
-		if (!RangeFilter::IsRange(condition.GetComparisonType(), scan.GetColumnType(id)) ||
-		    condition.GetRHS().GetReturnType() != scan.GetColumnType(id)) {
+		auto operand =
+		    condition.IsComparison() ? TraceRange(condition.GetLHS(), condition.GetComparisonType()) : std::nullopt;
+		if (!operand || condition.GetRHS().GetReturnType() != condition.GetLHS().GetReturnType()) {
 			return {};
 		}
 		auto value = condition.GetRHS().Copy();
@@ -294,8 +318,7 @@ vector<JoinBound> PartialFragment::ListBounds(idx_t index) const {
 			    auto column = std::find(bindings.begin(), bindings.end(), reference.Binding()) - bindings.begin();
 			    slot = make_uniq<BoundReferenceExpression>(reference.GetReturnType(), idx_t(column));
 		    });
-		bounds.push_back({binding->column_index.GetIndex(), scan.GetTable()->GetStorageIndex(id),
-		                  condition.GetComparisonType(), std::move(value)});
+		bounds.push_back({std::move(*operand), condition.GetComparisonType(), std::move(value)});
 	}
 	return bounds;
 }

@@ -17,7 +17,7 @@ bool IsDynamicFilter(const Expression &conjunct);
 class PartialFragment {
 public:
 	// Returns nullopt unless the operators qualify, and the scan's table has zones.
-	static std::optional<PartialFragment> FindFragment(LogicalAggregate &aggregate);
+	static std::optional<PartialFragment> FindFragment(ClientContext &context, LogicalAggregate &aggregate);
 
 	// Sets the key, `range_filters` and `columns` of `query`. Throws if an expression cannot be serialized.
 	void DescribeQuery(PartialQuery &query);
@@ -40,8 +40,10 @@ private:
 	                const TableZones &zones);
 	// Counts the references to `binding` and to its copies in the fragment's operators, except in `excluded`.
 	idx_t CountUses(ColumnBinding binding, optional_ptr<LogicalOperator> excluded = nullptr) const;
+	// Returns `expression` in terms of the scan, if it has one column, on which `comparison` is a range.
+	std::optional<ColumnExpression> TraceRange(const Expression &expression, ExpressionType comparison) const;
 	void WriteExpression(KeyWriter &key, const Expression &expression);
-	void WriteOperator(KeyWriter &key, LogicalOperator &node);
+	void WriteOperator(KeyWriter &key, LogicalOperator &node, PartialQuery &query);
 	void WriteScan(KeyWriter &key, PartialQuery &query);
 
 	vector<const_reference<Expression>> described_expressions;

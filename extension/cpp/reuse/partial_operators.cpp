@@ -202,6 +202,8 @@ struct PhysicalPartialAggregate : PhysicalPartialOperator {
 	}
 	InsertionOrderPreservingMap<string> ParamsToString() const override {
 		InsertionOrderPreservingMap<string> parameters;
+		// A profile shows every extension's operator as "Extension".
+		parameters["Type"] = "Partial Aggregate";
 		if (auto &execution = query->execution) {
 			parameters["Reused Row Groups"] = to_string((*execution)->count_reused());
 			parameters["Scanned Row Groups"] = to_string((*execution)->count_scanned());

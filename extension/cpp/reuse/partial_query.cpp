@@ -174,6 +174,9 @@ private:
 	// The result is the same before and after a checkpoint has stored the deletes.
 	ReuseKey DigestVisibleRows(RowGroup &row_group) const {
 		idx_t row_count = row_group.count;
+		if (row_group.GetVisibleRowCount(transaction) == row_count) {
+			return {0, row_count};
+		}
 		KeyWriter key;
 		key.WriteNumber(row_count);
 		for (idx_t start = 0; start < row_count; start += STANDARD_VECTOR_SIZE) {
@@ -219,10 +222,9 @@ vector<RangeFilter> ConvertBounds(ClientContext &context, const JoinedInput &inp
 		if (!ExpressionExecutor::TryEvaluateScalar(context, *operand, value) || value.IsNull()) {
 			return {};
 		}
-		auto column = make_uniq<BoundReferenceExpression>(bound.value->GetReturnType(), 0U);
-		auto condition = BoundComparisonExpression::Create(bound.comparison, std::move(column),
+		auto condition = BoundComparisonExpression::Create(bound.comparison, bound.operand.expression->Copy(),
 		                                                   make_uniq<BoundConstantExpression>(std::move(value)));
-		filters.emplace_back(bound.position, bound.column, *condition, false);
+		filters.emplace_back(bound.operand.position, bound.operand.column, *condition, false);
 	}
 	return filters;
 }

@@ -14,10 +14,16 @@ struct CachedAdmission : ReusedValue {
 	rust::Box<PartialAdmission> state = create_partial_admission();
 };
 
-// The condition `column comparison value` of a join, as for `time >= (SELECT ...)`.
-struct JoinBound {
+// An expression of one column of the scan, to which it refers as its input 0.
+struct ColumnExpression {
 	idx_t position;
 	StorageIndex column;
+	unique_ptr<Expression> expression;
+};
+
+// The condition `operand comparison value` of a join, as for `time >= (SELECT ...)`.
+struct JoinBound {
+	ColumnExpression operand;
 	ExpressionType comparison;
 	// Refers to the columns of the joined input by their index.
 	unique_ptr<Expression> value;

@@ -29,7 +29,7 @@ pub(crate) mod ffi {
         include!("pailfs-extension/src/reuse/bridge.rs.h");
 
         type TableZones = crate::zones::TableZones;
-        type ReuseKey = crate::partials::ReuseKey;
+        type ReuseKey = crate::reuse::bridge::ffi::ReuseKey;
     }
 
     unsafe extern "C++" {
@@ -100,10 +100,4 @@ pub(crate) mod ffi {
 unsafe impl cxx::ExternType for crate::zones::TableZones {
     type Id = cxx::type_id!("pailfs::TableZones");
     type Kind = cxx::kind::Opaque;
-}
-
-// SAFETY: The bridge of `crate::reuse` defines this struct with the same fields.
-unsafe impl cxx::ExternType for super::ReuseKey {
-    type Id = cxx::type_id!("pailfs::ReuseKey");
-    type Kind = cxx::kind::Trivial;
 }

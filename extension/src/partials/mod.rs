@@ -10,28 +10,12 @@ use pailfs_duckdb::partials::{
 };
 use pailfs_duckdb::reuse::Key;
 
+use crate::reuse::bridge::ffi::ReuseKey;
 use crate::zones::TableZones;
 
 pub(crate) struct PartialPage(Page);
 pub(crate) struct PartialAdmission(Admission);
 pub(crate) struct PartialExecution(Execution);
-
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub(crate) struct ReuseKey {
-    high: u64,
-    low: u64,
-}
-
-impl From<ReuseKey> for Key {
-    fn from(key: ReuseKey) -> Self {
-        Self::from(key.high) << 64 | Self::from(key.low)
-    }
-}
-
-fn convert_key(key: Key) -> ReuseKey {
-    ReuseKey { high: (key >> 64) as u64, low: key as u64 }
-}
 
 fn get_deletes_column(zones: &TableZones) -> usize {
     zones.0.get_deletes_column()
@@ -42,7 +26,7 @@ fn record_row_change(zones: &TableZones, row_group: u64, column: usize, descript
 }
 
 fn digest_row_set(digest: &mut ReuseKey, bytes: &[u8], row_ends: &[usize]) {
-    *digest = convert_key(partials::digest_row_set((*digest).into(), bytes, row_ends));
+    *digest = ReuseKey::from(partials::digest_row_set((*digest).into(), bytes, row_ends));
 }
 
 fn create_partial_page() -> Box<PartialPage> {
@@ -134,19 +118,19 @@ impl TableSource for PartialSource {
     }
 
     fn read_key(&self, row_group: u64, column: usize) -> Option<Key> {
-        let mut key = convert_key(0);
+        let mut key = ReuseKey::from(0);
         self.ReadKey(row_group, column, &mut key).then(|| key.into())
     }
 }
 
 impl PartialStore for ffi::PartialStore {
     fn find_page(&self, key: Key) -> Page {
-        self.FindPage(convert_key(key)).0
+        self.FindPage(ReuseKey::from(key)).0
     }
 
     fn insert_page(&self, key: Key, page: Page) {
         let bytes = page.count_bytes();
-        self.InsertPage(convert_key(key), Box::new(PartialPage(page)), bytes);
+        self.InsertPage(ReuseKey::from(key), Box::new(PartialPage(page)), bytes);
     }
 
     fn merge_rows(&self, rows: &[u8]) -> Option<Vec<u8>> {

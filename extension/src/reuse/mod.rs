@@ -1,6 +1,6 @@
 //! The calls between `cpp/reuse` and [`pailfs_duckdb::reuse`].
 
-mod bridge;
+pub(crate) mod bridge;
 mod results;
 
 use bridge::ffi::{MemoryHost, ReuseKey, ReusedValue};
@@ -15,9 +15,14 @@ impl From<ReuseKey> for Key {
     }
 }
 
+impl From<Key> for ReuseKey {
+    fn from(key: Key) -> Self {
+        Self { high: (key >> 64) as u64, low: key as u64 }
+    }
+}
+
 fn compute_reuse_key(bytes: &[u8]) -> ReuseKey {
-    let key = reuse::compute_key(bytes);
-    ReuseKey { high: (key >> 64) as u64, low: key as u64 }
+    reuse::compute_key(bytes).into()
 }
 
 fn create_reuse_entries(lever_names: Vec<String>) -> Box<ReuseEntries> {
