@@ -186,6 +186,7 @@ fn create_options(socket: String) -> AttachOptions {
         cache_directory: "unused".into(),
         max_staleness: Duration::MAX,
         idle_timeout: Duration::MAX,
+        dormancy_timeout: Duration::MAX,
         max_replicas: Some(MAX_REPLICAS),
         is_main_database: false,
         is_takeover: false,
