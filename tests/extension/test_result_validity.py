@@ -1,5 +1,6 @@
 """A result outlives the commits that cannot have changed it, and no other."""
 
+import duckdb
 import pytest
 
 from extension.attachments import create_attach_function  # noqa: F401
@@ -167,3 +168,12 @@ def test_new_reader_does_not_trust_a_shared_result_from_before_its_start(pair, a
     assert list_reused(pair, queries) == []
     pair.commit_change(f"{INSERT_ORDER.format(2)}; CHECKPOINT")
     assert list_reused(Pair(pair.writer, attach("reader")), queries) == []
+
+
+def test_row_that_fails_a_cast_ends_a_result(pair):
+    query = "SELECT count(*) FROM orders WHERE id::TINYINT = 1"
+    pair.reader.execute("SET disabled_optimizers = 'expression_rewriter'")
+    pair.record_result(query)
+    pair.commit_change(INSERT_ORDER.format(3))
+    with pytest.raises(duckdb.ConversionException):
+        pair.reader.execute(query).fetchall()
