@@ -64,7 +64,8 @@ def test_large_result_is_not_kept(pair):
 
 
 def record_large_results(connection, count):
-    for number in range(count):
+    # Once its recordings have not paid, a reader records only at the second request.
+    for number in sorted([*range(count)] * 2):
         connection.execute(
             "SELECT repeat('x', 200000 + ?) FROM tenants LIMIT 1", [number]
         ).fetchall()

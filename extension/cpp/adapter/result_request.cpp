@@ -24,12 +24,12 @@ vector<string> ConvertNames(rust::Slice<const rust::String> names) {
 // Either a result, or the variables whose values complete the key of a statement's results.
 struct ResultRequest::Entry : ReusedValue {
 	Entry(idx_t attachment_oid, rust::Box<StoredResult> result)
-	    : result(std::move(result)), attachment_oid(attachment_oid) {
+	    : result(std::make_unique<rust::Box<StoredResult>>(std::move(result))), attachment_oid(attachment_oid) {
 	}
 	explicit Entry(vector<string> variables) : variables(std::move(variables)) {
 	}
 
-	std::optional<rust::Box<StoredResult>> result;
+	std::unique_ptr<rust::Box<StoredResult>> result;
 	idx_t attachment_oid = 0;
 	vector<string> variables;
 };
@@ -40,9 +40,10 @@ ResultRequest::ResultRequest(ResultContext &shared, Binder &binder, bool is_expl
 }
 
 bool ResultRequest::FindResult(const SQLStatement &statement, SelectStatement &query) {
-	auto counted_key = ComputeTextKey(*binder, statement);
-	request_count = NumericCast<uint32_t>(cache.CountRequest(counted_key));
-	auto is_candidate = is_explained || shared.policy->may_admit_request(counted_key, request_count);
+	auto count_request = [&](ReuseKey counted_key) { return NumericCast<uint32_t>(cache.CountRequest(counted_key)); };
+	auto request_count = count_request(ComputeTextKey(*binder, statement));
+	auto is_candidate =
+	    is_explained || request_count > 1 || !shared.policy->is_selective() || shared.policy->admit_miss(1);
 	auto computed_key = is_candidate ? ComputeStatementKey(*binder, query) : std::nullopt;
 	if (!computed_key) {
 		return false;
@@ -51,14 +52,16 @@ bool ResultRequest::FindResult(const SQLStatement &statement, SelectStatement &q
 	key = statement_key.key;
 	auto entry = cache.FindValue<Entry>(key);
 	if (entry && !entry->result) {
-		counted_key = key = AddVariables(context, key, entry->variables);
-		request_count = NumericCast<uint32_t>(cache.CountRequest(counted_key));
+		key = AddVariables(context, key, entry->variables);
+		request_count = count_request(key);
 		entry = cache.FindValue<Entry>(key);
 	}
 	if (TryEntry(entry)) {
 		return IsHit();
 	}
-	if (!entry && !is_explained && !shared.policy->admit_request(counted_key, request_count)) {
+	auto is_outdated = entry && entry->result;
+	if (!is_explained &&
+	    !(is_outdated ? shared.policy->admit_replacement(**entry->result) : shared.policy->admit_miss(request_count))) {
 		return false;
 	}
 	if (!TrySharedEntry(GuessReader(entry), entry) && !is_explained) {
@@ -105,6 +108,7 @@ bool ResultRequest::TryEntry(std::shared_ptr<const Entry> entry) {
 		// Throws if the transaction has been revoked.
 		binder->GetStatementProperties().RegisterDBRead(*reader, context);
 		hit = std::move(entry);
+		hit_reader = reader;
 	}
 	return true;
 }
@@ -130,7 +134,7 @@ bool ResultRequest::TrySharedEntry(optional_ptr<ProxyCatalog> reader, const std:
 		return false;
 	}
 	is_shared_hit = true;
-	StoreEntry(std::move(entry), true);
+	StoreEntry(std::move(entry));
 	return true;
 }
 
@@ -183,12 +187,12 @@ void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	draft = create_result_draft(alias.GetIdentifierName(), ConvertNames(lookups->names.functions),
 	                            ConvertNames(lookups->names.schemas), version);
 	AddScanDependencies(context, plan, **draft);
-	(*draft)->watch_changes(*reader->reader);
+	shared.policy->record_miss(*reader->reader, **draft);
 	claim = std::move(new_claim);
 	RecordNextResult(context, [this, &source = *reader->reader, oid, is_shared](const string &payload) {
 		auto result = (*draft)->complete_result({const_data_ptr_cast(payload.data()), payload.size()});
 		auto entry = std::make_shared<Entry>(oid, std::move(result));
-		StoreEntry(entry, (*draft)->is_cheap());
+		StoreEntry(entry);
 		if (is_shared) {
 			(*entry->result)->share_result(source, key);
 		}
@@ -197,13 +201,13 @@ void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	});
 }
 
-void ResultRequest::StoreEntry(std::shared_ptr<Entry> entry, bool is_cheap) const {
+void ResultRequest::StoreEntry(std::shared_ptr<Entry> entry) const {
 	auto &result = **entry->result;
 	// A transaction on an old version must not displace the current one's result.
 	auto previous = cache.FindValue<Entry>(key);
 	if (!previous || !previous->result || previous->attachment_oid != entry->attachment_oid ||
 	    (*previous->result)->get_version() <= result.get_version()) {
-		cache.InsertValue(key, std::move(entry), sizeof(Entry) + result.count_bytes(), is_cheap);
+		cache.InsertValue(key, std::move(entry), sizeof(Entry) + result.count_bytes(), result.is_cheap());
 	}
 }
 
@@ -216,7 +220,7 @@ void ResultRequest::ReplacePlan(BoundStatement &statement) {
 	if (is_shared_hit) {
 		ReuseCache(*context.db, Lever::SHARED_RESULTS).RecordHits();
 	}
-	shared.policy->record_hit(request_count);
+	shared.policy->record_hit(*hit_reader->reader, result);
 }
 
 bool ResultRequest::IsHit() const {

@@ -48,7 +48,7 @@ private:
 	optional_ptr<ProxyCatalog> GuessReader(const std::shared_ptr<const Entry> &known_entry) const;
 	void SelectKeyOfVariables();
 	void PrepareRecording(LogicalOperator &plan);
-	void StoreEntry(std::shared_ptr<Entry> entry, bool is_cheap) const;
+	void StoreEntry(std::shared_ptr<Entry> entry) const;
 	void ReplacePlan(BoundStatement &statement);
 
 	ResultContext &shared;
@@ -60,8 +60,9 @@ private:
 	const bool is_explained;
 	// `statement_key` with the variables that the statement reads.
 	ReuseKey key {};
-	uint32_t request_count = 0;
+
 	std::shared_ptr<const Entry> hit;
+	optional_ptr<ProxyCatalog> hit_reader;
 	bool is_shared_hit = false;
 	// The reader and the key that the daemon has been asked for.
 	std::pair<const ProxyCatalog *, ReuseKey> shared_lookup {};

@@ -194,6 +194,11 @@ impl ChangeLog {
         }
     }
 
+    /// Reverses every [`Self::watch_scans`].
+    pub fn clear_watches(&self) {
+        self.watched_columns.lock().clear();
+    }
+
     pub(super) fn list_watched_columns(&self, table: &str) -> Vec<u64> {
         let (mut watched_columns, now) = (self.watched_columns.lock(), read_clock());
         watched_columns.retain(|_, columns| {

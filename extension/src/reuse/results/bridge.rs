@@ -29,9 +29,11 @@ pub(crate) mod ffi {
 
         type ResultPolicy;
         fn create_result_policy() -> Box<ResultPolicy>;
-        fn may_admit_request(self: &ResultPolicy, key: ReuseKey, request_count: u32) -> bool;
-        fn admit_request(self: &ResultPolicy, key: ReuseKey, request_count: u32) -> bool;
-        fn record_hit(self: &ResultPolicy, request_count: u32);
+        fn is_selective(self: &ResultPolicy) -> bool;
+        fn admit_miss(self: &ResultPolicy, request_count: u32) -> bool;
+        fn admit_replacement(self: &ResultPolicy, outdated: &StoredResult) -> bool;
+        fn record_miss(self: &ResultPolicy, reader: &Reader, draft: &ResultDraft);
+        fn record_hit(self: &ResultPolicy, reader: &Reader, result: &StoredResult);
         fn claim_or_wait(
             self: &ResultPolicy,
             key: ReuseKey,
@@ -57,8 +59,7 @@ pub(crate) mod ffi {
         );
         /// Applies to the last scan.
         fn add_condition(self: &mut ResultDraft, column: u64, ranges: &[KeyRange]);
-        fn watch_changes(self: &ResultDraft, reader: &Reader);
-        fn is_cheap(self: &ResultDraft) -> bool;
+
         fn complete_result(self: &mut ResultDraft, payload: &[u8]) -> Box<StoredResult>;
 
         type StoredResult;
@@ -67,6 +68,7 @@ pub(crate) mod ffi {
         fn get_schemas(self: &StoredResult) -> &[String];
         fn get_version(self: &StoredResult) -> u64;
         fn get_payload(self: &StoredResult) -> &[u8];
+        fn is_cheap(self: &StoredResult) -> bool;
         fn count_bytes(self: &StoredResult) -> usize;
         fn is_valid_at(self: &StoredResult, reader: &Reader, version: u64) -> bool;
         fn share_result(self: &StoredResult, reader: &Reader, key: ReuseKey);

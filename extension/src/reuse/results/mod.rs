@@ -61,16 +61,35 @@ fn create_result_draft(
 }
 
 impl ResultPolicy {
-    fn may_admit_request(&self, key: ReuseKey, request_count: u32) -> bool {
-        self.admission.may_admit_request(key.into(), request_count)
+    fn is_selective(&self) -> bool {
+        self.admission.is_selective()
     }
 
-    fn admit_request(&self, key: ReuseKey, request_count: u32) -> bool {
-        self.admission.admit_request(key.into(), request_count)
+    fn admit_miss(&self, request_count: u32) -> bool {
+        self.admission.admit_miss(request_count, None)
     }
 
-    fn record_hit(&self, request_count: u32) {
-        self.admission.record_hit(request_count);
+    fn admit_replacement(&self, outdated: &StoredResult) -> bool {
+        self.admission.admit_miss(2, Some(outdated.0.get_source().duration))
+    }
+
+    fn record_miss(&self, reader: &Reader, draft: &ResultDraft) {
+        self.admission.record_miss();
+        self.update_watches(reader, &draft.0);
+    }
+
+    fn record_hit(&self, reader: &Reader, result: &StoredResult) {
+        self.admission.record_hit(result.0.get_source().duration);
+        self.update_watches(reader, result.0.get_source());
+    }
+
+    fn update_watches(&self, reader: &Reader, source: &ResultSource) {
+        let log = reader.get_follower().get_change_log();
+        if self.admission.is_selective() {
+            log.clear_watches()
+        } else {
+            log.watch_scans(&source.scans)
+        }
     }
 
     fn claim_or_wait(&self, key: ReuseKey, attachment: u64, version: u64) -> Box<ExecutionClaim> {
@@ -111,16 +130,8 @@ impl ResultDraft {
         }
     }
 
-    fn watch_changes(&self, reader: &Reader) {
-        reader.get_follower().get_change_log().watch_scans(&self.0.scans);
-    }
-
-    fn is_cheap(&self) -> bool {
-        results::is_cheap_execution(self.1.elapsed())
-    }
-
     fn complete_result(&mut self, payload: &[u8]) -> Box<StoredResult> {
-        let source = std::mem::take(&mut self.0);
+        let source = ResultSource { duration: self.1.elapsed(), ..std::mem::take(&mut self.0) };
         Box::new(StoredResult(results::StoredResult::new(source, payload.to_vec().into())))
     }
 }
@@ -144,6 +155,10 @@ impl StoredResult {
 
     fn get_payload(&self) -> &[u8] {
         self.0.get_payload()
+    }
+
+    fn is_cheap(&self) -> bool {
+        results::is_cheap_execution(self.0.get_source().duration)
     }
 
     fn count_bytes(&self) -> usize {

@@ -1,62 +1,87 @@
 //! Decides which executions record their result.
 //!
-//! A result that is recorded at its first request saves an execution if a second request follows.
-//! Traffic that never repeats would only pay for that, so such recordings spend **credits**, which
-//! their hits earn back.
+//! A recording costs time, and pays only if a request repeats before a commit changes its rows. So
+//! an instance keeps a **balance**: the time that its hits have saved, minus that of its recordings.
+//! While that is exhausted, the instance is **selective**: it records only a repeated request that
+//! has no earlier result or an expensive one, and its readers collect no keys of changed rows.
+//! See journal/result-cache.md.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use crate::reuse::Key;
+use parking_lot::Mutex;
 
-const MAX_CREDIT_COUNT: u32 = 256;
-/// A hit saves about as much as this many recordings cost.
-const CREDITS_PER_HIT: u32 = 16;
-/// One in this many keys needs no credit. They are the same in every process, so they also reveal
-/// requests that repeat only between processes.
-const SAMPLING_INTERVAL: u128 = 32;
-const MAX_CHEAP_DURATION: Duration = Duration::from_millis(100);
+/// The measured cost of a recording, with the daemon's work and a share of the changed rows' keys.
+const RECORDING_COST: Duration = Duration::from_millis(1);
+/// The balance at the start, and at which an instance stops being selective.
+const INITIAL_BALANCE: Duration = Duration::from_millis(128);
+const MAX_BALANCE: Duration = Duration::from_secs(2);
+/// A selective instance gets a new balance after this many misses, since its traffic can change.
+const RETRY_MISS_COUNT: u32 = 8192;
+const MIN_EXPENSIVE_DURATION: Duration = Duration::from_millis(50);
 
 /// The admission state of one instance.
-pub struct Admission {
-    credit_count: AtomicU32,
+pub struct Admission(Mutex<State>);
+
+struct State {
+    balance: Duration,
+    /// The misses since the instance has become selective, if it is.
+    selective_miss_count: Option<u32>,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self { balance: INITIAL_BALANCE, selective_miss_count: None }
+    }
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { credit_count: AtomicU32::new(MAX_CREDIT_COUNT) }
+        Self(Mutex::default())
     }
 }
 
-fn needs_no_credit(key: Key, request_count: u32) -> bool {
-    request_count > 1 || (key >> 32).is_multiple_of(SAMPLING_INTERVAL)
-}
-
-/// Whether a result whose execution took `duration` should leave the cache once it is unused.
+/// Whether a result whose execution took `duration` is worth keeping only while it is used.
 pub fn is_cheap_execution(duration: Duration) -> bool {
-    duration < MAX_CHEAP_DURATION
+    duration < MIN_EXPENSIVE_DURATION
 }
 
 impl Admission {
-    /// Whether [`Self::admit_request`] can return true. If not, a request skips even its lookup.
-    pub fn may_admit_request(&self, key: Key, request_count: u32) -> bool {
-        needs_no_credit(key, request_count) || self.credit_count.load(Relaxed) > 0
+    /// Whether the balance is exhausted.
+    pub fn is_selective(&self) -> bool {
+        self.0.lock().selective_miss_count.is_some()
     }
 
     /// Whether a miss should ask the daemon, and record its result. `request_count` includes it.
-    pub fn admit_request(&self, key: Key, request_count: u32) -> bool {
-        needs_no_credit(key, request_count)
-            || self
-                .credit_count
-                .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1))
-                .is_ok()
+    /// `outdated_duration` is the execution time of its earlier result, if it has one.
+    pub fn admit_miss(&self, request_count: u32, outdated_duration: Option<Duration>) -> bool {
+        let mut state = self.0.lock();
+        match &mut state.selective_miss_count {
+            None => {}
+            Some(RETRY_MISS_COUNT) => *state = State::default(),
+            Some(miss_count) => {
+                *miss_count += 1;
+                return outdated_duration
+                    .map_or(request_count > 1, |duration| !is_cheap_execution(duration));
+            }
+        }
+        true
     }
 
-    /// Records a hit. Only a key's first two requests gain from a recording at a first request.
-    pub fn record_hit(&self, request_count: u32) {
-        if request_count <= 2 {
-            let count = self.credit_count.load(Relaxed) + CREDITS_PER_HIT;
-            self.credit_count.store(count.min(MAX_CREDIT_COUNT), Relaxed);
+    /// Charges a recording.
+    pub fn record_miss(&self) {
+        let mut state = self.0.lock();
+        state.balance = state.balance.saturating_sub(RECORDING_COST);
+        if state.balance.is_zero() {
+            state.selective_miss_count.get_or_insert(0);
+        }
+    }
+
+    /// Credits the `duration` of the execution that a hit has saved.
+    pub fn record_hit(&self, duration: Duration) {
+        let mut state = self.0.lock();
+        state.balance = MAX_BALANCE.min(state.balance + duration);
+        if state.balance >= INITIAL_BALANCE {
+            state.selective_miss_count = None;
         }
     }
 }
@@ -64,26 +89,27 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::reuse::compute_key;
 
-    fn count_admitted(admission: &Admission, numbers: std::ops::Range<u32>) -> usize {
-        numbers
-            .filter(|number| admission.admit_request(compute_key(&number.to_le_bytes()), 1))
-            .count()
+    fn count_recordings(admission: &Admission, request_count: usize) -> usize {
+        let admitted = (0..request_count).filter(|_| admission.admit_miss(1, None));
+        admitted.map(|_| admission.record_miss()).count()
     }
 
     #[test]
-    fn unique_requests_are_only_sampled_until_a_hit() {
+    fn few_requests_that_never_repeat_are_recorded() {
+        assert!((1000..2000).contains(&count_recordings(&Admission::default(), 100_000)));
+    }
+
+    #[test]
+    fn selective_instance_records_new_repeats_and_expensive_results_until_hits_pay() {
         let admission = Admission::default();
-        assert_eq!(count_admitted(&admission, 0..200), 200);
-        count_admitted(&admission, 200..1000);
-        assert!((200..450).contains(&count_admitted(&admission, 1000..11_000)));
-        assert!(admission.admit_request(1 << 32, 2));
-        admission.record_hit(3);
-        assert!(!admission.admit_request(1 << 32, 1));
-        assert!(!admission.may_admit_request(1 << 32, 1));
-        admission.record_hit(2);
-        assert!(admission.may_admit_request(1 << 32, 1));
-        assert_eq!(count_admitted(&admission, 20_000..20_016), 16);
+        assert_eq!(count_recordings(&admission, 200), 128);
+        assert!(admission.admit_miss(2, None));
+        assert!(admission.admit_miss(2, Some(MIN_EXPENSIVE_DURATION)));
+        assert!(!admission.admit_miss(2, Some(RECORDING_COST)));
+        admission.record_hit(INITIAL_BALANCE / 2);
+        assert!(admission.is_selective());
+        admission.record_hit(INITIAL_BALANCE / 2);
+        assert_eq!(count_recordings(&admission, 200), 128);
     }
 }

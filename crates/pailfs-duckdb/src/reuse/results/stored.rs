@@ -1,6 +1,7 @@
 //! A recorded result, and the versions at which it is valid.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub struct ResultSource {
     pub scans: Vec<ScanDependency>,
     /// Whether the query reads row ids, which a checkpoint can change.
     pub reads_row_ids: bool,
+    /// How long the execution took.
+    pub duration: Duration,
 }
 
 /// The result of a query, or the fact that it is too large.
@@ -115,7 +118,7 @@ impl StoredResult {
         if self.source.reads_row_ids {
             return false;
         }
-        log.watch_scans(&self.source.scans);
+
         if log.may_have_changed(nearest_version, version, &self.source.scans) {
             return false;
         }
