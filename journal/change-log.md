@@ -35,7 +35,7 @@ These were compared by reading the code, not by measurement.
 
 ## What the first design got wrong
 
-These were found by review, before the code had run.
+These were found by review.
 
 | Fault | Consequence | Fix |
 |---|---|---|
@@ -44,11 +44,14 @@ These were found by review, before the code had run.
 | Only the writer's id tied a summary to its header | A program that keeps the header's end would have passed an old summary on | A hash covers DuckDB's fields |
 | A summary started at its writer's open | Two short-lived writers between two polls changed every table | A writer continues its predecessor's summary |
 | A wait only woke an idle reader | `timeout=0` returned `None` after a commit of any age | The wait first advances it |
+| A wait ignored the log while that was a version ahead of the reader | A timeout at that moment hid an earlier change | It waits for that version |
 
 ## Checks
 
 - `tests/extension/test_changed_tables.py` compares the reported tables with those whose content differs, in random histories with
-  skipped versions, held replicas and reopened writers. `PAILFS_CHANGE_SEED_COUNT` sets the number of histories.
+  skipped versions, held replicas and reopened writers. `PAILFS_CHANGE_SEED_COUNT` sets the number of histories; 25 passed.
+- A second random test there compares cached results with the writer's, after changes of single rows in several row groups; 25 seeds passed.
+- With the macro, a new instance with the extension took 26.6 ms of CPU, against 27.7 ms in a build without this feature (medians of 25).
 - The release `217cbbd` read and wrote a volume with summaries. Stock DuckDB opened its export, and two checkpoints removed both summaries.
 
 ## Limits

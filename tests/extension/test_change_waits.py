@@ -10,6 +10,7 @@ import pytest
 import pailfs
 from e2e.commands import start_program
 from e2e.support import count_open_snapshots, get_daemon_pid, get_extension_status, wait_until
+from e2e.test_dormancy import wait_until_dormant
 from extension.attachments import create_attach_function, fetch_row, kill_process  # noqa: F401
 from testkit.mount import REPOSITORY_ROOT
 
@@ -60,6 +61,20 @@ def test_idle_reader_advances_before_a_timeout_of_zero(writer, open_reader):
     wait_until(lambda: count_open_snapshots(pid) == 0)
     writer.execute(INSERT)
     assert reader.wait_for_change(version, timeout=0).version == writer.version
+
+
+def test_wait_ends_and_prevents_dormancy(url, writer, open_reader, pool):
+    writer.execute("CREATE TABLE other (id BIGINT)")
+    reader = open_reader(idle_timeout=0.1, attach_options={"dormancy_timeout": 1})
+    version = writer.version
+    wait_until_dormant(url, "reader")
+    writer.execute(f"{INSERT}; CHECKPOINT")
+    change = reader.wait_for_change(version, timeout=0)
+    assert change.tables == {"main.items"}
+    wait = pool.submit(reader.wait_for_change, change.version, None)
+    assert reader.wait_for_change(change.version, timeout=3) is None
+    writer.execute("INSERT INTO other VALUES (1)")
+    assert wait.result(60).tables == {"main.other"}
 
 
 def test_wait_survives_a_killed_daemon(writer, open_reader, pool):

@@ -7,8 +7,8 @@ use std::time::Duration;
 use pailfs_client::{ErrorKind, Result};
 
 use super::Follower;
-use super::clock::{read_clock, wait_for_notification};
-use super::follower::{CHECK_INTERVAL, MAX_FAILURE_COUNT};
+use super::clock::{read_clock, wait_for_notification, wait_while};
+use super::follower::{CHECK_INTERVAL, MAX_FAILURE_COUNT, State};
 use crate::changes::{Change, ChangeLog};
 
 /// Keeps the reader from becoming idle until it is dropped.
@@ -74,13 +74,15 @@ impl ChangeWait {
             self.failure_limit = state.status.failure_count + MAX_FAILURE_COUNT;
         }
         follower.check_wait(&state, self.started_at, self.failure_limit)?;
-        // The log gets a version first, so a change waits until a request would read it.
         let version = state.status.version;
         drop(state);
         if std::mem::replace(&mut self.checked_version, version) != version
             && let Some(change) = follower.change_log.find_change(self.after_version)
-            && change.version == version
         {
+            // The log gets a version just before a request can read it.
+            let is_behind = |state: &mut State| state.status.version < change.version;
+            let mut state = follower.lock_state()?;
+            wait_while(&follower.version_changed, &mut state, is_behind, Duration::from_secs(1));
             return Ok(Poll::Ready(Some(change)));
         }
         Ok(if remaining.is_zero() { Poll::Ready(None) } else { Poll::Pending })
