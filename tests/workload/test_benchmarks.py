@@ -78,3 +78,11 @@ def test_traffic_benchmark_alternates_variants_without_repeats(tmp_path):
         "base ATTACH": 0,
         "small ATTACH": 0,
     }
+
+
+@pytest.mark.parametrize(
+    ("name", "case"), [("commit-rate", "8 connections"), ("checkpoint-stall", "upserts")]
+)
+def test_write_path_benchmark_measures_both_interfaces(tmp_path, name, case):
+    report = run_benchmark(tmp_path, name, f"{case}: staleness p99", f"--subjects={case}")
+    assert report["measurements"][f"{case}: rows"].keys() == {"pailfs Python", "pailfs ATTACH"}
