@@ -42,10 +42,31 @@ A writer keeps DuckDB's default, because it can load remote files that no daemon
 
 ## Measurements
 
-`scripts/benchmark many-databases` opened 1,000 new writers from 32 threads in 27.5 s, and their readers in 10.3 s, with two daemons.
+`scripts/benchmark many-databases`, at 50 to 150 ms, one run each on 12 cores that other work shared, at a load average of 53 to 73.
+Release `217cbbd` ran with 50 volumes only, because of its threads. The idle periods were short, and preceded dormancy.
+
+| | `217cbbd`, 50 volumes | 50 volumes | 1,000 volumes |
+|---|---|---|---|
+| Daemons; their threads | 100; 2,042 | 2; 47 | 2; 46 |
+| Create and open the writers, s | 50 | 2.2 | 27.5 |
+| Open the readers, s | 0.93 | 0.79 | 10.3 |
+| Close the writers, s | 3.0 | 2.9 | 46.8 |
+| Memory for each database, with both DuckDB instances, MiB | 19.5 | 7.4 | 3.1 |
+| Descriptors of the daemons | 2,894 | 602 | 9,788 |
+| Idle CPU, cores | 0.28 | 0.08 | 1.5 |
+| Request p99, ms: an active database; an idle one's first | 8.9; 150 | 5.2; 156 | 6.9; 149 |
+| All answer after the readers' daemons are killed, s | 0.96 | 0.59 | 4.8 |
+
+Opens and closes wait for round trips: each of the 32 threads takes about 9 for an open, and 15 for a close. In a profile of the writers' daemon
+with 1,000 volumes, a fifth of the samples were in `malloc`, which has [one arena](allocator.md), and a quarter in the kernel's scheduler. The gains of the changes were not timed separately.
 
 After 720 opens and closes of a writer and of a reader, with `--memory-limit=16MiB`, both daemons had grown by at most 2 MiB, and had no further descriptor.
 At the default limit they first grew by 270 KB for each cycle, which looked like a leak. It was the chunk cache, in which a closed volume's entries stay until they are evicted.
+
+## What failed
+
+A client that knew a daemon's name retried at once when that daemon disconnected it. A daemon that another process had just started does so until it is
+ready, so all ten attempts could pass within a millisecond. A retry now asks whether the daemon is ready, and otherwise runs the election, which waits.
 
 ## Not done
 

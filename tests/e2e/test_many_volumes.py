@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +12,7 @@ from urllib.parse import urlencode
 import duckdb
 import pytest
 
+import pailfs
 from e2e.commands import get_status
 from e2e.support import find_daemons, get_daemon_pid, wait_until
 from e2e.test_daemon_status import find_free_port, read_endpoint
@@ -191,6 +193,27 @@ def test_further_attach_starts_no_process(writers, readers, tmp_path, monkeypatc
     config.write_text("[default]\ns3 =\n  addressing_style = path\n")
     readers.attach_volume("b", "other")
     assert len(readers.list_daemon_pids(["a", "b", "other"])) == 2
+
+
+def test_attach_waits_for_a_known_daemon_that_is_starting(
+    store, writers, open_reader, start_python, tmp_path
+):
+    port, url = find_free_port(), store.get_url("a")
+    options = {
+        "mount_options": [f"--metrics-address={port}"],
+        "cache_directory": str(tmp_path / "r"),
+    }
+    open_reader(url, **options).close()
+    wait_until(lambda: not find_daemons(tmp_path / "r"))
+    # A starting daemon waits 2 s for its port, and then fails.
+    with socket.create_server(("127.0.0.1", port)):
+        process = start_python(f"""
+            os.environ["AWS_ENDPOINT_URL"] = {store.get_endpoint("reader")!r}
+            pailfs.open_reader({url!r}, **{options!r})
+        """)
+        wait_until(lambda: find_daemons(tmp_path / "r") or process.poll() is not None)
+        with pytest.raises(pailfs.MountError, match="cannot listen on --metrics-address"):
+            open_reader(url, **options)
 
 
 def test_attach_past_the_limit_is_refused(writers, create_tenants):

@@ -15,7 +15,7 @@ use crate::connection::{CHECK_INTERVAL, Connection};
 use crate::opening::{Access, ElectedDaemon};
 use crate::pinned_binary::LOCK_TIMEOUT;
 use crate::protocol::{RESTART_ARGUMENT, STANDBY_ARGUMENT};
-use crate::{DaemonCommand, Result};
+use crate::{DaemonCommand, Result, check_daemon};
 
 const MAX_CONFIGURATION_COUNT: usize = 64;
 /// Another thread's election can be waiting for its own volume, which must not block this one.
@@ -56,10 +56,12 @@ fn find_last_election(command: &DaemonCommand) -> LastElection {
 }
 
 /// Returns a connection to the known daemon of `command`, if it has one from `first_name_index` on.
-/// Otherwise calls `elect_daemon`, while the other threads with this configuration wait.
+/// Otherwise calls `elect_daemon`, while the other threads with this configuration wait. Only an
+/// election waits for a daemon that is starting or exiting, so with `is_retry` that is checked first.
 pub(crate) fn connect_or_elect(
     command: &DaemonCommand,
     first_name_index: u8,
+    is_retry: bool,
     check_wait: &dyn Fn(Duration) -> Result<()>,
     elect_daemon: impl FnOnce() -> Result<ElectedDaemon>,
 ) -> Result<(ElectedDaemon, Connection)> {
@@ -78,6 +80,7 @@ pub(crate) fn connect_or_elect(
         };
         if daemon.name_index >= first_name_index
             && files.is_current()
+            && (!is_retry || check_daemon(&daemon.address) == Ok(true))
             && let Ok(connection) = Connection::connect_to_daemon(&daemon.address.name)
         {
             return Ok((ElectedDaemon { access: Access::SameKeys, ..daemon.clone() }, connection));

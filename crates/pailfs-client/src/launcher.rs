@@ -144,8 +144,14 @@ impl DaemonCommand {
         );
         let (mut first_name_index, mut attempt_count) = (0, 1);
         let session = loop {
-            let source = stored_source.clone();
-            match self.attempt_session(&mut first_name_index, source, check_interrupt, check_wait) {
+            let (source, is_retry) = (stored_source.clone(), attempt_count > 1);
+            match self.attempt_session(
+                &mut first_name_index,
+                is_retry,
+                source,
+                check_interrupt,
+                check_wait,
+            ) {
                 Err(Error { kind: ErrorKind::Disconnected, .. })
                     if attempt_count < MAX_START_ATTEMPTS =>
                 {
@@ -162,17 +168,20 @@ impl DaemonCommand {
     fn attempt_session(
         &self,
         first_name_index: &mut u8,
+        is_retry: bool,
         stored_source: Option<SnapshotSource>,
         check_interrupt: InterruptCheck,
         check_wait: &dyn Fn(Duration) -> Result<()>,
     ) -> Result<Arc<Session>> {
         let mut launch = None;
-        let (daemon, connection) = connect_or_elect(self, *first_name_index, check_wait, || {
-            let binary = Binary::find(self);
-            let (daemon, connection) = self.elect_daemon(&binary, *first_name_index, check_wait)?;
-            launch = Some((binary, connection));
-            Ok(daemon)
-        })?;
+        let (daemon, connection) =
+            connect_or_elect(self, *first_name_index, is_retry, check_wait, || {
+                let binary = Binary::find(self);
+                let (daemon, connection) =
+                    self.elect_daemon(&binary, *first_name_index, check_wait)?;
+                launch = Some((binary, connection));
+                Ok(daemon)
+            })?;
         let arguments = self.list_arguments();
         let request = VolumeRequest { arguments, access: daemon.access, stored_source };
         let session = open_volume(&connection, daemon.address.token, request, check_wait).and_then(

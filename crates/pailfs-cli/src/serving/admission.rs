@@ -86,7 +86,7 @@ fn parse_request(request: VolumeRequest) -> Result<OpenPlan> {
 impl Daemon {
     /// Answers one connection. If its client opens a volume, serves that until it is closed.
     pub(super) async fn serve_client(self: Arc<Self>, stream: UnixStream) {
-        let is_ready = !self.termination.initialized();
+        let is_ready = !self.termination.initialized() && !self.volumes.is_stopped();
         let request = OpeningClient::receive_request(stream, &self.token, is_ready).await;
         let Ok(Some((mut client, request))) = request else { return };
         let plan = match parse_request(request) {

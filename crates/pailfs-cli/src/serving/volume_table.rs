@@ -142,6 +142,10 @@ impl VolumeTable {
         })
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.state.borrow().is_stopped()
+    }
+
     pub async fn wait_until_stopped(&self) {
         drop(self.state.subscribe().wait_for(State::is_stopped).await);
     }
