@@ -136,6 +136,16 @@ fn find_task_failure(volume: &Volume, task_name: &str) -> Option<String> {
     (!error.recovered).then_some(error.message)
 }
 
+fn describe_staleness(volume: &Volume, lease_error: Option<Error>) -> Option<String> {
+    let cause = volume.get_store().get_last_error().or_else(|| find_task_failure(volume, "poll"));
+    match (lease_error, cause) {
+        (Some(error @ (Error::LeaseExpired | Error::ProtectionEnded)), Some(cause)) => {
+            Some(format!("{error} ({cause})"))
+        }
+        (error, cause) => error.map(|error| error.to_string()).or(cause),
+    }
+}
+
 impl MountStatus {
     pub fn collect(
         volume: &Volume,
@@ -200,16 +210,7 @@ impl MountStatus {
         let (state, message) = match &error {
             Some(error @ Error::Fenced(_)) => (MountState::Fenced, Some(error.to_string())),
             Some(error) => (MountState::Failed, Some(error.to_string())),
-            None if is_stale => {
-                let cause = store.get_last_error().or_else(|| find_task_failure(volume, "poll"));
-                let message = match (lease_error, cause) {
-                    (Some(error @ (Error::LeaseExpired | Error::ProtectionEnded)), Some(cause)) => {
-                        Some(format!("{error} ({cause})"))
-                    }
-                    (error, cause) => error.map(|error| error.to_string()).or(cause),
-                };
-                (MountState::Stale, message)
-            }
+            None if is_stale => (MountState::Stale, describe_staleness(volume, lease_error)),
             None if outage.is_some() => (MountState::Unreachable, outage),
             None if degradation.is_some() => (MountState::Degraded, degradation),
             None => (MountState::Ok, None),
