@@ -191,9 +191,9 @@ Expressions SplitAggregate(PartialFragment &fragment, LogicalPartialAggregate &p
 		auto reference = CreateReference(group->GetReturnType(), partial.table_index, inputs.size());
 		inputs.push_back(std::move(group));
 		if (slot) {
-			*argument = std::move(reference);
+			*argument = std::exchange(reference, std::move(compression));
 		}
-		group = slot ? std::move(compression) : std::move(reference);
+		group = std::move(reference);
 	}
 	auto move_to_payload = [&](unique_ptr<Expression> &expression) {
 		auto index = inputs.size() - aggregate.groups.size();

@@ -1,6 +1,7 @@
 #include "reuse/partial_operators.hpp"
 
 #include "duckdb/common/types/column/column_data_collection.hpp"
+#include "duckdb/common/vector/sequence_vector.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 
@@ -124,6 +125,10 @@ public:
 	}
 
 	void AddChunk(DataChunk &chunk) {
+		if (IsInUnit(chunk.data.back())) {
+			AddRows(chunk);
+			return;
+		}
 		auto row_ids = chunk.data.back().Values<row_t>();
 		auto is_in_unit = [&](idx_t row) {
 			return uint64_t(row_ids[row].GetValue()) - unit.first_row < unit.end_row - unit.first_row;
@@ -132,7 +137,7 @@ public:
 		for (idx_t start = 0, end = 0; start < chunk.size(); start = end) {
 			if (!is_in_unit(start)) {
 				FlushUnit();
-				unit = query.execution.value()->find_unit(uint64_t(row_ids[start].GetValue()));
+				unit = (*query.execution)->find_unit(uint64_t(row_ids[start].GetValue()));
 			}
 			while (end < chunk.size() && is_in_unit(end)) {
 				end++;
@@ -159,8 +164,7 @@ public:
 		auto group_count = aggregator->CountGroups();
 		bytes.clear();
 		aggregator->TakeRows(bytes);
-		if (query.execution.value()->add_rows(unit.index, GetSlice(bytes), std::exchange(input_count, 0),
-		                                      group_count)) {
+		if ((*query.execution)->add_rows(unit.index, GetSlice(bytes), std::exchange(input_count, 0), group_count)) {
 			return;
 		}
 		DataChunk rows;
@@ -173,9 +177,30 @@ public:
 	}
 
 private:
+	// A fast check for the two kinds of vector that a scan returns. False for any other.
+	bool IsInUnit(const Vector &row_ids) const {
+		// Negative if a row id is outside.
+		int64_t distances = 0;
+		auto add_row_id = [&](int64_t id) {
+			distances |= (id - int64_t(unit.first_row)) | (int64_t(unit.end_row) - 1 - id);
+		};
+		if (row_ids.GetVectorType() == VectorType::SEQUENCE_VECTOR) {
+			int64_t start = 0;
+			int64_t increment = 0;
+			SequenceVector::GetSequence(row_ids, start, increment);
+			add_row_id(start);
+			add_row_id(start + increment * int64_t(row_ids.size() - 1));
+		} else if (row_ids.GetVectorType() == VectorType::FLAT_VECTOR) {
+			std::for_each_n(FlatVector::GetData<row_t>(row_ids), row_ids.size(), add_row_id);
+		} else {
+			return false;
+		}
+		return distances >= 0;
+	}
+
 	void AddRows(DataChunk &rows) {
 		if (!aggregator) {
-			aggregator.emplace(context, query.layout, query.scan_calls, input_types);
+			aggregator = make_uniq<PartialAggregator>(context, query.layout, query.scan_calls, input_types);
 		}
 		aggregator->AddChunk(rows);
 		input_count += rows.size();
@@ -188,7 +213,7 @@ private:
 	const PartialQuery &query;
 	const vector<LogicalType> &input_types;
 	CollectedRows &overflow;
-	std::optional<PartialAggregator> aggregator;
+	unique_ptr<PartialAggregator> aggregator;
 	UnitRows unit {};
 	idx_t input_count = 0;
 	string bytes;

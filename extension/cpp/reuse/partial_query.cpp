@@ -205,9 +205,8 @@ private:
 	mutable SelectionVector visible {STANDARD_VECTOR_SIZE};
 };
 
-// Returns the filters that the join of `input` amounts to, or none.
-vector<RangeFilter> ConvertBounds(ClientContext &context, const JoinedInput &input) {
-	auto &row = input.rows.value().only_row;
+// Returns the filters that the join of `input` amounts to, or none. `row` is its only row, or empty.
+vector<RangeFilter> ConvertBounds(ClientContext &context, const JoinedInput &input, const vector<Value> &row) {
 	vector<RangeFilter> filters;
 	for (auto &bound : input.bounds) {
 		if (row.empty()) {
@@ -260,11 +259,11 @@ std::optional<vector<idx_t>> PartialQuery::SelectRowGroups(ClientContext &contex
 	key.WriteSettings(context);
 	auto filters = range_filters;
 	for (auto &joined : joined_inputs) {
-		// Some joins read their probe side first.
+		// In DuckDB 2.0, every join has read its build side by now.
 		if (!joined.rows) {
 			return std::nullopt;
 		}
-		auto bounds = ConvertBounds(context, joined);
+		auto bounds = ConvertBounds(context, joined, joined.rows->only_row);
 		key.WriteNumber(bounds.size());
 		key.WriteKey(bounds.empty() ? joined.rows->digest : ReuseKey {});
 		filters.insert(filters.end(), bounds.begin(), bounds.end());
@@ -287,19 +286,20 @@ std::optional<vector<idx_t>> PartialQuery::SelectRowGroups(ClientContext &contex
 	store.cache.RecordHits(selection->count_reused());
 	store.cache.RecordMisses(selection->count_scanned());
 	auto indexes = selection->list_row_groups();
-	execution = std::move(selection);
+	execution = make_uniq<rust::Box<PartialExecution>>(std::move(selection));
 	return vector<idx_t>(indexes.begin(), indexes.end());
 }
 
 void PartialQuery::EnsureExecution(ClientContext &context) {
 	if (!execution) {
-		execution = create_unselected_execution(GetReuseLimit(*context.db) / BUDGET_DIVISOR);
+		auto budget_bytes = GetReuseLimit(*context.db) / BUDGET_DIVISOR;
+		execution = make_uniq<rust::Box<PartialExecution>>(create_unselected_execution(budget_bytes));
 	}
 }
 
 rust::Vec<uint8_t> PartialQuery::FinishExecution(ClientContext &context) const {
 	CacheStore store(context, *this);
-	auto rows = execution.value()->finish_scan(store, *admission->state);
+	auto rows = (*execution)->finish_scan(store, *admission->state);
 	store.RethrowError();
 	return rows;
 }

@@ -66,8 +66,8 @@ public:
 	Expressions scan_calls;
 	Expressions merge_calls;
 	std::shared_ptr<const CachedAdmission> admission;
-	// Empty from the start of an execution until that of its scan.
-	std::optional<rust::Box<PartialExecution>> execution;
+	// Null from the start of an execution until that of its scan.
+	unique_ptr<rust::Box<PartialExecution>> execution;
 };
 
 } // namespace pailfs
