@@ -147,7 +147,7 @@ EXTREME_QUERIES = [
     "SELECT max(time), min(id) FROM items",
     "SELECT max(id), count(*) FROM items",
     "SELECT max(id), count(id) FROM items",
-    "SELECT max(id, 3) FROM items",
+    "SELECT max(id, 200000)[-1] FROM items",
     "SELECT max(-id) FROM items",
     "SELECT max(negated) FROM (SELECT -id AS negated FROM items)",
     "SELECT max(id) FROM items WHERE id < 1000",
@@ -158,7 +158,9 @@ EXTREME_QUERIES = [
 ]
 
 
-def test_extremes_after_updates_and_deletes(reader, writer):
+@pytest.mark.parametrize("disabled_reuse", ["results, partials", "results", ""])
+def test_extremes_after_updates_and_deletes(reader, writer, disabled_reuse):
+    reader.execute(f"SET pailfs_disabled_reuse = '{disabled_reuse}'")
     reader.execute("PREPARE latest AS SELECT max(time) FROM items")
     for statement in [
         "UPDATE items SET value = 1 WHERE id = 200000",
@@ -171,9 +173,12 @@ def test_extremes_after_updates_and_deletes(reader, writer):
     ]:
         writer.execute(statement)
         wait_for_writer(reader, writer)
-        for query in EXTREME_QUERIES:
-            expected = writer.execute(query).fetchall()
-            assert reader.execute(query).fetchall() == expected, f"{query} after {statement}"
+        wrong_queries = [
+            query
+            for query in EXTREME_QUERIES
+            if reader.execute(query).fetchall() != writer.execute(query).fetchall()
+        ]
+        assert not wrong_queries, f"after {statement}: {wrong_queries}"
         assert fetch_row(reader, "EXECUTE latest") == fetch_row(writer, EXTREME_QUERIES[0])
 
 

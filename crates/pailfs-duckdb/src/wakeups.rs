@@ -69,10 +69,10 @@ impl DeferredWakeups {
             statement.wakeup_count += count;
             return statement.deadline.is_some();
         }
-        let deadline = Some(Instant::now() + delay);
+        let deadline = (!state.is_closed).then(|| Instant::now() + delay);
         state.statements.push(Statement { id, deadline, wakeup_count: count });
         self.0.update_timer(&mut state);
-        true
+        deadline.is_some()
     }
 
     /// Delivers the wake-ups of the statement `id` now.
@@ -102,11 +102,11 @@ impl Drop for DeferredWakeups {
 impl Shared {
     fn run_timer(&self) {
         loop {
-            // A signal ends the read early, which is harmless.
-            let _ = rustix::io::read(&self.timer, &mut [0; 8]);
+            let outcome = rustix::io::retry_on_intr(|| rustix::io::read(&self.timer, &mut [0; 8]));
             let mut state = self.state.lock();
-            if state.is_closed {
-                return;
+            if state.is_closed || outcome.is_err() {
+                state.is_closed = true;
+                return self.deliver_wakeups(&mut state, |_| true);
             }
             state.armed_deadline = None;
             let now = Some(Instant::now());

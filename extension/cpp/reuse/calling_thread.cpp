@@ -70,7 +70,7 @@ public:
 	// Returns null unless the wake-ups of the current statement of `context` may be deferred.
 	static shared_ptr<StatementWakeups> FindActive(ClientContext &context) {
 		auto state = context.registered_state->Get<StatementWakeups>(STATE_NAME);
-		return state && state->calling_thread.load() != std::thread::id() ? state : nullptr;
+		return state && state->is_deferring ? state : nullptr;
 	}
 
 	// To be called when the current statement has been bound, which can happen several times.
@@ -79,10 +79,12 @@ public:
 			return;
 		}
 		prediction = (*wakeups)->predict_work({const_data_ptr_cast(text.data()), text.size()});
+		calling_thread = std::this_thread::get_id();
+		// A client that only polls its results would wait for the whole delay.
+		auto does_client_run_tasks = has_client_run_task.exchange(false);
+		is_deferring =
+		    does_client_run_tasks && prediction.wakeup_delay_nanoseconds > 0 && context.db->NumberOfThreads() > 1;
 		has_prediction = true;
-		if (prediction.wakeup_delay_nanoseconds > 0 && context.db->NumberOfThreads() > 1) {
-			calling_thread = std::this_thread::get_id();
-		}
 	}
 
 	bool IsShort() const {
@@ -101,10 +103,10 @@ public:
 			return;
 		}
 		work_nanoseconds -= ReadNanoseconds();
-		// Another thread is either reading a block for the statement, or has used up the wake-up of another's task.
-		auto thread = calling_thread.load();
-		if (thread != std::thread::id() && thread != std::this_thread::get_id()) {
-			calling_thread = std::thread::id();
+		if (std::this_thread::get_id() == calling_thread) {
+			has_client_run_task = true;
+		} else if (is_deferring.exchange(false)) {
+			// This thread is either reading a block for the statement, or has used up the wake-up of another's task.
 			(*wakeups)->defer_wakeups(CastPointerToValue(this), 1, prediction.wakeup_delay_nanoseconds);
 			(*wakeups)->deliver_wakeups(CastPointerToValue(this));
 		}
@@ -118,7 +120,7 @@ public:
 		if (!has_prediction.exchange(false)) {
 			return;
 		}
-		calling_thread = std::thread::id();
+		is_deferring = false;
 		ReuseCache counters(*context.db, Lever::THREAD);
 		(*wakeups)->end_statement(CastPointerToValue(this)) ? counters.RecordHits() : counters.RecordMisses();
 		auto work = work_nanoseconds.exchange(0);
@@ -134,10 +136,11 @@ private:
 
 	const SharedWakeups wakeups;
 	atomic<bool> has_prediction {false};
-	// Valid while `has_prediction`.
+	// These two are valid while `has_prediction`.
 	WorkPrediction prediction {};
-	// No thread, unless the current statement's wake-ups may be deferred.
-	atomic<std::thread::id> calling_thread {};
+	std::thread::id calling_thread;
+	atomic<bool> is_deferring {false};
+	atomic<bool> has_client_run_task {true};
 	// The sum of the tasks' end times, less that of their start times.
 	atomic<uint64_t> work_nanoseconds {0};
 };

@@ -23,7 +23,7 @@ namespace pailfs {
 namespace {
 
 // A smaller table is scanned at about the cost of the search.
-constexpr idx_t MIN_ROW_COUNT = 32 * STANDARD_VECTOR_SIZE;
+constexpr idx_t MIN_ROW_COUNT = 65536;
 
 bool IsColumnReference(const unique_ptr<Expression> &expression) {
 	return expression->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;

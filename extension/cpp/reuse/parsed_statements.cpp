@@ -29,9 +29,11 @@ bool PeekWithParser(ParseIterator &iterator) {
 }
 
 bool IsReusableStatement(SQLStatement &statement) {
-	return statement.type == StatementType::SELECT_STATEMENT ||
-	       (statement.type == StatementType::SET_STATEMENT &&
-	        statement.Cast<SetStatement>().scope == SetScope::VARIABLE);
+	auto is_allowed =
+	    statement.type == StatementType::SELECT_STATEMENT ||
+	    (statement.type == StatementType::SET_STATEMENT && statement.Cast<SetStatement>().scope == SetScope::VARIABLE);
+	// Stock DuckDB would run the original, so a fault in the copy of a node must not reach a result.
+	return is_allowed && statement.Copy()->ToString() == statement.ToString();
 }
 
 // Returns no statement if `text` does not qualify. The caller's own parser then reports an error where it belongs.
