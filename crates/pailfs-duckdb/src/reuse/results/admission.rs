@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// The measured cost of a recording, with the daemon's work and a share of the changed rows' keys.
-const RECORDING_COST: Duration = Duration::from_millis(1);
+/// A recording takes about 1.3 ms of CPU, with the daemon's work and a share of the changed rows'
+/// keys. This is higher, because hits are credited with elapsed time, which includes waits.
+const RECORDING_COST: Duration = Duration::from_millis(2);
 /// The balance at the start, and at which an instance stops being selective.
-const INITIAL_BALANCE: Duration = Duration::from_millis(128);
+const INITIAL_BALANCE: Duration = Duration::from_millis(256);
 const MAX_BALANCE: Duration = Duration::from_secs(2);
 /// A selective instance gets a new balance after this many misses, since its traffic can change.
 const RETRY_MISS_COUNT: u32 = 8192;

@@ -1,0 +1,67 @@
+# The result cache
+
+## Problem
+
+About 75% of a dashboard's queries repeat, but only 2 to 3% in one process on one commit, and 7 to 10% on one machine and one commit
+(`scripts/benchmark traffic`). So a result must outlive commits, and be shared between processes, to be worth keeping.
+
+All times here come from a machine with a load average of 50 to 80 on 32 cores. Two equal runs differ by up to 20% in CPU time.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where to look up | A planner hook before the binder. A hit binds `SELECT NULL`, and skips the optimizer | A key of the optimized plan: it pays for binding and optimizing |
+| The key | BLAKE3 of the serialized syntax tree, parameters, settings, search path, and the variables that were read | `ToString`, which need not be injective. xxh3, since users choose the values. All variables, since a pooled connection keeps those of other panels |
+| How to record | A subclass of DuckDB's result sink, which sees batch indexes and the end of all pipelines | An operator on top of the plan: a blocking one ends streaming, and a streaming one knows no order |
+| What a result depends on | Conditions from the bound plan, compared with the change log's keys | The optimized plan's table filters. A join gets filters from each side's statistics, so a new key in both tables would pass neither |
+| Memory | Reservations in DuckDB's object cache, which DuckDB evicts before an allocation fails | A fixed budget outside `memory_limit` |
+| Equal concurrent requests | Wait while a task of the first one runs, or for 50 ms without one | Wait for its end: a client that has not fetched its result would block the others |
+| Sharing | Two requests on a connection of their own, with a timeout of 10 ms. A paused daemon costs one timeout | Shared memory: no wake-ups, but a budget and an eviction for each volume. Not built |
+| `EXPLAIN ANALYZE` | Names the result, and runs the plan | Showing only the reused result hid the plan that the user asked for, and failed 11 existing tests |
+
+A view or a generated column can read a variable as `$name`, without any catalog lookup. Such a query is not reused.
+
+## Measurements
+
+One thread, an aggregate over 5,000 rows, medians of 1,000 or 1,500 interleaved runs:
+
+| Case | Time, µs |
+|---|---|
+| Results off | 1,135 to 1,155 |
+| Hit | 263 |
+| Miss that is not admitted | 1,193. It was 85 µs over, not 38, while it computed the key of its syntax tree |
+| Miss that is recorded | 1,284 |
+| Miss that is recorded and shared | 1,520 |
+
+Hits in the traffic benchmarks, with every miss recorded:
+
+| Benchmark | One process and version | Shared, one version | One process, across commits | Shared, across commits |
+|---|---|---|---|---|
+| `tenants` | 2 to 3% (of the trace) | 10% | 4.5% | 14 to 15% |
+| `rollups` | | | | 14% |
+
+That is near the limit. `tenants` appends 10,000 rows in each commit, with the Zipf distribution of its requests, so a request's tenant is
+unchanged after three commits in only a fifth of the cases (calculated). Those tenants' queries are also the cheapest.
+
+## A wrong guess: that every hit pays
+
+With every miss recorded, the cache cost more than it saved: 1.04 and 1.05 times the CPU on `tenants`, and 1.15 and 1.25 times on `rollups`. For each request of
+`rollups`, the keys of changed rows took 0.4 to 0.55 ms of the reader's thread, which fetches them row by row. The daemon's two wake-ups took 0.3 ms on `tenants`.
+
+Credits that counted hits did not notice this. The balance now counts time: a hit earns its execution's duration, and a recording costs 2 ms. With 1 ms,
+`rollups` never became selective, because durations on a busy machine include waits.
+
+@RESULT@
+
+## Safety rules
+
+Each of 33 rules was removed in turn, and 31 removals failed a test of `tests/extension/test_result_*.py` or `test_shared_results.py`. The other two have a second
+guard: DuckDB wraps a collated comparison in a function, which gives no condition, and the test's revoked transaction fails without the hit's own check.
+
+## Not built
+
+- Refreshing busy entries before a version is served. Each process would recompute results, of which under a tenth are requested twice on one commit. Not measured.
+- Conditions from a subquery's value, as in `tenant = (SELECT ...)`. Such a result ends with any change of the table's other filtered rows.
+- Queries with `now()` or `current_date`, and waiting for another process's execution.
+- Scanning the appended rows' keys instead of fetching them, and sending a result with the next lookup. Both would lower the cost of a recording.
