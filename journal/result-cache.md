@@ -49,10 +49,17 @@ unchanged after three commits in only a fifth of the cases (calculated). Those t
 With every miss recorded, the cache cost more than it saved: 1.04 and 1.05 times the CPU on `tenants`, and 1.15 and 1.25 times on `rollups`. For each request of
 `rollups`, the keys of changed rows took 0.4 to 0.55 ms of the reader's thread, which fetches them row by row. The daemon's two wake-ups took 0.3 ms on `tenants`.
 
-Credits that counted hits did not notice this. The balance now counts time: a hit earns its execution's duration, and a recording costs 2 ms. With 1 ms,
-`rollups` never became selective, because durations on a busy machine include waits.
+Credits that counted hits did not notice this. The balance now counts time: a hit earns its execution's duration, and a recording costs 2 ms.
+One run each of `rollups` through Python, 18 to 21 s long:
 
-@RESULT@
+| Admission | Requests recorded | Hits | CPU over results off |
+|---|---|---|---|
+| 1 ms, and a hit earns elapsed time | Nearly all misses | 13% | 1.36, beside other tests |
+| 2 ms | About 80% | 11% | 1.14 |
+| 2 ms, and a hit earns at most the process's CPU time | About 60% | 7% | 1.08 |
+
+The last run still includes the first 256 ms of recordings in each reader. A longer run was not measured. So on these two benchmarks the cache saves no CPU; it
+gains where rows change less often than queries repeat.
 
 ## Safety rules
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use pailfs_duckdb::changes::{Condition, ScanDependency};
-use pailfs_duckdb::reuse::results::{self, Admission, Claim, Executions, ResultSource};
+use pailfs_duckdb::reuse::results::{
+    self, Admission, Claim, ExecutionTimer, Executions, ResultSource,
+};
 
 use self::bridge::ffi::KeyRange;
 use crate::bridge::ffi::IsQueryInterrupted;
@@ -20,8 +22,7 @@ pub(crate) struct ResultPolicy {
     executions: Arc<Executions>,
 }
 pub(crate) struct ExecutionClaim(Option<Claim>);
-/// Also has the start of the execution.
-pub(crate) struct ResultDraft(ResultSource, Instant);
+pub(crate) struct ResultDraft(ResultSource, ExecutionTimer);
 pub(crate) struct StoredResult(results::StoredResult);
 pub(crate) struct FetchedResult(Option<results::StoredResult>);
 
@@ -56,7 +57,7 @@ fn create_result_draft(
 ) -> Box<ResultDraft> {
     Box::new(ResultDraft(
         ResultSource { alias, functions, schemas, version, ..ResultSource::default() },
-        Instant::now(),
+        ExecutionTimer::start_timer(),
     ))
 }
 
@@ -131,7 +132,8 @@ impl ResultDraft {
     }
 
     fn complete_result(&mut self, payload: &[u8]) -> Box<StoredResult> {
-        let source = ResultSource { duration: self.1.elapsed(), ..std::mem::take(&mut self.0) };
+        let source =
+            ResultSource { duration: self.1.read_duration(), ..std::mem::take(&mut self.0) };
         Box::new(StoredResult(results::StoredResult::new(source, payload.to_vec().into())))
     }
 }

@@ -6,12 +6,13 @@
 //! has no earlier result or an expensive one, and its readers collect no keys of changed rows.
 //! See journal/result-cache.md.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A recording takes about 1.3 ms of CPU, with the daemon's work and a share of the changed rows'
-/// keys. This is higher, because hits are credited with elapsed time, which includes waits.
+/// keys. This is higher, because a hit's credit can include the time of concurrent queries.
 const RECORDING_COST: Duration = Duration::from_millis(2);
 /// The balance at the start, and at which an instance stops being selective.
 const INITIAL_BALANCE: Duration = Duration::from_millis(256);
@@ -21,6 +22,7 @@ const RETRY_MISS_COUNT: u32 = 8192;
 const MIN_EXPENSIVE_DURATION: Duration = Duration::from_millis(50);
 
 /// The admission state of one instance.
+#[derive(Default)]
 pub struct Admission(Mutex<State>);
 
 struct State {
@@ -35,9 +37,25 @@ impl Default for State {
     }
 }
 
-impl Default for Admission {
-    fn default() -> Self {
-        Self(Mutex::default())
+/// Measures the work of an execution.
+pub struct ExecutionTimer {
+    started_at: Instant,
+    initial_cpu_time: Duration,
+}
+
+fn read_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+impl ExecutionTimer {
+    /// Starts the measurement.
+    pub fn start_timer() -> Self {
+        Self { started_at: Instant::now(), initial_cpu_time: read_process_cpu_time() }
+    }
+
+    /// Returns the elapsed time, at most the process's CPU time in it: a wait for a core is no work.
+    pub fn read_duration(&self) -> Duration {
+        self.started_at.elapsed().min(read_process_cpu_time().saturating_sub(self.initial_cpu_time))
     }
 }
 

@@ -4,6 +4,6 @@ mod admission;
 mod executions;
 mod stored;
 
-pub use admission::{Admission, is_cheap_execution};
+pub use admission::{Admission, ExecutionTimer, is_cheap_execution};
 pub use executions::{Claim, Executions};
 pub use stored::{MAX_PAYLOAD_BYTES, ResultSource, StoredResult};
