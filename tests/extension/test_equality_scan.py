@@ -194,19 +194,23 @@ def test_values_that_are_equal_with_other_bits_match(reader, items_writer):
         if(range % 200 < 100, to_months(range::INTEGER % 100), to_days(range::INTEGER % 100 * 30))
             AS delay,
         (if(range % 200 < 100, 'name ', 'NAME ') || range % 100) COLLATE nocase AS name,
-        range % 100 AS tenant, [range] AS nested FROM range({ROW_COUNT}); CHECKPOINT""")
+        range % 100 AS tenant, {{a: range, b: [range]}} AS nested
+        FROM range({ROW_COUNT}); CHECKPOINT""")
     conditions = ["number = 0", "delay = INTERVAL 1 MONTH", "name = 'name 7'"]
     conditions += [
         "name IN ('name 7', 'name 9')",
         "name IN (SELECT 'name ' || chosen FROM choices)",
     ]
     queries = [f"SELECT id FROM others WHERE {condition} ORDER BY id" for condition in conditions]
-    compare_answers(reader, items_writer, [*queries, "SELECT nested FROM others WHERE tenant = 7"])
+    queries += [f"SELECT {field} FROM others WHERE tenant = 7" for field in ["nested", "nested.a"]]
+    queries += ["SELECT id FROM others WHERE tenant = 7 AND nested.a > 9000"]
+    compare_answers(reader, items_writer, queries)
 
 
 def test_failing_filter_fails_as_on_the_writer(reader, items_writer):
     items_writer.execute(f"""CREATE TABLE texts AS SELECT range % 100 AS tenant,
-        if(range % 100 = 8, 'text', (range % 7)::VARCHAR) AS number FROM range({ROW_COUNT});
+        'name ' || range % 100 AS name,
+        if(range % 100 IN (8, 10), 'text', (range % 7)::VARCHAR) AS number FROM range({ROW_COUNT});
         CHECKPOINT""")
 
     def run_query(connection, condition):
@@ -215,8 +219,9 @@ def test_failing_filter_fails_as_on_the_writer(reader, items_writer):
         except duckdb.ConversionException:
             return "failed"
 
-    compare_answers(reader, items_writer, ["SELECT max(number) FROM texts WHERE tenant = 7"])
-    for key_filter in ["tenant = 7", "tenant = 8", "tenant IN (7, 20)"]:
+    joined_names = "name IN (SELECT 'name ' || chosen FROM choices)"
+    for key_filter in ["tenant = 7", "tenant = 8", "tenant IN (7, 20)", joined_names]:
+        compare_answers(reader, items_writer, [f"SELECT max(number) FROM texts WHERE {key_filter}"])
         condition = f"{key_filter} AND number::INTEGER > 2"
         assert run_query(reader, condition) == run_query(items_writer, condition)
 

@@ -198,7 +198,7 @@ std::optional<EqualityFilter> EqualityFilter::FindFilter(ClientContext &context,
 	}
 	auto &storage = table.GetStorage();
 	auto best_selectivity = std::numeric_limits<double>::infinity();
-	idx_t best_position = 0;
+	idx_t best_position = 0, best_distinct_count = 0;
 	vector<Value> best_keys;
 	for (auto &entry : *input.filters) {
 		auto position = entry.GetIndex().GetIndex();
@@ -219,10 +219,13 @@ std::optional<EqualityFilter> EqualityFilter::FindFilter(ClientContext &context,
 		    selectivity < best_selectivity) {
 			best_selectivity = selectivity;
 			best_position = position;
+			best_distinct_count = distinct_count;
 			best_keys = std::move(keys);
 		}
 	}
-	return best_keys.empty() ? std::nullopt : std::optional(EqualityFilter {best_position, EncodeKeys(best_keys)});
+	return best_keys.empty()
+	           ? std::nullopt
+			   : std::optional(EqualityFilter {best_position, EncodeKeys(best_keys), best_distinct_count});
 }
 
 } // namespace pailfs

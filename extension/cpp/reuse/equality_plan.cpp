@@ -10,7 +10,7 @@ namespace pailfs {
 namespace {
 
 // The row groups that are planned at a time. A query that does not read all rows can end in the first one.
-constexpr idx_t DRAINED_ROW_GROUP_COUNT = 1024, STREAMED_ROW_GROUP_COUNT = 16;
+constexpr idx_t DRAINED_ROW_GROUP_COUNT = 1024, STREAMED_ROW_GROUP_COUNT = 8;
 // ReuseCache keeps no entry above an eighth of its limit.
 constexpr idx_t MIN_ENTRIES_IN_LIMIT = 10;
 
@@ -26,15 +26,16 @@ bool HasUpdatesInVector(ColumnData &column, idx_t vector_index) {
 	return GetUpdates(column) && GetUpdates(column)->HasUpdates(vector_index);
 }
 
+// Returns the bytes that the build has produced.
 template <class VALUE>
-void InsertEntry(const ReuseCache &cache, ReuseKey key, std::optional<rust::Box<VALUE>> value, idx_t max_bytes) {
+idx_t InsertEntry(const ReuseCache &cache, ReuseKey key, std::optional<rust::Box<VALUE>> value, idx_t max_bytes) {
 	auto entry = std::make_shared<EqualityEntry<VALUE>>();
-	idx_t bytes = 0;
-	if (value && (*value)->count_bytes() <= max_bytes) {
-		bytes = (*value)->count_bytes();
+	auto built_bytes = value ? (*value)->count_bytes() : max_bytes;
+	if (built_bytes < max_bytes) {
 		entry->value = std::move(value);
 	}
-	cache.InsertValue(key, std::move(entry), bytes);
+	cache.InsertValue(key, entry, entry->value ? built_bytes : 0);
+	return built_bytes;
 }
 
 } // namespace
@@ -169,7 +170,8 @@ ColumnKind EqualityPlan::GetColumnKind(RowGroup &row_group, idx_t position) cons
 	// A bulk commit adds persistent columns that have no pointers.
 	auto is_compressed =
 	    (column < pointers.size() && pointers[column].IsValid()) || row_group.GetRawColumnData(column).IsPersistent();
-	return {is_compressed, HasDictionary(types[position])};
+	auto has_many_values = position == filter.position && filter.distinct_count >= row_group.count;
+	return {is_compressed, HasDictionary(types[position]), has_many_values};
 }
 
 bool EqualityPlan::IsColumnLoaded(RowGroup &row_group, idx_t position) const {
@@ -258,31 +260,39 @@ void EqualityPlan::PlanRanges(RowGroupPlan &plan) const {
 }
 
 void EqualityPlan::RequestBuild(RowGroupPlan &plan, idx_t position, ContentKey key) {
-	auto request_count = NumericCast<uint32_t>(cache.CountRequest(key.key));
-	if (policy->admit_build(GetColumnKind(plan.node.GetNode(), position), plan.indexed_row_count, request_count,
-	                        IsColumnLoaded(plan.node.GetNode(), position))) {
+	auto &row_group = plan.node.GetNode();
+	if (policy->admit_build(key.key.low, GetColumnKind(row_group, position), plan.indexed_row_count,
+	                        IsColumnLoaded(row_group, position))) {
 		plan.builds.push_back({position, key.key});
 	}
 }
 
-void EqualityPlan::BuildEntries(const RowGroupPlan &row_group) const {
+void EqualityPlan::BuildEntries(const RowGroupPlan &row_group) {
 	for (auto [position, key] : row_group.builds) {
+		auto kind = GetColumnKind(row_group.node.GetNode(), position);
+		unique_lock<mutex> guard(lock);
 		// A concurrent scan can have built it.
-		if (cache.FindValue<ReusedValue>(key)) {
+		if (cache.FindValue<ReusedValue>(key) || !policy->start_build(kind, row_group.indexed_row_count)) {
 			continue;
 		}
-		auto max_bytes = GetReuseLimit(*context.db) / MIN_ENTRIES_IN_LIMIT;
-		auto &column = row_group.node.GetNode().GetRawColumnData(columns[position]);
-		auto values = ReadBaseData(context, column, row_group.indexed_row_count, max_bytes);
-		if (position == filter.position) {
-			InsertEntry(cache, key, values ? std::optional(build_row_index(std::move(*values))) : std::nullopt,
-			            max_bytes);
-		} else {
-			auto &index = **row_group.index->value;
-			InsertEntry(cache, key, values ? std::optional(build_column_copy(std::move(*values), index)) : std::nullopt,
-			            max_bytes);
-		}
+		guard.unlock();
+		auto bytes = BuildEntry(row_group, {position, key});
+		guard.lock();
+		policy->finish_build(key.low, kind, row_group.indexed_row_count, bytes);
 	}
+}
+
+idx_t EqualityPlan::BuildEntry(const RowGroupPlan &row_group, RowGroupPlan::Build build) const {
+	auto max_bytes = GetReuseLimit(*context.db) / MIN_ENTRIES_IN_LIMIT;
+	auto &column = row_group.node.GetNode().GetRawColumnData(columns[build.position]);
+	auto values = ReadBaseData(context, column, row_group.indexed_row_count, max_bytes);
+	if (build.position == filter.position) {
+		return InsertEntry(cache, build.key, values ? std::optional(build_row_index(std::move(*values))) : std::nullopt,
+		                   max_bytes);
+	}
+	auto &index = **row_group.index->value;
+	return InsertEntry(cache, build.key,
+	                   values ? std::optional(build_column_copy(std::move(*values), index)) : std::nullopt, max_bytes);
 }
 
 } // namespace pailfs

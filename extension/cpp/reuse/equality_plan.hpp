@@ -76,7 +76,7 @@ public:
 	}
 	ColumnKind GetColumnKind(RowGroup &row_group, idx_t position) const;
 	// Builds and caches the entries that the plan has admitted for `row_group`.
-	void BuildEntries(const RowGroupPlan &row_group) const;
+	void BuildEntries(const RowGroupPlan &row_group);
 
 	ClientContext &context;
 	const TableFunctionInitInput input;
@@ -101,6 +101,8 @@ private:
 	bool PlanIndexedRead(RowGroupPlan &plan, const std::optional<ContentKey> &index_key);
 	void PlanRanges(RowGroupPlan &plan) const;
 	void RequestBuild(RowGroupPlan &plan, idx_t position, ContentKey key);
+	// Returns the bytes that it has produced.
+	idx_t BuildEntry(const RowGroupPlan &row_group, RowGroupPlan::Build build) const;
 	bool IsColumnLoaded(RowGroup &row_group, idx_t position) const;
 
 	const ContentKeys content_keys;

@@ -24,6 +24,7 @@ pub(crate) mod ffi {
     struct ColumnKind {
         is_compressed: bool,
         has_dictionary: bool,
+        has_many_values: bool,
     }
 
     extern "Rust" {
@@ -76,11 +77,13 @@ pub(crate) mod ffi {
         fn should_use_index(&self) -> bool;
         fn admit_build(
             &mut self,
+            key: u64,
             kind: ColumnKind,
             row_count: u64,
-            request_count: u32,
             is_loaded: bool,
         ) -> bool;
+        fn start_build(&mut self, kind: ColumnKind, row_count: u64) -> bool;
+        fn finish_build(&mut self, key: u64, kind: ColumnKind, row_count: u64, entry_bytes: u64);
         fn finish_row_group(&mut self) -> bool;
     }
 }

@@ -20,8 +20,10 @@ pub(crate) struct ScanPolicy {
 }
 
 impl From<ffi::ColumnKind> for ColumnKind {
-    fn from(ffi::ColumnKind { is_compressed, has_dictionary }: ffi::ColumnKind) -> Self {
-        Self { is_compressed, has_dictionary }
+    fn from(
+        ffi::ColumnKind { is_compressed, has_dictionary, has_many_values }: ffi::ColumnKind,
+    ) -> Self {
+        Self { is_compressed, has_dictionary, has_many_values }
     }
 }
 
@@ -148,12 +150,20 @@ impl ScanPolicy {
 
     fn admit_build(
         &mut self,
+        key: u64,
         kind: ffi::ColumnKind,
         row_count: u64,
-        request_count: u32,
         is_loaded: bool,
     ) -> bool {
-        self.policy.admit_build(kind.into(), row_count, request_count, is_loaded)
+        self.policy.admit_build(key, kind.into(), row_count, is_loaded)
+    }
+
+    fn start_build(&mut self, kind: ffi::ColumnKind, row_count: u64) -> bool {
+        self.policy.start_build(kind.into(), row_count)
+    }
+
+    fn finish_build(&mut self, key: u64, kind: ffi::ColumnKind, row_count: u64, entry_bytes: u64) {
+        self.policy.finish_build(key, kind.into(), row_count, entry_bytes);
     }
 
     fn finish_row_group(&mut self) -> bool {

@@ -1,6 +1,6 @@
 //! One column of one row group, in the order of an index.
 
-use super::packed_integers::{PackedIntegers, find_range};
+use super::packed_integers::{PackedIntegers, fit_line, subtract_line};
 use super::{ColumnValues, Dictionary, Match, RowIndex};
 
 /// Ids and timestamps grow with the row, so each value is stored as its distance from a line.
@@ -11,24 +11,6 @@ pub struct ColumnCopy {
     /// Absent if no row is NULL.
     null_flags: Option<PackedIntegers>,
     dictionary: Dictionary,
-}
-
-#[inline]
-fn subtract_line(value: i64, slope: i64, row: i64) -> i64 {
-    value.wrapping_sub(slope.wrapping_mul(row))
-}
-
-/// Returns the slope of the line through the first and the last value, or 0 if that gives a
-/// narrower range of residuals, and that range.
-fn fit_line(values: &[i64]) -> (i64, (i64, u64)) {
-    let flat_range = find_range(values.iter().copied());
-    let [first, .., last] = values else { return (0, flat_range) };
-    let slope = last.wrapping_sub(*first) / (values.len() as i64 - 1);
-    if slope == 0 {
-        return (0, flat_range);
-    }
-    let range = find_range(values.iter().zip(0..).map(|(&n, row)| subtract_line(n, slope, row)));
-    if range.1 < flat_range.1 { (slope, range) } else { (0, flat_range) }
 }
 
 impl ColumnCopy {

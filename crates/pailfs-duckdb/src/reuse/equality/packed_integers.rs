@@ -3,10 +3,11 @@
 /// A value of at most this many bits lies within the 8 bytes that start with its first bit.
 const MAX_UNALIGNED_WIDTH: u32 = 56;
 
-/// Stores each value as its offset from the minimum.
+/// Stores each value as its offset from `minimum` plus `slope` times its index.
 pub(super) struct PackedIntegers {
     bytes: Box<[u8]>,
     minimum: i64,
+    slope: i64,
     width: u32,
     length: usize,
 }
@@ -18,9 +19,30 @@ pub(super) fn find_range(values: impl Iterator<Item = i64>) -> (i64, u64) {
     if minimum > maximum { (0, 0) } else { (minimum, maximum.abs_diff(minimum)) }
 }
 
+#[inline]
+pub(super) fn subtract_line(value: i64, slope: i64, row: i64) -> i64 {
+    value.wrapping_sub(slope.wrapping_mul(row))
+}
+
+/// Returns the slope of the line through the first and the last value, or 0 if that gives a
+/// narrower range of residuals, and that range.
+pub(super) fn fit_line(values: &[i64]) -> (i64, (i64, u64)) {
+    let flat_range = find_range(values.iter().copied());
+    let [first, .., last] = values else { return (0, flat_range) };
+    let slope = last.wrapping_sub(*first) / (values.len() as i64 - 1);
+    if slope == 0 {
+        return (0, flat_range);
+    }
+    let range = find_range(values.iter().zip(0..).map(|(&n, row)| subtract_line(n, slope, row)));
+    if range.1 < flat_range.1 { (slope, range) } else { (0, flat_range) }
+}
+
 impl PackedIntegers {
-    pub fn new(values: impl ExactSizeIterator<Item = i64> + Clone) -> Self {
-        Self::with_range(find_range(values.clone()), values)
+    /// Values that grow evenly, like the rows of a sorted column, take no bits.
+    pub fn new(values: &[i64]) -> Self {
+        let (slope, range) = fit_line(values);
+        let subtract = |(index, &value)| subtract_line(value, slope, index as i64);
+        Self { slope, ..Self::with_range(range, values.iter().enumerate().map(subtract)) }
     }
 
     /// `minimum` and `distance` must cover all `values`.
@@ -41,7 +63,7 @@ impl PackedIntegers {
             (word, bit_count) = (word.unbounded_shr(byte_count * 8), (bit_count + width) % 8);
             byte_index += byte_count as usize;
         }
-        Self { bytes: bytes.into(), minimum, width, length }
+        Self { bytes: bytes.into(), minimum, slope: 0, width, length }
     }
 
     #[inline]
@@ -49,7 +71,8 @@ impl PackedIntegers {
         let bit = index * self.width as usize;
         let word = self.bytes[bit / 8..].first_chunk().expect("the bytes end with padding");
         let mask = u64::MAX.unbounded_shr(u64::BITS - self.width);
-        self.minimum.wrapping_add_unsigned(u64::from_le_bytes(*word) >> (bit % 8) & mask)
+        let base = self.minimum.wrapping_add(self.slope.wrapping_mul(index as i64));
+        base.wrapping_add_unsigned(u64::from_le_bytes(*word) >> (bit % 8) & mask)
     }
 
     /// Returns the index of `value`. The values must ascend.

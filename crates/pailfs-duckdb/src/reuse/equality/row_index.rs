@@ -33,8 +33,8 @@ pub struct RowIndex {
 #[derive(Default)]
 struct SortedRows {
     values: Vec<i64>,
-    starts: Vec<u32>,
-    rows: Vec<u32>,
+    starts: Vec<i64>,
+    rows: Vec<i64>,
 }
 
 fn sort_by_counting(
@@ -47,13 +47,13 @@ fn sort_by_counting(
     let mut position_count = 0;
     for (offset, position) in positions.iter_mut().enumerate().filter(|(_, count)| **count > 0) {
         sorted.values.push(minimum + offset as i64);
-        sorted.starts.push(position_count);
+        sorted.starts.push(position_count.into());
         position_count += std::mem::replace(position, position_count);
     }
     sorted.rows = vec![0; position_count as usize];
     for (value, row) in pairs {
         let position = &mut positions[(value - minimum) as usize];
-        sorted.rows[*position as usize] = row;
+        sorted.rows[*position as usize] = row.into();
         *position += 1;
     }
     sorted
@@ -65,8 +65,8 @@ fn sort_by_comparison(pairs: impl Iterator<Item = (i64, u32)>) -> SortedRows {
     let mut sorted = SortedRows::default();
     for group in pairs.chunk_by(|left, right| left.0 == right.0) {
         sorted.values.push(group[0].0);
-        sorted.starts.push(sorted.rows.len() as u32);
-        sorted.rows.extend(group.iter().map(|&(_, row)| row));
+        sorted.starts.push(sorted.rows.len() as i64);
+        sorted.rows.extend(group.iter().map(|&(_, row)| i64::from(row)));
     }
     sorted
 }
@@ -85,11 +85,11 @@ impl RowIndex {
         } else {
             sort_by_comparison(pairs)
         };
-        starts.push(rows.len() as u32);
+        starts.push(rows.len() as i64);
         Self {
-            values: PackedIntegers::new(values.into_iter()),
-            starts: PackedIntegers::new(starts.into_iter().map(i64::from)),
-            rows: PackedIntegers::with_range((0, row_count), rows.into_iter().map(i64::from)),
+            values: PackedIntegers::new(&values),
+            starts: PackedIntegers::new(&starts),
+            rows: PackedIntegers::new(&rows),
             dictionary: column.dictionary.shrink(true),
         }
     }

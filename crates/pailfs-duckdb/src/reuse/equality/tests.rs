@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 
 use proptest::collection::vec;
@@ -7,7 +8,8 @@ use proptest::prelude::*;
 use super::*;
 
 const ROW_COUNT: u64 = 122_880;
-const INTEGERS: ColumnKind = ColumnKind { is_compressed: true, has_dictionary: false };
+const INTEGERS: ColumnKind =
+    ColumnKind { is_compressed: true, has_dictionary: false, has_many_values: false };
 
 fn create_column<T>(
     values: &[Option<T>],
@@ -101,35 +103,54 @@ fn dictionary_refuses_strings_above_its_limit() {
     assert_eq!((column.encode_string(b"abc"), column.encode_string(b"def")), (Some(0), None));
 }
 
-/// Returns the number of builds in a scan of `row_group_count` row groups without indexes.
-fn count_builds(credit: &Arc<BuildCredit>, row_group_count: usize, request_count: u32) -> usize {
+#[test]
+fn index_of_a_sorted_unique_column_takes_no_bits() {
+    let ids: Vec<_> = (0..10_000).map(Some).collect();
+    assert!(RowIndex::new(create_integers(&ids)).count_bytes() <= 32);
+}
+
+/// Returns the number of builds in a scan of row groups that have no indexes.
+fn count_builds(credit: &Arc<BuildCredit>, keys: Range<u64>, bytes_per_row: u64) -> usize {
     let mut policy = ScanPolicy::new(credit.clone(), 4);
-    let plan_row_group = |_: &usize| {
-        let is_built = policy.admit_build(INTEGERS, ROW_COUNT, request_count, true);
+    let read_row_group = |&key: &u64| {
+        let is_built = policy.admit_build(key, INTEGERS, ROW_COUNT, true)
+            && policy.start_build(INTEGERS, ROW_COUNT);
+        if is_built {
+            policy.finish_build(key, INTEGERS, ROW_COUNT, ROW_COUNT * bytes_per_row);
+        }
         policy.finish_row_group(&RowGroupWork::new(ROW_COUNT));
         is_built
     };
-    (0..row_group_count).filter(plan_row_group).count()
+    keys.filter(read_row_group).count()
 }
 
 #[test]
-fn scan_builds_only_requested_entries_and_only_a_part_of_them() {
-    let credit = Arc::default();
-    assert_eq!(count_builds(&credit, 100, 2), 0);
-    assert_eq!(count_builds(&credit, 1, 3), 1);
-    assert_eq!(count_builds(&credit, 100, 3), 30);
+fn third_scan_builds_as_many_entries_as_its_allowance_covers() {
+    let list_counts = |bytes_per_row| {
+        let credit = Arc::default();
+        [(); 3].map(|()| count_builds(&credit, 0..100, bytes_per_row))
+    };
+    assert_eq!(list_counts(2), [0, 0, 10]);
+    assert_eq!(list_counts(38), [0, 0, 1]);
 }
 
 #[test]
 fn builds_that_never_save_anything_fall_to_two_percent() {
     let credit = Arc::default();
-    count_builds(&credit, 10_000, 255);
-    assert!((190..=210).contains(&count_builds(&credit, 10_000, 255)));
+    let counts = [(); 5].map(|()| count_builds(&credit, 0..12_000, 2));
+    // A build costs as much as three scans of its row group.
+    assert!(counts[2] > 600 && (75..=85).contains(&counts[4]), "{counts:?}");
+}
+
+#[test]
+fn evicted_entry_is_rebuilt_only_after_many_requests() {
+    let credit = Arc::default();
+    let scans: Vec<_> = (1..500).filter(|_| count_builds(&credit, 0..1, 2) == 1).collect();
+    assert_eq!(scans, [3, 203, 403]);
 }
 
 #[test]
 fn build_waits_for_blocks_only_after_many_requests() {
     let mut policy = ScanPolicy::new(Arc::default(), 4);
-    assert!(!policy.admit_build(INTEGERS, ROW_COUNT, 15, false));
-    assert!(policy.admit_build(INTEGERS, ROW_COUNT, 16, false));
+    assert_eq!((1..).find(|_| policy.admit_build(0, INTEGERS, ROW_COUNT, false)), Some(16));
 }
