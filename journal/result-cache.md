@@ -61,6 +61,9 @@ One run each of `rollups` through Python, 18 to 21 s long:
 The last run still includes the first 256 ms of recordings in each reader. A longer run was not measured. So on these two benchmarks the cache saves no CPU; it
 gains where rows change less often than queries repeat.
 
+The balance could at first reach 2 s. A few hits of cold first executions then paid for recording nearly all of `tenants --unique-queries`, which took 1.23 times the CPU
+in one run of 9 s. It is now at most 256 ms.
+
 ## Safety rules
 
 Each of 33 rules was removed in turn, and 31 removals failed a test of `tests/extension/test_result_*.py` or `test_shared_results.py`. The other two have a second

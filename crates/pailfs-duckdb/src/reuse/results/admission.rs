@@ -15,8 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 /// keys. This is higher, because a hit's credit can include the time of concurrent queries.
 const RECORDING_COST: Duration = Duration::from_millis(2);
 /// The balance at the start, and at which an instance stops being selective.
-const INITIAL_BALANCE: Duration = Duration::from_millis(256);
-const MAX_BALANCE: Duration = Duration::from_secs(2);
+const MAX_BALANCE: Duration = Duration::from_millis(256);
 /// A selective instance gets a new balance after this many misses, since its traffic can change.
 const RETRY_MISS_COUNT: u32 = 8192;
 const MIN_EXPENSIVE_DURATION: Duration = Duration::from_millis(50);
@@ -33,7 +32,7 @@ struct State {
 
 impl Default for State {
     fn default() -> Self {
-        Self { balance: INITIAL_BALANCE, selective_miss_count: None }
+        Self { balance: MAX_BALANCE, selective_miss_count: None }
     }
 }
 
@@ -99,7 +98,7 @@ impl Admission {
     pub fn record_hit(&self, duration: Duration) {
         let mut state = self.0.lock();
         state.balance = MAX_BALANCE.min(state.balance + duration);
-        if state.balance >= INITIAL_BALANCE {
+        if state.balance == MAX_BALANCE {
             state.selective_miss_count = None;
         }
     }
@@ -126,9 +125,9 @@ mod tests {
         assert!(admission.admit_miss(2, None));
         assert!(admission.admit_miss(2, Some(MIN_EXPENSIVE_DURATION)));
         assert!(!admission.admit_miss(2, Some(RECORDING_COST)));
-        admission.record_hit(INITIAL_BALANCE / 2);
+        admission.record_hit(MAX_BALANCE / 2);
         assert!(admission.is_selective());
-        admission.record_hit(INITIAL_BALANCE / 2);
+        admission.record_hit(MAX_BALANCE / 2);
         assert_eq!(count_recordings(&admission, 200), 128);
     }
 }
