@@ -62,7 +62,7 @@ The last run still includes the first 256 ms of recordings in each reader. A lon
 gains where rows change less often than queries repeat.
 
 The balance could at first reach 2 s. A few hits of cold first executions then paid for recording nearly all of `tenants --unique-queries`, which took 1.23 times the CPU
-in one run of 9 s. It is now at most 256 ms.
+in one run of 9 s. It is now at most 256 ms. A further run made 128 recordings in each reader, and took 1.08 times the CPU, which is within the noise.
 
 ## Safety rules
 
