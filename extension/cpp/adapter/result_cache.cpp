@@ -27,25 +27,32 @@ struct ResultState : ClientContextState {
 	void StatementEnd(ClientContext &context) override {
 		next_binding = NextBinding::IGNORED;
 		CancelRecording(context);
-		request.reset();
+		SetRequest(nullptr);
 	}
 	void WriteProfilingInformation(std::ostream &stream) override {
 		stream << (request ? request->DescribeExplainedResult() : "");
 	}
 	void OnTaskStart(ClientContext &) override {
-		if (request) {
-			request->RecordTask(true);
-		}
+		RecordTask(true);
 	}
 	void OnTaskStop(ClientContext &) override {
+		RecordTask(false);
+	}
+	void RecordTask(bool has_started) {
+		lock_guard<mutex> guard(lock);
 		if (request) {
-			request->RecordTask(false);
+			request->RecordTask(has_started);
 		}
+	}
+	void SetRequest(unique_ptr<ResultRequest> new_request) {
+		lock_guard<mutex> guard(lock);
+		request.swap(new_request);
 	}
 
 	NextBinding next_binding = NextBinding::IGNORED;
 	bool is_explained = false;
-	// Changes only while the connection has no task.
+	// A task can report its stop after the statement has ended, so other threads read `request` under this lock.
+	mutex lock;
 	unique_ptr<ResultRequest> request;
 };
 
@@ -70,7 +77,8 @@ void LookUpResult(PlannerExtensionInput &input, SQLStatement &outer_statement) {
 	if (!query || !IsReuseEnabled(input.context, Lever::RESULTS)) {
 		return;
 	}
-	state->request = make_uniq<ResultRequest>(static_cast<HookInfo &>(*input.info), input.binder, state->is_explained);
+	state->SetRequest(
+	    make_uniq<ResultRequest>(static_cast<HookInfo &>(*input.info), input.binder, state->is_explained));
 	if (state->request->FindResult(statement, *query)) {
 		ReplaceByPlaceholder(input.context, statement);
 	}

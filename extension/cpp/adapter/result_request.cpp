@@ -188,7 +188,10 @@ void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	                            ConvertNames(lookups->names.schemas), version);
 	AddScanDependencies(context, plan, **draft);
 	shared.policy->record_miss(*reader->reader, **draft);
-	claim = std::move(new_claim);
+	{
+		lock_guard<mutex> guard(claim_lock);
+		claim = std::move(new_claim);
+	}
 	RecordNextResult(context, [this, &source = *reader->reader, oid, is_shared](const string &payload) {
 		auto result = (*draft)->complete_result({const_data_ptr_cast(payload.data()), payload.size()});
 		auto entry = std::make_shared<Entry>(oid, std::move(result));
