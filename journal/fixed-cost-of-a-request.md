@@ -33,7 +33,7 @@ During ingest, with every other kind of reuse on, the four levers together give 
 | `rollups`, `ATTACH`: the same | 6.40 (6.26-7.16) | 5.67 (5.45-6.71) |
 | First execution of all nine panels: `tenants`; `rollups`, ms | 278 (260-429); 287 (257-303) | 356 (264-428); 331 (281-349) |
 
-Such short runs also pay for building equality indexes. The machine was too busy to compare latencies. A first execution can lose 2 ms to the delay below, which does not explain those medians.
+Such short runs also pay for building equality indexes. The machine was too busy to compare latencies. A first execution can lose 2 ms to the delay below, which does not explain those medians. Four alternating pairs of `tenants` without ingest had the opposite order: 195 to 323 ms off, and 176 to 245 on.
 
 ## The calling thread
 
@@ -45,6 +45,8 @@ DuckDB wakes a worker for each task, and builds operator states in each of a pip
 | Choose by the optimizer's estimate | Not built. With the equality index, a scan of 55 row groups takes 6 ms, and 40 ms without |
 | Run the tasks inside the submission | Not built. It would block asynchronous clients, and a streaming result still wakes a worker |
 | **Queue the tasks as usual, and delay the wake-ups** | Chosen. A wrong guess costs at most the delay |
+
+An idle task is skipped only if its sink needs no batch index. Without that rule a point query returned no row, because the skipped task kept its reserved index.
 
 A `timerfd` delivers late wake-ups. A condition variable would wake its thread for every statement. A task on another thread, such as the read of a block, delivers them at once.
 
@@ -80,4 +82,5 @@ so the last one gives an optional filter. It does nothing for a column that is u
 
 All but `extremes` redirect calls in the host's DuckDB library, so they have no effect in a statically linked host such as the CLI.
 
-Removing the safety rules of parsing, extremes and the snapshot statement makes `tests/extension/test_request_cost.py` fail.
+A build without the safety rules of parsing, extremes, skipped tasks and the snapshot statement failed the matching cases of `tests/extension/test_request_cost.py`. No test covers remote catalogs, other grammars,
+or a client that only polls.

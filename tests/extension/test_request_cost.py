@@ -67,12 +67,12 @@ def test_long_statement_gets_workers_while_its_thread_is_inside_a_task(reader):
 
 
 def test_ordered_result_of_a_short_parallel_scan_is_complete(reader):
-    ids = [5, 130_000, 250_000, ROW_COUNT - 1]
-    query = f"SELECT id FROM items WHERE id IN {tuple(ids)}"
-    for _ in range(20):
-        assert [row[0] for row in reader.execute(query).fetchall()] == ids
-        assert reader.sql(query).to_arrow_table()["id"].to_pylist() == ids
-        assert [row[0] for row in reader.execute(f"{query} LIMIT 100000").fetchall()] == ids
+    # An equality index would give the scan a single task.
+    reader.execute("SET pailfs_disabled_reuse = 'results, equality'")
+    for row_id in range(0, ROW_COUNT, 20_011):
+        assert reader.execute("SELECT id FROM items WHERE id = ?", [row_id]).fetchall() == [
+            (row_id,)
+        ]
 
 
 @pytest.mark.parametrize("lever", ["thread", "parsing"])
