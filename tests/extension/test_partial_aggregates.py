@@ -36,9 +36,6 @@ SLIDING_QUERIES = [
     TOTALS + " WHERE time >= {start} AND shop IN (SELECT shop FROM shops WHERE city = 'city 1')",
     TOTALS + " WHERE time >= {start} AND shop IN (1, 3, 4, 6, 8, 9, 11) AND label <> 'label 2'",
     TOTALS + " WHERE time >= (SELECT min(id) + {start} FROM sales)",
-    # DuckDB builds the hash table from the large table.
-    """SELECT title, sum(price) FROM sales JOIN products USING (amount)
-        WHERE id_hash = 77 AND time >= {start} GROUP BY ALL ORDER BY ALL""",
     "SELECT count(DISTINCT amount) FROM sales WHERE time >= {start}",
     "SELECT day, count(*) FROM sales WHERE day >= {start} // 1000 GROUP BY ALL ORDER BY ALL",
 ]
@@ -236,6 +233,20 @@ def test_window_of_local_times_can_slide(reader, writer, time_zone, calendar):
             start = f"to_timestamp({seconds})"
             reused_count, _ = compare_answer(reader, writer, query.format(start=start))
         assert reused_count > 0 or calendar != "gregorian", condition
+
+
+def test_join_whose_build_side_is_the_large_table(reader, writer):
+    """The reader swaps the sides. Whether it does depends on DuckDB's estimates."""
+    query = """SELECT title, sum(price) FROM sales JOIN products USING (amount)
+        WHERE id_hash = 77 AND time >= {start} GROUP BY ALL ORDER BY ALL"""
+    for change in [
+        "UPDATE sales SET id_hash = 77 WHERE id = 300000",
+        "UPDATE products SET title = 'other' WHERE amount < 50",
+    ]:
+        for start in [150_001, 151_001, 153_001]:
+            compare_answer(reader, writer, query.format(start=start))
+        writer.execute(change)
+        compare_answer(reader, writer, query.format(start=153_001))
 
 
 def test_join_that_sorts_both_sides(reader, writer):
