@@ -62,6 +62,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "tenants": traffic.measure_tenants,
     "sliding": traffic.measure_sliding,
     "rollups": traffic.measure_rollups,
+    "parcels": traffic.measure_parcels,
     "many-databases": many_databases.measure_many_databases,
     "cache-miss": cache_miss.measure_cache_miss,
     "shared-cache": shared_cache.measure_shared_cache,
@@ -99,7 +100,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "reader-overhead": reader_overhead.measure_reader_overhead,
 }
 _GROUPS = {
-    "traffic": ["tenants", "sliding", "rollups"],
+    "traffic": ["tenants", "sliding", "rollups", "parcels"],
     "cache": ["cache-miss", "shared-cache", "peer-throughput"],
     "readers": [
         "database-shape",

@@ -1,4 +1,4 @@
-"""The three benchmarks. Variants alternate, and all answers are checked after the last trial."""
+"""The four benchmarks. Variants alternate, and all answers are checked after the last trial."""
 
 import contextlib
 import itertools
@@ -18,6 +18,7 @@ from benchmarks.traffic.deployment import Deployment
 from benchmarks.traffic.figures import CPU_METRIC, SPEEDUP_METRIC
 from benchmarks.traffic.options import TrafficOptions
 from benchmarks.traffic.oracle import check_answers
+from benchmarks.traffic.parcels import ParcelWorkload
 from benchmarks.traffic.queries import Query
 from benchmarks.traffic.rollups import RollupWorkload
 from benchmarks.traffic.schedule import Scheduler
@@ -42,6 +43,11 @@ def measure_sliding(context: Context, report: Report) -> None:
 def measure_rollups(context: Context, report: Report) -> None:
     """A rollup table with upserts, string and UUID keys, and views and macros that change."""
     _measure_workload(context, report, RollupWorkload, CPU_METRIC)
+
+
+def measure_parcels(context: Context, report: Report) -> None:
+    """A star schema with joins, CTEs and window functions, to which no feature is tuned."""
+    _measure_workload(context, report, ParcelWorkload, CPU_METRIC)
 
 
 def _measure_workload(

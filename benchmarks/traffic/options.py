@@ -35,7 +35,7 @@ class TrafficOptions:
 
 def add_traffic_arguments(parser: argparse.ArgumentParser) -> None:
     """Add the arguments that `build_traffic_options` reads."""
-    add = parser.add_argument_group("tenants, sliding and rollups").add_argument
+    add = parser.add_argument_group("tenants, sliding, rollups and parcels").add_argument
     add(
         "--variant",
         type=_parse_variant,

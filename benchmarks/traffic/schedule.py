@@ -93,7 +93,7 @@ def _format_literal(value: Value) -> str:
         case tuple():
             return f"({', '.join(map(_format_literal, value))})"
         case datetime():
-            return f"TIMESTAMP '{value}'"
+            return f"{'TIMESTAMPTZ' if value.tzinfo else 'TIMESTAMP'} '{value}'"
         case UUID():
             return f"UUID '{value}'"
         case str():

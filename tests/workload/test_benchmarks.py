@@ -62,7 +62,7 @@ def test_benchmark_reports_each_subject(tmp_path, name, metric, subjects):
     assert run_benchmark(tmp_path, name, metric)["measurements"][metric].keys() >= subjects
 
 
-@pytest.mark.parametrize("name", ["tenants", "sliding", "rollups"])
+@pytest.mark.parametrize("name", ["tenants", "sliding", "rollups", "parcels"])
 def test_traffic_benchmark_checks_both_interfaces(tmp_path, name):
     report = run_benchmark(tmp_path, name, "CPU per request", "--rate=20", "--readers=2")
     assert report["measurements"]["request p99"].keys() == {"pailfs Python", "pailfs ATTACH"}
