@@ -108,8 +108,9 @@ Four removals fail no test in DuckDB 2.0.1, and that of the rule against floatin
   looked like an operand. Uses are now counted through copies.
 - **Most ways to write a window were no scan filter.** `time >= now() - INTERVAL 30 DAY` casts a TIMESTAMP column, and stays above the scan, as does `time::DATE >= ...`.
   The benchmarks have neither. A list of 25 query forms found this, and that the allowlist refused every `date_trunc` of a TIMESTAMPTZ.
-- **One unexplained miss.** A join whose sides the reader swaps reused nothing in 1 of 20 rounds of the tests under load, with right answers. It did not recur in 60 runs of that
-  query alone. The suspected cause is another estimate, with which DuckDB aggregates below the join. Its test now compares only the answers.
+- **One unexplained miss.** A join whose sides the reader swaps reused nothing in 1 of 20 rounds of the tests under load, with right answers. It did not recur in 220 further runs,
+  which all had the same estimates. One possible cause was found by reading: a key that shared its only slot of the request counts with another busy key was never admitted.
+  Keys now have two slots. That this was the cause is not shown, and the join's test compares only the answers.
 - **A wrong guess:** that `(SELECT max(time) FROM t)` was refused for its row estimate. The probe had changed the interval in each execution, which is another query.
 
 ## Not built

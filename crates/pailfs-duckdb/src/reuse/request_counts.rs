@@ -16,15 +16,17 @@ impl RequestCounts {
         Self((0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect())
     }
 
-    /// Counts a request, and returns the count of `key`, at most 255. Another key of the same slot
-    /// resets it.
+    /// Counts a request, and returns the count of `key`, at most 255. A key has two slots, because
+    /// two busy keys that shared their only slot would reset each other's count forever.
     pub fn count_request(&self, key: Key) -> u32 {
-        let slot = &self.0[key as usize % SLOT_COUNT];
+        let slots = [key, key / SLOT_COUNT as Key].map(|bits| &self.0[bits as usize % SLOT_COUNT]);
         let tag = (key >> 64) as u32 & !COUNT_MASK;
-        let previous = slot.load(Relaxed);
-        let previous_count = if previous & !COUNT_MASK == tag { previous & COUNT_MASK } else { 0 };
-        let count = COUNT_MASK.min(previous_count + 1);
-        slot.store(tag | count, Relaxed);
+        let values = slots.iter().map(|slot| slot.load(Relaxed));
+        let previous = values.filter(|value| value & !COUNT_MASK == tag).max().unwrap_or(0);
+        let count = COUNT_MASK.min((previous & COUNT_MASK) + 1);
+        for slot in slots {
+            slot.store(tag | count, Relaxed);
+        }
         count
     }
 }
@@ -41,5 +43,13 @@ mod tests {
         assert_eq!((observed[0], observed[1], observed[299]), (1, 2, 255));
         assert_eq!(counts.count_request(other_key), 1);
         assert_eq!(counts.count_request(key), 1);
+    }
+
+    #[test]
+    fn keys_that_share_one_slot_keep_their_counts() {
+        let counts = RequestCounts::new();
+        let (key, other_key) = (7 | 1 << 16 | 1 << 80, 7 | 2 << 16 | 2 << 80);
+        let observed = [key, other_key, key, other_key].map(|key| counts.count_request(key));
+        assert_eq!(observed, [1, 1, 2, 2]);
     }
 }
