@@ -107,6 +107,15 @@ def test_statement_that_depends_on_more_than_the_volume_is_not_reused(pair, tmp_
     pair.record_result("SELECT 1 FROM orders")
 
 
+def test_relation_in_a_python_variable_prevents_reuse(pair):
+    for tenant in [1, 2]:
+        tenant_orders = pair.reader.sql(f"FROM orders WHERE tenant = {tenant}")  # noqa: F841
+        for _ in range(2):
+            rows = pair.reader.execute("SELECT min(id) FROM tenant_orders").fetchall()
+            assert rows == [(tenant,)]
+    pair.record_result(SUM_AMOUNTS)
+
+
 def test_names_follow_the_search_path_and_temporary_objects(pair):
     pair.commit_change("CREATE SCHEMA sales; CREATE TABLE sales.orders AS SELECT 7 AS amount")
     for statement in [

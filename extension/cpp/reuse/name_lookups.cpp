@@ -7,10 +7,12 @@
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/view_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_search_path.hpp"
+#include "duckdb/function/replacement_scan.hpp"
 #include "duckdb/main/client_config.hpp"
 #include "duckdb/main/client_data.hpp"
 #include "duckdb/main/database_manager.hpp"
 #include "duckdb/main/extension/extension_loader.hpp"
+#include "duckdb/parser/tableref.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "reuse/allowlist.hpp"
@@ -52,6 +54,29 @@ unique_ptr<FunctionData> BindVariable(BindScalarFunctionInput &input) {
 		AddName(lookups->variables, Identifier(input.GetConstant(0).ToString()));
 	}
 	return bind_data;
+}
+
+struct ReplacementObserver : ReplacementScanData {
+	std::weak_ptr<NameLookups> lookups;
+};
+
+// A client can replace an unknown table name by any query, such as that of a Python variable.
+unique_ptr<TableRef> RecordReplacementScan(ClientContext &, ReplacementScanInput &,
+                                           optional_ptr<ReplacementScanData> data) {
+	if (auto lookups = data->Cast<ReplacementObserver>().lookups.lock()) {
+		lookups->has_replacement_scan = true;
+	}
+	return nullptr;
+}
+
+// DuckDB calls a connection's replacement scans before the instance's, and clients append theirs.
+void ObserveReplacementScans(ClientContext &context, const std::shared_ptr<NameLookups> &lookups) {
+	auto &scans = ClientConfig::GetConfig(context).replacement_scans;
+	if (scans.empty() || scans.front()->function != RecordReplacementScan) {
+		scans.insert(scans.begin(),
+		             make_shared_ptr<ReplacementScan>(RecordReplacementScan, make_uniq<ReplacementObserver>()));
+	}
+	scans.front()->data->Cast<ReplacementObserver>().lookups = lookups;
 }
 
 // In a view or a generated column, `$name` reads a variable without a lookup. A JSON path starts with `$.` or `$[`.
@@ -165,6 +190,7 @@ std::shared_ptr<NameLookups> NameLookups::Observe(Binder &binder) {
 		lookups->are_entries_reusable = false;
 	} else {
 		binder.SetCatalogLookupCallback(Callback {binder.context, lookups});
+		ObserveReplacementScans(binder.context, lookups);
 	}
 	return lookups;
 }
@@ -204,7 +230,7 @@ void NameLookups::AddEntry(ClientContext &context, CatalogEntry &entry) {
 }
 
 bool NameLookups::IsReusable(ClientContext &context) const {
-	if (!are_entries_reusable || !replica) {
+	if (!are_entries_reusable || has_replacement_scan || !replica) {
 		return false;
 	}
 	// Every lookup opens a transaction in its database, even if it finds nothing or bypasses the callback.

@@ -50,6 +50,8 @@ public:
 	ResolvedNames names;
 	// The arguments of `getvariable`. A variable can also stand in for one of the statement's named parameters.
 	vector<string> variables;
+	// Whether a table name was in no catalog, and so was passed to the client's replacement scans.
+	bool has_replacement_scan = false;
 
 private:
 	struct Callback;
