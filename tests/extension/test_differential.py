@@ -43,6 +43,13 @@ def test_encrypted_database_on_a_slow_store_returns_the_writers_answers(route, s
     assert "1 seeds passed" in result.stdout
 
 
+@pytest.mark.parametrize(("route", "seed"), [("sql", 1), ("python", 2)])
+def test_repeated_queries_return_the_answers_of_stock_duckdb(route, seed):
+    result = run_differential(route, seed, options=("--reuse", "--steps=25"))
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert int(re.search(r"1 seeds passed with (\d+) answers", result.stdout)[1]) >= 1_000
+
+
 def test_seed_that_loses_its_local_file_does_not_pass(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import os, differential.local_file as module\n"

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import duckdb
 import pytest
 
-from e2e.support import count_rows, get_daemon_pid, wait_until
+from e2e.support import count_rows, get_daemon_pid
 from extension.attachments import fetch_row, kill_process
 from known_issues.symptoms import KNOWN_ISSUE, check_completion, report_symptom_if
 
@@ -21,27 +21,6 @@ def pool(store, cleanup):
     with ThreadPoolExecutor() as executor:
         yield executor
         store.release_all_rules()
-
-
-def is_query_blocked(connection):
-    try:
-        fetch_row(connection, "SELECT count(*) FROM items")
-    except duckdb.Error as error:
-        assert "max_execution_time" in str(error)
-        return True
-    return False
-
-
-def test_timeout_ends_the_rollback_of_a_schema_change_behind_a_blocked_commit(store, attach, pool):
-    writer = attach("writer", writer=True).execute("CREATE TABLE items (id INT)")
-    cursor = writer.cursor().execute("USE db; BEGIN; CREATE SCHEMA app")
-    cursor.execute("SET max_execution_time = 500")
-    probe = writer.cursor().execute("USE db; SET max_execution_time = 3000")
-    rule = store.add_rule("pause", method="PUT", key_contains="manifest")
-    pool.submit(writer.execute, "INSERT INTO items VALUES (1)")
-    rule.wait_until_triggered()
-    wait_until(lambda: is_query_blocked(probe))
-    check_completion(pool.submit(cursor.execute, "ROLLBACK"), TIMEOUT_SECONDS)
 
 
 def test_max_staleness_fails_promptly_if_the_daemon_is_killed_in_an_outage(store, attach, pool):

@@ -1,6 +1,7 @@
 #include "patches/attach_lock.hpp"
 
 #include "common/instance_state.hpp"
+#include "common/thread_values.hpp"
 #include "duckdb/main/client_context_state.hpp"
 
 #include <thread>
@@ -14,7 +15,10 @@ constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(10);
 // The number of nested tasks that this thread is running, now and when it took its first token.
 thread_local idx_t task_depth = 0;
 thread_local idx_t attach_depth = 0;
-thread_local vector<std::shared_ptr<ClientContext *>> attach_tokens;
+
+vector<std::shared_ptr<ClientContext *>> &GetAttachTokens() {
+	return GetThreadValue<vector<std::shared_ptr<ClientContext *>>, struct AttachTokens>();
+}
 
 void AcquireLock(ClientContext &context, const string &key) {
 	// Outside a task, DuckDB attaches only the main database, before there is another connection.
@@ -23,6 +27,7 @@ void AcquireLock(ClientContext &context, const string &key) {
 	}
 	auto &state = InstanceState::Get(*context.db);
 	unique_lock<mutex> guard(state.lock);
+	auto &attach_tokens = GetAttachTokens();
 	std::shared_ptr<ClientContext *> token;
 	// The tasks of one connection share the token, since one can wait for another.
 	while ((token = state.attach_tokens[key].lock()) && *token != &context) {
@@ -61,7 +66,7 @@ public:
 	}
 	void OnTaskStop(ClientContext &) override {
 		if (task_depth == attach_depth) {
-			attach_tokens.clear();
+			GetAttachTokens().clear();
 		}
 		// LOAD registers this state inside a task, so that task calls OnTaskStop without OnTaskStart.
 		task_depth -= task_depth > 0;

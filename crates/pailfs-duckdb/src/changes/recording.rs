@@ -56,7 +56,8 @@ pub(crate) fn record_replay<T>(
 
 /// Returns where the report starts, or `None` if this thread's replay needs no report.
 pub fn find_known_position() -> Option<ReplayPosition> {
-    RECORDING.with_borrow(|recording| Some(recording.as_ref()?.known_position))
+    // A writer can replay in an exit handler, after the thread-local value is destroyed.
+    RECORDING.try_with(|recording| Some(recording.borrow().as_ref()?.known_position)).ok()?
 }
 
 /// Returns the columns of `table` whose keys the report should have.

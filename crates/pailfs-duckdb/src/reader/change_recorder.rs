@@ -1,6 +1,7 @@
 //! Adds each advance of the current replica to the change log, with what it can prove.
 
-use pailfs_client::{Result, Snapshot};
+use pailfs_client::Result;
+use pailfs_client::protocol::SnapshotInfo;
 
 use crate::changes::{
     ChangeLog, CheckpointSummary, ReplayPosition, ReplayReport, Step, TableChange,
@@ -36,8 +37,12 @@ pub(super) struct PendingStep {
 }
 
 impl RecordedVersion {
-    fn read(snapshot: &Snapshot, database: &str, checkpoint: &CheckpointId) -> Result<Self> {
-        let info = snapshot.get_info();
+    fn read(
+        info: &SnapshotInfo,
+        snapshot: &dyn FileSource,
+        database: &str,
+        checkpoint: &CheckpointId,
+    ) -> Result<Self> {
         let wals = (info.files.iter())
             .filter(|file| is_wal_of(&file.name, database) && file.size > 0)
             .map(|file| {
@@ -57,7 +62,7 @@ impl RecordedVersion {
     }
 
     /// Whether the commits in the WALs of `snapshot`, which has equal headers, start with these.
-    fn is_wal_continued(&self, snapshot: &Snapshot) -> Result<bool> {
+    fn is_wal_continued(&self, snapshot: &dyn FileSource) -> Result<bool> {
         for (name, size, digest) in &self.wals {
             let file = snapshot.find_file(name).filter(|file| file.size >= *size);
             if file.map(|file| snapshot.digest_prefix(file, *size)).transpose()? != Some(*digest) {
@@ -82,11 +87,12 @@ impl PendingStep {
     /// Starts the step from `previous`, the last recorded version, to `snapshot`.
     pub fn prepare(
         previous: Option<&RecordedVersion>,
-        snapshot: &Snapshot,
+        info: &SnapshotInfo,
+        snapshot: &dyn FileSource,
         database: &str,
         checkpoint: &CheckpointId,
     ) -> Result<Self> {
-        let mut next = RecordedVersion::read(snapshot, database, checkpoint)?;
+        let mut next = RecordedVersion::read(info, snapshot, database, checkpoint)?;
         let mut step = Step {
             start_version: previous.map_or(0, |previous| previous.version),
             end_version: next.version,

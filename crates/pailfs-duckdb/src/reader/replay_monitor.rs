@@ -109,6 +109,10 @@ impl FileSource for MonitoredSnapshot {
     }
 
     fn digest_prefix(&self, file: &FileInfo, length: u64) -> Result<u128> {
+        // The digest needs the last chunk's bytes, and only a read can be cancelled.
+        if file.size >= MIN_CANCELLED_WAL_BYTES && (1..=file.size).contains(&length) {
+            self.read_at(file, length - 1, &mut [0])?;
+        }
         self.snapshot.digest_prefix(file, length)
     }
 

@@ -227,7 +227,8 @@ impl Worker {
         let is_incremental =
             self.checkpoint.replace(checkpoint.clone()).as_ref() == Some(&checkpoint);
         let (previous, database) = (self.recorded_version.as_ref(), &self.follower.database);
-        let step = PendingStep::prepare(previous, &snapshot, database, &checkpoint)?;
+        let (info, files) = (snapshot.get_info(), self.monitor.monitor_snapshot(snapshot.clone()));
+        let step = PendingStep::prepare(previous, info, &*files, database, &checkpoint)?;
         // Frees the old checkpoint's standby before the new replica takes its memory.
         self.wait_for_outdated_standbys(&checkpoint);
         self.release_unneeded(false);
