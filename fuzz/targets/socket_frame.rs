@@ -1,12 +1,12 @@
 //! Fuzzes the decoding of a frame on the daemon's socket, as a request and as each kind of reply.
 #![no_main]
 
+use pailfs_client::Result;
+use pailfs_client::opening::{DaemonRequest, ElectedDaemon, OpenReply};
 use pailfs_client::protocol::{
     FileInfo, Freshness, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Request, SnapshotInfo,
     WriterIdentity, decode_frame_prefix, decode_message, encode_frame,
 };
-use pailfs_client::Result;
-use pailfs_client::opening::{DaemonRequest, ElectedDaemon, OpenReply};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
