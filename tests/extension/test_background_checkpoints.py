@@ -10,11 +10,13 @@ import pytest
 
 from e2e.commands import get_status as get_volume_status
 from e2e.commands import run_successfully
+from e2e.support import wait_until
 from extension.attachments import (
     create_attach_function,  # noqa: F401
     fetch_row,
     get_status,
     kill_process,
+    pause_daemon,
 )
 from testkit.mount import REPOSITORY_ROOT
 
@@ -92,6 +94,36 @@ def test_close_waits_for_the_checkpoint(url, attach, statement):
     writer.execute(statement) if statement else writer.close()
     assert not has_wal(url)
     assert fetch_row(attach("successor", writer=True), SUMMARY) == AFTER_DELETE
+
+
+def test_timeout_of_the_next_statement_excludes_the_checkpoint(attach):
+    """The next statement would wait for a background checkpoint until its timeout."""
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT; BEGIN; {DELETE}")
+    writer.execute("SET debug_checkpoint_sleep_ms = 5000; SET max_execution_time = 4000; COMMIT")
+    assert fetch_row(writer, "SELECT count(*) FROM items") == (ROW_COUNT // 2,)
+    writer.execute("SET debug_checkpoint_sleep_ms = 0")
+
+
+def test_close_of_a_connection_ignores_the_interrupt_of_an_idle_one(attach):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
+    cursor = writer.cursor().execute(f"USE db; SET debug_checkpoint_sleep_ms = 2000; {DELETE}")
+    writer.execute("SET debug_checkpoint_sleep_ms = 2000").interrupt()
+    cursor.close()
+    assert fetch_row(writer, SUMMARY) == AFTER_DELETE
+
+
+@pytest.mark.parametrize("statement", ["UPDATE items SET value = 0", "CREATE TABLE other (id INT)"])
+def test_interrupt_ends_a_statement_that_waits_for_a_blocked_checkpoint(attach, statement):
+    writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
+    # An open transaction prevents the vacuum, during which no other one would start.
+    with writer.cursor() as other, ThreadPoolExecutor() as pool:
+        fetch_row(other, "BEGIN; SELECT count(*) FROM db.items")
+        writer.execute(f"{SLOW_CHECKPOINT}; {DELETE}; BEGIN")
+        with pause_daemon(other):
+            change = pool.submit(writer.execute, statement)
+            wait([change], 0.5)
+            wait_until(lambda: writer.interrupt() or change.done())
+    assert fetch_row(writer, f"ROLLBACK; {SUMMARY}") == AFTER_DELETE
 
 
 def test_failed_checkpoint_ends_the_writer_and_keeps_its_commit(attach):

@@ -1,5 +1,6 @@
 #include "common/background_task.hpp"
 
+#include "common/cancellation.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection.hpp"
 #include "pailfs-extension/src/commits/bridge.rs.h"
@@ -122,7 +123,8 @@ private:
 
 struct OwnerState : ClientContextState, RunList {
 	~OwnerState() override {
-		JoinThreads(Waiter::CLIENT);
+		// An idle connection keeps its interrupt flag until its next query.
+		RunOutsideQuery([&] { JoinThreads(Waiter::CLIENT); });
 	}
 };
 

@@ -72,6 +72,12 @@ bool IsRunningTask() {
 	return task_depth > 0;
 }
 
+void RunOutsideQuery(const std::function<void()> &call) {
+	auto context = std::exchange(GetRunningContext(), {});
+	call();
+	GetRunningContext() = std::move(context);
+}
+
 TimeoutExemption::TimeoutExemption() {
 	exemption_depth++;
 	if (auto context = FindRunningContext()) {

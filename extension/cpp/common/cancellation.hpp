@@ -3,6 +3,8 @@
 
 #include "common.hpp"
 
+#include <functional>
+
 namespace pailfs {
 
 // Follows the queries and tasks of `context` from now on.
@@ -19,6 +21,9 @@ shared_ptr<ClientContext> FindRunningContext();
 
 // Whether the calling thread is inside a task of a query.
 bool IsRunningTask();
+
+// Runs `call`, whose waits no interrupt of this thread's last connection ends. A SIGINT still does.
+void RunOutsideQuery(const std::function<void()> &call);
 
 // For its lifetime, `max_execution_time` ends no wait of the calling thread, nor of the other threads of its query.
 class TimeoutExemption {

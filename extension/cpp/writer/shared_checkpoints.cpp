@@ -170,6 +170,18 @@ bool SharedCheckpoints::RunInTransaction(DuckTransaction &transaction, const std
 	return true;
 }
 
+void SharedCheckpoints::WaitForRunningCheckpoint() {
+	constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(20);
+	unique_lock<std::timed_mutex> guard(checkpoint_lock, std::defer_lock);
+	// GCC 12's ThreadSanitizer misses a lock with the steady clock.
+	for (uint64_t waited = 0; !guard.try_lock_until(std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL);) {
+		CallRust([&] { writer.check_failure(); });
+		if (is_wait_interrupted(waited += INTERRUPT_CHECK_INTERVAL.count())) {
+			throw InterruptException();
+		}
+	}
+}
+
 void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_query) {
 	auto entry_limit = Settings::Get<WalAutocheckpointEntriesSetting>(database.GetDatabase());
 	auto is_due = (GetWalBytes() > GetCheckpointThreshold(database) && GetWalBytes() > GetDueBytes()) ||
@@ -274,6 +286,10 @@ SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &conte
 }
 
 bool SharedCheckpoints::TryStartInBackground(ClientContext &context, std::shared_ptr<Exclusion> &exclusion) {
+	// The wait for the checkpoint would count toward the timeout of this connection's next statement.
+	if (Settings::Get<MaxExecutionTimeSetting>(context) > 0) {
+		return false;
+	}
 	return background_task.TryStart(context, [&](ClientContext &own_context, auto &release_caller) {
 		auto own_exclusion = std::move(exclusion);
 		auto on_start = [&] {
@@ -292,6 +308,7 @@ bool SharedCheckpoints::TryStartInBackground(ClientContext &context, std::shared
 
 std::optional<ErrorData> SharedCheckpoints::TryWriteCheckpoint(ClientContext &context, Exclusion &exclusion,
                                                                const std::function<void()> &on_start) {
+	lock_guard<std::timed_mutex> guard(checkpoint_lock);
 	auto shared_key = manager.SharedCheckpointLock();
 	auto exclusive_key = group.TryLockExclusively(*shared_key);
 	if (!exclusive_key) {

@@ -40,6 +40,8 @@ public:
 	bool RunStatement(ClientContext &context, bool is_forced);
 	// Runs `checkpoint`, which is DuckDB's statement inside `transaction`. Returns false as RunStatement does.
 	bool RunInTransaction(DuckTransaction &transaction, const std::function<void()> &checkpoint);
+	// DuckDB waits for its checkpoint lock without a check for interrupts. This wait has one.
+	void WaitForRunningCheckpoint();
 	// Never fails, because the caller's commit is saved. The writer's next transaction reports a failed checkpoint.
 	void CheckpointIfDue(ClientContext &context, bool is_after_query);
 	// Counts `bytes` toward `checkpoint_threshold` until the next checkpoint, and also `logged_bytes` toward the WAL's
@@ -97,7 +99,7 @@ private:
 	// the group has members.
 	std::optional<ErrorData> TryWriteCheckpoint(ClientContext &context, Exclusion &exclusion,
 	                                            const std::function<void()> &on_start);
-	// Returns false, and leaves `exclusion` to the caller, if no thread has started.
+	// Returns false, and leaves `exclusion` to the caller, if `context` has a timeout or no thread has started.
 	bool TryStartInBackground(ClientContext &context, std::shared_ptr<Exclusion> &exclusion);
 
 	ReplayManager &manager;
@@ -112,6 +114,8 @@ private:
 	atomic<idx_t> checkpointed_index_memory {0};
 	// Taken under the leader's permit, whose order ThreadSanitizer does not see.
 	mutex members_lock;
+	// Held while TryWriteCheckpoint has DuckDB's checkpoint lock.
+	std::timed_mutex checkpoint_lock;
 
 public:
 	CheckpointGroup group;

@@ -11,9 +11,16 @@
 #include "patches/pivot_writes.hpp"
 #include "writer/commit_exclusion.hpp"
 #include "writer/sequence_values.hpp"
+#include "writer/writer_manager.hpp"
 
 namespace pailfs {
 namespace {
+
+// See DuckTransaction::SetModifications.
+bool NeedsCheckpointLock(const DatabaseModificationType &type) {
+	return type.UpdateData() || type.AlterTable() || type.CreateCatalogEntry() || type.DropCatalogEntry() ||
+	       type.Sequence() || type.CreateIndex();
+}
 
 void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 	DeferCommitStatement(statement.plan);
@@ -34,6 +41,10 @@ void PrepareStatement(PlannerExtensionInput &input, BoundStatement &statement) {
 			CommitBeforeFirstRow(statement.plan);
 		}
 		auto &transaction = DuckTransaction::Get(input.context, *database);
+		auto manager = dynamic_cast<WriterManager *>(&transaction.manager);
+		if (manager && NeedsCheckpointLock(change.modifications)) {
+			manager->WaitForRunningCheckpoint();
+		}
 		if (change.modifications.Sequence()) {
 			ReserveSequenceValues(input.context, transaction);
 			// A prepared statement must pass here in each transaction that executes it.

@@ -36,6 +36,9 @@ public:
 	rust::Box<CheckpointWait> WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
 		return checkpoints.WaitBeforeAlter(transaction, is_destructive);
 	}
+	void WaitForRunningCheckpoint() {
+		checkpoints.WaitForRunningCheckpoint();
+	}
 	void StopBackgroundCheckpoints() {
 		checkpoints.StopBackgroundCheckpoints();
 	}
