@@ -4,7 +4,7 @@ import os
 import sys
 import threading
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from types import FrameType
 from typing import Any, Literal, Self
 
@@ -33,6 +33,9 @@ class WriterCursor(Connection):
         self._statement_lock = threading.RLock()
         self._batch_connection: Connection | None = None
         self._batch_row_count: int | None = None
+        # Closes the last batch's connection, which waits for its background checkpoint. Ctrl-C
+        # during that wait must not make `executemany` report a saved batch as failed.
+        self._batch_cleanup = ExitStack()
         super().__init__(instance)
 
     @property
@@ -52,6 +55,11 @@ class WriterCursor(Connection):
     def cursor(self) -> "WriterCursor":
         """Returns a new connection to the same database."""
         return WriterCursor(self._instance)
+
+    def close(self) -> None:
+        """Closes the connection. In a forked child, does nothing."""
+        self._batch_cleanup.close()
+        super().close()
 
     def executemany(self, query: duckdb.Statement | str, parameters: object = None) -> Self:
         """Like DuckDB's, but with one commit instead of one for each row, if no result differs."""
@@ -85,8 +93,10 @@ class WriterCursor(Connection):
                 return False
         except duckdb.Error as error:
             self._instance.raise_error(error)
+        self._batch_cleanup.close()
         try:
-            with Connection(self._instance) as batch_connection:
+            with ExitStack() as cleanup:
+                batch_connection = cleanup.enter_context(Connection(self._instance))
                 self._batch_connection = batch_connection
                 if not try_copy_settings(connection, batch_connection):
                     return False
@@ -95,6 +105,7 @@ class WriterCursor(Connection):
                 connection.executemany('SELECT ?::BIGINT AS "Count"', batch_connection.fetchall())
                 is_committing = True
                 batch_connection.commit()
+                self._batch_cleanup = cleanup.pop_all()
         except duckdb.Error as error:
             if _is_batch_repeatable(error, is_committing):
                 return False

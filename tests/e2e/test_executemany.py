@@ -216,11 +216,16 @@ def test_batches_beside_a_relation_of_another_thread_are_saved(open_writer):
     )
 
 
-def test_sigint_during_the_commit_does_not_fail_a_saved_batch(store, start_python):
-    process = start_python("""
+@pytest.mark.parametrize(
+    "settings",
+    ["", "SET wal_autocheckpoint_entries = 1; SET debug_checkpoint_sleep_ms = 1000"],
+    ids=["wal", "background_checkpoint"],
+)
+def test_sigint_during_the_commit_does_not_fail_a_saved_batch(store, start_python, settings):
+    process = start_python(f"""
         import signal, time, pailfs
         signal.signal(signal.SIGINT, signal.default_int_handler)
-        writer = pailfs.open_writer(url).execute("CREATE TABLE t (id INT)")
+        writer = pailfs.open_writer(url).execute("CREATE TABLE t (id INT); {settings}")
         print("ready")
         input()
         try:

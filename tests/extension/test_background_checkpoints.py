@@ -106,10 +106,45 @@ def test_timeout_of_the_next_statement_excludes_the_checkpoint(attach):
 
 def test_close_of_a_connection_ignores_the_interrupt_of_an_idle_one(attach):
     writer = attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT")
-    cursor = writer.cursor().execute(f"USE db; SET debug_checkpoint_sleep_ms = 2000; {DELETE}")
-    writer.execute("SET debug_checkpoint_sleep_ms = 2000").interrupt()
-    cursor.close()
+    cursor, monitor = writer.cursor(), writer.cursor().execute("USE memory")
+    cursor.execute(f"USE db; {SLOW_CHECKPOINT}; {DELETE}")
+
+    def close_cursor():
+        monitor.execute("USE memory").interrupt()
+        cursor.close()
+
+    with ThreadPoolExecutor() as pool, pause_daemon(monitor):
+        wait([pool.submit(close_cursor)], 3)
     assert fetch_row(writer, SUMMARY) == AFTER_DELETE
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_sigint_during_a_close_ends_only_a_blocked_checkpoint(start_python, tmp_path, is_blocked):
+    process = start_python(f"""
+        import contextlib, duckdb, threading
+        from extension.attachments import *
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        writer = attach_volume(url, {str(tmp_path / "writer")!r}, writer=True)
+        writer.execute("CREATE TABLE items (id INT); USE memory")
+        writer.execute("SET debug_checkpoint_sleep_ms = 3000; SET wal_autocheckpoint_entries = 1")
+        cursor = writer.cursor().execute("INSERT INTO db.items VALUES (1)")
+        with pause_daemon(writer) if {is_blocked} else contextlib.nullcontext():
+            with contextlib.suppress(KeyboardInterrupt):
+                threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
+                cursor.close()
+                threading.Event().wait()
+        try:
+            print(fetch_row(writer, "FROM db.items"))
+        except duckdb.IOException as error:
+            print(error)
+    """)
+    line = process.read_line()
+    # On a slow machine, a call can be blocked for 1 s without a pause.
+    assert (
+        "cancelled after" in line
+        or "write was interrupted" in line
+        or (line == "(1,)" and not is_blocked)
+    ), line
 
 
 @pytest.mark.parametrize("statement", ["UPDATE items SET value = 0", "CREATE TABLE other (id INT)"])

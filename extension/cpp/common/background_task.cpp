@@ -6,6 +6,7 @@
 #include "pailfs-extension/src/commits/bridge.rs.h"
 
 #include <condition_variable>
+#include <optional>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -13,7 +14,8 @@ namespace pailfs {
 namespace {
 
 constexpr auto INTERRUPT_CHECK_INTERVAL = std::chrono::milliseconds(20);
-// `exit` and `fork` cannot be interrupted, so they wait this long for a task. `exit` then cancels it.
+// `exit` and `fork` cannot be interrupted, so they wait this long for a task. `exit` then cancels it,
+// and so does a wait that has been interrupted.
 constexpr uint64_t TIMEOUT_MILLISECONDS = 10000;
 // DuckDB's binder recurses, so the thread gets the stack of a main thread.
 constexpr size_t STACK_BYTES = size_t(8) << 20U;
@@ -56,7 +58,12 @@ public:
 		auto get_deadline = [] { return std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL; };
 		for (uint64_t waited = 0; !state_changed->wait_until(guard, get_deadline(), has_ended);) {
 			waited += INTERRUPT_CHECK_INTERVAL.count();
-			if (waiter == Waiter::CLIENT ? is_wait_interrupted(waited) : waited >= TIMEOUT_MILLISECONDS) {
+			auto is_interrupted = waiter == Waiter::CLIENT && is_wait_interrupted(waited);
+			// This ends only a call that the store blocks, as it would inside a commit.
+			if (is_interrupted && context) {
+				context->Interrupt();
+			}
+			if (waited >= TIMEOUT_MILLISECONDS && (is_interrupted || waiter != Waiter::CLIENT)) {
 				if (waiter == Waiter::FORK) {
 					return;
 				}
@@ -77,14 +84,24 @@ private:
 		state_changed->notify_all();
 	}
 
+	void SetContext(optional_ptr<ClientContext> new_context) {
+		lock_guard<mutex> guard(lock);
+		context = new_context;
+	}
+
 	void RunTask() {
 		pthread_setname_np(pthread_self(), "pailfs-task");
+		std::optional<Connection> connection;
 		try {
 			auto own_task = std::exchange(task, nullptr);
-			auto connection = Connection::CreateInternal(instance);
-			own_task(*connection.context, [&] { SetStage(Stage::RELEASED); });
+			auto &own_context = *connection.emplace(Connection::CreateInternal(instance)).context;
+			EnableCancellation(own_context);
+			SetContext(own_context);
+			own_task(own_context, [&] { SetStage(Stage::RELEASED); });
 		} catch (std::exception &) { // NOLINT(bugprone-empty-catch): the task reports its own failures
 		}
+		SetContext(nullptr);
+		connection.reset();
 		SetStage(Stage::ENDED);
 	}
 
@@ -96,6 +113,8 @@ private:
 	// Its destructor would wait for a thread that a forked child lacks.
 	std::unique_ptr<std::condition_variable> state_changed = std::make_unique<std::condition_variable>();
 	Stage stage = Stage::STARTED;
+	// The connection of the running task.
+	optional_ptr<ClientContext> context;
 	pthread_t thread {};
 	bool is_joinable = false;
 };

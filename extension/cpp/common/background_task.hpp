@@ -16,7 +16,7 @@ public:
 	using Task = std::function<void(ClientContext &, const ReleaseCaller &)>;
 	class Run;
 
-	// `cancel_task` must end the task's blocked calls. It is called if a wait for the task is interrupted.
+	// `cancel_task` must end the task's blocked calls. It is called if a wait for the task times out.
 	explicit BackgroundTask(std::function<void()> cancel_task) : cancel_task(std::move(cancel_task)) {
 	}
 	BackgroundTask(const BackgroundTask &) = delete;
