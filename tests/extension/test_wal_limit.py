@@ -40,10 +40,14 @@ def open_connection(writer, statements):
     return writer.cursor().execute(setup).execute(statements)
 
 
+def get_wal_bytes(connection):
+    files = get_status(connection)["daemon"]["files"]
+    return sum(size for name, size in files.items() if ".wal" in name)
+
+
 def commit_within_limit(writer, statement=UPDATE, commit_count=COMMIT_COUNT):
     for _ in range(commit_count):
-        files = get_status(writer.execute(statement))["daemon"]["files"]
-        assert sum(size for name, size in files.items() if ".wal" in name) <= LIMIT_BYTES * 1.02
+        assert get_wal_bytes(writer.execute(statement)) <= LIMIT_BYTES * 1.02
 
 
 def check_saved_rows(attach, writer):
@@ -135,6 +139,28 @@ def test_running_statement_is_cancelled(attach, sql_writer, statement):
         finally:
             connection.interrupt()
     check_saved_rows(attach, sql_writer)
+
+
+def test_queued_commits_do_not_exceed_the_limit_together(store, sql_writer):
+    """Each has 160 KB, and has found the WAL empty. The blocker postpones automatic checkpoints."""
+    insert = "BEGIN; INSERT INTO items FROM range(40_000)"
+    cursors = [open_connection(sql_writer, insert) for _ in range(COMMIT_COUNT)]
+    monitor = sql_writer.cursor().execute("USE memory")
+    blocker = open_connection(sql_writer, f"BEGIN; {UPDATE}")
+    with ThreadPoolExecutor(COMMIT_COUNT + 1) as pool:
+        with store.add_rule("pause", client="writer", method="PUT", key_contains="manifest"):
+            wal_bytes = get_wal_bytes(monitor)
+            commits = [pool.submit(sql_writer.execute, "INSERT INTO notes VALUES (1)")]
+            wait_until(lambda: get_wal_bytes(monitor) > wal_bytes)
+            commits += [pool.submit(cursor.execute, "COMMIT") for cursor in cursors]
+            wait_until(lambda: get_status(monitor)["writer"]["queued_commit_count"] == COMMIT_COUNT)
+        assert [commit.exception() for commit in commits] == [None] * (COMMIT_COUNT + 1)
+    assert get_wal_bytes(monitor) <= LIMIT_BYTES * 1.02
+    with pytest.raises(duckdb.Error, match=CANCELLED):
+        blocker.execute("COMMIT")
+    assert fetch_row(sql_writer, "SELECT count(*) FROM items") == (
+        1_000_000 + COMMIT_COUNT * 40_000,
+    )
 
 
 def test_blocker_is_cancelled_although_each_commit_is_interrupted(sql_writer):

@@ -118,7 +118,7 @@ ErrorData WriterManager::CommitChanges(ClientContext &context, DuckTransaction &
 		RollbackChanges(transaction);
 		return ErrorData(exception);
 	}
-	return CommitToWal(context, transaction, changes.has_catalog_changes);
+	return CommitToWal(context, transaction, changes);
 }
 
 ChangeSummary WriterManager::PrepareChanges(DuckTransaction &transaction, const WalState &wal) {
@@ -159,15 +159,24 @@ std::optional<ErrorData> WriterManager::TryCommitByCheckpoint(ClientContext &con
 	}
 }
 
-ErrorData WriterManager::CommitToWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes) {
+ErrorData WriterManager::CommitToWal(ClientContext &context, DuckTransaction &transaction,
+                                     const ChangeSummary &changes) {
 	std::optional<rust::Box<Permit>> permit, start_permit;
 	try {
-		permit = has_catalog_changes ? CallRust([&] { return gate->lock_commits(); })
-		                             : index_builds.LockRowCommits(*gate, transaction);
+		permit = changes.has_catalog_changes ? CallRust([&] { return gate->lock_commits(); })
+		                                     : index_builds.LockRowCommits(*gate, transaction);
+		// Other commits can have filled the WAL during that wait.
+		if (auto wal = checkpoints.GetWalState(); choose_route(changes, wal) == Route::CheckpointAtLimit) {
+			permit.reset();
+			if (auto result = TryCommitByCheckpoint(context, transaction, changes, wal)) {
+				return *result;
+			}
+			throw InternalException("pailfs: the wait of a commit at the WAL's limit has no result");
+		}
 		ValidateCommit(transaction);
 		saved_sequences.AddUnsavedValues(transaction);
 		checkpoints.AddReplayedIndexBytes(EstimateBulkIndexBytes(transaction), EstimateLoggedIndexBytes(transaction));
-		if (!has_catalog_changes && gate->should_share_group()) {
+		if (!changes.has_catalog_changes && gate->should_share_group()) {
 			saved_snapshot.RetainSnapshot(context);
 		} else {
 			start_permit = CallRust([&] { return gate->block_starts(); });

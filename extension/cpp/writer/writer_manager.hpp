@@ -64,7 +64,7 @@ private:
 	std::optional<ErrorData> TryCommitByCheckpoint(ClientContext &context, DuckTransaction &transaction,
 	                                               const ChangeSummary &changes, const WalState &wal);
 	ErrorData CommitChanges(ClientContext &context, DuckTransaction &transaction);
-	ErrorData CommitToWal(ClientContext &context, DuckTransaction &transaction, bool has_catalog_changes);
+	ErrorData CommitToWal(ClientContext &context, DuckTransaction &transaction, const ChangeSummary &changes);
 	// `error` can name a key of an unsaved commit. Returns it once that is saved, or else the writer's failure.
 	ErrorData ConfirmRefusal(ErrorData error);
 	void RollbackChanges(DuckTransaction &transaction);
