@@ -75,7 +75,7 @@ bool IsRunningTask() {
 void RunOutsideQuery(const std::function<void()> &call) {
 	auto context = std::exchange(GetRunningContext(), {});
 	call();
-	GetRunningContext() = std::move(context);
+	GetRunningContext() = context;
 }
 
 TimeoutExemption::TimeoutExemption() {

@@ -176,7 +176,8 @@ void SharedCheckpoints::WaitForRunningCheckpoint() {
 	// GCC 12's ThreadSanitizer misses a lock with the steady clock.
 	for (uint64_t waited = 0; !guard.try_lock_until(std::chrono::system_clock::now() + INTERRUPT_CHECK_INTERVAL);) {
 		CallRust([&] { writer.check_failure(); });
-		if (is_wait_interrupted(waited += INTERRUPT_CHECK_INTERVAL.count())) {
+		waited += INTERRUPT_CHECK_INTERVAL.count();
+		if (is_wait_interrupted(waited)) {
 			throw InterruptException();
 		}
 	}
