@@ -1,5 +1,6 @@
 #include "reuse/equality_plan.hpp"
 
+#include "common/optional_values.hpp"
 #include "duckdb/catalog/catalog_entry/table_catalog_entry.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "private_members.hpp"
@@ -207,7 +208,7 @@ bool EqualityPlan::PlanIndexedRead(RowGroupPlan &plan, const std::optional<Conte
 	}
 	auto first_row = NumericCast<row_t>(plan.node.GetRowStart());
 	auto match_count = plan.index
-	                       ? (*plan.index->value)->count_matches(*filter.keys)
+	                       ? GetPresentValue(plan.index->value)->count_matches(*filter.keys)
 	                       : list_row_id_matches(*filter.keys, first_row, first_row + row_t(row_group.count)).size();
 	policy->use_index(scanned_row_count, match_count);
 	plan.copies.resize(columns.size());
@@ -290,7 +291,7 @@ idx_t EqualityPlan::BuildEntry(const RowGroupPlan &row_group, RowGroupPlan::Buil
 		return InsertEntry(cache, build.key, values ? std::optional(build_row_index(std::move(*values))) : std::nullopt,
 		                   max_bytes);
 	}
-	auto &index = **row_group.index->value;
+	auto &index = *GetPresentValue(row_group.index->value);
 	return InsertEntry(cache, build.key,
 	                   values ? std::optional(build_column_copy(std::move(*values), index)) : std::nullopt, max_bytes);
 }

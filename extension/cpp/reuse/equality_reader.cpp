@@ -1,5 +1,6 @@
 #include "reuse/equality_reader.hpp"
 
+#include "common/optional_values.hpp"
 #include "duckdb/common/types/vector_cache.hpp"
 #include "duckdb/common/vector/string_vector.hpp"
 #include "duckdb/execution/adaptive_filter.hpp"
@@ -24,7 +25,7 @@ struct EntryReference : AuxiliaryDataHolder {
 
 template <class ENTRY>
 void DecodeEntry(const vector<int64_t> &integers, const ENTRY &entry, Vector &result) {
-	DecodeValues(integers.data(), integers.size(), **entry->value, result);
+	DecodeValues(integers.data(), integers.size(), *GetPresentValue(entry->value), result);
 	if (result.GetType().InternalType() == PhysicalType::VARCHAR) {
 		StringVector::AddAuxiliaryData(result, make_uniq<EntryReference>(entry));
 	}
@@ -119,7 +120,7 @@ bool EqualityReader::StartRowGroup(const RowGroupPlan &row_group) {
 	if (row_group.ranges.size() == 1 && !row_group.ranges[0].is_indexed) {
 		matches.clear();
 	} else if (row_group.index) {
-		matches = (*row_group.index->value)->list_matches(*plan.filter.keys);
+		matches = GetPresentValue(row_group.index->value)->list_matches(*plan.filter.keys);
 	} else {
 		matches =
 		    list_row_id_matches(*plan.filter.keys, row_t(first_row), row_t(first_row + row_group.indexed_row_count));
@@ -183,8 +184,8 @@ void EqualityReader::ReadColumn(const RowGroupPlan &row_group, idx_t position) {
 		DecodeEntry(integers, row_group.index, result);
 	} else if (auto &copy = row_group.copies[position]) {
 		rust::Slice<const RowMatch> rows {piece_matches.data(), piece_matches.size()};
-		(*copy->value)->read_values(rows, {integers.data(), integers.size()});
-		for (auto row : (*copy->value)->list_nulls(rows)) {
+		GetPresentValue(copy->value)->read_values(rows, {integers.data(), integers.size()});
+		for (auto row : GetPresentValue(copy->value)->list_nulls(rows)) {
 			FlatVector::SetNull(result, row, true);
 		}
 		DecodeEntry(integers, copy, result);
@@ -204,7 +205,7 @@ void EqualityReader::ReadUncopiedColumn(RowGroup &row_group, idx_t position) {
 	auto &result = piece.data[position];
 	auto vector_count = piece_rows.back() / STANDARD_VECTOR_SIZE - piece_rows[0] / STANDARD_VECTOR_SIZE + 1;
 	if (!should_decode_vectors(plan.GetColumnKind(row_group, position), piece_rows.size(), vector_count)) {
-		return column.FetchRows(plan.transaction, *fetch_state, path, piece_rows.data(),
+		return column.FetchRows(plan.transaction, GetPresentValue(fetch_state), path, piece_rows.data(),
 		                        *FlatVector::IncrementalSelectionVector(), piece_rows.size(), result, 0);
 	}
 	ColumnScanState scan(nullptr);

@@ -1,5 +1,6 @@
 #include "tuning/shared_buffers.hpp"
 
+#include "common/optional_values.hpp"
 #include "duckdb/storage/metadata/metadata_manager.hpp"
 #include "tuning/block_private_members.hpp"
 #include "tuning/tuned_catalog.hpp"
@@ -95,9 +96,10 @@ idx_t SharedBuffers::ImportFrom(AttachedDatabase &source, AttachedDatabase &targ
 		return 0;
 	}
 	idx_t imported_count = 0;
-	for (auto index : (*source_catalog.identities.checkpoint)
-	                      ->list_equal_blocks(**GetDirectory(source), **target_catalog.identities.checkpoint,
-	                                          **GetDirectory(target), {ids.data(), ids.size()})) {
+	for (auto index :
+	     GetPresentValue(source_catalog.identities.checkpoint)
+	         ->list_equal_blocks(**GetDirectory(source), *GetPresentValue(target_catalog.identities.checkpoint),
+	                             **GetDirectory(target), {ids.data(), ids.size()})) {
 		imported_count += target_buffers.AdoptBuffer(target_manager, *candidates[index]);
 	}
 	return imported_count;

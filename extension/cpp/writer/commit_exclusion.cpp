@@ -1,6 +1,7 @@
 #include "writer/commit_exclusion.hpp"
 
 #include "common/cancellation.hpp"
+#include "common/optional_values.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/parallel/meta_pipeline.hpp"
@@ -62,7 +63,7 @@ public:
 			manager->index_builds.BeginBuild(transaction, build->table);
 			CheckNewCollatedIndex(transaction, *build);
 			if (!alter) {
-				(*permit)->begin_index_build();
+				GetPresentValue(permit)->begin_index_build();
 			}
 		}
 	}
