@@ -36,6 +36,9 @@ SLIDING_QUERIES = [
     TOTALS + " WHERE time >= {start} AND shop IN (SELECT shop FROM shops WHERE city = 'city 1')",
     TOTALS + " WHERE time >= {start} AND shop IN (1, 3, 4, 6, 8, 9, 11) AND label <> 'label 2'",
     TOTALS + " WHERE time >= (SELECT min(id) + {start} FROM sales)",
+    # DuckDB builds the hash table from the large table.
+    """SELECT title, sum(price) FROM sales JOIN products USING (amount)
+        WHERE id_hash = 77 AND time >= {start} GROUP BY ALL ORDER BY ALL""",
     "SELECT count(DISTINCT amount) FROM sales WHERE time >= {start}",
     "SELECT day, count(*) FROM sales WHERE day >= {start} // 1000 GROUP BY ALL ORDER BY ALL",
 ]
@@ -129,6 +132,8 @@ def test_answers_follow_every_kind_of_change(reader, writer):
         "UPDATE sales SET time = NULL WHERE id = 400000",
         "UPDATE shops SET city = 'city 1', rate = rate + 5000 WHERE shop < 3",
         "INSERT INTO shops VALUES (4, 'city 0', 5)",
+        "UPDATE sales SET id_hash = 77 WHERE id = 300001",
+        "UPDATE products SET title = 'other' WHERE amount < 50",
         "DELETE FROM sales WHERE id BETWEEN 250000 AND 260000; CHECKPOINT",
         "ALTER TABLE sales ALTER amount TYPE INTEGER USING amount + 1; CHECKPOINT",
         "ALTER TABLE sales DROP unused; CHECKPOINT",
@@ -235,20 +240,6 @@ def test_window_of_local_times_can_slide(reader, writer, time_zone, calendar):
         assert reused_count > 0 or calendar != "gregorian", condition
 
 
-def test_join_whose_build_side_is_the_large_table(reader, writer):
-    """The reader swaps the sides. Whether it does depends on DuckDB's estimates."""
-    query = """SELECT title, sum(price) FROM sales JOIN products USING (amount)
-        WHERE id_hash = 77 AND time >= {start} GROUP BY ALL ORDER BY ALL"""
-    for change in [
-        "UPDATE sales SET id_hash = 77 WHERE id = 300000",
-        "UPDATE products SET title = 'other' WHERE amount < 50",
-    ]:
-        for start in [150_001, 151_001, 153_001]:
-            compare_answer(reader, writer, query.format(start=start))
-        writer.execute(change)
-        compare_answer(reader, writer, query.format(start=153_001))
-
-
 def test_join_that_sorts_both_sides(reader, writer):
     """Its rows do not reach the aggregate in the order of the scan."""
     writer.execute("CREATE TABLE periods AS SELECT range * 1000 AS start FROM range(2000)")
@@ -322,6 +313,25 @@ def test_query_with_many_groups_returns_to_the_stock_plan(reader, writer):
         FROM (SELECT id // 2, sum(amount) AS total FROM sales GROUP BY ALL)"""
     counts = [compare_answer(reader, writer, query) for _ in range(4)]
     assert [scanned_count > 0 for _, scanned_count in counts] == [False, True, False, False]
+
+
+def test_partials_above_the_budget_need_no_spill_file(reader, writer):
+    """The result has 2,000 groups, and the partials of all row groups have 180 MB."""
+    reader.execute("SET memory_limit = '100MB'; SET max_temp_directory_size = '0B'")
+    query = """SELECT count(*), sum(total) FROM (SELECT repeat(md5((id % 2000)::VARCHAR), 8),
+        sum(amount) AS total FROM sales GROUP BY ALL)"""
+    assert [compare_answer(reader, writer, query)[1] > 0 for _ in range(2)] == [False, True]
+
+
+def test_long_groups_of_one_row_group_can_exceed_the_memory_limit(attach):
+    """DuckDB's hash table spills. That of the first stage cannot."""
+    writer = attach("writer", clause="(WRITER, ROW_GROUP_SIZE 32768)").execute("""
+        CREATE TABLE pages AS SELECT range % 32768 AS id FROM range(5 * 32768); CHECKPOINT""")
+    reader = attach("reader", config={"threads": 1, "memory_limit": "100MB"})
+    reader.execute("SET GLOBAL pailfs_disabled_reuse = 'results'")
+    query = """SELECT count(*), sum(total) FROM (SELECT repeat(md5(id::VARCHAR), 100),
+        count(*) AS total FROM pages GROUP BY ALL)"""
+    assert [compare_answer(reader, writer, query)[1] > 0 for _ in range(2)] == [False, True]
 
 
 def test_index_scan_reuses_nothing(reader, writer):

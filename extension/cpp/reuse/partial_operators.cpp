@@ -3,6 +3,7 @@
 #include "duckdb/common/types/column/column_data_collection.hpp"
 #include "duckdb/common/vector/sequence_vector.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/parallel/meta_pipeline.hpp"
 #include "duckdb/storage/buffer_manager.hpp"
 
 namespace pailfs {
@@ -10,8 +11,10 @@ namespace {
 
 constexpr auto JOINED_ROWS_NAME = "PAILFS_JOINED_ROWS";
 constexpr auto PARTIAL_AGGREGATE_NAME = "PAILFS_PARTIAL_AGGREGATE";
-// A thread's hash table cannot spill, so it is emptied at this size.
+// A thread's hash table cannot spill, so it is emptied at this size, or once those of all threads could take this part
+// of `memory_limit`.
 constexpr idx_t MAX_GROUP_COUNT = 32768;
+constexpr idx_t MEMORY_DIVISOR = 16;
 
 struct CollectedRows : GlobalSinkState {
 	CollectedRows(ClientContext &context, const vector<LogicalType> &types)
@@ -19,29 +22,19 @@ struct CollectedRows : GlobalSinkState {
 	}
 
 	mutex rows_lock;
-	// Can spill. A partial aggregate puts here only what exceeds its budget.
 	ColumnDataCollection rows;
 	ReuseKey digest {};
-	rust::Vec<uint8_t> encoded_rows;
 };
 
 struct ReadPosition : GlobalSourceState {
-	rust::Slice<const uint8_t> encoded_rows;
 	ColumnDataScanState scan;
 };
 
-// A parallel sink, which then returns its CollectedRows.
 struct PhysicalPartialOperator : PhysicalOperator {
 	PhysicalPartialOperator(PhysicalPlan &plan, LogicalPartialOperator &source, PhysicalOperator &child)
 	    : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, source.types, source.estimated_cardinality),
 	      query(source.query) {
 		children.push_back(child);
-	}
-	bool IsSink() const override {
-		return true;
-	}
-	bool ParallelSink() const override {
-		return true;
 	}
 	bool IsSource() const override {
 		return true;
@@ -49,29 +42,11 @@ struct PhysicalPartialOperator : PhysicalOperator {
 	OrderPreservationType SourceOrder() const override {
 		return OrderPreservationType::NO_ORDER;
 	}
-	unique_ptr<GlobalSinkState> GetGlobalSinkState(ClientContext &context) const override {
-		return make_uniq<CollectedRows>(context, types);
-	}
-	unique_ptr<GlobalSourceState> GetGlobalSourceState(ClientContext &) const override {
-		auto position = make_uniq<ReadPosition>();
-		auto &collected = sink_state->Cast<CollectedRows>();
-		position->encoded_rows = {collected.encoded_rows.data(), collected.encoded_rows.size()};
-		collected.rows.InitializeScan(position->scan, ColumnDataScanProperties::DISALLOW_ZERO_COPY);
-		return std::move(position);
-	}
-	SourceResultType GetDataInternal(ExecutionContext &, DataChunk &chunk, OperatorSourceInput &input) const override {
-		auto &position = input.global_state.Cast<ReadPosition>();
-		if (!position.encoded_rows.empty()) {
-			position.encoded_rows = query->layout.DecodeRows(position.encoded_rows, chunk);
-		} else if (!sink_state->Cast<CollectedRows>().rows.Scan(position.scan, chunk)) {
-			return SourceResultType::FINISHED;
-		}
-		return SourceResultType::HAVE_MORE_OUTPUT;
-	}
 
 	const shared_ptr<PartialQuery> query;
 };
 
+// A parallel sink, which then returns its CollectedRows.
 struct PhysicalJoinedRows : PhysicalPartialOperator {
 	PhysicalJoinedRows(PhysicalPlan &plan, LogicalJoinedRows &source, PhysicalOperator &child)
 	    : PhysicalPartialOperator(plan, source, child), joined(query->joined_inputs[source.input_index]) {
@@ -79,9 +54,18 @@ struct PhysicalJoinedRows : PhysicalPartialOperator {
 	string GetName() const override {
 		return JOINED_ROWS_NAME;
 	}
+	bool IsSink() const override {
+		return true;
+	}
+	bool ParallelSink() const override {
+		return true;
+	}
 	void BuildPipelines(Pipeline &current, MetaPipeline &meta_pipeline) override {
 		joined.rows.reset();
 		PhysicalOperator::BuildPipelines(current, meta_pipeline);
+	}
+	unique_ptr<GlobalSinkState> GetGlobalSinkState(ClientContext &context) const override {
+		return make_uniq<CollectedRows>(context, types);
 	}
 	SinkResultType Sink(ExecutionContext &, DataChunk &chunk, OperatorSinkInput &input) const override {
 		RowEncoder encoder(chunk);
@@ -112,16 +96,54 @@ struct PhysicalJoinedRows : PhysicalPartialOperator {
 		joined.rows = std::move(rows);
 		return SinkFinalizeType::READY;
 	}
+	unique_ptr<GlobalSourceState> GetGlobalSourceState(ClientContext &) const override {
+		auto position = make_uniq<ReadPosition>();
+		auto &rows = sink_state->Cast<CollectedRows>().rows;
+		rows.InitializeScan(position->scan, ColumnDataScanProperties::DISALLOW_ZERO_COPY);
+		return std::move(position);
+	}
+	SourceResultType GetDataInternal(ExecutionContext &, DataChunk &chunk, OperatorSourceInput &input) const override {
+		auto has_rows = sink_state->Cast<CollectedRows>().rows.Scan(input.global_state.Cast<ReadPosition>().scan, chunk);
+		return has_rows ? SourceResultType::HAVE_MORE_OUTPUT : SourceResultType::FINISHED;
+	}
 
 	JoinedInput &joined;
 };
 
+// What the threads of one execution share, apart from `PartialQuery::execution`.
+struct AggregationState : GlobalOperatorState {
+	mutex execution_lock;
+	// The number of threads that have rows in their hash table.
+	atomic<idx_t> unflushed_count {0};
+};
+
+struct FinishedRows : GlobalSourceState {
+	std::optional<rust::Vec<uint8_t>> bytes;
+	rust::Slice<const uint8_t> unread_bytes;
+};
+
 // Aggregates the rows of one unit at a time.
-class UnitAggregator : public LocalSinkState {
+class UnitAggregator : public OperatorState {
 public:
 	UnitAggregator(ClientContext &context, const PartialQuery &query, const vector<LogicalType> &input_types,
-	               CollectedRows &overflow)
-	    : context(context), query(query), input_types(input_types), overflow(overflow) {
+	               AggregationState &shared)
+	    : context(context), query(query), input_types(input_types), shared(shared),
+	      max_table_bytes(BufferManager::GetBufferManager(context).GetMaxMemory() / MEMORY_DIVISOR /
+	                      context.db->NumberOfThreads()) {
+	}
+
+	// Calls `add_rows` unless overflow rows remain, and fills `output` with the next ones. Returns whether any remain.
+	template <class FUNCTION>
+	bool StreamOverflow(DataChunk &output, FUNCTION add_rows) {
+		if (unread_overflow.empty()) {
+			overflow.clear();
+			add_rows();
+			unread_overflow = GetSlice(overflow);
+		}
+		if (!unread_overflow.empty()) {
+			unread_overflow = query.layout.DecodeRows(unread_overflow, output);
+		}
+		return !unread_overflow.empty();
 	}
 
 	void AddChunk(DataChunk &chunk) {
@@ -164,16 +186,10 @@ public:
 		auto group_count = aggregator->CountGroups();
 		bytes.clear();
 		aggregator->TakeRows(bytes);
-		if ((*query.execution)->add_rows(unit.index, GetSlice(bytes), std::exchange(input_count, 0), group_count)) {
-			return;
+		if (!(*query.execution)->add_rows(unit.index, GetSlice(bytes), std::exchange(input_count, 0), group_count)) {
+			overflow += bytes;
 		}
-		DataChunk rows;
-		rows.Initialize(context, overflow.rows.Types());
-		for (auto rest = GetSlice(bytes); !rest.empty(); rows.Reset()) {
-			rest = query.layout.DecodeRows(rest, rows);
-			lock_guard<mutex> guard(overflow.rows_lock);
-			overflow.rows.Append(rows);
-		}
+		shared.unflushed_count--;
 	}
 
 private:
@@ -203,8 +219,15 @@ private:
 			aggregator = make_uniq<PartialAggregator>(context, query.layout, query.scan_calls, input_types);
 		}
 		aggregator->AddChunk(rows);
+		if (input_count == 0) {
+			shared.unflushed_count++;
+		}
 		input_count += rows.size();
-		if (aggregator->CountGroups() >= MAX_GROUP_COUNT) {
+		if (aggregator->CountRowBytes() > max_table_bytes) {
+			FlushUnit();
+			// An emptied table keeps some of its memory.
+			aggregator.reset();
+		} else if (aggregator->CountGroups() >= MAX_GROUP_COUNT) {
 			FlushUnit();
 		}
 	}
@@ -212,13 +235,19 @@ private:
 	ClientContext &context;
 	const PartialQuery &query;
 	const vector<LogicalType> &input_types;
-	CollectedRows &overflow;
+	AggregationState &shared;
+	const idx_t max_table_bytes;
 	unique_ptr<PartialAggregator> aggregator;
 	UnitRows unit {};
 	idx_t input_count = 0;
 	string bytes;
+	// The rows that exceed the execution's budget.
+	string overflow;
+	rust::Slice<const uint8_t> unread_overflow;
 };
 
+// Like an outer join, it is both an operator and, after all input, a source. The operator passes on the rows that exceed
+// the budget, so those are aggregated in parallel and never stored. The source returns all other rows.
 struct PhysicalPartialAggregate : PhysicalPartialOperator {
 	using PhysicalPartialOperator::PhysicalPartialOperator;
 
@@ -235,31 +264,66 @@ struct PhysicalPartialAggregate : PhysicalPartialOperator {
 		}
 		return parameters;
 	}
+	bool ParallelOperator() const override {
+		return true;
+	}
+	bool RequiresFinalExecute() const override {
+		return true;
+	}
 	void BuildPipelines(Pipeline &current, MetaPipeline &meta_pipeline) override {
 		query->execution.reset();
+		vector<shared_ptr<Pipeline>> earlier_pipelines;
+		meta_pipeline.GetPipelines(earlier_pipelines, false);
 		PhysicalOperator::BuildPipelines(current, meta_pipeline);
+		meta_pipeline.CreateChildPipeline(current, *this, *earlier_pipelines.back());
 	}
-	unique_ptr<LocalSinkState> GetLocalSinkState(ExecutionContext &context) const override {
-		auto &collected = sink_state->Cast<CollectedRows>();
-		lock_guard<mutex> guard(collected.rows_lock);
+	vector<const_reference<PhysicalOperator>> GetSources() const override {
+		auto sources = children[0].get().GetSources();
+		sources.push_back(*this);
+		return sources;
+	}
+	unique_ptr<GlobalOperatorState> GetGlobalOperatorState(ClientContext &) const override {
+		return make_uniq<AggregationState>();
+	}
+	unique_ptr<OperatorState> GetOperatorState(ExecutionContext &context) const override {
+		auto &shared = op_state->Cast<AggregationState>();
+		lock_guard<mutex> guard(shared.execution_lock);
 		query->EnsureExecution(context.client);
-		return make_uniq<UnitAggregator>(context.client, *query, children[0].get().types, collected);
+		return make_uniq<UnitAggregator>(context.client, *query, children[0].get().types, shared);
 	}
-	SinkResultType Sink(ExecutionContext &, DataChunk &chunk, OperatorSinkInput &input) const override {
-		input.local_state.Cast<UnitAggregator>().AddChunk(chunk);
-		return SinkResultType::NEED_MORE_INPUT;
+	OperatorResultType Execute(ExecutionContext &, DataChunk &input, DataChunk &chunk, GlobalOperatorState &,
+	                           OperatorState &state) const override {
+		auto &aggregator = state.Cast<UnitAggregator>();
+		auto has_more_rows = aggregator.StreamOverflow(chunk, [&] { aggregator.AddChunk(input); });
+		return has_more_rows ? OperatorResultType::HAVE_MORE_OUTPUT : OperatorResultType::NEED_MORE_INPUT;
 	}
-	SinkCombineResultType Combine(ExecutionContext &, OperatorSinkCombineInput &input) const override {
-		input.local_state.Cast<UnitAggregator>().FlushUnit();
-		return SinkCombineResultType::FINISHED;
+	OperatorFinalizeResultType FinalExecute(ExecutionContext &, DataChunk &chunk, GlobalOperatorState &,
+	                                        OperatorState &state) const override {
+		auto &aggregator = state.Cast<UnitAggregator>();
+		auto has_more_rows = aggregator.StreamOverflow(chunk, [&] { aggregator.FlushUnit(); });
+		return has_more_rows ? OperatorFinalizeResultType::HAVE_MORE_OUTPUT : OperatorFinalizeResultType::FINISHED;
 	}
-	SinkFinalizeType Finalize(Pipeline &, Event &, ClientContext &context,
-	                          OperatorSinkFinalizeInput &input) const override {
-		// The pipelines of a cancelled query can end early.
-		context.InterruptCheck();
-		query->EnsureExecution(context);
-		input.global_state.Cast<CollectedRows>().encoded_rows = query->FinishExecution(context);
-		return SinkFinalizeType::READY;
+	unique_ptr<GlobalSourceState> GetGlobalSourceState(ClientContext &) const override {
+		return make_uniq<FinishedRows>();
+	}
+	SourceResultType GetDataInternal(ExecutionContext &context, DataChunk &chunk,
+	                                 OperatorSourceInput &input) const override {
+		auto &rows = input.global_state.Cast<FinishedRows>();
+		if (!rows.bytes) {
+			// The pipelines of a cancelled query can end early.
+			context.client.InterruptCheck();
+			if (op_state->Cast<AggregationState>().unflushed_count != 0) {
+				throw InvalidInputException("pailfs: a thread has not flushed the rows of its partial aggregate");
+			}
+			query->EnsureExecution(context.client);
+			rows.bytes = query->FinishExecution(context.client);
+			rows.unread_bytes = {rows.bytes->data(), rows.bytes->size()};
+		}
+		if (rows.unread_bytes.empty()) {
+			return SourceResultType::FINISHED;
+		}
+		rows.unread_bytes = query->layout.DecodeRows(rows.unread_bytes, chunk);
+		return SourceResultType::HAVE_MORE_OUTPUT;
 	}
 };
 

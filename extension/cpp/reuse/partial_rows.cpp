@@ -216,6 +216,10 @@ idx_t PartialAggregator::CountGroups() const {
 	return table ? table->Count() : 1;
 }
 
+idx_t PartialAggregator::CountRowBytes() const {
+	return table ? table->GetPartitionedData().SizeInBytes() : 0;
+}
+
 void PartialAggregator::TakeRows(string &bytes) {
 	if (ungrouped) {
 		auto &states = ungrouped->local.state;

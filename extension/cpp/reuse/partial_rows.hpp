@@ -55,6 +55,8 @@ public:
 
 	void AddChunk(DataChunk &input);
 	idx_t CountGroups() const;
+	// Returns the size of the hash table's rows, with their strings.
+	idx_t CountRowBytes() const;
 	// Appends the encoded rows to `bytes`, and starts again.
 	void TakeRows(string &bytes);
 
