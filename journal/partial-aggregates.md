@@ -24,7 +24,7 @@ corrections, and nothing with a tenant filter.
   The price is that no state may have a pointer, which excludes `min` of a string.
 - **An own first stage.** The prototype added the unit as a group, which turned an ungrouped aggregate into a grouped one, and took up to 2.3 times as long to record.
   Each thread now empties one small hash table whenever the row id leaves its row group.
-- **Admission.** The first plan of a query is DuckDB's. A query backs off if its first stage keeps more than an eighth of its rows, if it uses an index, or after four
+- **Admission.** The first plan of a query is DuckDB's. A query backs off if its first stage keeps more than an eighth of its rows, if it uses an index, if a join has far more rows than estimated, or after four
   executions that reused nothing.
 - **Pages.** A cache entry has the partials of one level for 8 million row ids, and two generations of each. Entries keyed only by content would fill the whole budget with
   outdated partials, and add it to the RSS.
@@ -110,7 +110,7 @@ Four removals fail no test in DuckDB 2.0.1, and that of the rule against floatin
   The benchmarks have neither. A list of 25 query forms found this, and that the allowlist refused every `date_trunc` of a TIMESTAMPTZ.
 - **One unexplained miss.** A join whose sides the reader swaps reused nothing in 1 of 20 rounds of the tests under load, with right answers. It did not recur in 220 further runs,
   which all had the same estimates. One possible cause was found by reading: a key that shared its only slot of the request counts with another busy key was never admitted.
-  Keys now have two slots. That this was the cause is not shown, and the join's test compares only the answers.
+  Keys now have two slots. That this was the cause is not shown. With two slots, each of 1,656 variants of that join reused partials in its third execution.
 - **A wrong guess:** that `(SELECT max(time) FROM t)` was refused for its row estimate. The probe had changed the interval in each execution, which is another query.
 
 ## Not built

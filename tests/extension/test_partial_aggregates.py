@@ -334,6 +334,19 @@ def test_long_groups_of_one_row_group_can_exceed_the_memory_limit(attach):
     assert [compare_answer(reader, writer, query)[1] > 0 for _ in range(2)] == [False, True]
 
 
+def test_join_with_an_underestimated_build_side_returns_to_the_stock_plan(reader, writer):
+    """DuckDB's estimate divides the rows by the number of plans, but most users have plan 0."""
+    writer.execute("""CREATE TABLE users AS SELECT range AS id, if(range % 10 = 0, range, 0) AS plan
+        FROM range(300000); CHECKPOINT""")
+    wait_for_writer(reader, writer)
+    query = "SELECT sum(amount) FROM sales JOIN users USING (id) WHERE plan = 0"
+    explain = f"EXPLAIN (ANALYZE, FORMAT JSON) {query}"
+    uses_partials = ["Partial Aggregate" in fetch_row(reader, explain)[1] for _ in range(4)]
+    assert uses_partials == [False, True, False, False]
+    other_query = query.replace("sum(amount)", "sum(price)")
+    assert [compare_answer(reader, writer, other_query) for _ in range(3)] == [(0, 0)] * 3
+
+
 def test_index_scan_reuses_nothing(reader, writer):
     writer.execute("CREATE INDEX sales_id ON sales (id); CHECKPOINT")
     for _ in range(3):

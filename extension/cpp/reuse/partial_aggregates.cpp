@@ -17,6 +17,8 @@ namespace {
 constexpr idx_t MIN_ROW_GROUP_COUNT = 4;
 // A probe side of this size may become the build side, which each execution hashes twice.
 constexpr idx_t MAX_SWAPPED_ROW_COUNT = 5000;
+// A build side may have this many times the rows that its estimate may have.
+constexpr idx_t ESTIMATE_ERROR_FACTOR = 4;
 
 unique_ptr<Expression> CreateReference(const LogicalType &type, TableIndex table, idx_t column) {
 	return make_uniq<BoundColumnRefExpression>(type, ColumnBinding(table, ProjectionIndex(column)));
@@ -163,12 +165,13 @@ void InsertParent(unique_ptr<LogicalOperator> &plan, unique_ptr<LogicalOperator>
 }
 
 void DigestJoinedRows(PartialFragment &fragment, const shared_ptr<PartialQuery> &query) {
+	auto max_row_count = ESTIMATE_ERROR_FACTOR * GetJoinedRowLimit(*fragment.scan.GetTable());
 	for (idx_t index = 0; index < fragment.path.size(); index++) {
 		if (auto &children = fragment.path[index].get().children; children.size() == 2) {
 			auto joined = make_uniq<LogicalJoinedRows>();
 			joined->query = query;
 			joined->input_index = query->joined_inputs.size();
-			query->joined_inputs.push_back({fragment.ListBounds(index), std::nullopt});
+			query->joined_inputs.push_back({fragment.ListBounds(index), max_row_count, std::nullopt});
 			InsertParent(children[1], std::move(joined));
 		}
 	}

@@ -91,6 +91,10 @@ bool IsDynamicFilter(const Expression &conjunct) {
 	       ExpressionFilter::ContainsInternalFunction(conjunct, "__internal_tablefilter_dynamic");
 }
 
+idx_t GetJoinedRowLimit(TableCatalogEntry &table) {
+	return MaxValue(SMALL_JOIN_ROW_COUNT, table.GetStorage().GetTotalRows() / JOIN_ROW_DIVISOR);
+}
+
 std::optional<PartialFragment> PartialFragment::FindFragment(ClientContext &context, LogicalAggregate &aggregate) {
 	vector<reference<LogicalOperator>> path;
 	auto node = aggregate.children[0].get();
@@ -105,7 +109,7 @@ std::optional<PartialFragment> PartialFragment::FindFragment(ClientContext &cont
 	if (!zones || !HasSplittableCalls(aggregate)) {
 		return std::nullopt;
 	}
-	auto max_row_count = MaxValue(SMALL_JOIN_ROW_COUNT, table.GetStorage().GetTotalRows() / JOIN_ROW_DIVISOR);
+	auto max_row_count = GetJoinedRowLimit(table);
 	for (LogicalOperator &join : path) {
 		if (join.children.size() == 2) {
 			auto &joined = *join.children[1];

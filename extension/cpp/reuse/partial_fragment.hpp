@@ -13,6 +13,9 @@ vector<const_reference<Expression>> ListConjuncts(const Expression &filter);
 // Whether a top-N sets the bound of `conjunct` during the execution.
 bool IsDynamicFilter(const Expression &conjunct);
 
+// Returns the largest estimate of a join's build side with which an aggregate of `table` uses partials.
+idx_t GetJoinedRowLimit(TableCatalogEntry &table);
+
 // It changes nothing in the plan.
 class PartialFragment {
 public:

@@ -85,6 +85,9 @@ struct PhysicalJoinedRows : PhysicalPartialOperator {
 	                          OperatorSinkFinalizeInput &input) const override {
 		context.InterruptCheck();
 		auto &collected = input.global_state.Cast<CollectedRows>();
+		if (collected.rows.Count() > joined.max_row_count) {
+			return SinkFinalizeType::READY;
+		}
 		JoinedInput::Rows rows {collected.digest, {}};
 		if (collected.rows.Count() == 1 && !joined.bounds.empty()) {
 			for (auto &chunk : collected.rows.Chunks()) {
@@ -103,7 +106,8 @@ struct PhysicalJoinedRows : PhysicalPartialOperator {
 		return std::move(position);
 	}
 	SourceResultType GetDataInternal(ExecutionContext &, DataChunk &chunk, OperatorSourceInput &input) const override {
-		auto has_rows = sink_state->Cast<CollectedRows>().rows.Scan(input.global_state.Cast<ReadPosition>().scan, chunk);
+		auto has_rows =
+		    sink_state->Cast<CollectedRows>().rows.Scan(input.global_state.Cast<ReadPosition>().scan, chunk);
 		return has_rows ? SourceResultType::HAVE_MORE_OUTPUT : SourceResultType::FINISHED;
 	}
 
@@ -129,7 +133,7 @@ public:
 	               AggregationState &shared)
 	    : context(context), query(query), input_types(input_types), shared(shared),
 	      max_table_bytes(BufferManager::GetBufferManager(context).GetMaxMemory() / MEMORY_DIVISOR /
-	                      context.db->NumberOfThreads()) {
+		                  context.db->NumberOfThreads()) {
 	}
 
 	// Calls `add_rows` unless overflow rows remain, and fills `output` with the next ones. Returns whether any remain.
@@ -246,8 +250,8 @@ private:
 	rust::Slice<const uint8_t> unread_overflow;
 };
 
-// Like an outer join, it is both an operator and, after all input, a source. The operator passes on the rows that exceed
-// the budget, so those are aggregated in parallel and never stored. The source returns all other rows.
+// Like an outer join, it is both an operator and, after all input, a source. The operator passes on the rows that
+// exceed the budget, so those are aggregated in parallel and never stored. The source returns all other rows.
 struct PhysicalPartialAggregate : PhysicalPartialOperator {
 	using PhysicalPartialOperator::PhysicalPartialOperator;
 

@@ -259,7 +259,7 @@ std::optional<vector<idx_t>> PartialQuery::SelectRowGroups(ClientContext &contex
 	key.WriteSettings(context);
 	auto filters = range_filters;
 	for (auto &joined : joined_inputs) {
-		// In DuckDB 2.0, every join has read its build side by now.
+		// In DuckDB 2.0, every join has read its build side by now. So this one has too many rows.
 		if (!joined.rows) {
 			return std::nullopt;
 		}

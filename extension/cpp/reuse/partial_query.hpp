@@ -38,7 +38,9 @@ struct JoinedInput {
 	};
 	// Not empty if these are all conditions, and the join only filters. With one row, they then replace the digest.
 	vector<JoinBound> bounds;
-	// Set once the current execution has read all rows.
+	// With more rows, the execution selects no row groups, and so the query backs off.
+	idx_t max_row_count;
+	// Set once the current execution has read all rows, unless they exceed `max_row_count`.
 	std::optional<Rows> rows;
 };
 
