@@ -44,3 +44,4 @@ when a lease ends or a named snapshot is deleted. After that a round runs every 
 - The first version required that no poll was running. The check and the poll have one interval, so with a short lease a reader never became dormant.
 - Recording a writer's use only in the socket missed changes of a directory. The simulation found unpublished changes in its first seeds.
 - Asking for the latest snapshot counted as a use, and the status asks for it. A metrics scraper would have kept every reader awake.
+- Recording a use only at a request's arrival was too early. After a long wait, a dormant volume handed out a snapshot, and later released its lease (seed 4294967486).

@@ -271,6 +271,8 @@ impl SnapshotSet {
         let head = self.reader.wait_for_head_or_outage(max_staleness, evidence).await?;
         self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
         let latest = self.get_latest();
+        // A dormant volume would not notice that `latest` is now open.
+        self.volume.record_use();
         latest.start_prefetch();
         Ok(latest)
     }
