@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import TypeAlias
 
 import duckdb
@@ -68,7 +69,9 @@ def attach_volume(root: duckdb.DuckDBPyConnection, options: Options) -> str:
         statement = f"ATTACH {path} ({arguments})"
         try:
             if values.get("writer"):
-                execute_interruptibly(connection, statement, parameters)
+                execute_interruptibly(
+                    connection, partial(connection.execute, statement, parameters)
+                )
             else:
                 connection.execute(statement, parameters)
         except duckdb.Error as error:

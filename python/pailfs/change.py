@@ -4,6 +4,7 @@ import math
 import operator
 import threading
 from dataclasses import dataclass
+from functools import partial
 
 import duckdb
 
@@ -43,12 +44,13 @@ def wait_for_change(instance: Instance, after_version: int, timeout: float) -> C
     """Waits on a new connection of `instance`, which holds no snapshot."""
     parameters = [instance.catalog, after_version, timeout]
     with instance.connect()[0] as connection:
+        execute = partial(instance.execute_wait, connection, _STATEMENT, parameters)
         try:
             # Only the main thread runs signal handlers.
             if threading.current_thread() is threading.main_thread():
-                execute_interruptibly(connection, _STATEMENT, parameters)
+                execute_interruptibly(connection, execute)
             else:
-                connection.execute(_STATEMENT, parameters)
+                execute()
             rows = connection.fetchall()
         except duckdb.Error as error:
             instance.raise_error(error)

@@ -42,6 +42,7 @@ class Instance:
         self._is_closed = self._should_close_when_unused = False
         self._connection_ids = itertools.count()
         self._finalizers: dict[int, weakref.finalize[[], Any]] = {}
+        self._waiting_connections: set[duckdb.DuckDBPyConnection] = set()
         with ExitStack() as cleanup:
             self.root = cleanup.enter_context(create_root(options))
             register_for_fork(self)
@@ -66,14 +67,32 @@ class Instance:
         """Returns a new connection, and the function to call after closing it."""
         self.check_process()
         with self._lock:
-            if self._is_closed:
-                raise duckdb.ConnectionException("Connection Error: Connection already closed!")
+            self._check_open()
             connection = self.root.cursor()
             connection_id = next(self._connection_ids)
             release = register_finalizer(connection, partial(self._release, connection_id))
             release.atexit = False
             self._finalizers[connection_id] = release
         return connection, release
+
+    def execute_wait(
+        self, connection: duckdb.DuckDBPyConnection, statement: str, parameters: object
+    ) -> None:
+        """Executes a `statement` that holds the lock of `connection` until it is interrupted.
+
+        A `connection.close()` that starts with the statement would wait for that lock.
+        """
+        with self._lock:
+            self._check_open()
+            self._waiting_connections.add(connection)
+        try:
+            connection.execute(statement, parameters)
+        finally:
+            self._waiting_connections.discard(connection)
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise duckdb.ConnectionException("Connection Error: Connection already closed!")
 
     def _format_call(self, name: str, *arguments: object) -> str:
         """Returns a call of the extension's function `name`. `arguments` are SQL text."""
@@ -134,7 +153,7 @@ class Instance:
         with self._lock:
             self._is_closed = True
         with self._close_lock:
-            _close_connections(self._list_connections())
+            _close_connections(self._list_connections(), self._waiting_connections)
             self._cleanup.close()
 
     def list_resources(self) -> list[duckdb.DuckDBPyConnection]:
@@ -157,11 +176,16 @@ class Instance:
             self.close_when_unused()
 
 
-def _close_connections(connections: list[duckdb.DuckDBPyConnection]) -> None:
+def _close_connections(
+    connections: list[duckdb.DuckDBPyConnection],
+    waiting_connections: set[duckdb.DuckDBPyConnection],
+) -> None:
     """DuckDB refuses to close a connection during a call, so this interrupts it until that ends."""
     deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
     while connections:
         try:
+            if connections[-1] in waiting_connections:
+                raise duckdb.ResourceInUseException("a wait for a change is still running")
             connections[-1].close()
             connections.pop()
         except duckdb.ResourceInUseException:

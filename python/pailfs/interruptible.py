@@ -1,6 +1,7 @@
 """Runs a statement that can wait for any time, without blocking Python's signal handlers."""
 
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 
 import duckdb
@@ -9,17 +10,18 @@ _INTERRUPT_INTERVAL_SECONDS = 0.05
 
 
 def execute_interruptibly(
-    connection: duckdb.DuckDBPyConnection, statement: str, parameters: object
+    connection: duckdb.DuckDBPyConnection, execute: Callable[[], object]
 ) -> None:
-    """Executes `statement`. An exception of a signal handler cancels it, and is raised unchanged.
+    """Calls `execute`, which runs a statement on `connection`.
 
-    DuckDB itself delays the handlers, or replaces their exception with a RuntimeError.
+    An exception of a signal handler cancels the statement, and is raised unchanged. DuckDB itself
+    delays the handlers, or replaces their exception with a RuntimeError.
     """
     outcome: Future[object] = Future()
 
     def execute_statement() -> None:
         try:
-            outcome.set_result(connection.execute(statement, parameters))
+            outcome.set_result(execute())
         except Exception as error:
             outcome.set_exception(error)
 
@@ -28,7 +30,7 @@ def execute_interruptibly(
         threading.Thread(target=execute_statement, name="pailfs-wait", daemon=True).start()
     except RuntimeError:
         # Python 3.12 starts no thread in an exit handler.
-        connection.execute(statement, parameters)
+        execute()
         return
     try:
         outcome.result()

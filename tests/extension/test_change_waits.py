@@ -107,6 +107,48 @@ def test_close_ends_a_wait(writer, open_reader, pool):
             call()
 
 
+def test_close_interrupts_a_wait_before_closing_its_connection(
+    writer, open_reader, pool, monkeypatch
+):
+    """DuckDB's `close` usually refuses a connection with a wait, but can block until that ends."""
+    reader, refusals, stock_close = open_reader(), [], duckdb.DuckDBPyConnection.close
+
+    def record_refusal(connection):
+        try:
+            stock_close(connection)
+        except duckdb.ResourceInUseException as error:
+            refusals.append(error)
+            raise
+
+    wait = pool.submit(reader.wait_for_change, writer.version, None)
+    wait_for_waiters(reader)
+    monkeypatch.setattr(duckdb.DuckDBPyConnection, "close", record_refusal)
+    reader.close()
+    assert isinstance(wait.exception(60), duckdb.ConnectionException)
+    assert not refusals
+
+
+def test_signal_handler_closes_the_reader_during_a_wait(writer, start_python):
+    process = start_python(f"""
+        import duckdb, signal, threading
+        reader = pailfs.open_reader(url)
+        signal.signal(signal.SIGTERM, lambda *_: reader.close())
+
+        def report_wait():
+            wait_until(lambda: get_extension_status(reader)["reader"]["change_wait_count"])
+            print("waiting")
+
+        threading.Thread(target=report_wait).start()
+        try:
+            reader.wait_for_change({writer.version} + 1000, None)
+        except duckdb.ConnectionException as error:
+            print(error)
+    """)
+    assert process.read_line() == "waiting"
+    process.send_signal(signal.SIGTERM)
+    assert process.read_line() == "the Reader is closed"
+
+
 def test_wait_in_a_forked_child_and_ctrl_c(writer, start_python):
     process = start_python(f"""
         import signal, threading

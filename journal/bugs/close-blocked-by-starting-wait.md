@@ -1,0 +1,16 @@
+# `Reader.close` blocked behind a wait that was starting
+
+**Finder:** an independent tester (a model). Ctrl-C of `examples/live_totals.py` just after a change took 30 s.
+
+**Symptom:** a `close` within about a millisecond of the start of `wait_for_change` returned only after that wait's timeout.
+
+**Cause:** `close` expects DuckDB to refuse a connection that is in use, and then interrupts it. The stacks showed it blocked inside DuckDB's `close` instead.
+The likely reason is that the statement starts after DuckDB's check, and then holds the connection's lock for the whole wait.
+
+**Fix:** the instance knows the connections of its waits, and interrupts those until they have ended before it closes them. The thread that
+executes the statement registers it, so a signal handler can still close the reader while the main thread waits.
+
+**Not covered:** a cursor whose own SQL calls `pailfs_wait_for_change`.
+
+**Test:** `test_close_interrupts_a_wait_before_closing_its_connection` in `tests/extension/test_change_waits.py`. A test of the race itself, with 80 delays,
+failed in only 2 of 8 runs without the fix. A loop with random delays blocked in both of its runs before the fix, and in none of 222 closes after it.
