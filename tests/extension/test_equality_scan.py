@@ -7,6 +7,7 @@ from extension.attachments import (  # noqa: F401
     create_attach_function,
     fetch_row,
     get_status,
+    pause_daemon,
     wait_for_writer,
 )
 
@@ -232,3 +233,13 @@ def test_entries_stay_within_the_memory_limit(reader, items_writer):
     for _ in range(40):
         assert reader.execute(QUERIES[0]).fetchall() == expected
     assert 0 < get_counters(reader)["bytes"] <= 256 << 10
+
+
+def test_timeout_in_a_request_for_digests_ends_the_query(reader, items_writer):
+    query = "SELECT sum(amount) FROM items WHERE tenant {} 7"
+    reader.execute(f"BEGIN; {query.format('<')}").fetchall()
+    reader.execute("SET max_execution_time = 200")
+    with pause_daemon(reader.cursor()), pytest.raises(duckdb.Error, match="execution.time"):
+        fetch_row(reader, query.format("="))
+    # Each further row group would have waited for the daemon again, and counted a miss.
+    assert get_counters(reader.cursor())["miss_count"] == 0

@@ -1,5 +1,6 @@
 #include "reuse/content_keys.hpp"
 
+#include "common/cancellation.hpp"
 #include "duckdb/storage/table/column_segment.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "private_members.hpp"
@@ -42,6 +43,16 @@ std::optional<ContentKey> ConvertStoredKey(OptionalKey key) {
 	return key.is_present ? std::optional(ContentKey {{key.high, key.low}, true}) : std::nullopt;
 }
 
+// A cancelled request for digests returns no key. Each further row group would wait for the daemon again.
+void ThrowIfCancelled() {
+	if (IsQueryInterrupted()) {
+		throw InterruptException();
+	}
+	if (auto context = FindRunningContext()) {
+		context->BlockingInterruptCheck();
+	}
+}
+
 } // namespace
 
 std::optional<ContentKeys> ContentKeys::FindKeys(AttachedDatabase &database) {
@@ -77,9 +88,13 @@ std::optional<ContentKey> ContentKeys::FindKey(RowGroup &row_group, storage_t co
 		return std::nullopt;
 	}
 	auto segments = writer.ComputeKey();
-	return ConvertStoredKey(checkpoint.add_column(pointer, {const_data_ptr_cast(&segments), sizeof(segments)},
-	                                              {blocks.ids.data(), blocks.ids.size()},
-	                                              **GetDirectory(row_group.GetCollection().GetAttached())));
+	auto key = checkpoint.add_column(pointer, {const_data_ptr_cast(&segments), sizeof(segments)},
+	                                 {blocks.ids.data(), blocks.ids.size()},
+	                                 **GetDirectory(row_group.GetCollection().GetAttached()));
+	if (!key.is_present) {
+		ThrowIfCancelled();
+	}
+	return ConvertStoredKey(key);
 }
 
 // A replay only appends to base data, and a failed one discards the replica.
