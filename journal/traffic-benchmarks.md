@@ -1,4 +1,4 @@
-# Three benchmarks of dashboard traffic
+# Four benchmarks of dashboard traffic
 
 Each prototype of reuse gained much less on a workload that its author had not seen. So `tenants`, `sliding` and `rollups` differ in
 their keys, windows, changes and ways of passing values. [The benchmarks' page](../benchmarks/README.md#dashboard-traffic) describes them.
@@ -33,3 +33,19 @@ Each cell has the Python package, and then plain `ATTACH`.
   on two cores in another. Neither is a baseline.
 
 Not covered: the metadata of 2 TB, and a cache smaller than the database.
+
+## The control: `parcels`
+
+An independent tester (a model) wrote it before reading the code of reuse, and nothing is tuned to it. Each line is one run of `--time-scale 0.3`
+that alternates `217cbbd` and the build with reuse, at a load average of 35 to 74. Every answer matched.
+
+| Run | CPU per request, ms | Ratio | p99, ms | Reader's RSS, MiB | First execution of all panels, ms |
+|---|---|---|---|---|---|
+| Python | 17.7 to 10.8 | 0.61 | 19 to 30 | 226 to 219 | 81 to 117 |
+| `ATTACH` | 19.8 to 12.5 | 0.63 | 32 to 31 | 246 to 251 | 140 to 197 |
+| Python, `--unique-queries` | 20.3 to 10.7 | 0.53 | 63 to 45 | 238 to 224 | 102 to 174 |
+| `ATTACH`, `--unique-queries` | 16.4 to 12.4 | 0.76 | 54 to 41 | 248 to 258 | 179 to 161 |
+
+It misses the target of 0.5, and in three of four runs the limit of 1.2 for a first execution.
+With repeats, the medians of `exception search` and `running invoice` rose by 40 to 60%. The likely cause is that they still build indexes in a run of 9 s:
+requested alone, and so more often, each took half the time that it took with `pailfs_reuse = false`.
