@@ -239,7 +239,7 @@ def test_timeout_in_a_request_for_digests_ends_the_query(reader, items_writer):
     query = "SELECT sum(amount) FROM items WHERE tenant {} 7"
     reader.execute(f"BEGIN; {query.format('<')}").fetchall()
     reader.execute("SET max_execution_time = 200")
-    with pause_daemon(reader.cursor()), pytest.raises(duckdb.Error, match="execution.time"):
+    with pause_daemon(reader.cursor()), pytest.raises(duckdb.Error, match=r"execution.time"):
         fetch_row(reader, query.format("="))
     # Each further row group would have waited for the daemon again, and counted a miss.
     assert get_counters(reader.cursor())["miss_count"] == 0

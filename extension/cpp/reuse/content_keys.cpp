@@ -1,6 +1,7 @@
 #include "reuse/content_keys.hpp"
 
 #include "common/cancellation.hpp"
+#include "common/optional_values.hpp"
 #include "duckdb/storage/table/column_segment.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "private_members.hpp"
@@ -64,7 +65,7 @@ std::optional<ContentKeys> ContentKeys::FindKeys(AttachedDatabase &database) {
 }
 
 std::optional<ContentKey> ContentKeys::FindKey(RowGroup &row_group, storage_t column, bool may_read) const {
-	auto &checkpoint = **identities.checkpoint;
+	auto &checkpoint = *GetPresentValue(identities.checkpoint);
 	auto &pointers = row_group.GetColumnStartPointers();
 	auto is_stored = column < pointers.size() && pointers[column].IsValid();
 	std::array<uint64_t, 3> pointer {};
