@@ -14,6 +14,8 @@ use crate::MemoryBudget;
 
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DEFAULT_DORMANCY_TIMEOUT: Duration = Duration::from_secs(60);
+/// 100 years. The daemon parses milliseconds only up to 2^64 ns, which is 584 years.
+const MAX_DAEMON_DORMANCY_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 /// One replica serves requests while another advances.
 const MIN_REPLICAS: usize = 2;
 const NO_LEASE_ARGUMENT: &str = "--no-lease";
@@ -220,7 +222,8 @@ impl AttachOptions {
             "idle_timeout" => self.idle_timeout = parse_seconds_or_duration(name, &value)?,
             "dormancy_timeout" => {
                 self.dormancy_timeout = parse_seconds_or_duration(name, &value)?;
-                let milliseconds = self.dormancy_timeout.as_millis().clamp(1, i64::MAX as u128);
+                let timeout = self.dormancy_timeout.min(MAX_DAEMON_DORMANCY_TIMEOUT);
+                let milliseconds = timeout.as_millis().max(1);
                 self.command.arguments.push(format!("--dormancy-timeout={milliseconds}ms").into());
             }
             "max_replicas" => match value.trim().parse() {
