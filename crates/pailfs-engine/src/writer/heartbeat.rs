@@ -2,7 +2,8 @@
 //! standby costs one GET a second and no PUT. They never touch the manifest, or delay a commit.
 //!
 //! A writer becomes dormant only after it has stored a heartbeat with its longer poll interval, by
-//! which a standby extends its timeout. A request for heartbeats wakes it.
+//! which a standby extends its timeout. A request for heartbeats wakes it. A fenced writer
+//! must not replace that heartbeat, since its successor does not store it again.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use futures::future::select;
 use pailfs_store::{Condition, Priority, PutOutcome, Store};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::WriterState;
 use crate::format::{Envelope, Heartbeat, HeartbeatRequest, OwnerRecord};
@@ -27,6 +28,8 @@ const MAX_DORMANT_POLL_INTERVAL: Duration = Duration::from_secs(20);
 /// The number of heartbeats that answer one request. A standby repeats its request before the last
 /// one.
 const HEARTBEATS_PER_REQUEST: usize = 60;
+/// Bounds the confirmation of the epoch during a close, which would wait through any outage.
+const UNCONFIRMED_CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The interval of the timer that detects pauses. A shorter delay of that timer is no pause.
 const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -93,7 +96,8 @@ pub(super) async fn answer_heartbeat_requests(state: Arc<WriterState>) {
             for _ in 0..HEARTBEATS_PER_REQUEST {
                 volume.record_use();
                 let reported_duration = timer.measure_pauses();
-                let outcome = state.put_heartbeat(&store, &mut condition, reported_duration).await;
+                let create_heartbeat = || state.create_heartbeat(false, reported_duration);
+                let outcome = state.put_heartbeat(&store, &mut condition, create_heartbeat).await;
                 state.volume.record_outcome("heartbeat", &outcome);
                 // A pause during the PUT is reported at once.
                 if timer.measure_pauses() == reported_duration {
@@ -135,21 +139,31 @@ impl WriterState {
         Ok(matches!(outcome, PutOutcome::Applied(_)))
     }
 
-    /// The PUT is conditional, so that a late copy cannot replace the record of the close.
+    /// The PUT is conditional, so that a late copy cannot replace the record of the close. Another
+    /// writer's announcement of dormancy is replaced only after a confirmation of the epoch.
     async fn put_heartbeat(
         &self,
         store: &Store,
         condition: &mut Condition,
-        paused_duration: Duration,
+        create_heartbeat: impl Fn() -> Heartbeat,
     ) -> Result<()> {
+        let is_other_dormant_writer = |stored: Heartbeat| {
+            stored.dormant_poll_milliseconds > 0 && stored.writer_id != self.allocator.writer_id.0
+        };
         loop {
-            let body = self.create_heartbeat(false, paused_duration).encode();
+            let body = create_heartbeat().encode();
             *condition = match store.put_if(HEARTBEAT_KEY, body, condition.clone()).await? {
                 PutOutcome::Applied(etag) => {
                     *condition = Condition::IfMatch(etag);
                     return Ok(());
                 }
-                PutOutcome::Superseded(Some(object)) => Condition::IfMatch(object.etag),
+                PutOutcome::Superseded(Some(object)) => {
+                    let stored = Heartbeat::decode(HEARTBEAT_KEY, &object.body);
+                    if stored.is_ok_and(is_other_dormant_writer) {
+                        self.check_ownership().await?;
+                    }
+                    Condition::IfMatch(object.etag)
+                }
                 PutOutcome::Superseded(None) => Condition::IfAbsent,
             };
         }
@@ -158,10 +172,24 @@ impl WriterState {
     /// Lets the next writer open without a timeout. `failure` is what has ended this one.
     pub(super) async fn announce_close(&self, failure: &Error) {
         // The key then belongs to another writer, or to no volume.
-        if !matches!(failure, Error::Fenced(_) | Error::VolumeReplaced(_)) {
-            let body = self.create_heartbeat(true, Duration::ZERO).encode();
-            let outcome = self.volume.store.put(HEARTBEAT_KEY, body).await;
-            self.volume.record_outcome("heartbeat", &outcome);
+        if matches!(failure, Error::Fenced(_) | Error::VolumeReplaced(_)) {
+            return;
         }
+        let create_heartbeat = || self.create_heartbeat(true, Duration::ZERO);
+        let store = &self.volume.store;
+        // While the epoch is confirmed, no successor has been open long enough to poll rarely.
+        let outcome = if self.get_validity_at(self.volume.get_time()).is_zero() {
+            let mut condition = Condition::IfAbsent;
+            let put = self.put_heartbeat(store, &mut condition, create_heartbeat);
+            // Without the record, the next writer only waits for its timeout.
+            timeout(UNCONFIRMED_CLOSE_TIMEOUT, Box::pin(put)).await.unwrap_or(Ok(()))
+        } else {
+            store
+                .put(HEARTBEAT_KEY, create_heartbeat().encode())
+                .await
+                .map(drop)
+                .map_err(Error::from)
+        };
+        self.volume.record_outcome("heartbeat", &outcome);
     }
 }

@@ -28,7 +28,7 @@ impl WriterState {
         *confirmed_at = sent_at.max(*confirmed_at);
     }
 
-    fn get_validity_at(&self, time: Duration) -> Duration {
+    pub(super) fn get_validity_at(&self, time: Duration) -> Duration {
         (*self.confirmed_at.lock() + CONFIRMATION_VALIDITY).saturating_sub(time)
     }
 
