@@ -152,3 +152,20 @@ def test_fenced_dormant_writer_commits_nothing(dormant_writer, url, start_python
     with pytest.raises(duckdb.Error, match="fenced"):
         dormant_writer.execute("INSERT INTO items VALUES (1)")
     assert count_rows(open_reader()) == 1
+
+
+def test_infinite_timeout_is_accepted(open_writer, open_reader):
+    options = {"dormancy_timeout": "inf"}
+    open_writer(attach_options=options).execute("CREATE TABLE items AS SELECT 1")
+    assert count_rows(open_reader(attach_options=options)) == 1
+
+
+def test_reader_without_a_lease_names_the_outage_and_recovers(open_dormant_reader, store, url):
+    reader = open_dormant_reader(mount_options=SHORT_LEASE)
+    wait_until(lambda: not list_reader_leases(url))
+    with (
+        store.add_rule("error", client="reader"),
+        pytest.raises(duckdb.Error, match=r"after dormancy_timeout.*unreachable"),
+    ):
+        count_rows(reader)
+    wait_until(lambda: list_reader_leases(url))

@@ -119,6 +119,11 @@ impl Lease {
         self.get_valid_term()?.id.map(format_lease_key)
     }
 
+    /// Whether the lease has been released, or was never stored.
+    pub fn is_absent(&self) -> bool {
+        self.current.lock().is_none()
+    }
+
     /// Whether a PUT of the lease is running.
     pub fn is_writing(&self) -> bool {
         self.last_etag.try_lock().is_err()

@@ -156,6 +156,8 @@ fn insert_snapshot(
     session: &Session,
     directory: Arc<SnapshotDirectory>,
 ) -> Result<SnapshotInfo> {
+    // A volume that became dormant during a slow reopen would release the lease of `directory`.
+    server.config.volume.record_use();
     let snapshot = directory.get_snapshot().map_err(convert_error)?;
     let manifest = snapshot.get_manifest();
     // A writer that has opened and not synced yet is not the author of these files.

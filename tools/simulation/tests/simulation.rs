@@ -86,6 +86,12 @@ fn seeds_with_dormancy_pass() {
 }
 
 #[test]
+fn wait_that_outlasts_the_dormancy_timeout_keeps_its_lease() {
+    let summary = run_seeds(FIRST_DORMANCY_SEED + 1150..FIRST_DORMANCY_SEED + 1260, 4, 1);
+    assert!(summary.failures.is_empty(), "failures by seed: {:#?}", summary.failures);
+}
+
+#[test]
 fn regression_seeds_pass() {
     for &seed in REGRESSION_SEEDS {
         println!("seed {seed}");

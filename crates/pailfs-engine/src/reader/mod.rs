@@ -271,7 +271,6 @@ impl Reader {
         evidence: OutageEvidence,
     ) -> Result<Head> {
         let Poller { volume, .. } = &*self.0;
-        volume.record_use();
         let arrived_at = volume.get_time();
         let required_at = arrived_at.saturating_sub(max_staleness);
         let mut heads = self.subscribe();
@@ -279,6 +278,8 @@ impl Reader {
         let (mut waited, mut waited_unreachable) = (Duration::ZERO, Duration::ZERO);
         let mut answered_count = self.0.state.lock().answered_count;
         loop {
+            // The wait can outlast the dormancy timeout.
+            volume.record_use();
             let head = heads.borrow_and_update().clone();
             let is_usable = head.confirmed_at >= required_at && head.has_full_lease();
             match self.get_manifest_error() {
@@ -315,7 +316,7 @@ impl Reader {
                     has_waited && !needs_later_poll
                 };
                 if is_outage {
-                    return head.snapshot.check_lease().map(|()| head);
+                    return self.check_lease_in_outage(&head).map(|()| head);
                 }
                 let may_probe = self.0.state.lock().running_count < MAX_PROBING_POLLS;
                 let interval =
@@ -339,6 +340,19 @@ impl Reader {
                 waited += PROBE_INTERVAL;
                 waited_unreachable += PROBE_INTERVAL;
             }
+        }
+    }
+
+    /// Fails if the lease of `head` has ended. The error names dormancy, if that has ended it.
+    fn check_lease_in_outage(&self, head: &Head) -> Result<()> {
+        match head.snapshot.check_lease() {
+            Err(Error::LeaseExpired) if self.0.lease.is_absent() => {
+                let cause = self.0.volume.store.get_last_error().unwrap_or_default();
+                Err(Error::LeaseNotRenewed(format!(
+                    "the reader has released its lease after dormancy_timeout, and needs a new one: {cause}"
+                )))
+            }
+            result => result,
         }
     }
 
