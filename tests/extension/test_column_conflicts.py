@@ -66,9 +66,21 @@ def test_updates_of_independent_columns_both_commit(
         (COLUMNS, "UPDATE items SET id = 2"),
         (f"{COLUMNS}, CHECK (a IS NULL OR b IS NULL)", "UPDATE items SET b = 2"),
         (f"{GENERATED_SUM}, {COLUMNS}", "UPDATE items SET b = 100"),
+        (f"{COLUMNS}, total TINYINT AS (a.abs() + b)", "UPDATE items SET b = 100"),
+        (f"{COLUMNS}, total TINYINT AS (d.x.add(b.abs()) + 100)", "UPDATE items SET b = 100"),
         (f"e INTEGER, {COLUMNS}", "ALTER TABLE items DROP e; UPDATE items SET a = 2"),
     ],
-    ids=["null", "null_struct", "returning", "key", "check", "generated", "shifted_column"],
+    ids=[
+        "null",
+        "null_struct",
+        "returning",
+        "key",
+        "check",
+        "generated",
+        "chained_call",
+        "chained_field",
+        "shifted_column",
+    ],
 )
 def test_updates_of_dependent_columns_conflict(attach, definitions, second):
     writer = create_table(attach, definitions)

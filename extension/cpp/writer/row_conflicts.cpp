@@ -2,6 +2,8 @@
 
 #include "common/undo_entries.hpp"
 #include "duckdb/common/type_visitor.hpp"
+#include "duckdb/parser/expression/function_expression.hpp"
+#include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/storage/data_table.hpp"
 #include "duckdb/storage/table/data_table_info.hpp"
 #include "duckdb/transaction/delete_info.hpp"
@@ -56,6 +58,20 @@ transaction_t GetFirstHiddenId(VisibilityBound bound) {
 	return Load<transaction_t>(const_data_ptr_cast(&bound));
 }
 
+// Adds the qualifiers of function names that name a column, as in `amount.abs()`. DuckDB lists no such dependency.
+void AddChainedColumns(const ColumnList &columns, const ParsedExpression &expression, vector<string> &names) {
+	if (expression.GetExpressionClass() == ExpressionClass::FUNCTION) {
+		auto &path = expression.Cast<FunctionExpression>().GetQualifiedName().Path();
+		for (idx_t index = 0; index + 1 < path.size(); index++) {
+			if (columns.ColumnExists(path[index])) {
+				names.push_back(path[index].GetIdentifierName());
+			}
+		}
+	}
+	ParsedExpressionIterator::EnumerateChildren(
+	    expression, [&](const ParsedExpression &child) { AddChainedColumns(columns, child, names); });
+}
+
 // Adds the physical indexes of the columns from which `column` is computed, or its own.
 void AddStoredColumns(const ColumnList &columns, const ColumnDefinition &column, unordered_set<string> &visited_names,
                       vector<uint64_t> &stored_columns) {
@@ -65,6 +81,7 @@ void AddStoredColumns(const ColumnList &columns, const ColumnDefinition &column,
 	}
 	vector<string> names;
 	column.GetListOfDependencies(names);
+	AddChainedColumns(columns, column.GeneratedExpression(), names);
 	for (auto &name : names) {
 		if (visited_names.insert(name).second) {
 			AddStoredColumns(columns, columns.GetColumn(Identifier(name)), visited_names, stored_columns);
