@@ -7,18 +7,18 @@ of 112 bytes, with a primary key and two such indexes, the writer uploaded 11.5 
 
 ## Decision
 
-The default `checkpoint_threshold` grows to a quarter of the old index buffers that the checkpoint would rewrite, up to 128 MiB. The
-default limit of the WAL stays four thresholds.
+The default `checkpoint_threshold` grows to a quarter of the old index buffers that the checkpoint would rewrite, up to 128 MiB and up to
+a quarter of the WAL's limit. So it [grows only with a raised `pailfs_max_wal_size`](#why-it-is-off-by-default), and the default misses the target.
 
 - The measure is the growth of the instance's index memory since the WAL's first commit, less 64 bytes for each new entry. It costs
   no pass over the buffers, needs no earlier checkpoint, and is about zero for ordered keys.
-- It does not grow if those buffers take half of `memory_limit`, if `pailfs_max_wal_size` is too low for it, or if the user has set another
+- It does not grow if those buffers take half of `memory_limit`, or if the user has set another
   threshold. A single commit above 16 MiB is still a checkpoint.
 - A longer WAL needs more memory in each reader, so [a delta index can now give way to scans](row-replay.md).
 
 ## Measurements
 
-`scripts/benchmark random-keys`: commits of 50,000 rows at 50 to 150 ms, and one reader that looks up every index. One run each, at a load
+`scripts/benchmark random-keys`: commits of 50,000 rows at 50 to 150 ms, and one reader that looks up every index. "This one" needs `pailfs_max_wal_size = '512MiB'`. One run each, at a load
 average of 50 to 85 on 32 cores, so trust the bytes more than the times. A cycle has about 20 commits, and a run ends anywhere in one.
 
 | Build; rate | Commits | Rows/s | Uploaded; downloaded per byte | Staleness p50; p99, s | Request p99, ms |
@@ -39,6 +39,23 @@ preload of 375 MB, or the loaded machine, may be the cause. It was not traced.
 **A takeover replays more.** With an empty cache, the first commit of the next writer took 15.3 s behind 18 commits, and 7.5 s behind about 6. That of `217cbbd` took
 9.7 s behind one, and a run that ended with a checkpoint 1.7 s.
 
+## Why it is off by default
+
+At first the default limit grew too, to 512 MiB. But a writer does not know its readers' memory, and they were sized for 64 MiB.
+A table with two indexes on UUIDs got commits of 50,000 rows, at 20 to 60 ms. One run each, at a load average of 70 to 100 on 32 cores:
+
+| Initial rows; largest WAL | 5 million; 14 MiB (fixed) | 5 million; 43 MiB | 10 million; 80 MiB |
+|---|---|---|---|
+| Seconds between commits | 1 | 1 | 2.8 |
+| `217cbbd`, `memory_limit` 256MB: failed advances; highest staleness | 0; 1.5 s | 2; 3.4 s | 7; **20.1 s**, and a failed request |
+| The same with 400MB | 0; 1.5 s | 0; 1.5 s | 3; **13.2 s** |
+| This reader, 256MB: highest staleness; slowest request | 1.3 s; 0.25 s | 1.6 s; 0.23 s | 2.5 s; **1.33 s** |
+| This reader, 2GB: the same; peak RSS | 1.3 s; 0.25 s; 208 MB | 1.6 s; 0.23 s; 394 MB | 1.4 s; 0.23 s; 641 MB |
+| Stock `ATTACH` on a mount, and a lookup | 3.1 s | 4.6 s | 4.8 s |
+| First commit after a takeover with an empty cache | 6.7 s | 9.9 s | |
+
+The last two rows were measured at the end of each run, behind 8, 22 and 22 MiB of WAL, so they are not the worst case.
+
 ## Other designs
 
 | Design | Result |
@@ -50,5 +67,7 @@ preload of 375 MB, or the loaded machine, may be the cause. It was not traced.
 ## What remains
 
 The cost follows the change only up to the cap. Beyond 10 million rows the ratio rises with the index again, at an eighth of the earlier
-slope. Only differences of blocks would end that. A stock reader on a mount replays the whole WAL for each snapshot, so it pays for the longer one;
-that was not measured.
+slope. Only differences of blocks would end that.
+
+The uniqueness checks of the WAL's first commit load their buffers before the measure begins. So a random primary key postpones
+nothing if that commit is large enough to touch all of them.

@@ -1,5 +1,7 @@
 #include "tuning/wal_limit.hpp"
 
+#include "tuning/wal_bytes.hpp"
+
 namespace pailfs {
 namespace {
 
@@ -24,12 +26,12 @@ void RegisterWalLimitSetting(DatabaseInstance &instance) {
 	                                   SetScope::GLOBAL);
 }
 
-idx_t GetWalLimit(AttachedDatabase &database, idx_t threshold_bytes) {
+idx_t GetWalLimit(AttachedDatabase &database) {
 	Value value;
 	if (database.GetDatabase().TryGetCurrentSetting(SETTING_NAME, value) && !value.IsNull()) {
 		return DBConfig::ParseMemoryLimitOrMaximum(StringValue::Get(value));
 	}
-	return get_default_wal_limit(threshold_bytes);
+	return get_default_wal_limit(GetCheckpointThreshold(database));
 }
 
 } // namespace pailfs

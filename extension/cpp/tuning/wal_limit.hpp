@@ -7,7 +7,7 @@ namespace pailfs {
 
 void RegisterWalLimitSetting(DatabaseInstance &instance);
 
-// Returns the bytes that the WAL of the writer `database` must not exceed, if a checkpoint is due at `threshold_bytes`.
-idx_t GetWalLimit(AttachedDatabase &database, idx_t threshold_bytes);
+// Returns the bytes that the WAL of the writer `database` must not exceed.
+idx_t GetWalLimit(AttachedDatabase &database);
 
 } // namespace pailfs

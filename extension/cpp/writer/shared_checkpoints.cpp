@@ -52,13 +52,13 @@ idx_t SharedCheckpoints::GetDueBytes() const {
 	auto rewritten_bytes = MaxValue(GetIndexBytes(buffer_manager), expected_bytes) - expected_bytes;
 	auto threshold_bytes = GetCheckpointThreshold(database);
 	auto grown_bytes = grow_checkpoint_threshold(threshold_bytes, rewritten_bytes, buffer_manager.GetMaxMemory());
-	// The user's own limit does not grow.
-	return GetWalLimit(database, grown_bytes) < get_default_wal_limit(grown_bytes) ? threshold_bytes : grown_bytes;
+	// Readers need memory for a WAL at the limit, which is four thresholds by default. So only a raised
+	// `pailfs_max_wal_size` permits growth, which saves three quarters of the upload. See journal/random-keys.md.
+	return MaxValue(threshold_bytes, MinValue<idx_t>(grown_bytes, GetWalLimit(database) / 4));
 }
 
 WalState SharedCheckpoints::GetWalState() const {
-	return {group.has_unreliable_wal, GetLimitedBytes(), GetCheckpointThreshold(database),
-	        GetWalLimit(database, GetDueBytes())};
+	return {group.has_unreliable_wal, GetLimitedBytes(), GetCheckpointThreshold(database), GetWalLimit(database)};
 }
 
 uint32_t SharedCheckpoints::CountThresholds(idx_t added_wal_bytes) const {
@@ -81,7 +81,7 @@ std::optional<ErrorData> SharedCheckpoints::Commit(ClientContext &context, DuckT
 
 std::optional<ErrorData> SharedCheckpoints::CommitAtWalLimit(ClientContext &context, DuckTransaction &transaction,
                                                              idx_t wal_bytes) {
-	auto limit_bytes = GetWalLimit(database, GetDueBytes());
+	auto limit_bytes = GetWalLimit(database);
 	if (auto table = group.FindTableWithBufferedReplays(transaction); !table.empty()) {
 		throw TransactionException("pailfs: this commit would exceed the WAL's limit of %s, and an unbound index of "
 		                           "table \"%s\" prevents a checkpoint; load what it needs and run CHECKPOINT, drop "
@@ -209,7 +209,7 @@ void SharedCheckpoints::CheckpointIfDue(ClientContext &context, bool is_after_qu
 }
 
 void SharedCheckpoints::ReportWalSize() {
-	auto warning = gate.record_checkpoint_attempt(GetLimitedBytes(), GetWalLimit(database, GetDueBytes()),
+	auto warning = gate.record_checkpoint_attempt(GetLimitedBytes(), GetWalLimit(database),
 	                                              running_transactions.FindBlockers({}, group.last_destructive_commit));
 	if (!warning.empty()) {
 		DUCKDB_LOG_WARNING(database.GetDatabase(), "pailfs: in database %s, %s", database.GetName(), string(warning));

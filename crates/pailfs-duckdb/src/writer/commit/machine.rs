@@ -279,8 +279,7 @@ impl Machine {
 
     /// Returns when a commit has first reached `limit_bytes` since the last checkpoint.
     pub fn record_reached_limit(&mut self, limit_bytes: u64, now: Instant) -> Instant {
-        // The limit varies with the indexes' memory, so only a clear increase restarts the time.
-        self.reached_limit.take_if(|(other_bytes, _)| limit_bytes / 3 > *other_bytes / 2);
+        self.reached_limit.take_if(|(other_bytes, _)| *other_bytes != limit_bytes);
         self.reached_limit.get_or_insert((limit_bytes, now)).1
     }
 }
