@@ -15,7 +15,8 @@ stack. DuckDB first completes the rollback, and notifies its other observers. No
 **Without symbols:** a program that links DuckDB statically need not export that method, and no hook's arguments differ from those of
 `Connection::Rollback`. But the method's `TransactionInfo` is still on the stack. The hook's `error` is a local variable two frames below it,
 so the unwinder gives that frame's bounds, and the object is recognized by its virtual table. Only that frame is searched, since others can
-hold a stale object. The test hides the symbol in the Python package's library; no static program was built.
+hold a stale object. The test hides the symbol in the Python package's library.
+A stripped static program was checked once, with the same cases: its own code and DuckDB's `src/main` at `-O2`, and no link-time optimization.
 
 **Open:** link-time optimization can inline both methods into one function. A frame that has both objects counts as a rollback, so that
 no `Rollback` throws. Three designs were read and rejected:

@@ -14,4 +14,4 @@ other bytes match in one build of 10,000; a search of all code would match in on
 **Open:** arm64, a process that may not create executable memory, and a build that has inlined or hidden one of those functions get no correction.
 
 **Test:** `tests/clients/test_adbc_direct_calls.py`. It binds those calls directly in a copy of the Python package's library, and removes their slots.
-No library from a real link with `-Bsymbolic` was tested.
+A library from a real link with `-Bsymbolic`, with the driver at `-O2`, passed the 44 tests of `tests/clients/test_adbc.py` once.
