@@ -71,9 +71,10 @@ def test_dormant_reader_sends_no_request_and_wakes_on_the_newest_commit(
 def test_open_cursor_prevents_dormancy(open_reader, writer, store, url):
     reader = open_reader(idle_timeout=0.1, attach_options=OPTIONS, mount_options=SHORT_LEASE)
     with reader.cursor() as cursor:
-        writer.execute("INSERT INTO items VALUES (1); CHECKPOINT")
         wait_for_requests(store, 8, client="reader", operation="PutObject", key_contains="leases/")
         assert not get_daemon_status(url, "reader")["dormant"]
+        # The snapshot expires 14 s after this commit, so no wait may follow.
+        writer.execute("INSERT INTO items VALUES (1); CHECKPOINT")
         assert count_rows(cursor) == 1
     wait_until_dormant(url, "reader")
 
@@ -163,9 +164,10 @@ def test_infinite_timeout_is_accepted(open_writer, open_reader):
 def test_reader_without_a_lease_names_the_outage_and_recovers(open_dormant_reader, store, url):
     reader = open_dormant_reader(mount_options=SHORT_LEASE)
     wait_until(lambda: not list_reader_leases(url))
+    put_count = store.count_requests(client="reader", operation="PutObject")
     with (
         store.add_rule("error", client="reader"),
         pytest.raises(duckdb.Error, match=r"after dormancy_timeout.*unreachable"),
     ):
         count_rows(reader)
-    wait_until(lambda: list_reader_leases(url))
+    wait_until(lambda: store.count_requests(client="reader", operation="PutObject") > put_count)
