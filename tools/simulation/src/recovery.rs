@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::actors::leaseless::set_min_age;
 use crate::actors::reader::check_reader_in_outage;
 use crate::actors::writer::{check_writer_error, commit_continuously, list_written_ranges};
+use crate::checker::Checker;
 use crate::script::check_snapshot;
 use crate::session::{Operation, Session};
 use crate::world::World;
@@ -122,21 +123,29 @@ async fn wait_for_convergence(world: &World, release_delay: Duration, includes_p
     // past an orphan, and the pages can be shorter than average.
     let sweep_round_count = 3 * world.bucket.lock().objects.len() / world.settings.max_page_size;
     let round_count = MAX_ROUND_COUNT + IDLE_ROUND_COUNT + sweep_round_count as u32;
-    let deadline = world.get_time() + release_delay + (interval + MAX_ROUND_DURATION) * round_count;
+    let collection_timeout = release_delay + (interval + MAX_ROUND_DURATION) * round_count;
+    let mut collection_deadline = world.get_time() + collection_timeout;
     // A dormant writer deletes restore points, probes and late orphans in its rare rounds.
     let options = &world.settings.options;
     let dormant_round_count =
         if options.dormancy_timeout < Duration::MAX { round_count } else { 0 };
-    let deadline = deadline + options.get_dormant_round_interval() * dormant_round_count;
+    let deadline = collection_deadline + options.get_dormant_round_interval() * dormant_round_count;
     let (mut version, mut idle_round_count) = (None, 0);
     loop {
         sleep(interval).await;
+        // Dormancy delays neither compaction nor the deletion of an unprotected retired object.
+        let now = world.get_time();
+        match find_garbage_record(world).or_else(|| find_excess_space(world)) {
+            Some(defect) => assert!(now < collection_deadline, "convergence: {defect}"),
+            None => collection_deadline = now + collection_timeout,
+        }
         let current = Some(world.checker.lock().head.manifest.version);
         idle_round_count = if current == version { idle_round_count + 1 } else { 0 };
         version = current;
         let defect = match idle_round_count {
             ..IDLE_ROUND_COUNT => Some("the idle writer keeps publishing".into()),
-            _ => find_garbage(world, includes_probes)
+            _ => find_garbage_object(world, includes_probes)
+                .or_else(|| find_garbage_record(world))
                 .or_else(|| find_excess_space(world))
                 .or_else(|| find_history_defect(world)),
         };
@@ -150,21 +159,25 @@ fn is_temporary_key(key: &str) -> bool {
     key.starts_with(PROBE_PREFIX) || key.starts_with(crate::checker::RELEASE_PREFIX)
 }
 
-/// Describes an object or a liveness record that nothing needs.
-fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
+fn is_record_needed(checker: &Checker, record: &ObjectRecord) -> bool {
+    let Some(retired) = record.retired else { return record.live_bytes > 0 };
+    let points = checker.restore_points.versions.values();
+    checker.named_versions.values().chain(points).any(|v| (record.added..retired).contains(v))
+}
+
+/// Describes a liveness record that nothing needs.
+fn find_garbage_record(world: &World) -> Option<String> {
+    let checker = world.checker.lock();
+    let record =
+        checker.head.records.iter().find(|(_, record)| !is_record_needed(&checker, record));
+    record.map(|record| format!("the record {record:?} remains"))
+}
+
+/// Describes an object that nothing needs.
+fn find_garbage_object(world: &World, includes_probes: bool) -> Option<String> {
     let (bucket, checker) = (world.bucket.lock(), world.checker.lock());
     let (manifest, records) = (&checker.head.manifest, &checker.head.records);
-    let is_needed = |record: &ObjectRecord| match record.retired {
-        None => record.live_bytes > 0,
-        Some(retired) => {
-            let points = checker.restore_points.versions.values();
-            checker
-                .named_versions
-                .values()
-                .chain(points)
-                .any(|v| (record.added..retired).contains(v))
-        }
-    };
+    let is_needed = |record| is_record_needed(&checker, record);
     let is_listed = |id: ObjectId| manifest.list_tables().any(|(table_id, _)| table_id == id);
     let is_lease_key = |key: &str| key.starts_with("leases/") && !is_temporary_key(key);
     let lease_count = bucket.objects.keys().filter(|key| is_lease_key(key)).count();
@@ -179,9 +192,7 @@ fn find_garbage(world: &World, includes_probes: bool) -> Option<String> {
         }
         None => false,
     });
-    let garbage_record = records.iter().find(|(_, record)| !is_needed(record));
-    let described_key = garbage_key.map(|key| format!("the object {key} remains"));
-    described_key.or(garbage_record.map(|record| format!("the record {record:?} remains")))
+    garbage_key.map(|key| format!("the object {key} remains"))
 }
 
 /// The history of an idle volume converges to one restore point, which has the last sync.
