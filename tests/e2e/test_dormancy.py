@@ -164,10 +164,11 @@ def test_infinite_timeout_is_accepted(open_writer, open_reader):
 def test_reader_without_a_lease_names_the_outage_and_recovers(open_dormant_reader, store, url):
     reader = open_dormant_reader(mount_options=SHORT_LEASE)
     wait_until(lambda: not list_reader_leases(url))
-    put_count = store.count_requests(client="reader", operation="PutObject")
+    lease_puts = {"operation": "PutObject", "key_contains": "leases/", "status": 200}
+    put_count = store.count_requests(client="reader", **lease_puts)
     with (
         store.add_rule("error", client="reader"),
         pytest.raises(duckdb.Error, match=r"after dormancy_timeout.*unreachable"),
     ):
         count_rows(reader)
-    wait_until(lambda: store.count_requests(client="reader", operation="PutObject") > put_count)
+    wait_until(lambda: store.count_requests(client="reader", **lease_puts) > put_count)
