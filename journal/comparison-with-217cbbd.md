@@ -109,3 +109,8 @@ One run each. The old build's idle period was only 18 s, after 27 s of settling.
 | No worse staleness | About 0.1 s more at the p99 with group commit or upserts, and 0.65 s more with random keys |
 
 Not measured: the metadata of 2 TB, a cache of 7%, peers, the first scan after a checkpoint, a scan from the daemon's cache, and the writer through Python.
+
+## Consequences
+
+- The result cache is off by default, behind `pailfs_reuse_results`. "Off" above is therefore the default.
+- The checkpoint threshold no longer grows by default, so the figures for random keys need `pailfs_max_wal_size = '512MiB'`.

@@ -18,6 +18,7 @@ CREATE_TABLES = """
 """
 # After a checkpoint, the writer removes its WAL with the next commit, or else in a later version.
 COMMIT_TO_WAL = "INSERT INTO db.main.commits VALUES (0)"
+REUSE_RESULTS = "SET GLOBAL pailfs_reuse_results = true"
 SUM_AMOUNTS = "SELECT sum(amount) FROM orders"
 
 
@@ -59,4 +60,4 @@ class Pair:
 @pytest.fixture(name="pair")
 def create_pair(attach):
     writer = attach("writer", writer=True).execute(CREATE_TABLES).execute(COMMIT_TO_WAL)
-    return Pair(writer, attach("reader"))
+    return Pair(writer.execute(REUSE_RESULTS), attach("reader").execute(REUSE_RESULTS))

@@ -255,6 +255,7 @@ def test_keys_of_changed_rows_leave_no_stale_result(open_writer, open_reader, se
         for total in ["count(*)", "sum(amount)", "sum(detail.b)"]
     ]
     reader, cursors = open_reader(), []
+    reader.execute("SET GLOBAL pailfs_reuse_results = true").close()
     for number in range(2, 22):
         for _ in range(generator.randint(1, 3)):
             first_id = generator.randrange(row_count)

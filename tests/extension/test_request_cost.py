@@ -161,6 +161,7 @@ EXTREME_QUERIES = [
 @pytest.mark.parametrize("disabled_reuse", ["results, partials", "results", ""])
 def test_extremes_after_updates_and_deletes(reader, writer, disabled_reuse):
     reader.execute(f"SET pailfs_disabled_reuse = '{disabled_reuse}'")
+    reader.execute("SET pailfs_reuse_results = true")
     reader.execute("PREPARE latest AS SELECT max(time) FROM items")
     for statement in [
         "UPDATE items SET value = 1 WHERE id = 200000",

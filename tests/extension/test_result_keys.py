@@ -6,7 +6,7 @@ import duckdb
 import pytest
 
 from extension.attachments import create_attach_function, fetch_row, get_status, wait_for_writer  # noqa: F401
-from extension.results import SUM_AMOUNTS, create_pair, get_counters  # noqa: F401
+from extension.results import REUSE_RESULTS, SUM_AMOUNTS, Pair, create_pair, get_counters  # noqa: F401
 
 
 def test_values_and_their_types_are_in_the_key(pair):
@@ -200,7 +200,7 @@ def test_lookup_does_not_start_a_transaction_in_another_database(pair):
 
 
 def test_revoked_transaction_gets_no_result(pair, attach):
-    reader = attach("reader", max_replicas=2)
+    reader = attach("reader", max_replicas=2).execute(REUSE_RESULTS)
     transactions = [reader.cursor().execute("USE db; BEGIN") for _ in range(2)]
     for transaction in transactions:
         assert [fetch_row(transaction, SUM_AMOUNTS) for _ in range(2)] == [(4950,)] * 2
@@ -208,3 +208,9 @@ def test_revoked_transaction_gets_no_result(pair, attach):
         wait_for_writer(reader, pair.writer)
     with pytest.raises(duckdb.Error, match="snapshot expired"):
         fetch_row(transactions[0], SUM_AMOUNTS)
+
+
+def test_results_are_reused_only_on_request(pair, attach):
+    default_pair = Pair(pair.writer, attach("reader"))
+    assert not any(default_pair.is_reused(SUM_AMOUNTS) for _ in range(4))
+    assert get_counters(default_pair.reader)["miss_count"] == 0

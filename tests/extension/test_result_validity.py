@@ -4,7 +4,7 @@ import duckdb
 import pytest
 
 from extension.attachments import create_attach_function  # noqa: F401
-from extension.results import SUM_AMOUNTS, Pair, create_pair  # noqa: F401
+from extension.results import REUSE_RESULTS, SUM_AMOUNTS, Pair, create_pair  # noqa: F401
 
 EARLY = "created_at < TIMESTAMP '2030-01-02'"
 INSERT_ORDER = "INSERT INTO orders VALUES (1000, {0}, 'site {0}', '2030-02-01', 5)"
@@ -167,7 +167,7 @@ def test_new_reader_does_not_trust_a_shared_result_from_before_its_start(pair, a
     queries = [f"{SUM_AMOUNTS} LIMIT {limit}" for limit in range(1, 6)]
     assert list_reused(pair, queries) == []
     pair.commit_change(f"{INSERT_ORDER.format(2)}; CHECKPOINT")
-    assert list_reused(Pair(pair.writer, attach("reader")), queries) == []
+    assert list_reused(Pair(pair.writer, attach("reader").execute(REUSE_RESULTS)), queries) == []
 
 
 def test_row_that_fails_a_cast_ends_a_result(pair):

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from extension.attachments import create_attach_function, fetch_row, get_status  # noqa: F401
-from extension.results import SUM_AMOUNTS, Pair, create_pair, get_counters  # noqa: F401
+from extension.results import REUSE_RESULTS, SUM_AMOUNTS, Pair, create_pair, get_counters  # noqa: F401
 from testkit.mount import pause_process
 
 
@@ -31,7 +31,7 @@ def is_shared(first, second, query):
 @pytest.fixture
 def neighbor(pair, attach):
     """Another instance on the daemon of `pair.reader`, with its own connection to the writer."""
-    return Pair(pair.writer.cursor().execute("USE db"), attach("reader"))
+    return Pair(pair.writer.cursor().execute("USE db"), attach("reader").execute(REUSE_RESULTS))
 
 
 def test_instances_share_results_of_equal_settings_and_variables(pair, neighbor):
@@ -53,7 +53,7 @@ def test_result_is_shared_without_a_default_database(pair, neighbor):
 
 
 def test_objects_of_an_instance_prevent_sharing(pair, attach):
-    readers = [attach("reader").execute("USE memory") for _ in range(2)]
+    readers = [attach("reader").execute(REUSE_RESULTS).execute("USE memory") for _ in range(2)]
     for number, reader in enumerate(readers):
         reader.execute(f"CREATE MACRO get_number() AS {number}")
     for limit in range(1, 6):
@@ -74,7 +74,10 @@ def test_encrypted_database_shares_no_result(attach):
     config = {"force_mbedtls_unsafe": True}
     writer = attach("writer", writer=True, clause=clause, config=config)
     writer.execute("CREATE TABLE orders AS SELECT 1 AS amount")
-    pairs = [Pair(writer, attach("reader", clause=clause, config=config)) for _ in range(2)]
+    pairs = [
+        Pair(writer, attach("reader", clause=clause, config=config).execute(REUSE_RESULTS))
+        for _ in range(2)
+    ]
     assert not is_shared(*pairs, SUM_AMOUNTS)
     pairs[0].record_result(SUM_AMOUNTS)
 

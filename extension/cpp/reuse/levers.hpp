@@ -13,6 +13,7 @@ constexpr const char *LEVER_NAMES[] = {"results", "shared_results", "partials", 
 void RegisterReuseSettings(DatabaseInstance &instance);
 
 // Whether `pailfs_reuse` is true for the connection, and `pailfs_disabled_reuse` does not name `lever`.
+// Results also need `pailfs_reuse_results`.
 bool IsReuseEnabled(ClientContext &context, Lever lever);
 // The same by the global settings, for work that belongs to no connection.
 bool IsReuseEnabled(DatabaseInstance &instance, Lever lever);
