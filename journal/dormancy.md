@@ -45,3 +45,4 @@ when a lease ends or a named snapshot is deleted. After that a round runs every 
 - Recording a writer's use only in the socket missed changes of a directory. The simulation found unpublished changes in its first seeds.
 - Asking for the latest snapshot counted as a use, and the status asks for it. A metrics scraper would have kept every reader awake.
 - Recording a use only at a request's arrival was too early. After a long wait, a dormant volume handed out a snapshot, and later released its lease (seed 4294967486).
+- The writer's confirmation thread now starts on demand, and its failure to start failed a statement at the limit on threads. Statements now renew the deadline themselves then. No test of the gate covers that.

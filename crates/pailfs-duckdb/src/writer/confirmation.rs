@@ -71,7 +71,8 @@ impl Confirmation {
     /// for the daemon to confirm the epoch.
     pub fn wait_until_valid(self: &Arc<Self>) -> Result<()> {
         self.session.check_failure()?;
-        self.continue_renewals()?;
+        // At the limit on threads, the statements renew the deadline themselves.
+        self.continue_renewals().unwrap_or(());
         if read_clock() < Duration::from_millis(self.deadline_milliseconds.load(SeqCst)) {
             return Ok(());
         }
