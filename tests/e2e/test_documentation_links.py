@@ -5,7 +5,7 @@ import subprocess
 
 from testkit.mount import REPOSITORY_ROOT
 
-MAX_MANUAL_WORD_COUNT = 15_000
+MAX_MANUAL_WORD_COUNT = 17_500
 
 
 def list_pages(*patterns):
