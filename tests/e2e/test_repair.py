@@ -343,9 +343,17 @@ def test_killed_repair_of_a_manifest_can_be_repeated(store, url, tmp_path, clean
     assert export_files(url, tmp_path / "out") == expected_files
 
 
-def test_repair_does_not_undo_a_restore_that_only_its_log_object_shows(store, url, tmp_path):
-    import_inline_version(url, tmp_path, seed=1)
-    run_successfully("snapshot", "create", url, "older")
+def test_repair_does_not_undo_a_restore_that_only_its_log_object_shows(
+    store, url, tmp_path, cleanup
+):
+    """A restore copies inline chunks, and a commit is inline only until its upload has ended."""
+    (path := tmp_path / "x.duckdb").write_bytes(content := generate_database_bytes(0, seed=1))
+    with store.add_rule("pause", method="PUT", key_contains="logs/") as rule:
+        process = start_program(cleanup, get_pailfs_binary(), "import", path, url)
+        rule.wait_until_triggered()
+        wait_until(lambda: content[-64:] in store.get_object(MANIFEST_KEY))
+        run_successfully("snapshot", "create", url, "older")
+    assert process.wait() == 0
     import_inline_version(url, tmp_path, seed=2)
     store.delete_object(MANIFEST_KEY)
     old_keys = store.list_objects("volume/history/").keys()
