@@ -116,6 +116,7 @@ def isolate_environment(request, delete_temporary_data, monkeypatch, tmp_path):
         "PAILFS_PYTHON": sys.executable,
         "PAILFS_TEST_STORE": get_store_kind(request.node),
         "PAILFS_INITIAL_RETENTION": "0s" if is_history_off(request.node) else "",
+        "PAILFS_NEW_VOLUME_FORMAT": "2" if request.node.get_closest_marker("format_2") else "",
     }
     if request.node.nodeid.startswith(PATHS_ACCEPTING_DUCKDB_FAULTS):
         environment[ACCEPT_FAULTS_VARIABLE] = "true"
@@ -162,6 +163,7 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     config.addinivalue_line("markers", "with_history: overrides PATHS_WITHOUT_HISTORY")
     config.addinivalue_line("markers", "without_history: creates volumes with a retention of 0s")
+    config.addinivalue_line("markers", "format_2: creates volumes that earlier releases can change")
     config.addinivalue_line("markers", "requires(*programs): skips unless they are installed")
     config.addinivalue_line("markers", "emulator_only: needs a control that MinIO lacks")
 

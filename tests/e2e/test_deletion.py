@@ -210,6 +210,7 @@ def test_deleted_volume_blocks_no_volume_above_or_below_it(store, url, tmp_path)
 
 
 @pytest.mark.requires("previous-release")
+@pytest.mark.format_2
 def test_release_without_tombstones_refuses_one_and_uses_the_next_volume(
     store, url, start_mount, tmp_path
 ):
@@ -228,6 +229,7 @@ def test_release_without_tombstones_refuses_one_and_uses_the_next_volume(
 
 
 @pytest.mark.requires("previous-release")
+@pytest.mark.format_2
 def test_url_is_usable_after_a_delete_by_the_release_without_tombstones(url, tmp_path):
     run_successfully("retention", url, "7d")
     subprocess.run([get_first_format_2_binary(), "delete", url, "--yes"], check=True)

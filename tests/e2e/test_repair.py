@@ -364,6 +364,7 @@ def test_repair_does_not_undo_a_restore_that_only_its_log_object_shows(
 
 
 @pytest.mark.requires("previous-release")
+@pytest.mark.format_2
 def test_earlier_release_uses_a_rebuilt_manifest(store, url, tmp_path):
     expected_files = import_inline_version(url, tmp_path, seed=1)
     store.delete_object(MANIFEST_KEY)

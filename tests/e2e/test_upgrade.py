@@ -65,14 +65,14 @@ def test_format_1_stays_usable_by_the_previous_release(
 
 def test_upgrade_copies_nothing_and_keeps_snapshots(old_volume, start_mount, store, url, tmp_path):
     before = read_bucket(store)
-    assert "to format 2" in run_successfully("upgrade", url)
+    assert "to format 3" in run_successfully("upgrade", url)
     after = read_bucket(store)
     [settings_key] = store.list_objects("volume/settings/")
     assert {key for key in before | after if before.get(key) != after.get(key)} == {
         settings_key,
         "volume/manifest",
     }
-    assert "already has format 2" in run_successfully("upgrade", url)
+    assert "already has format 3" in run_successfully("upgrade", url)
 
     writer = start_mount("writer", writer=True)
     write_file(writer.latest / "a", b"replaced")
@@ -112,7 +112,7 @@ def test_upgrade_names_each_older_process(old_volume, start_mount, store, url):
     [
         ("black_hole", "probes/", 1),
         ("black_hole", "manifest", 1),
-        ("delay_response", "manifest", 2),
+        ("delay_response", "manifest", 3),
     ],
 )
 def test_killed_upgrade_leaves_a_working_volume(
@@ -121,7 +121,8 @@ def test_killed_upgrade_leaves_a_working_volume(
     with store.add_rule(action, method="PUT", key_contains=key) as rule:
         process = start_command(cleanup, "upgrade", url)
         rule.wait_until_triggered()
-        wait_until(lambda: list_formats(store, "manifest") == {expected_format})
+        # The frames of format 3 have version 2.
+        wait_until(lambda: list_formats(store, "manifest") == {min(expected_format, 2)})
         process.kill()
         process.wait()
     write_file(start_mount("writer", writer=True).latest / "b", b"second")
@@ -153,7 +154,7 @@ def test_writer_whose_takeover_has_no_reply_adopts_the_upgrade(old_volume, start
             run_successfully("upgrade", url)
         write_file(opened.result().latest / "b", b"second")
     status = get_status(url)
-    assert (status["format"], status["epoch"]) == (2, epoch + 1)
+    assert (status["format"], status["epoch"]) == (3, epoch + 1)
 
 
 def test_busy_writer_and_reader_continue(old_volume, open_writer, open_reader, store, url):
@@ -177,7 +178,7 @@ def test_busy_writer_and_reader_continue(old_volume, open_writer, open_reader, s
     writer.execute("INSERT INTO items VALUES (-1)")
     assert count_rows(reader, max_staleness=0) == inserted.result() + 1
     status = get_status(url)
-    assert (status["format"], status["epoch"]) == (2, epoch)
+    assert (status["format"], status["epoch"]) == (3, epoch)
 
 
 def test_previous_release_changes_nothing_in_format_2(start_mount, store, url, tmp_path):

@@ -6,7 +6,7 @@ from faults.held_snapshot import HeldSnapshot
 from testkit.mount import run_pailfs
 from testkit.programs import get_first_format_2_binary
 
-pytestmark = pytest.mark.requires("previous-release")
+pytestmark = [pytest.mark.requires("previous-release"), pytest.mark.format_2]
 OLDER = get_first_format_2_binary()
 
 

@@ -44,7 +44,7 @@ def test_each_release_in_each_role_and_then_the_upgrade(cluster):
     cluster.run_command("upgrade", cluster.url)
     # These commits include a checkpoint.
     cluster.wait_for_progress(ingest, readers, commit_count=4)
-    assert ingest.mount.get_status()["format"] == 2
+    assert ingest.mount.get_status()["format"] == 3
     assert "has format version 2" in run_previous_gc().stderr
     cluster.run_command("verify", cluster.url)
     cluster.check_promises()

@@ -83,6 +83,7 @@ def test_recreated_manifest_of_an_old_writer_is_refused(cleanup, tmp_path):
 
 @pytest.mark.emulator_only
 @pytest.mark.requires("previous-release")
+@pytest.mark.format_2
 def test_history_survives_clock_steps_under_an_old_collector(store, url, source_path):
     for seed in range(2):
         source_path.write_bytes(generate_database_bytes(1, seed))

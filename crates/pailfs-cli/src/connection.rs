@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use pailfs_engine::format::Format;
 use pailfs_engine::{DiskCache, Error, Options, Volume};
 use pailfs_store::{RetryPolicy, Store, StoreConnection, SystemPlatform, VolumeUrl};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,6 +13,7 @@ use crate::commands::retention::parse_retention;
 use crate::start_mode::find_engine_error;
 
 const INITIAL_RETENTION_VARIABLE: &str = "PAILFS_INITIAL_RETENTION";
+const NEW_VOLUME_FORMAT_VARIABLE: &str = "PAILFS_NEW_VOLUME_FORMAT";
 /// For requests on manifests, leases and listings. Transfers of data wait for the sync timeout.
 const COMMAND_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMAND_RETRY_POLICY: RetryPolicy =
@@ -76,14 +78,25 @@ pub async fn connect_with_options(
 ) -> Result<Arc<Volume>> {
     let connection = connect_with_profile(&parse_url(url)?, profile).await?;
     let store = create_store(connection).with_retry_policy(COMMAND_RETRY_POLICY);
-    let options = Options { new_volume_retention: read_initial_retention()?, ..options };
+    let options = apply_new_volume_variables(options)?;
     Ok(Volume::new(store, options, None, describe_process()))
 }
 
-/// Returns the retention for a volume that this process creates, if the environment sets one.
-pub fn read_initial_retention() -> Result<Option<Duration>> {
-    let text = std::env::var(INITIAL_RETENTION_VARIABLE).ok().filter(|text| !text.is_empty());
-    text.map(|text| parse_retention(&text)).transpose().context(INITIAL_RETENTION_VARIABLE)
+/// Returns `options` with the retention and the format that the environment sets for a volume that
+/// this process creates.
+pub fn apply_new_volume_variables(options: Options) -> Result<Options> {
+    let read_variable = |name| std::env::var(name).ok().filter(|text| !text.is_empty());
+    let retention = read_variable(INITIAL_RETENTION_VARIABLE).map(|text| parse_retention(&text));
+    let new_volume_retention = retention.transpose().context(INITIAL_RETENTION_VARIABLE)?;
+    // Format 2 lets the writers and collectors of earlier releases use a new volume, and lacks the
+    // features of format 3. Set it only during a rolling update. See journal/format-3.md.
+    let new_volume_format =
+        match read_variable(NEW_VOLUME_FORMAT_VARIABLE).as_deref().map(str::trim) {
+            None | Some("3") => Format::V3,
+            Some("2") => Format::V2,
+            Some(text) => bail!("{NEW_VOLUME_FORMAT_VARIABLE} must be 2 or 3, and is {text:?}"),
+        };
+    Ok(Options { new_volume_retention, new_volume_format, ..options })
 }
 
 pub fn describe_process() -> String {

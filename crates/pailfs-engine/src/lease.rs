@@ -25,7 +25,7 @@ use pailfs_store::{Condition, ETag, RetryPolicy, SentWrites, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::format::{Envelope, LeaseRecord};
+use crate::format::{Envelope, Format, LeaseRecord};
 use crate::keys::{LEASE_PREFIX, RELEASE_PREFIX, is_random_key};
 pub(crate) use crate::lease_term::LeaseTerm;
 use crate::snapshot::VersionPins;
@@ -172,7 +172,7 @@ impl Lease {
             },
             host: self.volume.host.clone(),
             is_single_version: matches!(self.holder, LeaseHolder::NamedSnapshot),
-            supports_format_2: true,
+            supported_format: Format::V3,
             volume_id: self.volume.find_id(),
         };
         let renewed_etag = renewed_term.as_ref().and(last_etag.clone());
@@ -297,7 +297,7 @@ impl Volume {
             writer_epoch: None,
             host: self.host.clone(),
             is_single_version: true,
-            supports_format_2: true,
+            supported_format: Format::V3,
             volume_id: self.find_id(),
         };
         store.put(&format_lease_key(self.generate_random()), record.encode()).await?;

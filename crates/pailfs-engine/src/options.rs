@@ -77,9 +77,9 @@ impl Options {
     /// The largest `lease_duration`. It bounds how long an unreadable lease can block collection.
     pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
 
-    /// Returns the settings of a volume that is created in format 2, or upgraded to it.
-    pub(crate) fn create_settings(&self) -> Settings {
-        let defaults = Settings::new(Format::V2);
+    /// Returns the settings of a volume that is created in `format`, or upgraded to it from format 1.
+    pub(crate) fn create_settings(&self, format: Format) -> Settings {
+        let defaults = Settings::new(format);
         Settings { retention: self.new_volume_retention.unwrap_or(defaults.retention), ..defaults }
     }
 

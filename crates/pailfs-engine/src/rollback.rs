@@ -160,7 +160,7 @@ impl Volume {
         let store = self.get_persistent_store(Priority::Control);
         let outcome = match self.get_format() {
             Format::V1 => self.put_expired_lease(&store, known.version).await,
-            Format::V2 => self.put_time_mark(&store, known).await,
+            Format::V2 | Format::V3 => self.put_time_mark(&store, known).await,
         };
         self.record_outcome("history", &outcome);
     }

@@ -1,11 +1,11 @@
-//! Converting a volume from format 1 to format 2.
+//! Converting a volume from format 1 or 2 to format 3.
 //!
-//! Every object of format 1 is valid in a volume of format 2, so the conversion is one
+//! Every object of an earlier format is valid in a volume of format 3, so the conversion is one
 //! [change of the settings](crate::settings_change), and cannot be left half done.
 //!
 //! The check of the leases protects only availability. An older process that it misses cannot
-//! decode the new manifest, so it neither advances, commits, fences nor starts to collect. Its
-//! lease stays valid, and what a round that it has started deletes was garbage before the upgrade.
+//! decode the new manifest or lacks its required feature, so it neither commits, fences nor starts
+//! to collect. Its lease stays valid, and what a round that it has started deletes was garbage before the upgrade.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -16,16 +16,17 @@ use crate::format::{Format, Manifest, Settings};
 use crate::writer::FIRST_LEASE_TIMEOUT;
 use crate::{Epoch, Error, LeaseInfo, Result, Volume};
 
-/// Describes the holder of `lease`, unless it supports format 2 or its lease has expired.
+/// Describes the holder of `lease`, unless it can continue in format 3 or its lease has expired.
 fn describe_older_holder(
     lease: &LeaseInfo,
     store_time: SystemTime,
     epoch: Epoch,
 ) -> Option<String> {
     let summary = lease.summarize(store_time, epoch);
+    let required_format = if summary.is_writer { Format::V3 } else { Format::V2 };
     let holder = match &lease.record {
         _ if summary.expired => return None,
-        Ok(record) if record.supports_format_2 => return None,
+        Ok(record) if record.supported_format >= required_format => return None,
         Ok(record) if summary.is_writer => format!("the writer {:?}", record.host),
         Ok(record) => format!("the reader {:?}", record.host),
         Err(_) => "an unknown process, whose lease is damaged".to_owned(),
@@ -38,24 +39,26 @@ fn describe_older_holder(
 }
 
 impl Volume {
-    /// Converts the volume to format 2, and returns its settings, or `None` if it already had that
+    /// Converts the volume to format 3, and returns its settings, or `None` if it already had that
     /// format. Fences no one. Fails with [`Error::OlderProcesses`] while one of those holds a lease.
     pub async fn upgrade_format(self: &Arc<Self>) -> Result<Option<Settings>> {
         loop {
             let (checked, _) = self.read_manifest().await?;
-            if checked.get_format() == Format::V2 {
+            if checked.get_format() == Format::V3 {
                 return Ok(None);
             }
             self.check_lease_holders(checked.epoch).await?;
             // A writer that has opened since the check can be an older one.
             let convert = |manifest: &mut Manifest| {
-                if manifest.get_format() == Format::V1 && manifest.epoch == checked.epoch {
-                    manifest.settings = self.options.create_settings();
+                match manifest.get_format() {
+                    _ if manifest.epoch != checked.epoch => {}
+                    Format::V1 => manifest.settings = self.options.create_settings(Format::V3),
+                    Format::V2 | Format::V3 => manifest.settings.format = Format::V3,
                 }
                 Ok(())
             };
             let settings = self.change_settings(convert).await?.settings;
-            if settings.format == Format::V2 {
+            if settings.format == Format::V3 {
                 return Ok(Some(settings));
             }
         }

@@ -170,7 +170,7 @@ impl Namespace {
     pub fn encode(&self, format: Format) -> Bytes {
         match format {
             Format::V1 => encode_value(self).into(),
-            Format::V2 => NamespaceFields::new(self).encode(),
+            Format::V2 | Format::V3 => NamespaceFields::new(self).encode(),
         }
     }
 }

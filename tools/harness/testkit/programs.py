@@ -25,6 +25,11 @@ def get_first_format_2_binary() -> Path:
     return REPOSITORY_ROOT / ".tools/pailfs-b5c6ab1/pailfs"
 
 
+def get_last_format_2_binary() -> Path:
+    """Returns the last release without format 3, from `scripts/install-previous-release`."""
+    return REPOSITORY_ROOT / ".tools/pailfs-217cbbd/pailfs"
+
+
 def is_installed(program: str) -> bool:
     """Returns whether the tests can run `program`."""
     if program == "faketime":
@@ -33,6 +38,8 @@ def is_installed(program: str) -> bool:
         return (REPOSITORY_ROOT / "examples/node/node_modules/@duckdb/node-api").is_dir()
     if program == "previous-release":
         return get_previous_release_binary().exists() and get_first_format_2_binary().exists()
+    if program == "last-format-2-release":
+        return get_last_format_2_binary().exists()
     path = get_minio_binary() if program == "minio" else get_tool_path(program)
     return shutil.which(path) is not None
 

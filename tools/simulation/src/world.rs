@@ -63,8 +63,8 @@ impl Settings {
             new_volume_format: random.choose_value(&[
                 Format::V1,
                 Format::V2,
-                Format::V2,
-                Format::V2,
+                Format::V3,
+                Format::V3,
             ]),
             ..Options::default()
         };

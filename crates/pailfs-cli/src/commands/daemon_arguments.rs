@@ -10,7 +10,7 @@ use clap::Args;
 use pailfs_duration::parse_duration;
 use pailfs_engine::Options;
 
-use crate::connection::read_initial_retention;
+use crate::connection::apply_new_volume_variables;
 use crate::local_path::create_path_parser;
 use crate::logging::LogFormat;
 use crate::metrics::parse_address;
@@ -117,14 +117,13 @@ impl DaemonArguments {
             cache_size.as_u64() == 0 || cache_size >= MIN_CACHE_SIZE,
             "--cache-size is {cache_size}, and must be 0 or at least {MIN_CACHE_SIZE}"
         );
-        Ok(Options {
+        apply_new_volume_variables(Options {
             memory_limit: check_memory_limit(self.memory_limit)?,
             sync_timeout: self.sync_timeout,
             waits_for_space: !self.fail_when_full,
             lease_duration: self.lease_duration,
             has_reader_lease: !self.no_lease,
             maintenance_interval: self.maintenance_interval,
-            new_volume_retention: read_initial_retention()?,
             ..Options::default()
         })
     }

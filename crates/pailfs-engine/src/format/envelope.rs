@@ -18,8 +18,18 @@ pub enum Format {
     /// Positional fields, in the Postcard wire format.
     V1 = 1,
     /// Tagged fields, in the Protocol Buffers wire format. A decoder skips unknown tags.
-    #[default]
     V2 = 2,
+    /// The frames of format 2, in a volume that only a collector and a writer of this format may
+    /// change. A reader of format 2 can read it, unless it requires another feature.
+    #[default]
+    V3 = 3,
+}
+
+impl Format {
+    /// Returns the format that a frame's header names. No frame has version 3.
+    pub fn get_frame_format(self) -> Self {
+        self.min(Self::V2)
+    }
 }
 
 impl fmt::Display for Format {
@@ -63,7 +73,7 @@ pub trait Envelope: Sized {
     /// Returns the framed bytes.
     fn encode(&self) -> Bytes {
         let (format, payload) = self.encode_payload();
-        build_frame(Self::MAGIC, format, &payload).into()
+        build_frame(Self::MAGIC, format.get_frame_format(), &payload).into()
     }
 
     /// Verifies and parses `frame`, which comes from the object `key`.

@@ -135,7 +135,7 @@ impl Envelope for Manifest {
     fn encode_payload(&self) -> (Format, Vec<u8>) {
         let payload = match self.get_format() {
             Format::V1 => encode_value(self),
-            Format::V2 => encode_manifest(self),
+            Format::V2 | Format::V3 => encode_manifest(self),
         };
         (self.get_format(), payload)
     }
@@ -147,7 +147,7 @@ impl Envelope for Manifest {
                 manifest.complete_format_1();
                 manifest
             }
-            Format::V2 => decode_manifest(key, payload)?,
+            Format::V2 | Format::V3 => decode_manifest(key, payload)?,
         };
         manifest.check_consistency(key)?;
         Ok(manifest)

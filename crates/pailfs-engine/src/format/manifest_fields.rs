@@ -1,4 +1,4 @@
-//! The manifest's encoding in format 2.
+//! The manifest's encoding in formats 2 and 3.
 //!
 //! A tag is never reused, and never changes its type. A writer drops the fields that it does not
 //! know, so a new field that must persist also needs a name in [`Features::writer`].
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use prost::Message;
 
 use super::envelope::count_nanoseconds;
+use super::settings::FORMAT_3_FEATURE;
 use super::{
     FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge, Settings, Usage, VolumeId,
     WriterId, WriterRecord, decode_fields, decode_value, encode_value,
@@ -94,9 +95,11 @@ impl From<&Settings> for SettingsFields {
             min_age_nanoseconds: count_nanoseconds(previous.min_age),
             last_version: previous.last_version.0,
         };
+        let mut features = settings.features.clone();
+        features.collector.extend((settings.format == Format::V3).then(|| FORMAT_3_FEATURE.into()));
         Self {
             revision: settings.revision,
-            features: settings.features.clone(),
+            features,
             retention_nanoseconds: count_nanoseconds(settings.retention),
             min_age_nanoseconds: count_nanoseconds(settings.min_age),
             previous_min_ages: settings.previous_min_ages.iter().map(convert_previous).collect(),
@@ -110,10 +113,13 @@ impl From<SettingsFields> for Settings {
             min_age: Duration::from_nanos(previous.min_age_nanoseconds),
             last_version: Version(previous.last_version),
         };
+        let mut features = fields.features;
+        let is_format_3 = features.collector.iter().any(|name| name == FORMAT_3_FEATURE);
+        features.collector.retain(|name| name != FORMAT_3_FEATURE);
         Self {
             revision: fields.revision,
-            format: Format::V2,
-            features: fields.features,
+            format: if is_format_3 { Format::V3 } else { Format::V2 },
+            features,
             retention: Duration::from_nanos(fields.retention_nanoseconds),
             min_age: Duration::from_nanos(fields.min_age_nanoseconds),
             previous_min_ages: fields.previous_min_ages.iter().map(convert_previous).collect(),

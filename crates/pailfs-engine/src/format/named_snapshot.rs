@@ -46,7 +46,7 @@ impl Envelope for NamedSnapshotRecord {
     fn encode_payload(&self) -> (Format, Vec<u8>) {
         let payload = match self.format {
             Format::V1 => encode_value(&(self.nonce, &self.state)),
-            Format::V2 => prost::Message::encode_to_vec(&NamedSnapshotFields {
+            Format::V2 | Format::V3 => prost::Message::encode_to_vec(&NamedSnapshotFields {
                 nonce: u64::from_le_bytes(self.nonce),
                 manifest: match &self.state {
                     Pending(manifest) | Confirmed(manifest) => Some(manifest.encode()),

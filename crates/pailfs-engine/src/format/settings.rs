@@ -8,8 +8,10 @@ use crate::{Error, Result, Version};
 const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 /// Marks the manifest of a deleted volume, which a release without tombstones thus refuses.
 const TOMBSTONE_FEATURE: &str = "deleted-volume";
+/// The stored form of [`Format::V3`], in [`Features::collector`]. Decoding removes it from the list.
+pub(super) const FORMAT_3_FEATURE: &str = "format-3";
 /// The features that this release implements beyond format 2.
-const KNOWN_FEATURES: [&str; 1] = [TOMBSTONE_FEATURE];
+const KNOWN_FEATURES: &[&str] = &[TOMBSTONE_FEATURE];
 
 /// A volume's settings. Format 1 stores none, and has those of [`Settings::new`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -108,6 +110,7 @@ impl Manifest {
     pub(crate) fn create_tombstone(&self, writer_id: WriterId) -> Self {
         let Self { volume_id, version, epoch, .. } = self.create_takeover(writer_id, "");
         let mut tombstone = Self { volume_id, version, epoch, writer_id, ..Self::default() };
+        tombstone.settings.format = Format::V2;
         tombstone.settings.features.reader.push(TOMBSTONE_FEATURE.into());
         tombstone
     }
@@ -122,14 +125,19 @@ impl Manifest {
         self.settings.features.check_role(role)
     }
 
+    /// Fails if the volume's format is older than `required`, the first that supports `operation`.
+    pub fn require_format(&self, required: Format, operation: &str) -> Result<()> {
+        match self.get_format() {
+            found if found < required => Err(Error::InvalidArgument(format!(
+                "{operation} requires format {required}, and the volume has format {found}; run `pailfs upgrade URL`"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the volume has format 1, which does not support `operation`.
     pub fn require_format_2(&self, operation: &str) -> Result<()> {
-        match self.get_format() {
-            Format::V1 => Err(Error::InvalidArgument(format!(
-                "{operation} requires format 2, and the volume has format 1; run `pailfs upgrade URL`"
-            ))),
-            Format::V2 => Ok(()),
-        }
+        self.require_format(Format::V2, operation)
     }
 
     /// Adopts `newest` if it has a higher revision, and returns whether it has. Readers can have

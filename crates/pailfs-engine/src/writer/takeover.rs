@@ -169,7 +169,7 @@ fn create_empty_manifest(volume: &Volume) -> Manifest {
     let mut manifest = Manifest {
         volume_id: VolumeId(volume.generate_random()),
         hash_seed: options.new_volume_hash_seed.unwrap_or(HashSeed(volume.generate_random())),
-        settings: options.create_settings(),
+        settings: options.create_settings(options.new_volume_format),
         ..Manifest::default()
     };
     if options.new_volume_format == Format::V1 {

@@ -22,10 +22,18 @@ fn unknown_field_is_ignored_in_format_2() {
 
 #[test]
 fn manifest_keeps_every_field_in_each_format() {
-    for format in [Format::V1, Format::V2] {
+    for format in [Format::V1, Format::V2, Format::V3] {
         let manifest = build_manifest(format);
         let decoded = Manifest::decode("key", &manifest.encode()).expect("the manifest is valid");
         assert_eq!(format!("{decoded:?}"), format!("{manifest:?}"));
+    }
+}
+
+#[test]
+fn lease_of_a_writer_names_the_supported_format() {
+    for format in [Format::V1, Format::V2] {
+        let lease = LeaseRecord { supported_format: Format::V3, ..build_lease(format) };
+        assert_eq!(LeaseRecord::decode("key", &lease.encode()).ok(), Some(lease));
     }
 }
 

@@ -90,7 +90,7 @@ pub fn build_lease(format: Format) -> LeaseRecord {
         writer_epoch: Some(Epoch(1)),
         host: "host".into(),
         is_single_version: true,
-        supports_format_2: true,
+        supported_format: Format::V2,
         volume_id: (format == Format::V2).then_some(VolumeId(5)),
     }
 }
@@ -102,7 +102,7 @@ fn list_format_samples(format: Format) -> Vec<Sample> {
     let metadata = build_namespace().encode(format);
     let namespace = match format {
         Format::V1 => &metadata[..],
-        Format::V2 => &metadata[12..metadata.len() - 16],
+        Format::V2 | Format::V3 => &metadata[12..metadata.len() - 16],
     };
     vec![
         ("manifest", checks::check_manifest, build_manifest(format).encode_payload().1),

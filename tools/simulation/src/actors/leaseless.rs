@@ -35,7 +35,7 @@ pub(crate) async fn change_settings(node: &Node) {
     let min_ages = [Duration::ZERO, SHORT_MIN_AGE, SHORT_MIN_AGE, LONG_MIN_AGE];
     let change = async {
         node.volume.upgrade_format().await?;
-        assert_eq!(world.checker.lock().head.manifest.get_format(), Format::V2);
+        assert_eq!(world.checker.lock().head.manifest.get_format(), Format::V3);
         set_min_age(&node.volume, world.get_random().choose_value(&min_ages)).await
     };
     if let Err(error) = change.await {

@@ -24,11 +24,11 @@ impl Checker {
         }
         head.settings = Settings { revision: old.revision + 1, ..new.clone() };
         assert!(
-            new.format == Format::V2 && head.encode() == manifest.encode(),
+            new.format >= old.format.max(Format::V2) && head.encode() == manifest.encode(),
             "fencing: version {} was replaced with more than new settings",
             manifest.version
         );
-        self.count_event(if old.format == Format::V1 {
+        self.count_event(if old.format < new.format {
             "upgrade"
         } else {
             "change of the settings"
@@ -48,7 +48,7 @@ impl Checker {
         let is_checked = prefixes.iter().any(|prefix| key.starts_with(prefix))
             && !key.starts_with(RELEASE_PREFIX);
         assert!(
-            self.head.manifest.get_format() == Format::V2 || is_format_1 || !is_checked,
+            self.head.manifest.get_format() >= Format::V2 || is_format_1 || !is_checked,
             "wrong format: {key} was written to a volume of format 1"
         );
     }
