@@ -91,7 +91,7 @@ enum Command {
     Restore(restore::Arguments),
     /// Rebuild the damaged objects that can be derived or have a copy, and name the others
     Repair(repair::Arguments),
-    /// Convert a volume to the newest storage format, which older releases cannot open
+    /// Convert a volume to the newest storage format, which older releases cannot change
     Upgrade(upgrade::Arguments),
     /// Print the path of the DuckDB extension, for LOAD or INSTALL
     ExtensionPath,
