@@ -33,8 +33,12 @@ COUNT_ZEROS = "SELECT count(*) FROM db.items WHERE value = 0 AND id > 0"
 SLOW_CHECKPOINT = "SET debug_checkpoint_sleep_ms = 1000"
 
 
+def count_wal_bytes(status):
+    return sum(size for name, size in status["files"].items() if ".wal" in name)
+
+
 def has_wal(url):
-    return any(size > 0 for name, size in get_volume_status(url)["files"].items() if ".wal" in name)
+    return count_wal_bytes(get_volume_status(url)) > 0
 
 
 @pytest.mark.parametrize("fault", [None, "takeover", "daemon_kill"])
@@ -85,6 +89,40 @@ def test_commit_and_queries_return_while_the_store_holds_the_checkpoint(store, u
         assert wait([checkpoint], 0.5).not_done
     checkpoint.result()
     writer.close()
+    assert not has_wal(url)
+
+
+@pytest.mark.parametrize("fault", [None, "takeover", "daemon_kill"])
+def test_commit_is_applied_during_the_upload_of_a_checkpoint_and_saved_after_it(
+    store, url, attach, fault
+):
+    attach("creator", writer=True).execute(SCHEMA).close()
+    writer = attach("writer", writer=True)
+    monitor = writer.cursor().execute("USE memory")
+    daemon_pid = get_status(monitor)["daemon"]["pid"]
+    # Its 1.6 MB exceed the client's append buffer, so the daemon has a part before the sync.
+    insert = "INSERT INTO items SELECT -1 - range, 0 FROM range(100_000)"
+    count_rows = "SELECT count(*) FROM db.items"
+    uploads = {"client": "writer", "method": "PUT", "key_contains": "logs/"}
+    with ThreadPoolExecutor() as pool, store.add_rule("pause", **uploads):
+        pool.submit(writer.execute, UPDATE).result(60)
+        commit = pool.submit(writer.execute, insert)
+        wait_until(lambda: count_wal_bytes(get_status(monitor)["daemon"]) > 1_000_000)
+        assert fetch_row(attach("early_reader"), count_rows) == (ROW_COUNT,)
+        assert not commit.done()
+        if fault == "daemon_kill":
+            kill_process(daemon_pid)
+        if fault:
+            attach("successor", writer=True)
+    assert (commit.exception() is None) == (fault is None)
+    reader = attach("reader")
+    assert fetch_row(reader, count_rows) == (ROW_COUNT + (0 if fault else 100_000),)
+    assert fetch_row(reader, COUNT_ZEROS) == (3,)
+    run_successfully("verify", url)
+
+
+def test_version_of_a_checkpoint_has_no_wal(url, attach):
+    attach("writer", writer=True).execute(f"{SCHEMA}; CHECKPOINT; {DELETE}; CHECKPOINT")
     assert not has_wal(url)
 
 

@@ -6,8 +6,10 @@
 //! Invariants:
 //!
 //! - No commit point is flushed or closed before that call. So nothing else can publish it, and a
-//!   writer that fails earlier has certainly not saved it.
-//! - The version of a header has the WAL that precedes it, with its marker. That WAL is removed next.
+//!   writer that fails earlier has certainly not saved it. The header of a checkpoint without unsaved
+//!   commits needs no outcome, and is left to [`DeferredSyncs::flush_checkpoint`].
+//! - The WAL that precedes a header is removed after the header's flush. So each version has either
+//!   that WAL or the header, and the next WAL is in no version without the header.
 //! - No version has a block that was overwritten after a header, without that header.
 
 use std::sync::Arc;
@@ -42,6 +44,10 @@ struct State {
 
 /// While it exists, the syncs of commit points are deferred.
 pub struct SyncDeferral(Arc<DeferredSyncs>);
+
+/// A checkpoint that the next version will have.
+#[must_use = "only an idle publish would save it"]
+pub struct FlushedCheckpoint(Option<Arc<dyn File>>);
 
 struct DeferringFile {
     files: Arc<DeferredSyncs>,
@@ -86,6 +92,24 @@ impl DeferredSyncs {
             self.remove_obsolete_wal(&mut state).unwrap_or(());
         }
         Outcome::from_sync(result)
+    }
+
+    /// Replaces [`Self::save_changes`] for a checkpoint without unsaved commits. Afterwards the next
+    /// commits can be written. An error has ended the writer.
+    pub fn flush_checkpoint(&self) -> Result<FlushedCheckpoint> {
+        let database = self.state.lock().unsynced_file.take();
+        let result = database.as_ref().map_or(Ok(()), |file| file.flush());
+        result.map_err(|error| self.failure.record_failure(error))?;
+        let mut state = self.state.lock();
+        state.has_unsynced_header = false;
+        self.remove_obsolete_wal(&mut state).map(|()| FlushedCheckpoint(database))
+    }
+
+    /// Publishes `checkpoint`, or ends the writer. No header may be written meanwhile.
+    pub fn sync_checkpoint(&self, checkpoint: FlushedCheckpoint) {
+        if let Some(Err(error)) = checkpoint.0.as_ref().map(|file| file.sync()) {
+            self.failure.record_failure(error);
+        }
     }
 
     /// DuckDB would append to a WAL that is left, behind its marker.

@@ -112,12 +112,33 @@ impl CommitGate {
                 SyncStep::Sync => {
                     let outcome = MutexGuard::unlocked(&mut state, || self.files.save_changes());
                     state.machine.record_outcome(outcome, Instant::now());
-                    self.wake_next_threads(&state);
-                    self.starts_unblocked.notify_all();
-                    self.group_ended.notify_all();
+                    self.announce_sync(&state);
+                }
+                SyncStep::SyncCheckpoint => {
+                    self.save_checkpoint(&mut state);
+                    self.announce_sync(&state);
                 }
             }
         }
+    }
+
+    /// Row commits are applied during the checkpoint's upload.
+    fn save_checkpoint(&self, state: &mut MutexGuard<State>) {
+        match MutexGuard::unlocked(state, || self.files.flush_checkpoint()) {
+            Ok(checkpoint) => {
+                state.machine.begin_checkpoint_sync(Instant::now());
+                self.wake_next_threads(state);
+                MutexGuard::unlocked(state, || self.files.sync_checkpoint(checkpoint));
+                state.machine.finish_checkpoint_sync();
+            }
+            Err(error) => state.machine.record_outcome(Outcome::NotSaved(error), Instant::now()),
+        }
+    }
+
+    fn announce_sync(&self, state: &State) {
+        self.wake_next_threads(state);
+        self.starts_unblocked.notify_all();
+        self.group_ended.notify_all();
     }
 
     /// Wakes the next holder of the permit, and the sync thread, if either can continue earlier.
@@ -324,14 +345,12 @@ impl CommitGate {
         self.state.lock().machine.get_group_id()
     }
 
-    /// Waits until the commits that have joined a group are saved.
+    /// Waits until the commits that have joined a group, and the last checkpoint, are saved.
     pub fn wait_for_unsaved_group(&self) -> Result<()> {
         self.check_failure()?;
         let mut state = self.state.lock();
-        let group_id = state.machine.get_group_id();
-        let poll = |machine: &mut Machine| {
-            (machine.get_group_id() > group_id || !machine.has_pending_group()).then_some(())
-        };
+        let sync_count = state.machine.count_required_syncs();
+        let poll = |machine: &mut Machine| machine.has_finished_syncs(sync_count).then_some(());
         self.wait_until(&mut state, &self.group_ended, self.check_interrupt, poll)?;
         drop(state);
         self.check_failure()

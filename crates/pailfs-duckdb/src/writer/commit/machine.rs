@@ -1,7 +1,8 @@
 //! The state of the commit path, and its transitions. No method waits or reads a clock.
 //!
 //! A commit gets the *commit permit*, is applied in memory, joins the unsaved group, and releases
-//! the permit. The group is then *open*, *closing* and *syncing*, in that order.
+//! the permit. The group is then *open*, *closing* and *syncing*, in that order. A checkpoint of
+//! saved commits has no member, so the next group opens during its sync.
 //!
 //! Invariants:
 //!
@@ -9,7 +10,7 @@
 //!   and row commits during an index build.
 //! - An index build begins under the exclusive permit. Until its end, only row commits get the permit.
 //! - Only an open group accepts commits, and its sync starts only while no one has the permit.
-//! - An exclusive holder finds every earlier commit saved, or the writer failed.
+//! - An exclusive holder finds every earlier commit and checkpoint saved, or the writer failed.
 //! - No transaction starts while a group is in memory without a snapshot that precedes it.
 
 use std::collections::BTreeMap;
@@ -89,6 +90,8 @@ pub(super) enum SyncStep {
     Wait,
     WaitUntil(Instant),
     Sync,
+    /// The group is a [`GroupKind::Checkpoint`].
+    SyncCheckpoint,
 }
 
 #[derive(Default)]
@@ -119,6 +122,9 @@ pub(super) struct Machine {
     /// Its outcome, once that is not `Saved`.
     failure: Option<Outcome>,
     delay: GroupDelay,
+    /// Whether the sync of a checkpoint that precedes it is running.
+    is_syncing_checkpoint: bool,
+    finished_sync_count: u64,
 
     /// The WAL's limit, and when a commit has first reached it since the last checkpoint.
     reached_limit: Option<(u64, Instant)>,
@@ -215,7 +221,7 @@ impl Machine {
             _ if self.holder.is_some() || self.is_blocked_by_build(access) => false,
             _ if self.failure.is_some() => true,
             Access::Rows => self.phase == Phase::Open,
-            Access::Exclusive => self.group_kind.is_none() && self.live_member_count == 0,
+            Access::Exclusive => self.count_pending_syncs() == 0 && self.live_member_count == 0,
             Access::Rollback => true,
         }
     }
@@ -345,6 +351,20 @@ impl Machine {
         self.group_kind.is_some() && self.failure.is_none()
     }
 
+    fn count_pending_syncs(&self) -> u64 {
+        u64::from(self.is_syncing_checkpoint) + u64::from(self.group_kind.is_some())
+    }
+
+    /// Returns the number of syncs after which everything that has been applied is saved.
+    pub fn count_required_syncs(&self) -> u64 {
+        self.finished_sync_count + self.count_pending_syncs()
+    }
+
+    /// Whether `sync_count` syncs have ended, or no further one will.
+    pub fn has_finished_syncs(&self, sync_count: u64) -> bool {
+        self.finished_sync_count >= sync_count || self.failure.is_some()
+    }
+
     pub fn find_outcome(&self, group_id: u64) -> Option<Outcome> {
         if group_id < self.group_id { Some(Outcome::Saved) } else { self.failure.clone() }
     }
@@ -352,7 +372,7 @@ impl Machine {
     /// Returns the result of [`Self::poll_sync`], and changes nothing.
     pub fn get_sync_step(&self, now: Instant) -> SyncStep {
         match self.phase {
-            _ if !self.has_pending_group() => SyncStep::Wait,
+            _ if !self.has_pending_group() || self.is_syncing_checkpoint => SyncStep::Wait,
             Phase::Open => match self.find_closing_time().filter(|deadline| *deadline > now) {
                 Some(deadline) => SyncStep::WaitUntil(deadline),
                 None => SyncStep::Sync,
@@ -375,16 +395,31 @@ impl Machine {
     }
 
     /// Closes the group if it is due. After [`SyncStep::Sync`], the caller must sync it, and call
-    /// [`Self::record_outcome`].
+    /// [`Self::record_outcome`]. After [`SyncStep::SyncCheckpoint`], it can call
+    /// [`Self::begin_checkpoint_sync`] instead.
     pub fn poll_sync(&mut self, now: Instant) -> SyncStep {
         if self.get_sync_step(now) == SyncStep::Sync {
             self.phase = Phase::Closing;
         }
         let step = self.get_sync_step(now);
-        if step == SyncStep::Sync {
-            self.phase = Phase::Syncing(now);
+        if step != SyncStep::Sync {
+            return step;
         }
-        step
+        self.phase = Phase::Syncing(now);
+        if self.group_kind == Some(GroupKind::Checkpoint) { SyncStep::SyncCheckpoint } else { step }
+    }
+
+    /// Opens the next group, which is synced only after [`Self::finish_checkpoint_sync`].
+    pub fn begin_checkpoint_sync(&mut self, now: Instant) {
+        debug_assert!(self.group_kind == Some(GroupKind::Checkpoint) && self.member_count == 0);
+        (self.group_kind, self.phase, self.is_syncing_checkpoint) = (None, Phase::Open, true);
+        self.delay.record_sync(0, None, now);
+    }
+
+    /// If that sync has failed, so has the writer, and the next group will not be saved.
+    pub fn finish_checkpoint_sync(&mut self) {
+        self.is_syncing_checkpoint = false;
+        self.finished_sync_count += 1;
     }
 
     /// Unless `outcome` is `Saved`, the writer must have failed.
@@ -405,5 +440,6 @@ impl Machine {
         }
         self.delay.record_sync(member_count, sync_duration, now);
         self.group_id += 1;
+        self.finished_sync_count += 1;
     }
 }

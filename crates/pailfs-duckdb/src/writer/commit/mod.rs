@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //!
-//! - At most one group is unsaved. Nothing is applied during its sync, so it is exactly one version.
+//! - At most one group of commits is unsaved. Nothing is applied during its sync, so it is exactly one
+//!   version. That sync follows the sync of an earlier checkpoint.
 //! - No transaction starts with a snapshot that has an unsaved commit.
 //! - Each member gets the outcome of its group. The first group that is not saved is the last.
 //! - An interrupt of a member fails no other connection.

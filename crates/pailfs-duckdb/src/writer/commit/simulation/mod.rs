@@ -18,6 +18,7 @@ use self::store::{
     BULK_ENTRY, HEADER_OFFSET, MARKER_ENTRY, ROWS_ENTRY, SyncFault, get_bulk_offset,
     get_checkpoint_offset,
 };
+use super::deferred_syncs::FlushedCheckpoint;
 use super::machine::{Machine, Membership, Pause, StartRequest, SyncStep};
 use super::{Access, DeferredSyncs, FailureState, GroupKind, Outcome};
 use crate::file_names::WAL_SUFFIX;
@@ -55,6 +56,9 @@ enum SyncThread {
     Waiting,
     Sending,
     Receiving(Outcome),
+    FlushingCheckpoint,
+    SendingCheckpoint(FlushedCheckpoint),
+    ReceivingCheckpoint,
 }
 
 struct Simulation {
@@ -76,6 +80,8 @@ struct Simulation {
     /// For each client, the commits that its next snapshot must have: it has left their group.
     awaited_counts: Vec<usize>,
     shared_commit_count: usize,
+    /// The commits that were applied before the sync of the preceding checkpoint was sent.
+    overlapping_commit_count: usize,
 }
 
 impl Simulation {
@@ -98,6 +104,7 @@ impl Simulation {
             outcomes: BTreeMap::new(),
             acknowledged_count: 0,
             shared_commit_count: 0,
+            overlapping_commit_count: 0,
         }
     }
 
@@ -136,10 +143,31 @@ impl Simulation {
 
     fn step_sync_thread(&mut self) {
         self.sync_thread = match std::mem::replace(&mut self.sync_thread, SyncThread::Waiting) {
-            SyncThread::Waiting if self.machine.poll_sync(self.now) == SyncStep::Sync => {
-                SyncThread::Sending
+            SyncThread::Waiting => match self.machine.poll_sync(self.now) {
+                SyncStep::Sync => SyncThread::Sending,
+                SyncStep::SyncCheckpoint => SyncThread::FlushingCheckpoint,
+                SyncStep::Wait | SyncStep::WaitUntil(_) => SyncThread::Waiting,
+            },
+            SyncThread::FlushingCheckpoint => match self.files.flush_checkpoint() {
+                Ok(checkpoint) => {
+                    self.machine.begin_checkpoint_sync(self.now);
+                    SyncThread::SendingCheckpoint(checkpoint)
+                }
+                Err(error) => SyncThread::Receiving(Outcome::NotSaved(error)),
+            },
+            step @ (SyncThread::SendingCheckpoint(_) | SyncThread::ReceivingCheckpoint)
+                if self.random.random_ratio(3, 4) =>
+            {
+                step
             }
-            SyncThread::Waiting => SyncThread::Waiting,
+            SyncThread::SendingCheckpoint(checkpoint) => {
+                self.files.sync_checkpoint(checkpoint);
+                SyncThread::ReceivingCheckpoint
+            }
+            SyncThread::ReceivingCheckpoint => {
+                self.machine.finish_checkpoint_sync();
+                SyncThread::Waiting
+            }
             SyncThread::Sending => SyncThread::Receiving(self.files.save_changes()),
             SyncThread::Receiving(outcome) if self.random.random_ratio(2, 3) => {
                 SyncThread::Receiving(outcome)
@@ -188,6 +216,8 @@ impl Simulation {
 
     fn apply_work(&mut self, ticket: u64, work: Work, kind: GroupKind) -> Client {
         let commit = (work != Work::AutomaticCheckpoint).then_some(self.applied_count);
+        self.overlapping_commit_count +=
+            usize::from(matches!(self.sync_thread, SyncThread::SendingCheckpoint(_)));
         if let Err(error) = self.write_changes(work) {
             self.outcomes.extend(commit.map(|commit| (commit, Outcome::NotSaved(error))));
             return Client::Applied(ticket, kind, None);
@@ -339,7 +369,10 @@ impl Simulation {
         let mut clients: Vec<_> = self.awaited_counts.iter().map(|_| Client::Idle).collect();
         for step in 0.. {
             let is_idle = clients.iter().all(|client| matches!(client, Client::Idle));
-            if step >= STEP_COUNT && is_idle && !self.machine.has_pending_group() {
+            if step >= STEP_COUNT
+                && is_idle
+                && self.machine.has_finished_syncs(self.machine.count_required_syncs())
+            {
                 break;
             }
             assert!(step < STEP_COUNT + MAX_DRAIN_STEP_COUNT, "the clients are deadlocked");
@@ -368,12 +401,14 @@ impl Simulation {
 
 #[test]
 fn every_commit_gets_its_true_outcome_and_no_snapshot_has_an_unsaved_one() {
-    let (mut outcome_counts, mut shared_commit_count) = ([0; 3], 0);
+    let (mut outcome_counts, mut shared_commit_count, mut overlapping_commit_count) =
+        ([0; 3], 0, 0);
     for seed in 0..SEED_COUNT {
         let mut simulation = Simulation::new(seed);
         let result = catch_unwind(AssertUnwindSafe(|| simulation.run_steps()));
         assert!(result.is_ok(), "seed {seed} has failed");
         shared_commit_count += simulation.shared_commit_count;
+        overlapping_commit_count += simulation.overlapping_commit_count;
         for outcome in simulation.outcomes.values() {
             outcome_counts[match outcome {
                 Outcome::Saved => 0,
@@ -386,4 +421,8 @@ fn every_commit_gets_its_true_outcome_and_no_snapshot_has_an_unsaved_one() {
         "saved, not saved, unknown: {outcome_counts:?}; joined a group: {shared_commit_count}"
     );
     assert!(outcome_counts.iter().all(|count| *count > 100) && shared_commit_count > 1000);
+    assert!(
+        overlapping_commit_count > 500,
+        "{overlapping_commit_count} commits overlap a checkpoint"
+    );
 }
