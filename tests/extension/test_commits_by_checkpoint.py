@@ -143,6 +143,31 @@ def test_waiting_commits_share_one_checkpoint(writer, attach, executor):
     assert fetch_row(attach("reader"), "SELECT get_0(), get_1(), get_2(), get_3()") == (0, 1, 2, 3)
 
 
+def test_large_commits_that_wait_for_a_sync_share_one_checkpoint(store, writer, attach, executor):
+    """An append blocks no checkpoint, so the first of them does not wait for the others."""
+    writer.execute("SET checkpoint_threshold = '100KB'")
+    cursors, row_counts = [open_cursor(writer) for _ in range(4)], [10]
+
+    def has_shared_checkpoint():
+        [version] = fetch_row(writer.execute(SETTLE), "SELECT pailfs_version('db')")
+        for cursor in cursors:
+            run_statement(cursor, "BEGIN; INSERT INTO items SELECT range, 1 FROM range(50_000)")
+        with store.add_rule(
+            "pause", client="writer", method="PUT", key_contains="manifest"
+        ) as rule:
+            commits = [executor.submit(run_statement, writer, SETTLE)]
+            rule.wait_until_triggered()
+            commits += [executor.submit(run_statement, cursor, "COMMIT") for cursor in cursors]
+            # No status shows that wait. A commit that arrives later causes another attempt.
+            wait(commits, 0.5)
+        assert [commit.exception() for commit in commits] == [None] * 5
+        row_counts.append(200_002)
+        return fetch_row(writer, "SELECT pailfs_version('db')") == (version + 2,)
+
+    wait_until(has_shared_checkpoint)
+    assert fetch_row(attach("reader"), "SELECT count(*) FROM items") == (sum(row_counts),)
+
+
 def test_migration_runs_beside_upserts(store, writer, attach, executor):
     store.set_network(latency_ms=(10, 30))
     is_done = threading.Event()

@@ -100,12 +100,13 @@ std::optional<ErrorData> SharedCheckpoints::CommitAsMember(Member &member, Check
 		if (auto alter_wait = TakeAlterWait(member.context)) {
 			wait.start_pause();
 		}
+		QueueMember(member);
 		has_result = WaitForCheckpoint(member.context, wait, member).has_value();
 	} catch (std::exception &) {
 		failure = std::current_exception();
 	}
 	wait.end_pause();
-	if (member.has_joined && !has_result) {
+	if (!DequeueMember(member) && member.has_joined && !has_result) {
 		// Another thread can be committing this transaction. Its result then replaces the failure.
 		auto leader_permit = gate.lead_checkpoint(true);
 		lock_guard<mutex> guard(members_lock);
@@ -116,6 +117,29 @@ std::optional<ErrorData> SharedCheckpoints::CommitAsMember(Member &member, Check
 		std::rethrow_exception(failure);
 	}
 	return member.membership ? WaitForOutcome(**member.membership) : member.result;
+}
+
+void SharedCheckpoints::QueueMember(Member &member) {
+	lock_guard<mutex> guard(queue_lock);
+	queued_members.push_back(&member);
+}
+
+bool SharedCheckpoints::DequeueMember(Member &member) {
+	lock_guard<mutex> guard(queue_lock);
+	auto entry = std::find(queued_members.begin(), queued_members.end(), &member);
+	if (entry == queued_members.end()) {
+		return false;
+	}
+	queued_members.erase(entry);
+	return true;
+}
+
+void SharedCheckpoints::AdmitQueuedMembers() {
+	lock_guard<mutex> guard(queue_lock);
+	group.members.insert(group.members.end(), queued_members.begin(), queued_members.end());
+	for (auto member : std::exchange(queued_members, {})) {
+		member->has_joined = true;
+	}
 }
 
 rust::Box<CheckpointWait> SharedCheckpoints::WaitBeforeAlter(DuckTransaction &transaction, bool is_destructive) {
@@ -244,8 +268,9 @@ std::optional<ErrorData> SharedCheckpoints::WaitForCheckpoint(ClientContext &con
 			if (member && member->result) {
 				return member->result;
 			}
-			if (member && !std::exchange(member->has_joined, true)) {
+			if (member && DequeueMember(*member)) {
 				group.members.push_back(member.get());
+				member->has_joined = true;
 			}
 			attempt = TryCheckpoint(context, wait, claim);
 		}
@@ -273,6 +298,8 @@ SharedCheckpoints::Attempt SharedCheckpoints::TryCheckpoint(ClientContext &conte
 	}
 	auto start_permit = CallRust([&] { return gate.block_starts(); });
 	auto exclusion = std::make_shared<Exclusion>(Exclusion {std::move(*commit_permit), std::move(start_permit), claim});
+	// Each commit that has arrived during those waits would otherwise need a checkpoint of its own.
+	AdmitQueuedMembers();
 	// Only now can no transaction start or commit.
 	attempt.blockers = group.FindBlockers();
 	if (!attempt.blockers.empty()) {

@@ -83,6 +83,11 @@ private:
 	idx_t GetDueBytes() const;
 	uint32_t CountThresholds(idx_t added_wal_bytes) const;
 	std::optional<ErrorData> CommitAsMember(Member &member, CheckpointWait &wait);
+	void QueueMember(Member &member);
+	// Returns false if `member` is not queued, for example because a leader has admitted it.
+	bool DequeueMember(Member &member);
+	// Moves the queued members into `group`. Requires the leader's permit.
+	void AdmitQueuedMembers();
 	void CancelBlockers(CheckpointWait &wait, const rust::Vec<Blocker> &blockers);
 	// Updates the status, and logs the start of a postponement.
 	void ReportWalSize();
@@ -114,6 +119,9 @@ private:
 	atomic<idx_t> checkpointed_index_memory {0};
 	// Taken under the leader's permit, whose order ThreadSanitizer does not see.
 	mutex members_lock;
+	// The waiting commits that are not in `group` yet. They can leave without the leader's permit.
+	vector<Member *> queued_members;
+	mutex queue_lock;
 	// Held while TryWriteCheckpoint has DuckDB's checkpoint lock.
 	std::timed_mutex checkpoint_lock;
 
