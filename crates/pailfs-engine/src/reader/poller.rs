@@ -1,5 +1,6 @@
 //! Polls the manifest, renews the lease and advances the head. The parent module has the invariants.
 
+use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,9 @@ use crate::{Error, Result, Snapshot, Volume};
 const INTERVALS_UNTIL_IDLE: u32 = 30;
 /// An idle reader polls once in this many intervals.
 const INTERVALS_PER_IDLE_POLL: u32 = 10;
+/// A volume that has advanced by this many versions in one interval is polled twice in the next.
+/// See journal/background-checkpoints.md.
+const BUSY_VERSION_COUNT: u64 = 2;
 /// Polls overlap, so that one that hangs does not delay the next. Throttled ones retry by
 /// themselves, so only this many of them run.
 const MAX_THROTTLED_POLLS: usize = 3;
@@ -82,8 +86,18 @@ impl Poller {
 
     pub async fn poll_periodically(self: Arc<Self>) {
         let interval = self.volume.options.poll_interval;
+        let get_version = || self.head.borrow().snapshot.get_manifest().sync_version.0;
+        let mut known_version = get_version();
         for tick in 1_u64.. {
-            sleep(interval).await;
+            let (interval_end, version) = (sleep(interval), get_version());
+            let new_version_count = version.saturating_sub(replace(&mut known_version, version));
+            if new_version_count >= BUSY_VERSION_COUNT && !self.is_idle() {
+                sleep(interval / 2).await;
+                if !self.volume.store.is_throttling() && !self.volume.is_dormant() {
+                    self.start_poll(interval * 3 / 2);
+                }
+            }
+            interval_end.await;
             while self.volume.is_dormant() {
                 self.lease.release_if_dormant().await;
                 let check_interval = self.volume.options.get_lease_renewal_interval();
