@@ -25,6 +25,7 @@ class MockPeer:
         self.fingerprint = hashlib.sha256(certificate).hexdigest()
         self.chunk_paths = []
         self.probe_count = 0
+        self.volume_tags = set()
         self.noticed_versions = []
         self.server = ThreadingHTTPServer(("127.0.0.1", 0), self._define_handler(send_chunk))
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -45,6 +46,7 @@ class MockPeer:
                     super().handle()
 
             def do_GET(self):
+                peer.volume_tags.add(self.headers["pailfs-volume"])
                 if self.path.startswith(CHUNK_PATH_PREFIX):
                     peer.chunk_paths.append(self.path)
                     send_chunk(self)

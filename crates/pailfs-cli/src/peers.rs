@@ -5,20 +5,21 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use pailfs_engine::{CachePriority, Volume};
-use pailfs_peer::GroupConfig;
+use pailfs_engine::{CachePriority, Options, Volume};
 use pailfs_peer::record::GroupName;
-use pailfs_store::Store;
+use pailfs_peer::{GroupConfig, PeerNode};
+use pailfs_store::{Store, VolumeUrl};
 use pailfs_vfs::SharedCache;
+use tokio::runtime::Handle;
 
 use crate::startup::bind_port;
 
-/// With the default lease, a member sends one PUT and one LIST every 5 minutes.
+/// With the default lease, a member sends one PUT and one LIST for each volume every 5 minutes.
 const REFRESHES_PER_LEASE_DURATION: u32 = 6;
 
 #[derive(Args)]
 pub struct PeerArguments {
-    /// Share the cache with the volume's other daemons, which connect to this address; port 0
+    /// Share the cache with each volume's other daemons, which connect to this address; port 0
     /// picks a free port. Needs write access to peers/ in the volume
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     peer_address: Option<SocketAddr>,
@@ -42,32 +43,29 @@ impl PeerArguments {
         self.peer_address.is_some()
     }
 
-    /// Listens on `--peer-address`, if it is given. `store` must not be that of `volume`, so that a
-    /// policy that denies access to peers/ does not make the volume count as unreachable. With
-    /// `is_port_optional`, a port that is in use is only reported in the status.
-    pub async fn bind_listener(
+    /// Listens on `--peer-address`, if it is given, and serves the peers on `runtime`.
+    pub async fn start_node(
         &self,
-        volume: &Arc<Volume>,
-        store: Store,
-        is_port_optional: bool,
-    ) -> Result<Option<Arc<SharedCache>>> {
+        options: &Options,
+        runtime: &Handle,
+    ) -> Result<Option<Arc<PeerNode>>> {
         let Some(address) = self.peer_address else { return Ok(None) };
         let context = || format!("cannot listen on --peer-address {address}");
-        let listener = match bind_port(address).await.with_context(context) {
-            Err(error) if is_port_optional => {
-                volume.record_outcome("listen", &Err::<(), _>(format!("{error:#}")));
-                return Ok(None);
-            }
-            result => result?,
-        };
-        let config = GroupConfig {
-            store,
-            name: self.peer_group.clone(),
-            address: listener.local_addr()?,
-            listener,
-            is_owner: volume.count_retainable_chunks(CachePriority::PeerShare) > 0,
-            refresh_interval: volume.get_options().lease_duration / REFRESHES_PER_LEASE_DURATION,
-        };
-        Ok(Some(SharedCache::new(volume, config)))
+        let listener = bind_port(address).await.with_context(context)?;
+        let refresh_interval = options.lease_duration / REFRESHES_PER_LEASE_DURATION;
+        let _guard = runtime.enter();
+        Ok(Some(PeerNode::start_serving(listener, self.peer_group.clone(), refresh_interval)?))
     }
+}
+
+/// Returns the part of the volume at `url` in the group of `node`. `store` must not be that of `volume`,
+/// so that a policy that denies access to peers/ does not make the volume count as unreachable.
+pub fn create_shared_cache(
+    node: Arc<PeerNode>,
+    url: &VolumeUrl,
+    volume: &Arc<Volume>,
+    store: Store,
+) -> Arc<SharedCache> {
+    let is_owner = volume.count_retainable_chunks(CachePriority::PeerShare) > 0;
+    SharedCache::new(volume, GroupConfig { store, node, prefix: url.prefix.clone(), is_owner })
 }

@@ -13,12 +13,14 @@ use pailfs_store::VolumeUrl;
 use pailfs_vfs::{Role, SharedCache, SnapshotSet, WritableDirectory};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::cache_directory::{compute_partition, format_cache_name};
 use crate::commands::daemon_arguments::DaemonArguments;
 use crate::connection::{connect_backend, create_store, describe_process};
 use crate::local_resources::{LocalResources, notify_supervisor};
+use crate::peers::create_shared_cache;
 use crate::start_mode::StartMode;
 use crate::termination::{SignalError, TerminationSignals};
 use crate::writer_id_file::resume_writer;
@@ -52,8 +54,10 @@ impl Startup {
         let partition = compute_partition(&format_cache_name(url, arguments), 0);
         let (store, host) = (create_store(backend.clone()), describe_process());
         let volume = Volume::with_resources(store, options, &local.resources, partition, host);
+        let peer_node =
+            arguments.peers.start_node(volume.get_options(), &Handle::current()).await?;
         let shared_cache =
-            arguments.peers.bind_listener(&volume, create_store(backend), false).await?;
+            peer_node.map(|node| create_shared_cache(node, url, &volume, create_store(backend)));
         let metrics_listener = metrics::bind_listener(arguments.metrics_address).await?;
         if arguments.foreground {
             // Tests the socket. An empty status is the initial one.

@@ -2,7 +2,7 @@
 //!
 //! It is only a cache: whatever it does not deliver intact is downloaded.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
@@ -43,7 +43,7 @@ impl Snapshot {
         class: ReadClass,
     ) -> Result<Vec<Bytes>> {
         let volume = self.get_volume();
-        if let Some(source) = volume.peer_source.get() {
+        if let Some(source) = volume.get_peer_source() {
             let keys: Vec<ChunkKey> = chunks.iter().filter_map(|(key, _)| *key).collect();
             // This wait precedes the downloads, because they hold buffers and other reads wait for
             // them.
@@ -56,9 +56,13 @@ impl Snapshot {
 }
 
 impl Volume {
-    /// Makes later cache misses ask `source` first. Only the first call has an effect.
-    pub fn set_peer_source(&self, source: Arc<dyn PeerSource>) {
-        self.peer_source.get_or_init(|| source);
+    /// Makes later cache misses ask `source` first, until it is dropped. Only the first call has an effect.
+    pub fn set_peer_source(&self, source: &Arc<impl PeerSource + 'static>) {
+        self.peer_source.get_or_init(|| Arc::downgrade(source) as Weak<_>);
+    }
+
+    fn get_peer_source(&self) -> Option<Arc<dyn PeerSource>> {
+        self.peer_source.get()?.upgrade()
     }
 
     /// Returns the verified content with `hash` if it is cached, for a peer. The read does not count
@@ -89,7 +93,7 @@ impl Volume {
         store: &Store,
     ) -> Vec<Result<Bytes>> {
         let ask_peers = async |(key, chunk): &RequestedChunk| {
-            self.peer_source.get()?.fetch_chunk((*key)?, chunk, &priority).await
+            self.get_peer_source()?.fetch_chunk((*key)?, chunk, &priority).await
         };
         let contents = join_all(requested.iter().map(ask_peers)).await;
         let missing = requested.iter().zip(&contents).filter(|(_, content)| content.is_none());

@@ -42,7 +42,7 @@ pub struct Volume {
     pub(crate) downloads: Downloads,
     sync_latency: LatencyHistogram,
     dormancy: Dormancy,
-    pub(crate) peer_source: OnceLock<Arc<dyn PeerSource>>,
+    pub(crate) peer_source: OnceLock<std::sync::Weak<dyn PeerSource>>,
     /// Each read that waits for a download holds a clone.
     pub(crate) waiting_reads: Arc<()>,
     pub(crate) task_errors: Mutex<TaskErrors>,

@@ -33,7 +33,7 @@ const MAX_REQUEST_COUNT: usize = 64;
 /// priority.
 const MAX_LOW_PRIORITY_COUNT: usize = 16;
 
-/// Bounds the requests in flight.
+/// Bounds the requests that all volumes of a daemon have in flight.
 pub(crate) struct RequestLimits {
     all: Semaphore,
     scan: Semaphore,
@@ -74,7 +74,7 @@ impl PeerGroup {
     pub async fn preload_version(&self, version: u64) {
         let ask_owner = |owner: Arc<Member>| {
             let is_awaited = !owner.is_preload_late.load(Relaxed);
-            let task = tokio::spawn(async move {
+            let task = self.spawn_task(async move {
                 let has_replied = AtomicBool::new(false);
                 let reply = owner.send_request(Request::Preload(version), 0, &has_replied);
                 owner
@@ -97,7 +97,7 @@ impl PeerGroup {
         priority: &SharedPriority,
         decode: impl Fn(&[u8]) -> Option<Bytes> + Copy + Send + Sync + 'static,
     ) -> Option<Bytes> {
-        let RequestLimits { all, scan, background } = &self.limits;
+        let RequestLimits { all, scan, background } = &self.node.limits;
         let _background_permit =
             priority.run_while_at(Priority::Background, background.acquire()).await;
         let _scan_permit = priority.run_while_at(Priority::Scan, scan.acquire()).await;
@@ -106,7 +106,8 @@ impl PeerGroup {
         let mut value = None;
         let mut owners = self.list_reachable_owners(run_id);
         // Spreads the prefetches of one value over both copies.
-        if priority.get_current() == Priority::Background && self.identity.fingerprint.is_odd() {
+        if priority.get_current() == Priority::Background && self.node.identity.fingerprint.is_odd()
+        {
             owners.reverse();
         }
         for owner in owners {
@@ -120,13 +121,13 @@ impl PeerGroup {
             );
             // The request runs in its own task, so that a hung owner reaches its timeout after
             // another has replied.
-            requests.push(tokio::spawn(reply));
+            requests.push(self.spawn_task(reply));
             let result = match run_with_timeout(priority, HEDGE_DELAY, requests.next()).await {
                 Some(result) => result,
                 None if has_replied.load(Relaxed) => requests.next().await,
                 None => None,
             };
-            value = result.and_then(|result| result.ok()?);
+            value = result.flatten().flatten();
             if value.is_some() {
                 break;
             }
@@ -134,7 +135,7 @@ impl PeerGroup {
         while value.is_none()
             && let Some(result) = requests.next().await
         {
-            value = result.ok().flatten();
+            value = result.flatten();
         }
         if value.is_some() { &self.counters.hits } else { &self.counters.misses }
             .fetch_add(1, Relaxed);
@@ -154,12 +155,12 @@ impl PeerGroup {
             Some(Ok(None)) => return None,
             Some(Ok(Some(body))) => match decode(&body) {
                 None => "the reply does not match its content hash".into(),
-                value => return value.inspect(|_| owner.record_success()),
+                value => return value.inspect(|_| owner.link.record_success()),
             },
             Some(Err(error)) => error,
             None => format!("the request has timed out after at least {REQUEST_TIMEOUT:?}").into(),
         };
-        owner.record_failure(&error);
+        owner.link.record_failure(&error);
         self.counters.failed_requests.fetch_add(1, Relaxed);
         None
     }

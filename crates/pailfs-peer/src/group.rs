@@ -1,4 +1,4 @@
-//! This process as a member of a group.
+//! One volume of this process as a member of its group.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -8,26 +8,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pailfs_store::{Store, StoreError};
+use pailfs_store::{Platform, Store, StoreError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::fetch::RequestLimits;
-use crate::member::{Member, list_present_members};
+use crate::link::list_present_members;
+use crate::member::Member;
 use crate::membership::Records;
 use crate::notices::Notice;
-use crate::protocol::ValueHash;
-use crate::record::{GroupName, MemberRecord};
-use crate::tls::{Fingerprint, Identity};
-use crate::{COPY_COUNT, Ownership};
+use crate::protocol::{ValueHash, VolumeTag};
+use crate::record::MemberRecord;
+use crate::tls::Fingerprint;
+use crate::{COPY_COUNT, Ownership, PeerNode};
 
-const PROBES_PER_REFRESH: u32 = 60;
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A record outlives two missed refreshes.
 const REFRESHES_PER_LIFETIME: u32 = 3;
 /// A record that is not deleted within this time expires instead.
@@ -42,21 +38,17 @@ pub trait LocalCache: Send + Sync {
     fn preload_version(&self, version: u64, ownership: Arc<Ownership>) -> BoxFuture<'_, ()>;
 }
 
-/// How a process takes part in a group.
+/// How a volume takes part in a group.
 pub struct GroupConfig {
     /// The store that has the members' records. It should not share its health with the store of
-    /// the data, since a policy can deny access to the records alone.
+    /// the data, since a policy can deny access to the records alone. Its platform runs the group's tasks.
     pub store: Store,
-    /// The name of the group to join.
-    pub name: GroupName,
-    /// Where the other members connect.
-    pub address: SocketAddr,
-    /// The listener that is bound to `address`.
-    pub listener: TcpListener,
+    /// The daemon's endpoint.
+    pub node: Arc<PeerNode>,
+    /// The volume's prefix in its bucket, by which the members name it.
+    pub prefix: String,
     /// Whether this member keeps a share.
     pub is_owner: bool,
-    /// How often the member rewrites its record and lists the others.
-    pub refresh_interval: Duration,
 }
 
 /// What a member knows about its group. The counters start with the process.
@@ -78,7 +70,7 @@ pub struct GroupStatus {
     pub failed_requests: u64,
     /// Values that this member delivered.
     pub served_chunks: u64,
-    /// Connections from clients that are not members.
+    /// Connections to the daemon from clients that are not members of any of its volumes.
     pub refused_connections: u64,
 }
 
@@ -88,7 +80,6 @@ pub(crate) struct Counters {
     pub misses: AtomicU64,
     pub failed_requests: AtomicU64,
     pub served_values: AtomicU64,
-    pub refused_connections: AtomicU64,
 }
 
 #[derive(Default)]
@@ -100,60 +91,93 @@ pub(crate) struct Members {
     ownership: Arc<Ownership>,
 }
 
-/// A membership in a group. It lasts until [`PeerGroup::leave_group`].
+/// One volume's membership in a group. It lasts until [`PeerGroup::leave_group`], or until its platform
+/// drops its tasks.
 pub struct PeerGroup {
-    pub(crate) identity: Identity,
+    pub(crate) node: Arc<PeerNode>,
+    pub(crate) volume_tag: VolumeTag,
     pub(crate) records: Records,
     pub(crate) members: Mutex<Members>,
-    pub(crate) probe_interval: Duration,
     pub(crate) cache: Arc<dyn LocalCache>,
-    pub(crate) limits: RequestLimits,
     pub(crate) counters: Counters,
     pub(crate) last_notice: watch::Sender<Option<Notice>>,
     pub(crate) shutdown: CancellationToken,
-    name: GroupName,
+    /// Cancelled after the delete of the record, whose key the volume's next membership reuses.
+    departure: CancellationToken,
+    platform: Arc<dyn Platform>,
+}
+
+/// Removes a group from its node when it is dropped.
+struct Registration(Arc<PeerGroup>);
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.0.stop_serving();
+        self.0.node.remove_group(&self.0.volume_tag);
+    }
 }
 
 impl PeerGroup {
     /// Starts to serve, and joins the group in the background. `report_refresh` gets the outcome of
-    /// each attempt to write this member's record and to read the others.
+    /// each attempt to write this member's record and to read the others. Returns `None` while the
+    /// node has another membership for the same prefix.
     pub fn join_group(
-        config: GroupConfig,
+        config: &GroupConfig,
         cache: Arc<dyn LocalCache>,
         report_refresh: impl Fn(&Result<(), StoreError>) + Send + Sync + 'static,
-    ) -> Arc<Self> {
-        let GroupConfig { store, name, address, listener, is_owner, refresh_interval } = config;
+    ) -> Option<Arc<Self>> {
+        let GroupConfig { store, node, prefix, is_owner } = config;
         let lifetime_seconds =
-            (refresh_interval * REFRESHES_PER_LIFETIME).as_secs_f64().ceil() as u32;
-        let own_record = MemberRecord { address, is_owner, lifetime_seconds };
+            (node.refresh_interval * REFRESHES_PER_LIFETIME).as_secs_f64().ceil() as u32;
+        let own_record =
+            MemberRecord { address: node.address, is_owner: *is_owner, lifetime_seconds };
         let group = Arc::new(Self {
-            identity: Identity::generate(),
-            records: Records::new(store, &name, own_record),
+            node: node.clone(),
+            volume_tag: VolumeTag::compute(prefix),
+            records: Records::new(store.clone(), &node.group_name, own_record),
             members: Mutex::default(),
-            probe_interval: (refresh_interval / PROBES_PER_REFRESH)
-                .clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
             cache,
-            limits: RequestLimits::default(),
             counters: Counters::default(),
             last_notice: watch::Sender::default(),
             shutdown: CancellationToken::new(),
-            name,
+            departure: CancellationToken::new(),
+            platform: store.get_platform().clone(),
         });
         group.update_ownership();
-        spawn_task(&group.shutdown, group.clone().accept_connections(listener));
-        spawn_task(
-            &group.shutdown,
-            group.clone().refresh_periodically(refresh_interval, report_refresh),
-        );
-        group
+        let registration = node.insert_group(&group).then(|| Registration(group.clone()))?;
+        let wait_for_departure = async move { registration.0.departure.cancelled().await };
+        group.platform.spawn_task(Box::pin(wait_for_departure));
+        let refresh = group.clone().refresh_periodically(node.refresh_interval, report_refresh);
+        drop(group.spawn_task(refresh));
+        Some(group)
+    }
+
+    /// Runs `task` in the background, where a panic ends only this volume. The result is `None` if the
+    /// membership ends first. Dropping it does not cancel `task`.
+    pub fn spawn_task<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        let (sender, receiver) = oneshot::channel();
+        let task = self.shutdown.clone().run_until_cancelled_owned(task);
+        self.platform.spawn_task(Box::pin(async move { drop(sender.send(task.await)) }));
+        async { receiver.await.ok()? }
+    }
+
+    fn stop_serving(&self) {
+        self.shutdown.cancel();
+        *self.members.lock() = Members::default();
     }
 
     /// Stops serving, and deletes this member's record.
     pub async fn leave_group(&self) {
-        self.shutdown.cancel();
-        *self.members.lock() = Members::default();
-        let outcome = timeout(LEAVE_TIMEOUT, self.delete_own_record()).await;
-        tracing::debug!(?outcome, "left the peer group");
+        self.stop_serving();
+        let delete_record = timeout(LEAVE_TIMEOUT, self.delete_own_record());
+        if !self.departure.is_cancelled() {
+            let _guard = self.departure.drop_guard_ref();
+            let outcome = delete_record.await;
+            tracing::debug!(?outcome, "left the peer group");
+        }
     }
 
     /// Returns the current owners of all runs.
@@ -165,7 +189,7 @@ impl PeerGroup {
     pub fn get_status(&self) -> GroupStatus {
         let (members, counters) = (self.members.lock(), &self.counters);
         GroupStatus {
-            group: self.name.to_string(),
+            group: self.node.group_name.to_string(),
             address: self.records.own_record.address,
             member_count: 1 + members.present.len(),
             unreachable_count: members.present.values().filter(|m| !m.is_reachable()).count(),
@@ -173,7 +197,7 @@ impl PeerGroup {
             misses: counters.misses.load(Relaxed),
             failed_requests: counters.failed_requests.load(Relaxed),
             served_chunks: counters.served_values.load(Relaxed),
-            refused_connections: counters.refused_connections.load(Relaxed),
+            refused_connections: self.node.refused_connections.load(Relaxed),
         }
     }
 
@@ -200,7 +224,9 @@ impl PeerGroup {
     pub(crate) fn update_ownership(&self) {
         let (mut members, own_record) = (self.members.lock(), &self.records.own_record);
         let mut present = BTreeMap::new();
-        for member in list_present_members(members.listed.values(), self.probe_interval) {
+        let serving = members.listed.values().filter(|member| member.has_granted_access());
+        for member in list_present_members(serving, |member| &member.link, self.node.probe_interval)
+        {
             // A restarted daemon has the address of its predecessor, which has a record too.
             if member.is_reachable() || !present.contains_key(&member.record.address) {
                 present.insert(member.record.address, member.clone());
@@ -212,12 +238,4 @@ impl PeerGroup {
             Arc::new(Ownership::new(own_address, owners.map(|record| record.address)));
         members.present = present;
     }
-}
-
-/// Runs `task` in the background until it ends or `cancellation` is cancelled.
-pub(crate) fn spawn_task(
-    cancellation: &CancellationToken,
-    task: impl Future<Output = ()> + Send + 'static,
-) {
-    tokio::spawn(cancellation.clone().run_until_cancelled_owned(task));
 }

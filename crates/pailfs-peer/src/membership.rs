@@ -1,4 +1,5 @@
-//! Finding the members in the bucket.
+//! Finding the members of one volume in the bucket. A record under the volume's prefix is the proof of
+//! access to it.
 //!
 //! A member writes its record, then lists the others and probes each. The listing has their records. A
 //! member that is probed by an unknown certificate reads that record, and probes back; while many join,
@@ -19,7 +20,6 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::PeerGroup;
-use crate::group::spawn_task;
 use crate::member::Member;
 use crate::record::{GroupName, MemberRecord};
 use crate::tls::Fingerprint;
@@ -132,7 +132,7 @@ impl PeerGroup {
     /// Waits for `interval`, or until an early refresh is requested and a probe interval has passed.
     async fn wait_for_next_refresh(&self, interval: Duration) {
         let early_refresh = async {
-            sleep(self.probe_interval).await;
+            sleep(self.node.probe_interval).await;
             self.records.refresh_request.notified().await;
         };
         if timeout(interval, early_refresh).await.is_err() {
@@ -141,7 +141,7 @@ impl PeerGroup {
     }
 
     async fn refresh_members(self: &Arc<Self>) -> Result<()> {
-        let (records, own_fingerprint) = (&self.records, self.identity.fingerprint);
+        let (records, own_fingerprint) = (&self.records, self.node.identity.fingerprint);
         let put_record = async |key: String| {
             records.store.put(&key, records.own_record.encode().into()).await.map(drop)
         };
@@ -234,24 +234,24 @@ impl PeerGroup {
     /// Adds the other members whose record has a copy.
     fn add_members(self: &Arc<Self>, Listing { write_times, copies }: &Listing) {
         for (&fingerprint, (record, _)) in copies {
-            if write_times.contains_key(&fingerprint) && fingerprint != self.identity.fingerprint {
+            if write_times.contains_key(&fingerprint)
+                && fingerprint != self.node.identity.fingerprint
+            {
                 self.add_member(fingerprint, record.clone());
             }
         }
     }
 
-    fn get_member(&self, fingerprint: Fingerprint) -> Option<Arc<Member>> {
+    pub(crate) fn get_member(&self, fingerprint: Fingerprint) -> Option<Arc<Member>> {
         self.members.lock().listed.get(&fingerprint).cloned()
     }
 
     fn add_member(self: &Arc<Self>, fingerprint: Fingerprint, record: MemberRecord) -> Arc<Member> {
         let start_member = || {
-            let removal = self.shutdown.child_token();
-            let member = Arc::new(Member::new(&self.identity, fingerprint, record, removal));
-            let (group, probed) = (self.clone(), member.clone());
-            spawn_task(&member.removal, async move {
-                probed.probe_periodically(group.probe_interval, || group.update_ownership()).await;
-            });
+            let member = self.node.create_member(self, fingerprint, record);
+            let (group, followed) = (self.clone(), member.clone());
+            let follow = async move { followed.follow_state(|| group.update_ownership()).await };
+            drop(self.spawn_task(member.removal.clone().run_until_cancelled_owned(follow)));
             member
         };
         self.members.lock().listed.entry(fingerprint).or_insert_with(start_member).clone()
@@ -264,7 +264,7 @@ impl PeerGroup {
     }
 
     pub(crate) async fn delete_own_record(&self) -> Result<()> {
-        let (records, fingerprint) = (&self.records, self.identity.fingerprint);
+        let (records, fingerprint) = (&self.records, self.node.identity.fingerprint);
         let copy_key = records.format_copy_key(fingerprint, &records.own_record);
         records.store.delete(&[records.format_key(fingerprint), copy_key]).await
     }

@@ -1,6 +1,9 @@
-//! The requests between peers: HTTP/1.1 GETs without a body.
+//! The requests between peers: HTTP/1.1 GETs without a body. The reply is 403 if the sender is a member
+//! of another volume only.
 
 use hex::FromHex;
+use hyper::header::{HeaderName, HeaderValue};
+use sha2::{Digest, Sha256};
 
 const PROBE_PATH: &str = "/v1/probe";
 /// A release without notices ignores the query, and answers a probe.
@@ -8,6 +11,20 @@ const NOTICE_PATH_PREFIX: &str = "/v1/probe?version=";
 const VALUE_PATH_PREFIX: &str = "/v1/chunks/";
 const COMPRESSED_PATH_SUFFIX: &str = ".zst";
 const PRELOAD_PATH_PREFIX: &str = "/v1/preload/";
+
+/// Has the [`VolumeTag`] of a request. Release 217cbbd serves one volume, and neither sends nor reads it.
+pub(crate) const VOLUME_HEADER: HeaderName = HeaderName::from_static("pailfs-volume");
+
+/// Names a volume among those of a daemon. It is no secret, and grants nothing.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct VolumeTag(pub HeaderValue);
+
+impl VolumeTag {
+    /// Returns the SHA-256 digest of the volume's `prefix` in its bucket.
+    pub fn compute(prefix: &str) -> Self {
+        Self(hex::encode(Sha256::digest(prefix)).try_into().expect("hex digits are a valid header"))
+    }
+}
 
 /// The content hash that names a value.
 pub type ValueHash = [u8; 16];

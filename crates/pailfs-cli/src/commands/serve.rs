@@ -104,12 +104,10 @@ impl Arguments {
         let mut command_line = Vec::from_iter(std::env::args_os().skip(1));
         command_line.retain(|argument| *argument != *self.url && !is_volume_argument(argument));
         // A relative path names another file in each working directory.
-        let DaemonArguments { cache_dir, log_file, writer_id_file, peers, .. } = &self.daemon;
+        let DaemonArguments { cache_dir, log_file, writer_id_file, .. } = &self.daemon;
         let paths = [cache_dir, log_file, writer_id_file].map(|path| absolute(path.as_ref()?).ok());
-        // A peer group has one volume.
-        let prefix = peers.is_enabled().then_some(&url.prefix);
         let retention = options.new_volume_retention.filter(|_| self.daemon.writer);
-        format!("{:?}", (command_line, paths, url.scheme, &url.bucket, prefix, retention))
+        format!("{:?}", (command_line, paths, url.scheme, &url.bucket, retention))
     }
 }
 
@@ -169,8 +167,7 @@ async fn find_or_start_daemon(
     // The files are read first, so that the client notices a change during this command.
     let files = FileDigest::new(list_configuration_files());
     let backend = run_for_client(client, mode.connect_backend(&url, options.sync_timeout)).await?;
-    let configuration_files =
-        (backend.identity.is_static && !arguments.daemon.peers.is_enabled()).then_some(files);
+    let configuration_files = backend.identity.is_static.then_some(files);
     let configuration = arguments.format_configuration(&url, &options);
     let mut addresses = list_shared_addresses(&backend.identity, &configuration);
     addresses.retain(|(index, _)| *index >= arguments.first_name_index);

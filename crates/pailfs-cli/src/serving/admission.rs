@@ -167,10 +167,6 @@ impl Daemon {
         let Some(StoredVolume { version, .. }) =
             stored_volume.filter(|stored| opened.server.is_showing_volume(stored.volume_id))
         else {
-            // The replaced volume keeps the port of its peers.
-            if plan.arguments.daemon.peers.is_enabled() {
-                return Ok(Some(OpenReply::Refused));
-            }
             self.volumes.stop_sharing(entry);
             return Ok(None);
         };

@@ -1,7 +1,7 @@
 //! The daemon: one process that serves many volumes of a bucket.
 //!
 //! The daemon has the caches, the memory budget, the connections, the threads, the log and the
-//! metrics port. Each open volume has a socket of its own, its own view of the store's health and
+//! ports for metrics and peers. Each open volume has a socket of its own, its own view of the store's health and
 //! throttling, and a [`TaskGroup`](pailfs_store::TaskGroup), which ends as a process would.
 //! The daemon exits after its last volume. See journal/many-volumes.md.
 
@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use pailfs_engine::Options;
+use pailfs_peer::PeerNode;
 use pailfs_socket::{OpeningClient, accept_connection};
 use pailfs_store::{Platform, StoreConnection, SystemPlatform, VolumeUrl};
 use parking_lot::Mutex;
@@ -44,10 +45,9 @@ pub struct Daemon {
     /// Has the threads that serve the volumes. The election needs only one.
     runtime: Handle,
     volumes: VolumeTable,
-    /// Whether the daemon stands in for another, which can still have the ports.
-    is_replacement: bool,
-    /// Why such a daemon has no metrics port.
-    metrics_error: Option<String>,
+    /// Why the daemon lacks a port. It then stands in for another, which can still have the port.
+    listen_errors: Vec<String>,
+    peer_node: Option<Arc<PeerNode>>,
     /// Until [`Daemon::serve_clients`] takes them.
     listeners: Mutex<Option<(TerminationSignals, Option<TcpListener>)>>,
     /// Set by SIGTERM or SIGINT.
@@ -81,16 +81,21 @@ impl Daemon {
             let daemon = &arguments.daemon;
             let (local, signals) =
                 LocalResources::open(url, bucket, &mut options, daemon, "logs/daemon.log").await?;
-            match metrics::bind_listener(daemon.metrics_address).await {
-                Err(error) if !is_replacement => Err(error),
-                metrics_listener => Ok((local, signals, metrics_listener)),
+            let runtime = runtime::start_runtime(runtime::count_worker_threads()?)?;
+            let ports = tokio::join!(
+                metrics::bind_listener(daemon.metrics_address),
+                daemon.peers.start_node(&options, &runtime)
+            );
+            match ports {
+                (Err(error), _) | (_, Err(error)) if !is_replacement => Err(error),
+                ports => Ok((local, signals, runtime, ports)),
             }
         };
-        let (local, signals, metrics_listener) = tokio::select! {
+        let (local, signals, runtime, (metrics_listener, peer_node)) = tokio::select! {
             result = prepare => result?,
             never = defer_clients(listener, &token) => match never {},
         };
-        let runtime = runtime::start_runtime(runtime::count_worker_threads()?)?;
+        let errors = [metrics_listener.as_ref().err(), peer_node.as_ref().err()];
         // This fails if the starting client was interrupted or killed.
         local.report_ready()?;
         Ok(Arc::new(Self {
@@ -101,8 +106,8 @@ impl Daemon {
             local,
             runtime,
             volumes: VolumeTable::new(arguments.max_volumes.get()),
-            is_replacement,
-            metrics_error: metrics_listener.as_ref().err().map(|error| format!("{error:#}")),
+            listen_errors: errors.iter().flatten().map(|error| format!("{error:#}")).collect(),
+            peer_node: peer_node.ok().flatten(),
             listeners: Mutex::new(Some((signals, metrics_listener.ok().flatten()))),
             termination: SetOnce::new(),
         }))
@@ -140,9 +145,10 @@ impl Daemon {
             () = self.volumes.wait_until_stopped() => {}
             _ = async { tokio::join!(accept_clients, watch_starter, watch_signals) } => {}
         }
-        // The socket's name is free, so the next daemon needs the port.
+        // The socket's name is free, so the next daemon needs the ports.
         drop(listener);
         metrics_task.inspect(|task| task.abort());
+        self.peer_node.iter().for_each(|node| node.stop_serving());
         self.volumes.wait_until_closed().await;
         self.local.close_files().await;
     }

@@ -17,11 +17,11 @@ use super::admission::{OpenPlan, convert_open_error};
 use super::volume_table::{OpenVolume, VolumeEntry};
 use super::{CLIENT_EXIT_WAIT, Daemon};
 use crate::cache_directory::compute_partition;
-use crate::connection::{create_store, describe_process};
+use crate::connection::describe_process;
 use crate::output::format_json;
+use crate::peers::create_shared_cache;
 use crate::socket_table::DAEMON_ID_SEPARATOR;
 use crate::standby::classify_failed_takeover;
-use crate::start_mode::StartMode;
 use crate::startup::open_writer;
 use crate::status::MountStatus;
 use crate::termination::SignalError;
@@ -97,13 +97,13 @@ impl Daemon {
             describe_process(),
         );
         let mode = plan.arguments.get_start_mode();
-        let is_port_optional = self.is_replacement || mode == StartMode::Restart;
-        let peers = &plan.arguments.daemon.peers;
-        let shared_cache =
-            peers.bind_listener(&volume, create_store(connection), is_port_optional).await?;
-        self.metrics_error
-            .iter()
-            .for_each(|error| volume.record_outcome("listen", &Err::<(), _>(error)));
+        let shared_cache = self.peer_node.clone().map(|node| {
+            let store = connection.create_sharing_store(tasks.clone());
+            create_shared_cache(node, &plan.url, &volume, store)
+        });
+        for error in &self.listen_errors {
+            volume.record_outcome("listen", &Err::<(), _>(error));
+        }
         // The descriptor is acquired before the lease, whose release a failure would skip.
         let mut address = DaemonAddress::generate()?;
         address.name += &format!("{DAEMON_ID_SEPARATOR}{:08x}", self.id);

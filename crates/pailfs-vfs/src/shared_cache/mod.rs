@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use owner::Owner;
 use pailfs_duckdb::file_names::is_wal_name;
+use pailfs_engine::format::{Format, Manifest};
 use pailfs_engine::{ChunkKey, Error, Snapshot, Volume};
 use pailfs_peer::{GroupConfig, GroupStatus, PeerGroup};
 use parking_lot::Mutex;
@@ -51,8 +52,7 @@ pub struct PeerStatus {
 /// A daemon's part in a shared cache.
 pub struct SharedCache {
     volume: Arc<Volume>,
-    /// The group's configuration, until `start_sharing` takes it to join.
-    config: Mutex<Option<GroupConfig>>,
+    config: GroupConfig,
     owner: Arc<Owner>,
     source: OnceLock<Arc<Source>>,
     share_status: Mutex<ShareStatus>,
@@ -67,8 +67,14 @@ fn find_run(index: u64) -> Range<u64> {
     start..start.saturating_add(chunk_count)
 }
 
-fn get_run_id(key: ChunkKey) -> u128 {
-    u128::from(key.file_id.0) << 64 | u128::from(find_run(key.index).start)
+/// Returns what distinguishes the runs of one volume, so that small volumes have different owners. The
+/// members of a volume in an older format can be of a release without a salt.
+fn get_run_salt(manifest: &Manifest) -> u64 {
+    if manifest.get_format() > Format::V2 { manifest.volume_id.0 } else { 0 }
+}
+
+fn get_run_id(salt: u64, key: ChunkKey) -> u128 {
+    u128::from(key.file_id.0 ^ salt) << 64 | u128::from(find_run(key.index).start)
 }
 
 fn list_shared_files(namespace: &Namespace) -> Vec<FileRecord> {
@@ -105,7 +111,7 @@ impl SharedCache {
     pub fn new(volume: &Arc<Volume>, config: GroupConfig) -> Arc<Self> {
         Arc::new(Self {
             volume: volume.clone(),
-            config: Mutex::new(Some(config)),
+            config,
             owner: Arc::new(Owner::new(volume)),
             source: OnceLock::new(),
             share_status: Mutex::default(),
@@ -119,7 +125,7 @@ impl SharedCache {
         get_role()
             .as_ref()
             .and_then(find_current_snapshot)
-            .map(|snapshot| self.join_once(&snapshot));
+            .and_then(|snapshot| self.join_once(&snapshot));
         let cache = self.clone();
         self.volume.spawn_task(&self.shutdown, async move {
             let (mut share, mut notice_task) = (Share::default(), None);
@@ -157,16 +163,16 @@ impl SharedCache {
         end.drop_guard()
     }
 
-    fn join_once(&self, snapshot: &Snapshot) -> &Source {
-        self.source.get_or_init(|| {
-            let config = self.config.lock().take().expect("the group is joined once");
+    /// Returns `None` while another open of the same URL in this daemon is the member.
+    fn join_once(&self, snapshot: &Snapshot) -> Option<&Arc<Source>> {
+        self.source.get().or_else(|| {
             let volume = self.volume.clone();
-            let group = PeerGroup::join_group(config, self.owner.clone(), move |outcome| {
+            let group = PeerGroup::join_group(&self.config, self.owner.clone(), move |outcome| {
                 volume.record_outcome("peer_membership", outcome);
-            });
+            })?;
             let source = Arc::new(Source::new(group, snapshot.get_manifest()));
-            self.volume.set_peer_source(source.clone());
-            source
+            self.volume.set_peer_source(&source);
+            Some(self.source.get_or_init(|| source))
         })
     }
 
@@ -176,7 +182,7 @@ impl SharedCache {
         share: &mut Share,
         snapshot: &Snapshot,
     ) -> pailfs_engine::Result<bool> {
-        let source = self.join_once(snapshot);
+        let Some(source) = self.join_once(snapshot) else { return Ok(false) };
         let files = list_shared_files(&Namespace::decode(snapshot.get_manifest())?);
         snapshot.check_lease()?;
         share.update_selection(snapshot, files, source.group.get_ownership()).await?;

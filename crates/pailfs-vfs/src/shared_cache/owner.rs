@@ -13,7 +13,7 @@ use pailfs_peer::{LocalCache, Ownership};
 use parking_lot::Mutex;
 
 use super::share::count_batch_chunks;
-use super::{find_current_snapshot, get_run_id, list_checkpoint_keys};
+use super::{find_current_snapshot, get_run_id, get_run_salt, list_checkpoint_keys};
 use crate::{Namespace, Role};
 
 pub(super) struct Owner {
@@ -51,9 +51,10 @@ impl Owner {
                 snapshot = reader.wait_for_head(Duration::ZERO).await?.snapshot;
             }
         }
+        let salt = get_run_salt(snapshot.get_manifest());
         let keys: Vec<ChunkKey> =
             list_checkpoint_keys(&Namespace::decode(snapshot.get_manifest())?)
-                .filter(|&key| ownership.find_own_copy(get_run_id(key)).is_some())
+                .filter(|&key| ownership.find_own_copy(get_run_id(salt, key)).is_some())
                 .take(self.volume.count_retainable_chunks(CachePriority::PeerShare))
                 .collect();
         for batch in keys.chunks(count_batch_chunks(&self.volume)) {

@@ -11,7 +11,7 @@ use pailfs_engine::{CachePriority, ChunkKey, Priority, Result, Snapshot, Volume}
 use pailfs_peer::{COPY_COUNT, Ownership};
 use serde::{Deserialize, Serialize};
 
-use super::{LONG_RUN_CHUNK_COUNT, find_run, get_run_id};
+use super::{LONG_RUN_CHUNK_COUNT, find_run, get_run_id, get_run_salt};
 use crate::FileRecord;
 
 /// A share is selected once the owners have been the same for this long. A daemon that has just
@@ -45,6 +45,7 @@ struct Inputs {
     files: Vec<FileRecord>,
     ownership: Arc<Ownership>,
     max_chunk_count: usize,
+    run_salt: u64,
 }
 
 #[derive(Default)]
@@ -68,7 +69,7 @@ async fn list_owned_chunks(inputs: &Inputs) -> (Vec<OwnedChunk>, u64) {
         let runs = successors(Some(find_run(0)), |run| Some(find_run(run.end)));
         for Range { start, end } in runs.take_while(|run| run.start < chunk_count) {
             tokio::task::coop::consume_budget().await;
-            let run_id = get_run_id(file.get_chunk_key(start));
+            let run_id = get_run_id(inputs.run_salt, file.get_chunk_key(start));
             let Some(copy) = inputs.ownership.find_own_copy(run_id) else { continue };
             for index in start.max(1)..chunk_count.min(end) {
                 let range = file.get_chunk_range(index);
@@ -117,7 +118,8 @@ impl Share {
             ownership
         };
         let max_chunk_count = volume.count_retainable_chunks(CachePriority::PeerShare);
-        let inputs = Inputs { files, ownership, max_chunk_count };
+        let run_salt = get_run_salt(snapshot.get_manifest());
+        let inputs = Inputs { files, ownership, max_chunk_count, run_salt };
         let repair_delay = if inputs == self.selected { REPAIR_INTERVAL } else { Duration::ZERO };
         if now - self.selected_at < repair_delay + self.selection_duration * SELECTION_PAUSE_FACTOR
         {

@@ -16,7 +16,7 @@ use pailfs_peer::protocol::Request;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::{get_run_id, list_checkpoint_keys, list_shared_files};
+use super::{get_run_id, get_run_salt, list_checkpoint_keys, list_shared_files};
 use crate::Namespace;
 
 /// A chunk is requested in compressed form if the bucket has it in at most this fraction of its size.
@@ -35,6 +35,7 @@ struct State {
     version: Version,
     /// Its files that have owners.
     file_ids: BTreeSet<FileId>,
+    run_salt: u64,
     /// The chunks that its last checkpoint wrote, and the first version that had that checkpoint.
     checkpoint_keys: BTreeSet<ChunkKey>,
     checkpoint_version: Version,
@@ -52,6 +53,8 @@ impl Source {
     /// preload if it has any of `keys`.
     fn find_preload(&self, snapshot: &Snapshot, keys: &[ChunkKey]) -> Option<CancellationToken> {
         let (mut state, version) = (self.state.lock(), snapshot.get_manifest().sync_version);
+        // An upgrade changes the salt, and not the sync version.
+        state.run_salt = state.run_salt.max(get_run_salt(snapshot.get_manifest()));
         if version > state.version {
             let namespace = Namespace::decode(snapshot.get_manifest()).ok()?;
             state.version = version;
@@ -62,12 +65,12 @@ impl Source {
                 state.preload_end = CancellationToken::new();
                 let (group, end_guard) =
                     (self.group.clone(), state.preload_end.clone().drop_guard());
-                tokio::spawn(async move {
+                drop(self.group.spawn_task(async move {
                     tracing::debug!(%version, "asking the owners to preload a checkpoint");
                     group.preload_version(version.0).await;
                     tracing::debug!(%version, "the wait for the owners has ended");
                     drop(end_guard);
-                });
+                }));
             }
         }
         let has_new_key = version >= state.checkpoint_version
@@ -103,11 +106,13 @@ impl PeerSource for Source {
             Request::GetValue(chunk.hash.0)
         };
         Box::pin(async move {
-            if key.index == 0 || !self.state.lock().file_ids.contains(&key.file_id) {
-                return None;
-            }
+            let run_id = {
+                let state = self.state.lock();
+                let is_shared = key.index > 0 && state.file_ids.contains(&key.file_id);
+                is_shared.then(|| get_run_id(state.run_salt, key))?
+            };
             let request = (request, chunk.length as usize);
-            self.group.fetch_value(get_run_id(key), request, priority, decode).await
+            self.group.fetch_value(run_id, request, priority, decode).await
         })
     }
 }
