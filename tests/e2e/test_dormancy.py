@@ -9,6 +9,8 @@ import pailfs
 from e2e.commands import run_expecting_error, run_successfully
 from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
 from e2e.support import count_rows, get_extension_status, wait_for_requests, wait_until
+from testkit.mount import run_pailfs
+from testkit.programs import get_last_format_2_binary
 
 OPTIONS = {"dormancy_timeout": 1}
 # A dormant reader releases its lease once a sixth of this duration has passed.
@@ -116,6 +118,31 @@ def test_open_transaction_keeps_the_writer_awake(open_writer, store, url):
 def test_delete_refuses_the_volume_of_a_dormant_writer(dormant_writer, url):
     assert "has it open" in run_expecting_error("delete", url, "--yes")
     assert count_rows(dormant_writer) == 1
+
+
+@pytest.mark.requires("last-format-2-release")
+@pytest.mark.parametrize(
+    "cause", [pytest.param("has it open", marks=pytest.mark.format_2), "format-3"]
+)
+def test_delete_of_an_earlier_release_refuses_too(open_writer, url, cause):
+    # That release waits for 6 s, and a third of this timeout is more.
+    writer = open_writer(attach_options={"dormancy_timeout": 24})
+    writer.execute("CREATE TABLE items AS SELECT 0 AS id")
+    wait_until_dormant(url, "writer")
+    result = run_pailfs("delete", url, "--yes", binary=get_last_format_2_binary())
+    assert result.returncode == 1 and cause in result.stderr, result
+    assert count_rows(writer) == 1
+
+
+def test_dormant_writer_applies_a_lower_retention(open_writer, store, url):
+    # The rounds of a dormant writer that has no reason for one are 120 s apart.
+    writer = open_writer(attach_options=OPTIONS, mount_options=["--maintenance-interval=1s"])
+    writer.execute("CREATE TABLE items AS SELECT 0 AS id")
+    wait_until(lambda: any("/history/" in key for key in store.list_objects()))
+    wait_until_dormant(url, "writer")
+    run_successfully("retention", url, "0")
+    wait_until(lambda: not any("/history/" in key for key in store.list_objects()))
+    assert get_daemon_status(url, "writer")["dormant"]
 
 
 def test_dormant_writer_collects_what_a_lease_has_protected(open_writer, open_reader, store, url):

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::format::{Manifest, ObjectId, ObjectRecord};
 use crate::index::Scan;
-use crate::{Error, Result, Version, Volume};
+use crate::{Epoch, Error, Result, Version, Volume};
 
 /// Every object that one manifest knows.
 #[derive(Default)]
 pub(crate) struct Catalog {
     /// The version of that manifest.
     pub version: Version,
+    /// Its epoch.
+    pub epoch: Epoch,
     pub records: BTreeMap<ObjectId, ObjectRecord>,
     /// The tables that its layers list. They get a record when they are retired.
     tables: BTreeSet<ObjectId>,
@@ -45,7 +47,7 @@ impl Catalog {
             };
         }
         self.tables = manifest.list_tables().map(|(object_id, _)| object_id).collect();
-        self.version = manifest.version;
+        (self.version, self.epoch) = (manifest.version, manifest.epoch);
         Ok(())
     }
 

@@ -31,7 +31,7 @@ use tokio::time::{sleep, timeout};
 use crate::catalog::Catalog;
 use crate::format::{FeatureRole, Manifest, ObjectId, ObjectRecord};
 use crate::history::HistoryPlan;
-use crate::keys::{OWNER_KEY, RELEASE_PREFIX, is_random_key};
+use crate::keys::{OWNER_KEY, RELEASE_PREFIX, is_random_key, parse_dormancy_key};
 use crate::lease_expiry::LeaseExpiry;
 use crate::rollback::ManifestOrigin;
 use crate::{Error, Result, Version, Volume};
@@ -263,6 +263,9 @@ impl Volume {
         expiry: &LeaseExpiry,
         is_abandoned: impl Fn(&ObjectId) -> bool,
     ) -> bool {
+        if let Some(epoch) = parse_dormancy_key(&object.key) {
+            return epoch < catalog.epoch;
+        }
         match ObjectId::parse_key(&object.key, self.get_id()) {
             Some(object_id) => !catalog.contains(&object_id) && is_abandoned(&object_id),
             None => {

@@ -18,6 +18,7 @@ pub(crate) const TABLE_PREFIX: &str = "tables/";
 pub(crate) const LEASE_PREFIX: &str = "leases/";
 /// Precedes the id of a lease that has been released, although a PUT of it can still land.
 pub(crate) const RELEASE_PREFIX: &str = "leases/released-";
+const DORMANCY_PREFIX: &str = "dormancy/";
 pub(crate) const HISTORY_PREFIX: &str = "history/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
 pub(crate) const SETTINGS_PREFIX: &str = "settings/";
@@ -57,6 +58,18 @@ pub(crate) fn parse_settings_key(key: &str) -> Option<(VolumeId, u64)> {
     let (volume_id, revision) =
         (VolumeId(u64::from_str_radix(id, 16).ok()?), revision.parse().ok()?);
     (format_settings_key(volume_id, revision) == key).then_some((volume_id, revision))
+}
+
+/// Returns the key of the dormancy record of one writer.
+pub(crate) fn format_dormancy_key(epoch: Epoch, writer_id: WriterId) -> String {
+    format!("{DORMANCY_PREFIX}{epoch:0>8}-{writer_id}")
+}
+
+/// Returns the epoch for which [`format_dormancy_key`] can return exactly `key`.
+pub(crate) fn parse_dormancy_key(key: &str) -> Option<Epoch> {
+    let (epoch, id) = key.strip_prefix(DORMANCY_PREFIX)?.split_once('-')?;
+    let (epoch, writer_id) = (Epoch(epoch.parse().ok()?), u64::from_str_radix(id, 16).ok()?);
+    (format_dormancy_key(epoch, WriterId(writer_id)) == key).then_some(epoch)
 }
 
 /// Whether `key` is one of the objects that a volume has at most once.

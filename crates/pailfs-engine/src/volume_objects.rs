@@ -16,7 +16,7 @@ use crate::history::is_history_object;
 use crate::ids::ObjectId;
 use crate::keys::{
     COPY_RECORD_KEY, LEASE_PREFIX, LOG_PREFIX, MANIFEST_KEY, RELEASE_PREFIX, SNAPSHOT_PREFIX,
-    is_fixed_key, is_random_key, parse_settings_key,
+    is_fixed_key, is_random_key, parse_dormancy_key, parse_settings_key,
 };
 use crate::listing_checks::list_first_objects;
 use crate::{Error, Result, Volume};
@@ -120,6 +120,7 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
     if parse_data_key(key).is_some()
         || is_peer_key(key)
         || parse_settings_key(key).is_some()
+        || parse_dormancy_key(key).is_some()
         || is_history_object(object)
         || [LEASE_PREFIX, RELEASE_PREFIX, PROBE_PREFIX]
             .iter()

@@ -1,4 +1,4 @@
-//! A fenced writer that has not noticed its fence must not make a dormant successor look dead.
+//! No request of a fenced writer, and no earlier release, may make a dormant writer look dead.
 #![allow(clippy::unwrap_used)]
 
 mod common;
@@ -7,12 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use common::MemoryBackend;
-use pailfs_engine::format::{Envelope, HeartbeatRequest};
+use pailfs_engine::format::Format;
 use pailfs_engine::{Error, Options, Volume, Writer};
 use tokio::time::sleep;
 
 async fn open_dormant_writer(backend: &Arc<MemoryBackend>) -> (Arc<Volume>, Writer) {
-    let options = Options { dormancy_timeout: Duration::from_secs(60), ..Options::default() };
+    open_in_format(backend, Options::default().new_volume_format).await
+}
+
+async fn open_in_format(
+    backend: &Arc<MemoryBackend>,
+    new_volume_format: Format,
+) -> (Arc<Volume>, Writer) {
+    let dormancy_timeout = Duration::from_secs(60);
+    let options = Options { dormancy_timeout, new_volume_format, ..Options::default() };
     let volume = backend.connect_with_options(options);
     let writer = Writer::open(&volume).await.unwrap();
     while !volume.is_dormant() {
@@ -21,8 +29,14 @@ async fn open_dormant_writer(backend: &Arc<MemoryBackend>) -> (Arc<Volume>, Writ
     (volume, writer)
 }
 
-fn get_heartbeat(backend: &MemoryBackend) -> bytes::Bytes {
-    backend.objects.lock()["heartbeat"].body.clone()
+/// Returns whether a new standby finds the writer active, and how long that takes.
+async fn check_writer(backend: &Arc<MemoryBackend>) -> (bool, Duration) {
+    let standby = backend.connect_with_options(Options::default());
+    let is_active = match standby.find_inactive_version(|_| Ok(())).await {
+        Err(Error::WriterRunning(_)) => true,
+        result => result.map(|_| false).unwrap(),
+    };
+    (is_active, standby.get_time())
 }
 
 #[tokio::test(start_paused = true)]
@@ -32,31 +46,46 @@ async fn close_of_a_fenced_writer_keeps_its_successor_active() {
     let _successor = open_dormant_writer(&backend).await;
     fenced_writer.check_failure().unwrap();
     fenced_writer.close().await;
-    let standby = backend.connect_with_options(Options::default());
-    let outcome = standby.find_inactive_version(|_| Ok(())).await;
-    assert!(matches!(outcome, Err(Error::WriterRunning(_))), "{outcome:?}");
+    assert!(check_writer(&backend).await.0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_answer_of_a_fenced_writer_keeps_the_heartbeat_of_its_successor() {
-    let backend = Arc::default();
-    let (volume, fenced_writer) = open_dormant_writer(&backend).await;
+async fn late_requests_of_a_fenced_writer_keep_its_successor_active() {
+    let backend = Arc::<MemoryBackend>::default();
+    let (_, fenced_writer) = open_dormant_writer(&backend).await;
+    assert!(check_writer(&backend).await.0);
+    let mut late_puts = backend.objects.lock().clone();
+    late_puts.retain(|key, _| key == "heartbeat" || key.starts_with("dormancy/"));
+    drop(fenced_writer);
     let _successor = open_dormant_writer(&backend).await;
-    let announcement = get_heartbeat(&backend);
-    let writer_id = fenced_writer.get_snapshot().get_manifest().writer_id.0;
-    let request = HeartbeatRequest { writer_id, nonce: 1 };
-    volume.get_store().put("standby", request.encode()).await.unwrap();
-    assert!(matches!(fenced_writer.wait_for_failure().await, Error::Fenced(_)));
-    assert!(!volume.is_dormant());
-    assert_eq!(get_heartbeat(&backend), announcement);
+    backend.objects.lock().extend(late_puts);
+    assert!(check_writer(&backend).await.0);
+}
+
+/// A standby of an earlier release ignores the record, and waits for 6 s.
+#[tokio::test(start_paused = true)]
+async fn dormant_writer_of_an_older_format_answers_as_an_active_one() {
+    for format in [Format::V1, Format::V2] {
+        let backend = Arc::default();
+        let _writer = open_in_format(&backend, format).await;
+        let (is_active, duration) = check_writer(&backend).await;
+        assert!(is_active && duration <= Duration::from_secs(2), "{format:?}: {duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_that_has_woken_gets_the_ordinary_timeout() {
+    let backend = Arc::default();
+    let (volume, writer) = open_dormant_writer(&backend).await;
+    volume.record_use();
+    sleep(Duration::from_secs(3)).await;
+    drop(writer);
+    assert_eq!(check_writer(&backend).await, (false, Duration::from_secs(6)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn dormant_writer_announces_its_close() {
     let backend = Arc::default();
     open_dormant_writer(&backend).await.1.close().await;
-    let standby = backend.connect_with_options(Options::default());
-    let started_at = standby.get_time();
-    standby.find_inactive_version(|_| Ok(())).await.unwrap();
-    assert_eq!(standby.get_time(), started_at);
+    assert_eq!(check_writer(&backend).await, (false, Duration::ZERO));
 }

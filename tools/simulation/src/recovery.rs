@@ -125,7 +125,7 @@ async fn wait_for_convergence(world: &World, release_delay: Duration, includes_p
     let round_count = MAX_ROUND_COUNT + IDLE_ROUND_COUNT + sweep_round_count as u32;
     let collection_timeout = release_delay + (interval + MAX_ROUND_DURATION) * round_count;
     let mut collection_deadline = world.get_time() + collection_timeout;
-    // A dormant writer deletes restore points, probes and late orphans in its rare rounds.
+    // A dormant writer deletes time marks, probes and late orphans in its rare rounds.
     let options = &world.settings.options;
     let dormant_round_count =
         if options.dormancy_timeout < Duration::MAX { round_count } else { 0 };
@@ -133,9 +133,11 @@ async fn wait_for_convergence(world: &World, release_delay: Duration, includes_p
     let (mut version, mut idle_round_count) = (None, 0);
     loop {
         sleep(interval).await;
-        // Dormancy delays neither compaction nor the deletion of an unprotected retired object.
+        // Dormancy delays neither compaction, the expiry of history, nor the deletion of an
+        // unprotected retired object.
         let now = world.get_time();
-        match find_garbage_record(world).or_else(|| find_excess_space(world)) {
+        let space_defect = find_garbage_record(world).or_else(|| find_excess_space(world));
+        match space_defect.or_else(|| find_expired_point(world)) {
             Some(defect) => assert!(now < collection_deadline, "convergence: {defect}"),
             None => collection_deadline = now + collection_timeout,
         }
@@ -190,9 +192,20 @@ fn find_garbage_object(world: &World, includes_probes: bool) -> Option<String> {
                 bucket.get_time(world.get_time()).duration_since(bucket.objects[*key].modified_at);
             includes_probes && age.is_ok_and(|age| age > STORE_CLOCK_JUMP / 2)
         }
-        None => false,
+        None => key
+            .strip_prefix("dormancy/")
+            .is_some_and(|name| !name.ends_with(&manifest.writer_id.to_string())),
     });
     garbage_key.map(|key| format!("the object {key} remains"))
+}
+
+/// Describes the restore points, if there is more than the one that never expires.
+fn find_expired_point(world: &World) -> Option<String> {
+    let max_count = usize::from(!world.get_retention().is_zero());
+    let (bucket, checker) = (world.bucket.lock(), world.checker.lock());
+    let keys = checker.restore_points.versions.keys();
+    let keys = Vec::from_iter(keys.filter(|key| bucket.objects.contains_key(*key)));
+    (keys.len() > max_count).then(|| format!("the restore points {keys:?} remain"))
 }
 
 /// The history of an idle volume converges to one restore point, which has the last sync.

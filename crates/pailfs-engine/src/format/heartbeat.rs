@@ -74,11 +74,23 @@ pub struct Heartbeat {
     /// The last manifest of a sender that has closed. Earlier releases store none.
     #[prost(message, optional, tag = "5")]
     pub last_manifest: Option<OwnerRecord>,
-    /// Above 0 if the sender is dormant: the interval at which it then looks for a request.
-    #[prost(uint64, tag = "6")]
-    pub dormant_poll_milliseconds: u64,
 }
 
 impl TaggedRecord for Heartbeat {
     const RECORD_MAGIC: &[u8; 8] = b"pailfsHB";
+}
+
+/// Shows whether one writer is dormant.
+#[derive(Clone, prost::Message)]
+pub struct DormancyRecord {
+    /// The interval at which the writer looks for a [`HeartbeatRequest`], or 0 if it has woken.
+    #[prost(uint64, tag = "1")]
+    pub poll_milliseconds: u64,
+    /// Gives each record its own ETag.
+    #[prost(fixed64, tag = "2")]
+    pub nonce: u64,
+}
+
+impl TaggedRecord for DormancyRecord {
+    const RECORD_MAGIC: &[u8; 8] = b"pailfsDR";
 }

@@ -20,7 +20,7 @@ mod table;
 
 pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk, decode_chunk};
 pub use envelope::{Envelope, Format, TaggedRecord, decode_fields, decode_value, encode_value};
-pub use heartbeat::{Heartbeat, HeartbeatRequest, OwnerRecord};
+pub use heartbeat::{DormancyRecord, Heartbeat, HeartbeatRequest, OwnerRecord};
 pub use history_summary::{FirstListing, HistorySummary, VersionRange};
 pub use layer::{Entry, Index, Key, Layer, TableRef, Value};
 pub use lease::LeaseRecord;

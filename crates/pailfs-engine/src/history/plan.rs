@@ -32,6 +32,8 @@ pub(crate) struct HistoryPlan {
     /// After this time, the restore points that have exceeded a short retention on the store's clock
     /// have expired.
     pub expiry_delay: Duration,
+    /// No kept restore point expires before this time has passed. `None` if none ever does.
+    pub next_expiry_delay: Option<Duration>,
     /// The summary to store, if it has changed.
     pub summary: Option<StoredSummary>,
 }
@@ -90,13 +92,17 @@ impl<'a> Planner<'a> {
             self.record_decision(deleted, false);
         }
         let pins: Vec<&Entry> = self.history.list_entries(EntryKind::Pin).collect();
-        let mut kept_times = Vec::new();
+        let (mut kept_times, mut kept_ages) = (Vec::new(), Vec::new());
         for (index, point) in points.iter().enumerate() {
             let is_pinned = pins.iter().any(|pin| pin.origin.version == point.origin.version);
             let is_kept = is_point_kept(&points, index, is_pinned, &self.clock, retention);
             kept_times.extend(is_kept.then_some(point.time));
+            let successor = points.get(index + 1).filter(|_| is_kept);
+            kept_ages.extend(successor.map(|successor| self.clock.get_confirmed_age(successor)));
             self.record_decision(point, is_kept);
         }
+        self.plan.next_expiry_delay =
+            kept_ages.iter().max().map(|&age| retention.saturating_sub(age));
         // A listing in pages can show a point as pending, and its successor from a later time.
         let earlier_point = points.iter().rfind(|point| self.clock.is_past(point.time));
         let newest_version = earlier_point.map(|point| point.origin.version);

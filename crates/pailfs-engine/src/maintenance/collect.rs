@@ -77,6 +77,7 @@ impl Maintenance {
         })?;
         let kept_versions = &protection.history.kept_versions;
         round.has_garbage = retired.iter().any(|(_, record)| !is_referenced(record, kept_versions));
+        round.next_expiry_at = protection.history.next_expiry_delay.map(|delay| started_at + delay);
         let deletable = retired.iter().filter(|(_, record)| protection.allows_deletion(record));
         Ok((deletable.map(|(object_id, _)| *object_id).collect(), protection))
     }

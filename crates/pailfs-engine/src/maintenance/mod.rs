@@ -23,13 +23,15 @@ use pailfs_store::{ListCursor, Priority};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::Result;
 use crate::catalog::Catalog;
 use crate::format::ObjectId;
 use crate::writer::{Uploader, WriterState};
+use crate::{Result, Version};
 
 /// A flush waits this fraction of the maintenance interval for a sync to share its manifest.
 const FLUSH_DELAY_DIVISOR: u32 = 10;
+
+type RoundInputs = ((Version, u64), Option<Version>);
 
 pub(crate) struct Maintenance {
     state: Arc<WriterState>,
@@ -62,6 +64,8 @@ struct RoundState {
     pass_page_count: Option<usize>,
     /// Whether the last round has found a retired object that no kept restore point protects.
     has_garbage: bool,
+    /// The [`Volume::get_time`](crate::Volume::get_time) at which the next restore point can expire.
+    next_expiry_at: Option<Duration>,
 }
 
 impl RoundState {
@@ -98,16 +102,33 @@ impl Maintenance {
         sleep(self.get_flush_delay()).await;
         loop {
             let next_round = sleep(interval);
-            let get_version = || self.state.get_snapshot().get_manifest().version;
-            let version = get_version();
+            let inputs = self.get_round_inputs().await;
             // The round records its own errors.
             let has_succeeded = self.run_round(self.get_flush_delay()).await.is_ok();
             let is_complete = has_succeeded && !self.round.lock().await.has_remaining_work();
             next_round.await;
-            if is_complete && version == get_version() {
-                let volume = &self.state.volume;
-                volume.wait_while_dormant(volume.options.get_dormant_round_interval()).await;
+            if is_complete {
+                self.wait_while_dormant(inputs).await;
             }
+        }
+    }
+
+    /// Returns the head's version and settings revision, and the version of the newest restore point.
+    async fn get_round_inputs(&self) -> RoundInputs {
+        let point_version = self.get_newest_point_version().await;
+        (self.state.get_snapshot().get_manifest().get_sequence_key(), point_version)
+    }
+
+    /// Returns once the writer is not dormant, or a round can find more than the one with `inputs` has.
+    async fn wait_while_dormant(&self, inputs: RoundInputs) {
+        let (volume, next_expiry_at) = (&self.state.volume, self.round.lock().await.next_expiry_at);
+        let deadline = (volume.get_time() + volume.options.get_dormant_round_interval())
+            .min(next_expiry_at.unwrap_or(Duration::MAX));
+        while volume.is_dormant()
+            && inputs == self.get_round_inputs().await
+            && volume.get_time() < deadline
+        {
+            volume.wait_while_dormant(volume.options.maintenance_interval / 2).await;
         }
     }
 

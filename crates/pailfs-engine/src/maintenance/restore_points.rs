@@ -65,9 +65,13 @@ impl Maintenance {
         self.min_point_version.fetch_max(version.0, Relaxed);
     }
 
+    pub(super) async fn get_newest_point_version(&self) -> Option<Version> {
+        self.newest_point.lock().await.as_ref().map(|newest| newest.version)
+    }
+
     /// Whether history is on, and no restore point is known to have the last sync.
     pub async fn is_restore_point_outdated(&self) -> bool {
-        let newest_version = self.newest_point.lock().await.as_ref().map(|newest| newest.version);
+        let newest_version = self.get_newest_point_version().await;
         let snapshot = self.state.get_snapshot();
         let Manifest { settings, sync_version, metadata, .. } = snapshot.get_manifest();
         !settings.retention.is_zero()

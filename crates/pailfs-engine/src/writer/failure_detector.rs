@@ -3,6 +3,7 @@
 //! Time counts only in polls that the store has answered. A standby that is paused or cut off
 //! therefore learns nothing, and after an outage the writer has the whole timeout to reappear.
 
+use std::mem::take;
 use std::time::Duration;
 
 use crate::format::Heartbeat;
@@ -31,7 +32,9 @@ pub(super) struct FailureDetector {
     /// between its last two, and recently before those.
     longest_gaps: [Duration; 3],
     last_heartbeat: Heartbeat,
-    /// The silence so far that the poll interval of a dormant writer explains.
+    /// The longest poll interval that the writer has announced during this silence.
+    dormant_interval: Duration,
+    /// The part of the silence that `dormant_interval` explains.
     dormant_silence: Duration,
 }
 
@@ -44,7 +47,18 @@ impl FailureDetector {
     pub fn record_activity(&mut self) {
         self.longest_gaps = self.longest_gaps.map(|gap| gap.mul_f64(GAP_DECAY));
         self.longest_gaps[0] = self.longest_gaps[0].max(self.undisturbed);
-        (self.total, self.undisturbed, self.dormant_silence) = Default::default();
+        (self.total, self.undisturbed) = Default::default();
+        (self.dormant_interval, self.dormant_silence) = Default::default();
+    }
+
+    /// Extends the current timeout by `interval`, the poll interval of a dormant writer. The silence so
+    /// far is then no gap between heartbeats.
+    pub fn record_dormancy(&mut self, interval: Duration) {
+        if interval > self.dormant_interval {
+            self.dormant_interval = interval;
+            self.dormant_silence += take(&mut self.total);
+            self.undisturbed = Duration::ZERO;
+        }
     }
 
     /// Deducts the new pauses that `heartbeat` reports from the gaps that can contain them. The
@@ -67,7 +81,7 @@ impl FailureDetector {
     /// `has_faults` tells whether a request has failed or was throttled since then.
     pub fn record_silent_poll(&mut self, duration: Duration, has_faults: bool) {
         let increment = duration.min(MAX_SILENCE_PER_POLL);
-        if self.dormant_silence.as_millis() < self.last_heartbeat.dormant_poll_milliseconds.into() {
+        if self.dormant_silence < self.dormant_interval {
             self.dormant_silence += increment;
             return;
         }
@@ -122,12 +136,11 @@ mod tests {
                 detector.has_timed_out()
             })
         };
-        let dormant =
-            Heartbeat { nonce: 1, dormant_poll_milliseconds: 20_000, ..Default::default() };
         let [mut dead, mut woken] = [(); 2].map(|()| FailureDetector::default());
-        dead.record_heartbeat(&dormant);
-        assert_eq!(count_polls(&mut dead, 100), Some(52));
-        woken.record_heartbeat(&dormant);
+        assert_eq!(count_polls(&mut dead, 3), None);
+        dead.record_dormancy(Duration::from_secs(20));
+        assert_eq!(count_polls(&mut dead, 100), Some(49));
+        woken.record_dormancy(Duration::from_secs(20));
         assert_eq!(count_polls(&mut woken, 40), None);
         woken.record_activity();
         woken.record_heartbeat(&Heartbeat { nonce: 2, ..Heartbeat::default() });

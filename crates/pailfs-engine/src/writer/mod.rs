@@ -11,6 +11,7 @@
 mod allocator;
 mod batch;
 mod committer;
+mod dormancy_record;
 mod failure_detector;
 mod heartbeat;
 mod idle_check;

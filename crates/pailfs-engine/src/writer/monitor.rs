@@ -14,8 +14,9 @@ use crate::keys::TAKEOVER_KEY;
 
 /// How often a writer that has committed since the last check looks for a takeover notice.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
-/// How often a dormant writer checks whether it has been fenced.
-const DORMANT_CHECK_INTERVAL: Duration = Duration::from_secs(5 * 60);
+/// How often a dormant writer checks for a fence and for new settings, in maintenance intervals. A lower
+/// retention takes up to two further intervals to free space, and the bound on space allows five.
+const ROUNDS_PER_DORMANT_CHECK: u32 = 2;
 /// Bounds what a notice can cost the current writer, for example if its sender has crashed.
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 /// Replaces [`MAX_PAUSE`] for a sender that an earlier pause has not helped, and that is still alive.
@@ -32,10 +33,11 @@ pub(super) fn start_monitoring(state: &Arc<WriterState>) {
 
 impl WriterState {
     /// Returns once `interval` has passed, with whether a manifest was published in it. A dormant
-    /// writer waits for its next use, or for [`DORMANT_CHECK_INTERVAL`].
+    /// writer waits for its next use, or for [`ROUNDS_PER_DORMANT_CHECK`].
     pub(super) async fn observe_commits(&self, interval: Duration) -> bool {
         let version = self.get_snapshot().get_manifest().version;
-        self.volume.sleep_interval(interval, DORMANT_CHECK_INTERVAL).await;
+        let dormant_interval = self.volume.options.maintenance_interval * ROUNDS_PER_DORMANT_CHECK;
+        self.volume.sleep_interval(interval, dormant_interval).await;
         self.get_snapshot().get_manifest().version != version
     }
 }

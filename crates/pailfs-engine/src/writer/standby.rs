@@ -10,13 +10,14 @@
 //! - No timestamp is compared: any new version, and any new ETag of the heartbeat, is activity.
 //! - A silent writer is asked again in each poll. That PUT also shows that the store accepts
 //!   writes, without which no heartbeat can arrive.
+//! - Each of those polls also reads the writer's dormancy record, which can extend the timeout.
 //! - A writer that sends no heartbeats is active for as long as it has a lease.
 
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join, join3};
+use futures::future::{OptionFuture, join, join4};
 use pailfs_store::{ETag, Object, StoreError};
 use tokio::time::sleep;
 
@@ -73,13 +74,17 @@ impl<'a> WriterWatch<'a> {
         self.manifest.as_ref().map(|(manifest, _)| manifest.version)
     }
 
+    fn is_overdue(&self) -> bool {
+        self.detector.get_total() >= OVERDUE_SILENCE
+    }
+
     /// Returns the writer if this poll must ask it for heartbeats.
     fn find_due_request(&self) -> Option<WriterId> {
         let writer_id = self.manifest.as_ref()?.0.writer_id;
         let is_requested = self.last_request.is_some_and(|(requested_id, sent_at)| {
             requested_id == writer_id && self.volume.get_time() - sent_at < REQUEST_INTERVAL
         });
-        let is_due = !is_requested || self.detector.get_total() >= OVERDUE_SILENCE;
+        let is_due = !is_requested || self.is_overdue();
         (is_due && writer_id.sends_heartbeats()).then_some(writer_id)
     }
 
@@ -97,8 +102,13 @@ impl<'a> WriterWatch<'a> {
                 None => volume.read_manifest().await.map(Some),
             }
         };
-        let (manifest, heartbeat, request) =
-            join3(read_manifest, store.get(HEARTBEAT_KEY), request).await;
+        let overdue_manifest = self.manifest.as_ref().filter(|_| self.is_overdue());
+        let read_dormancy = OptionFuture::from(
+            overdue_manifest.map(|(manifest, _)| volume.read_dormant_interval(manifest)),
+        );
+        let (manifest, heartbeat, request, dormant_interval) =
+            join4(read_manifest, store.get(HEARTBEAT_KEY), request, read_dormancy).await;
+        self.detector.record_dormancy(dormant_interval.transpose()?.unwrap_or_default());
         let (manifest, heartbeat, _) = (manifest?, heartbeat?, request.transpose()?);
         self.last_request = requested_id.map(|id| (id, sent_at)).or(self.last_request);
         let get_etag = |object: &Option<Object>| object.as_ref().map(|object| object.etag.clone());
