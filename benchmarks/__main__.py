@@ -16,6 +16,7 @@ from typing import Any
 import duckdb
 
 from benchmarks import (
+    branches,
     cache_miss,
     cold_lookup,
     cold_start,
@@ -90,6 +91,7 @@ BENCHMARKS: dict[str, Callable[[Context, Report], None]] = {
     "disruption": disruption.measure_disruption,
     "failover": failover.measure_failover,
     "repeated-copy": repeated_copy.measure_repeated_copy,
+    "branches": branches.measure_branches,
     "commands": commands.measure_commands,
     "history-space": history.measure_history_space,
     "history-maintenance": history.measure_history_maintenance,

@@ -4,6 +4,7 @@
 all storage work.
 """
 
+from .branches import create_branch, delete_branch, list_branches, publish_branch
 from .change import Change
 from .commands import history, restore, snapshot, status
 from .cursor import Cursor
@@ -31,10 +32,14 @@ __all__ = [
     "Writer",
     "WriterActiveError",
     "WriterCursor",
+    "create_branch",
+    "delete_branch",
     "get_extension_path",
     "history",
+    "list_branches",
     "open_reader",
     "open_writer",
+    "publish_branch",
     "restore",
     "snapshot",
     "status",

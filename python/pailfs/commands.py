@@ -10,7 +10,8 @@ from .extension import get_binary_path
 from .options import format_time
 
 
-def _run_command(*options: str, operands: list[str]) -> str:
+def run_command(*options: str, operands: list[str]) -> str:
+    """Returns the standard output of `pailfs`, or raises `MountError` with its message."""
     result = subprocess.run(
         [get_binary_path(), *options, "--", *operands],
         stdin=subprocess.DEVNULL,
@@ -24,7 +25,7 @@ def _run_command(*options: str, operands: list[str]) -> str:
 
 def snapshot(url: str, name: str) -> None:
     """Keeps the newest version of the volume at `url` under `name`, until that is deleted."""
-    _run_command("snapshot", "create", operands=[url, name])
+    run_command("snapshot", "create", operands=[url, name])
 
 
 def restore(
@@ -50,15 +51,15 @@ def restore(
     options = ["--fence-writer"] if fence_writer else []
     options += ["--allow-earlier"] if allow_earlier else []
     options += [] if at is None else [f"--at={format_time(at)}"]
-    _run_command("restore", *options, operands=[url] if name is None else [url, name])
+    run_command("restore", *options, operands=[url] if name is None else [url, name])
 
 
 def history(url: str) -> list[dict[str, Any]]:
     """Returns the restore points, oldest first: `time` as a datetime, `version` and `size`."""
-    points = json.loads(_run_command("history", "--json", operands=[url]))
+    points = json.loads(run_command("history", "--json", operands=[url]))
     return [point | {"time": datetime.fromisoformat(point["time"])} for point in points]
 
 
 def status(url: str) -> dict[str, Any]:
     """Returns what `pailfs status URL --json` prints."""
-    return dict(json.loads(_run_command("status", "--json", operands=[url])))
+    return dict(json.loads(run_command("status", "--json", operands=[url])))

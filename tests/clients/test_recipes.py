@@ -37,9 +37,9 @@ assert engine.pool.checkedin() == 3
 """
 
 
-def read_recipe(heading):
+def read_recipe(heading, page="sql.md"):
     """Returns the first code block below `heading`."""
-    text = (REPOSITORY_ROOT / "docs/sql.md").read_text()
+    text = (REPOSITORY_ROOT / "docs" / page).read_text()
     return re.search(rf"^#+ {re.escape(heading)}\n.*?```\w+\n(.*?)```", text, re.S | re.M)[1]
 
 

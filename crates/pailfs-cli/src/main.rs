@@ -83,6 +83,9 @@ enum Command {
     /// Create, list and delete named snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Create, list and publish branches: volumes that share the objects of another
+    #[command(subcommand)]
+    Branch(commands::branch::Command),
     /// List the restore points
     History(commands::history::Arguments),
     /// Show or set how long history is kept, without fencing the writer
@@ -130,6 +133,7 @@ async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Gc(arguments) => gc::run_gc(arguments).await,
         Command::History(arguments) => commands::history::run_history(arguments).await,
         Command::Retention(arguments) => commands::retention::run_retention(arguments).await,
+        Command::Branch(command) => commands::branch::run_branch(command).await,
         Command::Snapshot(command) => snapshot::run_snapshot(command).await,
     };
     result.map(|()| ExitCode::SUCCESS)

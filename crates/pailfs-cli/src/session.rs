@@ -27,7 +27,7 @@ pub struct WriterArguments {
 }
 
 /// Runs `work` on the result of `open`, and then `close`, which is told whether `work` succeeded.
-async fn run_session<S, T>(
+pub async fn run_session<S, T>(
     open: impl Future<Output = Result<S>>,
     work: impl AsyncFnOnce(&S) -> Result<T>,
     close: impl AsyncFnOnce(&S, bool),
@@ -171,10 +171,23 @@ pub async fn run_with_writer<T>(
         } else {
             Writer::open_if_idle(volume, check_manifest).await
         };
+        opened.map_err(suggest_fencing)
+    };
+    run_with_opened_writer(volume, open, work).await
+}
+
+/// Runs `work` as the writer of `volume` that `open` returns.
+pub async fn run_with_opened_writer<T>(
+    volume: &Volume,
+    open: impl Future<Output = Result<Writer>>,
+    work: impl AsyncFnOnce(&Writer) -> Result<T>,
+) -> Result<T> {
+    let open = async {
+        let opened = open.await;
         if opened.is_err() {
             drop(volume.get_store().wait_for_probe_deletes().await);
         }
-        opened.map_err(suggest_fencing)
+        opened
     };
     let close = async |writer: &Writer, has_succeeded: bool| {
         // The lease is stored concurrently with `work`, which may have ended first.

@@ -1,8 +1,10 @@
 //! Which volume's version a request's `min_version` is.
 //!
 //! A **series** is a range of [`SERIES_LENGTH`] version numbers. A volume starts in series 0, and
-//! `pailfs copy` moves its target into a random other one. So two versions can be compared only within
+//! a branch, or the target of `pailfs copy`, in a random other one. So two versions can be compared only within
 //! one series, and a copy stores the last version that it has received of each other series.
+
+use std::collections::BTreeSet;
 
 /// Leaves room for 100 replacements of a lost manifest, each of which skips 10 billion versions.
 pub const SERIES_LENGTH: u64 = 1_000_000_000_000;
@@ -29,9 +31,34 @@ pub fn choose_series_start(used_versions: &[u64], mut generate_random: impl FnMu
     }
 }
 
+/// Returns the start of a series for a branch, at or above `min_version`, which contains none of
+/// `used_versions`. A URL that is used again takes the next series, so the first is in the lower half.
+pub fn choose_branch_start(used_versions: &[u64], min_version: u64, random: u64) -> u64 {
+    let used_series = BTreeSet::from_iter(used_versions.iter().map(|v| v / SERIES_LENGTH));
+    let mut series = match min_version / SERIES_LENGTH {
+        0 => 1 + random % (SERIES_COUNT / 2),
+        series => series + 1,
+    };
+    while used_series.contains(&series) {
+        series += 1;
+    }
+    series * SERIES_LENGTH
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn branch_starts_in_an_unused_series_above_the_deleted_volume() {
+        let used_versions = [7, 3 * SERIES_LENGTH + 7, 4 * SERIES_LENGTH];
+        assert_eq!(choose_branch_start(&used_versions, 9, 0), SERIES_LENGTH);
+        assert_eq!(choose_branch_start(&used_versions, 9, 2), 5 * SERIES_LENGTH);
+        assert_eq!(
+            choose_branch_start(&used_versions, 2 * SERIES_LENGTH + 9, 0),
+            5 * SERIES_LENGTH
+        );
+    }
 
     #[test]
     fn chosen_series_differs_from_those_of_the_sources() {

@@ -2,11 +2,11 @@
 //!
 //! Chunks are keyed by content hash. An entry therefore survives compaction, is shared by all
 //! snapshots, and can never stand in for other bytes, such as those of a fenced writer. It
-//! serves only the volume that has inserted it.
+//! serves only the volume that has inserted it, and that volume's branches.
 
 use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -100,6 +100,8 @@ pub(crate) struct ChunkCache {
     volume_number: u64,
     /// Distinguishes them on disk, also after a restart.
     pub partition: u64,
+    /// The partitions of a branch's bases, which it reads and never writes.
+    pub base_partitions: OnceLock<Vec<u64>>,
     /// Stays empty without a disk cache, since only its sweep discards dropped references.
     pub roots: LiveRoots,
     pub retained: RetainedChunks,
@@ -127,6 +129,7 @@ impl ChunkCache {
             resources: resources.clone(),
             volume_number: resources.register_volume(store, partition),
             partition,
+            base_partitions: OnceLock::new(),
             roots: LiveRoots::default(),
             retained: RetainedChunks::default(),
             disk_inserts: AtomicU64::new(0),
@@ -142,6 +145,32 @@ impl ChunkCache {
 
     pub fn to_disk_key(&self, hash: ContentHash) -> CacheKey {
         CacheKey::new(self.partition, u128::from_le_bytes(hash.0))
+    }
+
+    fn list_base_partitions(&self) -> impl Iterator<Item = u64> {
+        self.base_partitions.get().into_iter().flatten().copied()
+    }
+
+    /// Returns the keys of `id` in a memory cache that this volume may read, its own first.
+    fn list_memory_keys<K: Copy>(&self, id: K) -> impl Iterator<Item = (u64, K)> {
+        let find_number = |partition| self.resources.find_volume_number(partition);
+        let base_numbers = self.list_base_partitions().filter_map(find_number);
+        [self.volume_number].into_iter().chain(base_numbers).map(move |number| (number, id))
+    }
+
+    /// Returns the key under which this volume reads `hash` from the disk cache: a base's, if only
+    /// that has it.
+    pub fn select_disk_key(&self, hash: ContentHash) -> CacheKey {
+        let (own_key, mut partitions) =
+            (self.to_disk_key(hash), self.list_base_partitions().peekable());
+        let Some(disk) =
+            self.get_disk().filter(|disk| partitions.peek().is_some() && !disk.contains(own_key))
+        else {
+            return own_key;
+        };
+        let mut keys =
+            partitions.map(|partition| CacheKey::new(partition, u128::from_le_bytes(hash.0)));
+        keys.find(|key| disk.contains(*key)).unwrap_or(own_key)
     }
 
     pub fn get_capacity(&self) -> u64 {
@@ -160,11 +189,11 @@ impl ChunkCache {
     }
 
     pub fn get_table(&self, id: ObjectId) -> Option<Arc<Table>> {
-        self.resources.tables.get(&self.to_memory_key(id))
+        self.list_memory_keys(id).find_map(|key| self.resources.tables.get(&key))
     }
 
     pub fn has_table(&self, id: ObjectId) -> bool {
-        self.resources.tables.contains_key(&self.to_memory_key(id))
+        self.list_memory_keys(id).any(|key| self.resources.tables.contains_key(&key))
     }
 
     pub fn insert_table(&self, id: ObjectId, table: Arc<Table>) {
@@ -192,22 +221,22 @@ impl ChunkCache {
     /// Whether the chunk `hash` is in memory, or on a disk that is not bypassed.
     pub fn contains(&self, hash: ContentHash) -> bool {
         let is_usable =
-            |disk: &DiskCache| !disk.is_bypassed() && disk.contains(self.to_disk_key(hash));
-        self.resources.chunks.contains_key(&self.to_memory_key(hash))
+            |disk: &DiskCache| !disk.is_bypassed() && disk.contains(self.select_disk_key(hash));
+        self.list_memory_keys(hash).any(|key| self.resources.chunks.contains_key(&key))
             || self.get_disk().is_some_and(is_usable)
     }
 
     pub fn get_from_memory(&self, hash: ContentHash) -> Option<Bytes> {
-        self.resources.chunks.get(&self.to_memory_key(hash))
+        self.list_memory_keys(hash).find_map(|key| self.resources.chunks.get(&key))
     }
 
     fn peek_in_memory(&self, hash: ContentHash) -> Option<Bytes> {
-        self.resources.chunks.peek(&self.to_memory_key(hash))
+        self.list_memory_keys(hash).find_map(|key| self.resources.chunks.peek(&key))
     }
 
     /// Counts a use of the chunk `hash` toward keeping it on disk.
     pub fn record_access(&self, hash: ContentHash) {
-        self.get_disk().inspect(|disk| disk.record_access(self.to_disk_key(hash)));
+        self.get_disk().inspect(|disk| disk.record_access(self.select_disk_key(hash)));
     }
 
     /// Returns the cached chunk `hash`, and counts the read. A transient read has no effect on
@@ -250,11 +279,11 @@ impl ChunkCache {
         hash: ContentHash,
         wait: ReadWait,
     ) -> Option<Bytes> {
-        let disk = self.get_disk()?;
-        let content = disk.read_value(self.to_disk_key(hash), wait).await?;
+        let (disk, key) = (self.get_disk()?, self.select_disk_key(hash));
+        let content = disk.read_value(key, wait).await?;
         if ContentHash::compute(seed, &content) != hash {
             tracing::warn!("discarding a damaged entry of the disk cache");
-            disk.remove(self.to_disk_key(hash));
+            disk.remove(key);
             return None;
         }
         Some(content)

@@ -2,7 +2,7 @@
 //!
 //! A round reads the store's time, **then** the manifest, **then** the leases, **then** the named
 //! snapshots and the [history](crate::history), **then** the leases that are new since, **then** the
-//! manifest again. Each step covers what the next can miss:
+//! pins of [branches](crate::branch) and the manifest again. Each step covers what the next can miss:
 //!
 //! 1. A lease that is renewed after the time was read looks younger, never older.
 //! 2. A lease that is written after the listing belongs to a reader that reads the manifest
@@ -67,7 +67,7 @@ pub struct CollectionReport {
 pub(crate) struct Protection {
     /// This version and every later one may be in use.
     oldest_version: Version,
-    /// The versions of the named snapshots, of the kept restore points, and of the leases on either.
+    /// The versions of the named snapshots, of the pins, of the kept restore points, and of the leases on either.
     named_versions: BTreeSet<Version>,
     pub expiry: LeaseExpiry,
     pub history: HistoryPlan,
@@ -176,7 +176,7 @@ impl Volume {
         .await?;
         known_keys.extend(leases.iter().map(|lease| lease.key.clone()));
         leases.extend(self.read_leases_except(&known_keys).await?);
-        let (mut manifest, _) = self.read_manifest().await?;
+        let (pinned_versions, mut manifest) = self.read_pins_and_manifest().await?;
         let newest_settings = self.select_newest_settings(&manifest, settings_copies).await?;
         let has_outdated_settings = manifest.restore_settings(&newest_settings);
         self.check_last_manifest(&manifest, basis.origin).await?;
@@ -196,7 +196,7 @@ impl Volume {
         }
         let summary = history.update_summary(&plan, &now);
         let history = HistoryPlan { summary, ..plan };
-        let snapshot_versions = snapshots.iter().map(|named| named.version);
+        let snapshot_versions = snapshots.iter().map(|named| named.version).chain(pinned_versions);
         let mut protection = Protection {
             oldest_version: basis.version.min(history.oldest_version),
             named_versions: snapshot_versions

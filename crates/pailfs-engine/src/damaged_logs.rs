@@ -39,8 +39,7 @@ impl Snapshot {
     pub async fn find_damaged_logs(&self) -> Result<BTreeSet<ObjectId>> {
         let mut object_ids = self.find_incomplete_logs().await?;
         let keys = self.verify_objects(|_| {}).await?.damaged_objects.into_keys();
-        let volume_id = self.get_manifest().volume_id;
-        object_ids.extend(keys.filter_map(|key| ObjectId::parse_key(&key, volume_id)));
+        object_ids.extend(keys.filter_map(|key| self.get_manifest().parse_object_key(&key)));
         Ok(object_ids)
     }
 }

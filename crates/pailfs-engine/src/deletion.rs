@@ -4,6 +4,7 @@
 //!
 //! - A deletion replaces the manifest with a **tombstone**, on the condition that it is still the
 //!   one whose writer was found inactive. That is its commit point, and it fences every writer.
+//! - It refuses a volume that has [branches](crate::branch). A branch releases its pin after its tombstone.
 //! - The next volume at the URL replaces the tombstone, and continues its version and its epoch. So
 //!   the two share no key of the history, and no remnant of the first looks like a later version.
 //! - Objects are deleted only if they were listed before a read that found the tombstone. Only in a
@@ -65,6 +66,7 @@ impl Volume {
             if let Some(url) = self.find_enclosing_volume().await? {
                 return Err(Error::InvalidArgument(format!("it is a part of the volume {url}")));
             }
+            self.check_no_branches().await?;
             let counter = self.find_highest_counter().await? + COUNTER_GAP;
             let last =
                 Manifest { version: Version(counter), epoch: Epoch(counter), ..Default::default() };
@@ -73,6 +75,7 @@ impl Volume {
         let inactive_version = self.find_inactive_version(|_| Ok(())).await?;
         let (manifest, etag) = self.read_manifest().await?;
         check_inactive_version(&manifest, inactive_version)?;
+        self.check_no_branches().await?;
         Ok((manifest.create_tombstone(writer_id), Condition::IfMatch(etag)))
     }
 
@@ -99,8 +102,16 @@ impl Volume {
         }
         // Otherwise the creator of the next volume has completed the deletion.
         let object = self.store.get(MANIFEST_KEY).await?;
-        if let Some(object) = object.filter(|object| decode_tombstone(object).is_some()) {
+        let tombstone = object.as_ref().and_then(decode_tombstone);
+        if let Some(object) = object.filter(|_| tombstone.is_some()) {
             self.delete_remnants(&self.list_own_objects().await?, &object.etag).await?;
+        }
+        let planned = plan.replacement.as_ref().map(|(planned, _)| planned);
+        if let Some(parent) = planned.or(tombstone.as_ref()).and_then(|last| last.bases.last())
+            && let Err(error) = self.release_own_pin(parent).await
+        {
+            let url = self.format_url(&parent.prefix);
+            tracing::warn!(%error, "{url} keeps this branch's objects until `pailfs gc` runs on it");
         }
         // A probe that was listed after the tombstone can be in use by that creator.
         let keys = plan.objects.own.iter().map(|object| object.key.clone());

@@ -25,19 +25,24 @@ pub struct IndexDifference {
 }
 
 impl IndexDifference {
-    /// Compares two files. Only one file in two versions of one volume can have shared layers.
+    /// Compares two files. Only one file in two versions of a volume or of its branches can have
+    /// shared layers.
     pub fn new(left: (&Snapshot, FileId), right: (&Snapshot, FileId)) -> Self {
         let [left_manifest, right_manifest] = [left.0, right.0].map(Snapshot::get_manifest);
         let (left_layers, right_layers) =
             (&left_manifest.chunks.layers, &right_manifest.chunks.layers);
         let pairs = left_layers.iter().zip(right_layers);
-        let shared_count = pairs.take_while(|(a, b)| encode_value(a) == encode_value(b)).count();
+        // A branch has other versions for the layers of its parent.
+        let encode_layer = |layer: &Layer<_, _>| {
+            encode_value(&(&layer.deleted_ranges, &layer.entries, &layer.tables))
+        };
+        let shared_count = pairs.take_while(|(a, b)| encode_layer(a) == encode_layer(b)).count();
         let unshared_layers =
             [&left_layers[shared_count..], &right_layers[shared_count..]].concat();
         let count_entries = |layers: &[Arc<Layer<_, _>>]| -> u64 {
             layers.iter().map(|layer| layer.count_entries()).sum()
         };
-        if (left_manifest.volume_id, left.1) != (right_manifest.volume_id, right.1)
+        if (left_manifest.hash_seed, left.1) != (right_manifest.hash_seed, right.1)
             || count_entries(&unshared_layers) * LOOKUP_COST_IN_ENTRIES
                 > count_entries(&left_layers[..shared_count])
         {

@@ -103,6 +103,9 @@ pub enum Error {
         "processes of an older release still use the volume; restart them with this release, or delete the leases of those that have ended:\n{}", .0.join("\n")
     )]
     OlderProcesses(Vec<String>),
+    /// The branches with these descriptions need the objects of a volume that was to be deleted.
+    #[error("it has branches, which share its objects; run `pailfs delete` on each first:\n{}", .0.join("\n"))]
+    HasBranches(Vec<String>),
     /// Stored bytes are not what was written, or an object is missing.
     #[error("object {key} is damaged: {cause}")]
     Corrupt {

@@ -21,6 +21,7 @@ pub(crate) const RELEASE_PREFIX: &str = "leases/released-";
 const DORMANCY_PREFIX: &str = "dormancy/";
 pub(crate) const HISTORY_PREFIX: &str = "history/";
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshots/";
+pub(crate) const PIN_PREFIX: &str = "branches/";
 pub(crate) const SETTINGS_PREFIX: &str = "settings/";
 
 impl ObjectId {

@@ -5,6 +5,7 @@
 //! point. `docs/internals/protocol.md` explains the protocol, and `docs/internals/format.md` the bytes.
 
 mod ancestry;
+mod branch;
 mod bulk;
 mod cache;
 mod cache_sweep;
@@ -53,6 +54,7 @@ mod volume;
 mod volume_objects;
 mod writer;
 
+pub use branch::{BranchInfo, BranchPlan, BranchStart, BranchState};
 pub use bulk::DownloadedChunk;
 pub use cache::{CacheMetrics, ReadLatencies};
 pub use collector::CollectionReport;

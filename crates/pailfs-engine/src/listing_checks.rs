@@ -7,11 +7,12 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
 
-use crate::keys::{HISTORY_PREFIX, LEASE_PREFIX, MANIFEST_KEY, SNAPSHOT_PREFIX};
+use crate::keys::{HISTORY_PREFIX, LEASE_PREFIX, MANIFEST_KEY, PIN_PREFIX, SNAPSHOT_PREFIX};
 use crate::{Error, Result, Volume};
 
 /// The directories whose objects protect versions.
-pub(crate) const RECORD_DIRECTORIES: [&str; 3] = [LEASE_PREFIX, SNAPSHOT_PREFIX, HISTORY_PREFIX];
+pub(crate) const RECORD_DIRECTORIES: [&str; 4] =
+    [LEASE_PREFIX, SNAPSHOT_PREFIX, HISTORY_PREFIX, PIN_PREFIX];
 
 /// Returns the first page of `prefix` that has objects, since an empty page can have a successor.
 pub(crate) async fn list_first_objects(store: &Store, prefix: &str) -> Result<Vec<ObjectInfo>> {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use pailfs_store::VolumeUrl;
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::Version;
 use crate::format::{Format, HashSeed, Settings};
 
@@ -42,6 +45,8 @@ pub struct Options {
     pub new_volume_retention: Option<Duration>,
     /// The hash seed of such a volume, instead of a random one. Format 1 cannot store it.
     pub new_volume_hash_seed: Option<HashSeed>,
+    /// Returns the partition of the disk cache in which the volume with a URL has its newest version.
+    pub compute_partition: fn(&VolumeUrl) -> u64,
     /// The number of versions that a writer's first manifest skips below `version_offset_limit`.
     pub version_offset: u64,
     /// From this version on, `version_offset` does not apply.
@@ -67,6 +72,7 @@ impl Default for Options {
             new_volume_format: Format::default(),
             new_volume_retention: None,
             new_volume_hash_seed: None,
+            compute_partition: |url| xxh3_64(url.prefix.as_bytes()),
             version_offset: 0,
             version_offset_limit: Version(0),
         }

@@ -46,6 +46,8 @@ pub(crate) struct VolumeRegistry {
     stores: BTreeMap<u64, Store>,
     /// The number of volumes that use each partition of the disk cache.
     partition_users: BTreeMap<u64, usize>,
+    /// The newest volume of each partition.
+    partition_numbers: BTreeMap<u64, u64>,
     /// The number of chunks that all volumes retain.
     pub retained_count: usize,
 }
@@ -95,6 +97,7 @@ impl SharedResources {
         let number = volumes.next_number;
         volumes.next_number += 1;
         volumes.stores.insert(number, store.clone());
+        volumes.partition_numbers.insert(partition, number);
         let user_count = volumes.partition_users.entry(partition).or_default();
         *user_count += 1;
         if let (Some(disk), 1) = (&self.disk, *user_count) {
@@ -114,9 +117,15 @@ impl SharedResources {
             Some(user_count) if *user_count > 1 => *user_count -= 1,
             _ => {
                 volumes.partition_users.remove(&partition);
+                volumes.partition_numbers.remove(&partition);
                 self.disk.iter().for_each(|disk| disk.close_partition(partition));
             }
         }
+    }
+
+    /// Returns the number of the newest volume that uses `partition`, if one does.
+    pub(crate) fn find_volume_number(&self, partition: u64) -> Option<u64> {
+        self.volumes.lock().partition_numbers.get(&partition).copied()
     }
 
     /// Returns the latency of the oldest volume's store. All volumes are in one bucket.

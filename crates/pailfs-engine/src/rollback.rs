@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join4, try_join5};
+use futures::future::{try_join, try_join5};
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{Priority, StoreError};
 use tokio::time::timeout;
@@ -277,7 +277,7 @@ impl Volume {
 
     /// Fails if `check` fails for `manifest`, and then for the current one: a writer can have published
     /// the versions that `check` requires since `manifest` was read.
-    async fn confirm_rollback(
+    pub(crate) async fn confirm_rollback(
         &self,
         manifest: &Manifest,
         check: impl Fn(&Manifest) -> Result<()>,
@@ -298,9 +298,10 @@ impl Volume {
         if manifest.epoch == Epoch(0) {
             return Ok(());
         }
-        let (leases, snapshots, history, owner) = try_join4(
+        let (leases, snapshots, pins, history, owner) = try_join5(
             self.read_changed_leases(checked_leases),
             self.read_named_snapshots(),
+            self.list_pins(),
             self.read_history(),
             async { Ok(self.store.with_opening_policy().get_optional(OWNER_KEY).await?) },
         )
@@ -309,6 +310,7 @@ impl Volume {
         let snapshots: Vec<_> = snapshots.into_iter().flatten().collect();
         let check_manifest = |manifest: &Manifest| {
             manifest.check_references(&leases, &snapshots, &history)?;
+            manifest.check_pins(&pins)?;
             manifest.check_recorded_version(owner.as_ref())
         };
         self.confirm_rollback(manifest, check_manifest).await

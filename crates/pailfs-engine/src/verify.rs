@@ -177,7 +177,7 @@ impl Snapshot {
 
     /// Checks what garbage collection and compaction rely on in an object with live chunks.
     async fn check_log_object(&self, id: ObjectId, record: Option<&ObjectRecord>) -> Result<()> {
-        let key = id.format_key(self.get_manifest().volume_id);
+        let key = self.get_manifest().format_object_key(id);
         let record = record.filter(|record| record.retired.is_none()).ok_or_else(|| {
             Error::corrupt(&key, "it has live chunks, but its liveness record is retired or absent")
         })?;
@@ -195,7 +195,7 @@ impl Snapshot {
             Some(body) => body.slice(body.len().min(record.data_bytes as usize)..),
             None => self.get_volume().read_object(id, range, Priority::Foreground).await?,
         };
-        let key = id.format_key(self.get_manifest().volume_id);
+        let key = self.get_manifest().format_object_key(id);
         // The manifest has the supported format version, so any other one here is damage too.
         LogIndex::decode(&key, &frame)
             .map_err(|_| Error::corrupt(&key, "its trailing index does not match its checksum"))

@@ -18,7 +18,8 @@ use self::dormancy::Dormancy;
 use crate::cache::ChunkCache;
 use crate::fetch::Downloads;
 use crate::format::{
-    ChunkRef, ContentHash, Envelope, Format, HashSeed, Manifest, ObjectId, VolumeId, decode_chunk,
+    Base, ChunkRef, ContentHash, Envelope, Format, HashSeed, Manifest, ObjectId, VolumeId,
+    decode_chunk,
 };
 use crate::keys::MANIFEST_KEY;
 use crate::lease_expiry::LeaseObservations;
@@ -55,6 +56,8 @@ pub struct Volume {
     pub(crate) is_owner_record_denied: AtomicBool,
     /// Set by the first manifest that is accepted.
     identity: OnceLock<(VolumeId, HashSeed)>,
+    /// Those of the same manifest. No later one has others.
+    pub(crate) bases: OnceLock<Vec<Base>>,
     /// The highest format of the accepted manifests.
     format: Mutex<Format>,
     /// The highest epoch and sync version of any snapshot, and when that snapshot was created.
@@ -98,6 +101,7 @@ impl Volume {
             manifest_ancestry: Mutex::default(),
             is_owner_record_denied: AtomicBool::default(),
             identity: OnceLock::new(),
+            bases: OnceLock::new(),
             format: Mutex::new(Format::V1),
             newest_commit: Mutex::default(),
             store,
@@ -218,7 +222,12 @@ impl Volume {
 
     /// Calls [`decode_chunk`] for a chunk of this volume.
     pub(crate) fn decode_chunk(&self, chunk: &ChunkRef, stored: Option<&[u8]>) -> Result<Bytes> {
-        decode_chunk(self.get_id(), self.get_hash_seed(), chunk, stored)
+        decode_chunk(
+            self.get_owner_id(chunk.location.object_id),
+            self.get_hash_seed(),
+            chunk,
+            stored,
+        )
     }
 
     /// Binds this connection to the volume that `manifest` belongs to, or checks that it is.
@@ -231,6 +240,7 @@ impl Volume {
                 identity.0, identity.1, expected.0, expected.1
             )));
         }
+        self.record_bases(&manifest.bases);
         let mut format = self.format.lock();
         *format = manifest.get_format().max(*format);
         Ok(manifest)
@@ -299,9 +309,9 @@ impl Volume {
         id: ObjectId,
         range: Range<u64>,
     ) -> Result<Bytes> {
-        let key = id.format_key(self.get_id());
-        match store.get_range(&key, range).await {
-            Err(StoreError::NotFound(_)) => Err(Error::report_missing_object(&key)),
+        let key = self.format_object_key(id);
+        match self.select_store(store, id)?.get_range(&key, range).await {
+            Err(StoreError::NotFound(_)) => Err(self.report_missing_object(id)),
             Err(StoreError::InvalidRange(_)) => Err(Error::corrupt(&key, "it is truncated")),
             result => Ok(result?),
         }

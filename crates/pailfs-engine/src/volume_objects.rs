@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pailfs_store::{ObjectInfo, PROBE_PREFIX, Store, StoreError};
 
+use crate::branch::Pin;
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, Manifest, NamedSnapshotRecord, VolumeId};
 use crate::history::is_history_object;
@@ -119,6 +120,7 @@ async fn is_own_object(store: &Store, object: &ObjectInfo) -> Result<bool> {
     let key = object.key.as_str();
     if parse_data_key(key).is_some()
         || is_peer_key(key)
+        || Pin::parse_key(key).is_some()
         || parse_settings_key(key).is_some()
         || parse_dormancy_key(key).is_some()
         || is_history_object(object)

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::Result;
+use crate::{Result, VolumeUrl};
 
 /// An opaque object revision. Equal bodies can have equal ETags.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -89,6 +89,16 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the URL and the store's endpoint, which are only to be compared or hashed.
     fn format_location(&self) -> String {
         String::new()
+    }
+
+    /// Returns the URL of the volume, if the store has more than one.
+    fn get_url(&self) -> Option<&VolumeUrl> {
+        None
+    }
+
+    /// Returns the backend of `url`, which differs from [`Self::get_url`] only in its prefix.
+    fn connect_volume(&self, _url: VolumeUrl) -> Option<Arc<dyn Backend>> {
+        None
     }
 
     /// Returns the URL and a backend of each prefix that contains this one.

@@ -20,6 +20,7 @@ mod platform;
 mod priority;
 mod probe;
 mod progress;
+mod related_volumes;
 mod remote;
 mod requests;
 mod retry;

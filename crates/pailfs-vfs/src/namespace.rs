@@ -110,6 +110,9 @@ pub struct Namespace {
     /// Each has another [series](pailfs_duckdb::version_series). Format 1 stores none.
     #[serde(skip)]
     pub source_versions: Vec<u64>,
+    /// The branch whose version `source_versions[0]` these files are. Any later sync clears it.
+    #[serde(skip)]
+    pub published_branch_id: Option<u64>,
 }
 
 pub(crate) fn validate_name(name: &str) -> Result<()> {

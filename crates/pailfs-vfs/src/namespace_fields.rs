@@ -20,6 +20,8 @@ pub(crate) struct NamespaceFields {
     hints: BTreeMap<u64, HintFields>,
     #[prost(uint64, repeated, tag = "5")]
     source_versions: Vec<u64>,
+    #[prost(fixed64, optional, tag = "45")]
+    published_branch_id: Option<u64>,
 }
 
 impl TaggedRecord for NamespaceFields {
@@ -72,6 +74,7 @@ impl NamespaceFields {
             unlinked_files: namespace.unlinked_files.iter().map(|file_id| file_id.0).collect(),
             hints: hints.collect(),
             source_versions: namespace.source_versions.clone(),
+            published_branch_id: namespace.published_branch_id,
         }
     }
 
@@ -96,6 +99,7 @@ impl NamespaceFields {
             unlinked_files: self.unlinked_files.into_iter().map(FileId).collect(),
             hints: hints.collect::<Result<_>>()?,
             source_versions: self.source_versions,
+            published_branch_id: self.published_branch_id,
         })
     }
 }

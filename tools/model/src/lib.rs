@@ -14,12 +14,15 @@
 //! | [`repair`] | A rebuilt manifest has the last commit | `commit`, a lease that outlasts its writer |
 //! | [`reset`] | A reset commit loses no object to a paused collector | `commit`, `flush`, `lease` |
 //! | [`owner`] | A recreated manifest misleads no writer and no reader | The owner record is not lost |
+//! | [`branch`] | A branch loses no object to a collector or a deletion | `flush`, `expiry` |
+//! | [`publication`] | Publishing a branch drops no commit of its parent | `commit` |
 //! | [`deletion`] | A deletion harms neither a new writer nor the next volume | Atomic conditional PUT |
 //!
 //! Each model has a `Mutation` enum of deliberately broken variants. The tests assert that the
 //! correct protocol satisfies every property and that each mutation violates a named one.
 //! `cargo run --release -p pailfs-model --example large -- MODEL` checks larger bounds.
 
+pub mod branch;
 pub mod commit;
 pub mod deletion;
 pub mod expiry;
@@ -28,6 +31,7 @@ pub mod history;
 pub mod lease;
 pub mod leaseless;
 pub mod owner;
+pub mod publication;
 pub mod repair;
 pub mod reset;
 pub mod rollback;

@@ -4,6 +4,7 @@
 //! determines the options, the workload, the faults and the order of tasks.
 
 mod actors;
+mod branches;
 mod bucket;
 mod checker;
 mod damage;
@@ -21,6 +22,7 @@ mod seeds;
 mod session;
 mod world;
 
+pub use branches::{BranchRace, run_branch_race};
 pub use damage::{DamageKind, RecoveryMethod, run_damage_case};
 pub use deletion::run_deletions;
 pub use late_restore_point::run_late_restore_point;

@@ -1,5 +1,7 @@
 //! The quick set of seeds, and the seeds that have failed in the past.
 
+mod branch_races;
+
 use pailfs_simulation::{FIRST_DORMANCY_SEED, run_late_restore_point, run_seeds, run_simulation};
 
 const QUICK_SEED_COUNT: u64 = 600;

@@ -10,6 +10,7 @@ use clap::Args;
 use pailfs_duration::parse_duration;
 use pailfs_engine::Options;
 
+use crate::cache_directory::compute_partition;
 use crate::connection::apply_new_volume_variables;
 use crate::local_path::create_path_parser;
 use crate::logging::LogFormat;
@@ -124,6 +125,7 @@ impl DaemonArguments {
             lease_duration: self.lease_duration,
             has_reader_lease: !self.no_lease,
             maintenance_interval: self.maintenance_interval,
+            compute_partition: |url| compute_partition(&url.to_string(), 0),
             ..Options::default()
         })
     }

@@ -23,6 +23,9 @@ pub async fn run_gc(arguments: Arguments) -> Result<()> {
     let volume = connect_for_command(&arguments.url).await?;
     let collect = async {
         volume.wait_for_overdue_leases().await?;
+        if !arguments.dry_run {
+            volume.release_unused_pins().await?;
+        }
         volume.collect_garbage(arguments.dry_run).await
     };
     let report =

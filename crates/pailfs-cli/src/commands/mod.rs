@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+pub mod branch;
 pub mod copy;
 pub mod daemon_arguments;
 pub mod delete;

@@ -17,6 +17,7 @@ impl Display for VolumeStatus {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         write_row(output, "volume", &self.url)?;
         self.format.map_or(Ok(()), |format| write_row(output, "format", format))?;
+        self.parent.as_ref().map_or(Ok(()), |url| write_row(output, "branch of", url))?;
         write_row(output, "version", self.version)?;
         write_row(
             output,

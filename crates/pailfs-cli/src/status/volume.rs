@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use anyhow::Result;
 use pailfs_engine::format::Manifest;
 use pailfs_engine::{Epoch, LeaseSummary, Version, Volume};
+use pailfs_store::VolumeUrl;
 use pailfs_vfs::{FileRecord, Namespace};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ pub struct VolumeStatus {
     pub url: String,
     /// The storage format. A mount of an older release reports none.
     pub format: Option<u32>,
+    /// The URL of the parent, if the volume is a branch. The byte counts include the shared objects.
+    pub parent: Option<String>,
     /// The version of the last sync.
     pub version: Version,
     pub manifest_version: Version,
@@ -38,6 +41,11 @@ impl VolumeStatus {
         Self {
             url: url.to_owned(),
             format: Some(manifest.get_format() as u32),
+            parent: manifest
+                .bases
+                .last()
+                .zip(url.parse().ok())
+                .map(|(base, url)| VolumeUrl { prefix: base.prefix.clone(), ..url }.to_string()),
             version: manifest.sync_version,
             manifest_version: manifest.version,
             epoch: manifest.epoch,

@@ -27,6 +27,16 @@ pub(crate) struct CheckpointSummary {
     pub first_covered_version: u64,
     pub definitions_version: u64,
     pub tables: Vec<(String, u64)>,
+    /// The checkpoint includes no later commit, not even one that only advances a sequence.
+    pub last_commit_version: u64,
+}
+
+/// Whether the writer `writer_id` has stored the last checkpoint of the file that starts with
+/// `headers`, and that checkpoint includes no commit after `version`.
+pub fn is_checkpoint_of_version(headers: &[u8], writer_id: u64, version: u64) -> bool {
+    CheckpointSummary::parse(headers).is_some_and(|summary| {
+        summary.writer_id == writer_id && summary.last_commit_version <= version
+    })
 }
 
 /// Returns the three headers of `database`, or as much of them as exists.

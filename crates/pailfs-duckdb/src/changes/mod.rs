@@ -19,6 +19,7 @@ mod recording;
 mod tests;
 
 pub use changed_rows::{ChangedRows, ColumnKeys, Condition, ScanDependency, hash_change_key};
+pub use checkpoint_summary::is_checkpoint_of_version;
 pub(crate) use checkpoint_summary::{CheckpointSummary, read_headers};
 pub use commit_tracker::{CommitChanges, CommitTracker};
 pub use log::{Change, ChangeLog};

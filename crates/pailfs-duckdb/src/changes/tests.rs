@@ -157,6 +157,19 @@ fn the_next_writer_dates_inherited_commits_by_its_open() {
 }
 
 #[test]
+fn a_summary_dates_a_commit_that_changes_no_table() {
+    let tracker = CommitTracker::new(7, 10, None);
+    let has_no_commit_after =
+        |version| super::is_checkpoint_of_version(&create_headers(&tracker), 7, version);
+    assert!(has_no_commit_after(10) && !has_no_commit_after(9));
+    tracker.record_commit(CommitChanges::default());
+    assert!(!has_no_commit_after(1000));
+    tracker.record_sync(|| Some(11));
+    assert!(has_no_commit_after(11) && !has_no_commit_after(10));
+    assert!(!super::is_checkpoint_of_version(&create_headers(&tracker), 8, 11));
+}
+
+#[test]
 fn a_summary_is_ignored_in_any_other_header() {
     let headers = create_headers(&CommitTracker::new(7, 10, None));
     for offset in 8192 + 8..headers.len() {

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest_fields::{decode_manifest, encode_manifest};
 use super::{
-    ChunkRef, Envelope, Format, HashSeed, Index, ObjectId, Settings, Value, VolumeId, WriterId,
-    decode_value, encode_value,
+    Base, ChunkRef, Envelope, Format, HashSeed, Index, ObjectId, Settings, Value, VolumeId,
+    WriterId, decode_value, encode_value,
 };
 use crate::{ChunkKey, Epoch, Error, Result, Version};
 
@@ -55,6 +55,9 @@ pub struct Manifest {
     /// Equals `volume_id` in a volume that was created in format 1.
     #[serde(skip)]
     pub hash_seed: HashSeed,
+    /// If the volume is a branch, the volumes whose objects it refers to, with its parent last.
+    #[serde(skip)]
+    pub bases: Vec<Base>,
     /// The format, the required features and the retention.
     #[serde(skip)]
     pub settings: Settings,

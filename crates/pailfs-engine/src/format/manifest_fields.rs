@@ -11,8 +11,8 @@ use prost::Message;
 use super::envelope::count_nanoseconds;
 use super::settings::FORMAT_3_FEATURE;
 use super::{
-    FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge, Settings, Usage, VolumeId,
-    WriterId, WriterRecord, decode_fields, decode_value, encode_value,
+    Base, FeatureRole, Features, Format, HashSeed, Manifest, PreviousMinAge, Settings, Usage,
+    VolumeId, WriterId, WriterRecord, decode_fields, decode_value, encode_value,
 };
 use crate::{Epoch, Result, Version};
 
@@ -49,6 +49,8 @@ struct ManifestFields {
     settings: SettingsFields,
     #[prost(bool, optional, tag = "15")]
     has_owner_record: Option<bool>,
+    #[prost(message, repeated, tag = "45")]
+    bases: Vec<Base>,
 }
 
 #[derive(Message)]
@@ -149,6 +151,7 @@ pub(super) fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
         usage: manifest.usage,
         inline_objects: inline_objects.collect(),
         hash_seed: manifest.hash_seed.0,
+        bases: manifest.bases.clone(),
         settings: (&manifest.settings).into(),
         has_owner_record: manifest.has_owner_record,
     };
@@ -180,6 +183,7 @@ pub(super) fn decode_manifest(key: &str, payload: &[u8]) -> Result<Manifest> {
         usage: fields.usage,
         inline_objects: inline_objects.collect::<Result<_>>()?,
         hash_seed: HashSeed(fields.hash_seed),
+        bases: fields.bases,
         settings: fields.settings.into(),
         has_owner_record: fields.has_owner_record,
     })

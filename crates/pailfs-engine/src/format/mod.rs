@@ -2,6 +2,7 @@
 //!
 //! Decoders return an error for any damaged input, and allocate in proportion to its size.
 
+mod branch;
 mod chunk;
 mod envelope;
 mod heartbeat;
@@ -18,6 +19,8 @@ mod settings;
 mod snapshot_summary;
 mod table;
 
+pub(crate) use branch::find_base;
+pub use branch::{Base, PinRecord};
 pub use chunk::{ChunkRef, ContentHash, Location, MAX_CHUNK_BYTES, compress_chunk, decode_chunk};
 pub use envelope::{Envelope, Format, TaggedRecord, decode_fields, decode_value, encode_value};
 pub use heartbeat::{DormancyRecord, Heartbeat, HeartbeatRequest, OwnerRecord};
@@ -29,6 +32,7 @@ pub use log::{LogBuilder, LogIndex};
 pub use manifest::{Manifest, ObjectRecord, Usage, WriterRecord};
 pub use named_snapshot::{NamedSnapshotRecord, NamedSnapshotState};
 pub use notices::TakeoverNotice;
+pub(crate) use settings::BRANCH_FEATURE;
 pub use settings::{FeatureRole, Features, PreviousMinAge, Settings};
 pub use snapshot_summary::{SnapshotSummary, SnapshotSummaryEntry};
 pub use table::Table;

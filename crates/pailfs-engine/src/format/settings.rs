@@ -10,8 +10,10 @@ const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 const TOMBSTONE_FEATURE: &str = "deleted-volume";
 /// The stored form of [`Format::V3`], in [`Features::collector`]. Decoding removes it from the list.
 pub(super) const FORMAT_3_FEATURE: &str = "format-3";
+/// Marks a branch, whose shared objects an earlier release would not find.
+pub(crate) const BRANCH_FEATURE: &str = "branch";
 /// The features that this release implements beyond format 2.
-const KNOWN_FEATURES: &[&str] = &[TOMBSTONE_FEATURE];
+const KNOWN_FEATURES: &[&str] = &[BRANCH_FEATURE, TOMBSTONE_FEATURE];
 
 /// A volume's settings. Format 1 stores none, and has those of [`Settings::new`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -106,11 +108,13 @@ impl Manifest {
         self.settings.format
     }
 
-    /// Returns the manifest by which `writer_id` deletes the volume. It keeps only the counters.
+    /// Returns the manifest by which `writer_id` deletes the volume. It keeps only the counters, and
+    /// the bases, so that a repeated deletion releases the pin.
     pub(crate) fn create_tombstone(&self, writer_id: WriterId) -> Self {
         let Self { volume_id, version, epoch, .. } = self.create_takeover(writer_id, "");
         let mut tombstone = Self { volume_id, version, epoch, writer_id, ..Self::default() };
         tombstone.settings.format = Format::V2;
+        tombstone.bases.clone_from(&self.bases);
         tombstone.settings.features.reader.push(TOMBSTONE_FEATURE.into());
         tombstone
     }

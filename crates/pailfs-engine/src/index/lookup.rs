@@ -28,7 +28,7 @@ impl Volume {
                     loaded.next().expect("the current candidate is among the loads")?
                 }
             };
-            let table_key = candidate.object_id.format_key(self.get_id());
+            let table_key = self.format_object_key(candidate.object_id);
             if let Some((_, value)) = table.find_entry(&table_key, &key)? {
                 return Ok(value);
             }

@@ -35,7 +35,7 @@ impl Volume {
         table: &TableRef<K>,
         priority: impl Into<SharedPriority>,
     ) -> Result<Bytes> {
-        let key = table.object_id.format_key(self.get_id());
+        let key = self.format_object_key(table.object_id);
         let body = self.read_object(table.object_id, 0..u64::from(table.size), priority).await?;
         if ContentHash::compute(self.get_hash_seed(), &body) != table.hash {
             return Err(Error::corrupt(&key, "its checksum does not match"));
@@ -44,7 +44,7 @@ impl Volume {
     }
 
     fn decode_table<K>(&self, table: &TableRef<K>, body: &Bytes) -> Result<Arc<Table>> {
-        Table::decode(&table.object_id.format_key(self.get_id()), body).map(Arc::new)
+        Table::decode(&self.format_object_key(table.object_id), body).map(Arc::new)
     }
 
     /// Returns a table through the cache. A table is read whole: at about 1.4 MB it takes one
@@ -54,6 +54,11 @@ impl Volume {
         table: &TableRef<K>,
         priority: Priority,
     ) -> Result<Arc<Table>> {
+        let shared =
+            self.is_base_object(table.object_id).then(|| self.cache.get_table(table.object_id));
+        if let Some(shared) = shared.flatten() {
+            return Ok(shared);
+        }
         let priority = self.downloads.join_table_load(table.object_id, priority);
         let read_table = async {
             let body = match self.read_table_from_disk(table, ReadWait::UntilHedge).await {

@@ -89,7 +89,7 @@ impl<K: Key, V: Value> Cursor<'_, K, V> {
             let batch_size = self.remaining_tables.len().min(TABLE_BATCH_SIZE);
             let (batch, remaining_tables) = self.remaining_tables.split_at(batch_size);
             let loads = batch.iter().map(|table| volume.load_table(table, Priority::Background));
-            let table_keys = batch.iter().map(|table| table.object_id.format_key(volume.get_id()));
+            let table_keys = batch.iter().map(|table| volume.format_object_key(table.object_id));
             self.loaded_tables = table_keys.zip(try_join_all(loads).await?).collect();
             self.remaining_tables = remaining_tables;
         }

@@ -50,7 +50,7 @@ impl Maintenance {
         store_time: SystemTime,
     ) -> Result<(Vec<ObjectId>, Protection)> {
         let (state, volume) = (&self.state, &self.state.volume);
-        let (retired, origin, version) = {
+        let (mut retired, origin, version) = {
             let mut liveness = self.liveness.lock().await;
             let snapshot = state.get_snapshot();
             liveness.catalog.update(volume, snapshot.get_manifest()).await?;
@@ -75,6 +75,10 @@ impl Maintenance {
             Error::RolledBack { .. } => state.fail(error),
             _ => error,
         })?;
+        // An object of a base is not this volume's to delete, so only its record is removed.
+        let base_records = retired.extract_if(.., |(id, _)| volume.is_base_object(*id));
+        let base_objects = Vec::from_iter(base_records.map(|(object_id, _)| object_id));
+        self.liveness.lock().await.deleted_objects.extend(base_objects);
         let kept_versions = &protection.history.kept_versions;
         round.has_garbage = retired.iter().any(|(_, record)| !is_referenced(record, kept_versions));
         round.next_expiry_at = protection.history.next_expiry_delay.map(|delay| started_at + delay);

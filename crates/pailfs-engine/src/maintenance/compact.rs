@@ -10,7 +10,7 @@ use pailfs_store::Priority;
 
 use super::Maintenance;
 use super::flush::Relocation;
-use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord};
+use crate::format::{ChunkRef, Envelope, LogIndex, ObjectId, ObjectRecord, Usage};
 use crate::{ChunkKey, Result, Snapshot};
 
 /// Compaction starts when log objects exceed this multiple of their live bytes. The promised bound
@@ -82,14 +82,22 @@ impl Maintenance {
         let mut chosen: BTreeSet<ObjectId> =
             in_use.clone().map(|(id, _)| id).filter(is_inherited).collect();
 
+        // A copy of a base's chunks would free no space.
+        let mut own_usage = manifest.usage;
+        let in_use = in_use.filter(|(object_id, _)| !manifest.is_base_object(*object_id));
+        if !manifest.bases.is_empty() {
+            own_usage = Usage::default();
+            in_use.clone().for_each(|(_, record)| own_usage.add_record(&record));
+        }
+
         let small_bytes = self.state.volume.options.log_object_bytes / SMALL_OBJECT_DIVISOR;
         let small = in_use.clone().filter(|(_, record)| u64::from(record.size) < small_bytes);
         if small.clone().count() > MAX_SMALL_OBJECTS {
             chosen.extend(small.map(|(object_id, _)| object_id));
         }
 
-        let live_bytes = manifest.usage.live_bytes as f64;
-        let mut stored_bytes = manifest.usage.log_bytes as f64;
+        let live_bytes = own_usage.live_bytes as f64;
+        let mut stored_bytes = own_usage.log_bytes as f64;
         if stored_bytes > live_bytes * START_SPACE_RATIO {
             let get_live_fraction =
                 |record: &ObjectRecord| f64::from(record.live_bytes) / f64::from(record.data_bytes);
@@ -150,8 +158,7 @@ impl Maintenance {
             Some(body) => body.slice(body.len().min(record.data_bytes as usize)..),
             None => download(record.data_bytes.into()..record.size.into()).await?,
         };
-        let LogIndex(entries) =
-            LogIndex::decode(&object_id.format_key(manifest.volume_id), &frame)?;
+        let LogIndex(entries) = LogIndex::decode(&manifest.format_object_key(object_id), &frame)?;
         let keys: Vec<ChunkKey> = entries.iter().map(|(key, _)| *key).collect();
         let current_chunks = snapshot.find_chunks(&keys, Priority::Background).await?;
         let mut live_chunks = Vec::new();

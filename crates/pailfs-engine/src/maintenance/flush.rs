@@ -97,7 +97,7 @@ impl Maintenance {
                 let live_bytes = u32::try_from(i64::from(record.live_bytes) + change).ok()?;
                 (live_bytes <= record.data_bytes).then_some(ObjectRecord { live_bytes, ..record })
             });
-            let key = || object_id.format_key(self.state.volume.get_id());
+            let key = || self.state.volume.format_object_key(*object_id);
             let updated = updated.ok_or_else(|| {
                 let cause = format!("its liveness record contradicts the index, which changes its live bytes by {change}");
 suggest_repair(Error::corrupt(&key(), cause))

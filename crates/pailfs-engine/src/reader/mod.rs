@@ -74,7 +74,7 @@ pub struct Head {
     /// The snapshot includes every sync that completed before this [`Volume::get_time`].
     /// It is [`Duration::MAX`] for a named snapshot, which never becomes stale.
     pub confirmed_at: Duration,
-    etag: ETag,
+    pub(crate) etag: ETag,
 }
 
 impl Head {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 use pailfs_store::Condition;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -78,11 +78,13 @@ impl Volume {
         Ok(Some(LostManifest { cause, condition, rolled_back }))
     }
 
-    /// Returns the id and the size of each log object and table in the bucket.
+    /// Returns the id and the size of each log object and table in the bucket, with those of the bases.
     pub(crate) async fn list_stored_objects(&self) -> Result<Vec<(ObjectId, u32)>> {
         let directories = [&RECORD_DIRECTORIES[..], &[LOG_PREFIX, TABLE_PREFIX]].concat();
         let list_objects = async { Ok(self.store.list("").await?) };
-        let (objects, ()) = try_join(list_objects, self.check_directories(&directories)).await?;
+        let (objects, base_objects, ()) =
+            try_join3(list_objects, self.list_base_objects(), self.check_directories(&directories))
+                .await?;
         if objects.is_empty() {
             self.probe_listing("").await?;
         }
@@ -90,6 +92,7 @@ impl Volume {
         Ok(objects
             .into_iter()
             .filter_map(|object| Some((parse_key(&object.key)?, object.size as u32)))
+            .chain(base_objects)
             .collect())
     }
 }
@@ -110,6 +113,8 @@ impl LostManifest {
             snapshots => snapshots?,
         };
         let later_reference = manifest.find_later_reference(&leases, &snapshots, &history);
+        let later_reference =
+            later_reference.or(manifest.find_later_pin(&volume.list_pins().await?));
         let writer_lease = leases.iter().find(|lease| lease.may_be_writer_since(manifest.epoch));
         let replacement_counters = manifest.compute_replacement_counters();
         let later_log = objects.iter().find(|(id, _)| {
@@ -185,6 +190,7 @@ impl LostManifest {
         Ok(Manifest {
             volume_id: newest.volume_id,
             hash_seed: newest.hash_seed,
+            bases: newest.bases.clone(),
             settings,
             version: Version(counter),
             epoch: Epoch(counter),

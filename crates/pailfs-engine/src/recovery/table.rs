@@ -13,7 +13,7 @@ use crate::bulk::stream_live_entries;
 use crate::format::{ChunkRef, ContentHash, Envelope, Table, TableRef};
 use crate::index::Scan;
 use crate::verify::count_concurrent_index_reads;
-use crate::{ChunkKey, Error, Result, Snapshot};
+use crate::{ChunkKey, Error, Result, Snapshot, Version};
 
 /// A damaged table, and the entries that it probably had.
 struct TableGuess<'a> {
@@ -53,8 +53,9 @@ impl Snapshot {
                 let entries: Vec<_> = entries.map(|(&key, &chunk)| (key, Some(chunk))).collect();
                 let body = Table::build(&entries).encode();
                 if ContentHash::compute(manifest.hash_seed, &body) == guess.table.hash {
-                    let key = guess.table.object_id.format_key(manifest.volume_id);
-                    volume.get_persistent_store(Priority::Foreground).put(&key, body).await?;
+                    let key = manifest.format_object_key(guess.table.object_id);
+                    let store = volume.get_persistent_store(Priority::Foreground);
+                    volume.select_store(&store, guess.table.object_id)?.put(&key, body).await?;
                     has_rebuilt = true;
                     break;
                 }
@@ -70,6 +71,10 @@ impl Snapshot {
         let read_count = count_concurrent_index_reads(volume, &records);
         let mut logs =
             Vec::from_iter(records.into_iter().filter(|(_, record)| record.data_bytes > 0));
+        for (_, record) in logs.iter_mut().filter(|(id, _)| manifest.is_base_object(*id)) {
+            // A base counts its versions in another series.
+            record.added = Version(0);
+        }
         logs.sort_by_key(|(object_id, record)| (record.added, *object_id));
         let mut indexes = stream::iter(logs)
             .map(|(id, record)| async move { (record, self.read_log_index(id, record).await) })

@@ -44,6 +44,7 @@ use parking_lot::Mutex;
 pub use reset::ResetSource;
 pub use sorted_batch::SortedBatch;
 pub use standby::check_inactive_version;
+pub(crate) use takeover::{find_foreign_key, prepare_new_volume};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 pub(crate) use uploader::Uploader;

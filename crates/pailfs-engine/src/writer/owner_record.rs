@@ -30,7 +30,7 @@ const INVALID_MANIFEST: Bytes =
 pub(super) struct ReplacedRecord(Option<Object>);
 
 impl OwnerRecord {
-    pub(super) fn new(manifest: &Manifest) -> Self {
+    pub(crate) fn new(manifest: &Manifest) -> Self {
         Self {
             writer_id: manifest.writer_id.0,
             epoch: manifest.epoch.0,

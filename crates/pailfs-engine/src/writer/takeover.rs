@@ -164,6 +164,15 @@ pub(super) async fn read_predecessor(volume: &Volume) -> Result<Predecessor> {
     }
 }
 
+/// Like [`read_predecessor`], for a process that only creates a volume. Returns the condition of its
+/// first manifest and the tombstone that this replaces, or `None` if a volume exists.
+pub(crate) async fn prepare_new_volume(
+    volume: &Volume,
+) -> Result<Option<(Condition, Option<Manifest>)>> {
+    let Predecessor { manifest, condition, tombstone } = read_predecessor(volume).await?;
+    Ok((manifest.epoch == Epoch(0)).then_some((condition, tombstone)))
+}
+
 fn create_empty_manifest(volume: &Volume) -> Manifest {
     let options = &volume.options;
     let mut manifest = Manifest {
@@ -194,7 +203,7 @@ async fn clear_prefix(volume: &Volume, tombstone_etag: Option<&ETag>) -> Result<
     volume.skip_deleted_volumes(keys.collect()).await
 }
 
-async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
+pub(crate) async fn find_foreign_key(volume: &Volume) -> Result<Option<String>> {
     let mut cursor = None;
     loop {
         let page = volume.store.list_page("", cursor.as_ref()).await?;

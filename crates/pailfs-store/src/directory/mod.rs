@@ -199,6 +199,14 @@ impl Backend for DirectoryBackend {
         self.url.to_string()
     }
 
+    fn get_url(&self) -> Option<&VolumeUrl> {
+        Some(&self.url)
+    }
+
+    fn connect_volume(&self, url: VolumeUrl) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { url }))
+    }
+
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         self.url
             .list_ancestors()

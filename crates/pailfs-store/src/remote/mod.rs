@@ -175,6 +175,14 @@ impl Backend for RemoteBackend {
         format!("{} {}", self.url, self.client.get_endpoint())
     }
 
+    fn get_url(&self) -> Option<&VolumeUrl> {
+        Some(&self.url)
+    }
+
+    fn connect_volume(&self, url: VolumeUrl) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self::new(self.client.clone(), &url)))
+    }
+
     fn list_ancestors(&self) -> Vec<(String, Arc<dyn Backend>)> {
         let create_backend =
             |url: VolumeUrl| (url.to_string(), Arc::new(Self::new(self.client.clone(), &url)) as _);

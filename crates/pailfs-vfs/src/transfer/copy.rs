@@ -154,7 +154,7 @@ fn compute_location_digest(source: &Snapshot) -> Vec<u8> {
 }
 
 /// Returns the [`Namespace::source_versions`] of a copy of `source`.
-fn list_source_versions(source: &Manifest) -> Result<Vec<u64>> {
+pub(super) fn list_source_versions(source: &Manifest) -> Result<Vec<u64>> {
     let earlier_versions = Namespace::decode(source)?.source_versions;
     let versions = [source.sync_version.0].into_iter().chain(earlier_versions);
     Ok(versions.take(MAX_SOURCE_VERSIONS).collect())

@@ -3,6 +3,7 @@
 //! Each can be cancelled by dropping its future. Import and restore publish with one commit at their
 //! end, so a reader sees all of their changes or none.
 
+mod branch;
 mod chunk_output;
 mod copy;
 mod database_name;
@@ -22,6 +23,7 @@ mod verify;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use branch::{BranchPublication, create_branch};
 pub use copy::{CopyRecord, CopySource};
 pub use database_name::KeptName;
 pub use export::{check_name_unused, export_and_delete_logs, export_files, move_files};

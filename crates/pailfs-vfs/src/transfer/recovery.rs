@@ -47,10 +47,7 @@ fn find_damaged_table<'a>(error: &Error, snapshot: &'a Snapshot) -> Option<&'a T
     let (Error::Corrupt { key, .. }, manifest) = (error, snapshot.get_manifest()) else {
         return None;
     };
-    manifest
-        .chunks
-        .list_tables()
-        .find(|table| table.object_id.format_key(manifest.volume_id) == *key)
+    manifest.chunks.list_tables().find(|table| manifest.format_object_key(table.object_id) == *key)
 }
 
 impl Recovery {

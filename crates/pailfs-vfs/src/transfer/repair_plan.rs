@@ -47,7 +47,7 @@ impl RepairPlan {
     ) -> Result<Self> {
         let mut manifest = snapshot.get_manifest().clone();
         manifest.chunks.layers = verification.intact_layers.clone();
-        let parse_key = |key: &String| ObjectId::parse_key(key, manifest.volume_id);
+        let parse_key = |key: &String| manifest.parse_object_key(key);
         let mut plan = Self {
             namespace: Namespace::decode(&manifest)?,
             lost_chunks: verification.damaged_chunks.clone(),

@@ -118,7 +118,9 @@ impl ChunkSource for RestoreSource {
     type Error = Error;
 
     fn has_file_ids_of(&self, manifest: &Manifest) -> bool {
-        self.snapshot.get_manifest().volume_id == manifest.volume_id
+        let source = self.snapshot.get_manifest();
+        source.volume_id == manifest.volume_id
+            || source.bases.iter().any(|base| base.volume_id == manifest.volume_id.0)
     }
 
     async fn count_bytes(&self, plan: FilePlan, current: &ReplacedVersion) -> Result<u64> {

@@ -22,7 +22,7 @@ pub enum RecoveryMethod {
     Restore,
 }
 
-pub(super) struct NoProgress;
+pub(crate) struct NoProgress;
 
 impl Progress for NoProgress {
     fn set_total_bytes(&self, _: u64) {}
