@@ -1,6 +1,7 @@
 """Unused volumes become dormant, and keep the guarantees when they wake."""
 
 import json
+import re
 
 import duckdb
 import pytest
@@ -193,9 +194,10 @@ def test_reader_without_a_lease_names_the_outage_and_recovers(open_dormant_reade
     wait_until(lambda: not list_reader_leases(url))
     lease_puts = {"operation": "PutObject", "key_contains": "leases/", "status": 200}
     put_count = store.count_requests(client="reader", **lease_puts)
-    with (
-        store.add_rule("error", client="reader"),
-        pytest.raises(duckdb.Error, match=r"after dormancy_timeout.*unreachable"),
-    ):
-        count_rows(reader)
+    with store.add_rule("error", client="reader"):
+        assert count_rows(reader) == 1
+        with pytest.raises(pailfs.StaleSnapshotError, match="the bucket is unreachable"):
+            count_rows(reader, max_staleness=1)
+        status = get_extension_status(reader)["daemon"]
+        assert re.search("after dormancy_timeout.*unreachable", status["error"])
     wait_until(lambda: store.count_requests(client="reader", **lease_puts) > put_count)

@@ -121,8 +121,14 @@ def test_named_snapshot_is_readable_after_its_lease_only_if_it_still_exists(
 ):
     mount = start_mount("reader", options=[*READER_OPTIONS, "--snapshot=old"])
     with store.add_rule("reset", client="reader"):
-        wait_until(lambda: is_latest_refused(mount))
-        assert get_lease_remaining(mount) == 0
+        wait_until(lambda: get_lease_remaining(mount) == 0)
+        # The mount has downloaded no chunk in the middle of the file.
+        with (
+            (mount.latest / "x.duckdb").open("rb", buffering=0) as stream,
+            pytest.raises(OSError, match=EIO_MESSAGE),
+        ):
+            os.pread(stream.fileno(), 100, len(snapshot_content) // 2)
+        assert "has expired" in mount.get_status()["last_read_error"]
         if is_deleted:
             run_successfully("snapshot", "delete", url, "old")
     if is_deleted:

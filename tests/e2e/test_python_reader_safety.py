@@ -7,11 +7,11 @@ import pytest
 import pailfs
 from e2e.commands import run_successfully
 from e2e.daemons import create_unique_url, kill_daemons  # noqa: F401
-from e2e.support import count_rows, wait_until
+from e2e.support import count_rows, get_extension_status, wait_until
 
 
 @pytest.mark.parametrize("status", [403, 500], ids=["denied", "outage"])
-def test_reader_without_the_store_warns_and_raises_after_its_lease(
+def test_reader_without_the_store_warns_and_only_a_refusal_ends_its_answers(
     store, url, writer, open_reader, caplog, status
 ):
     reader = open_reader(mount_options=["--lease-duration=20s"])
@@ -32,10 +32,18 @@ def test_reader_without_the_store_warns_and_raises_after_its_lease(
         rule.wait_until_triggered(3)
         writer.execute("INSERT INTO items VALUES (1)")
         assert find_error() is None
-        first_error = str(wait_until(find_error))
-        assert "lease" in first_error or (status == 403 and "access denied" in first_error)
+        if status == 403:
+            first_error = str(wait_until(find_error))
+            assert "lease" in first_error or "access denied" in first_error
+            wait_until(lambda: "lease" in str(find_error()))
+        else:
+            wait_until(
+                lambda: get_extension_status(reader)["daemon"]["lease_remaining_seconds"] == 0
+            )
+            assert find_error() is None
+            with pytest.raises(pailfs.StaleSnapshotError, match="above max_staleness=20"):
+                count_rows(reader, max_staleness=20)
         assert has_warning()
-        wait_until(lambda: "lease" in str(find_error()))
     assert count_rows(reader, min_version=writer.version) == 2
 
 

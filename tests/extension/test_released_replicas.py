@@ -5,8 +5,10 @@ import time
 import pytest
 
 import pailfs
-from e2e.support import count_open_snapshots, count_rows, get_daemon_pid, wait_until
+from e2e.commands import get_status
+from e2e.support import count_rows, get_daemon_pid, wait_until
 from extension.test_reader_waits import TIMEOUT_SECONDS, pool  # noqa: F401
+from zinfandel.process import find_daemon_socket
 
 # ruff: noqa: F811
 
@@ -24,24 +26,20 @@ def test_cursors_outlast_refused_renewals(store, writer, open_reader, pool):
         assert [*pool.map(count_rows, cursors.values(), timeout=TIMEOUT_SECONDS)] == [*cursors]
 
 
-@pytest.mark.parametrize(
-    ("max_staleness", "message"), [(2, "above max_staleness=2"), (None, "from its cache")]
-)
-def test_idle_reader_fails_in_an_outage_and_then_advances(
-    store, writer, open_reader, pool, max_staleness, message
-):
-    """The daemon has adopted a version whose WAL it has not downloaded."""
-    writer.execute("CREATE TABLE texts (text TEXT)")
-    reader = open_reader(idle_timeout=1)
-    daemon_pid = get_daemon_pid(reader)
-    wait_until(lambda: count_open_snapshots(daemon_pid) == 0)
-    time.sleep(4)
-    with store.add_rule("reset", client="reader", key_contains="logs/") as rule:
-        writer.execute("INSERT INTO texts SELECT sha256(range::TEXT) FROM range(100_000)")
-        rule.wait_until_triggered()
-        with store.add_rule("reset", client="reader"):
-            time.sleep(5)
-            request = pool.submit(reader.cursor, max_staleness=max_staleness)
-            with pytest.raises(pailfs.StaleSnapshotError, match=message):
-                request.result(TIMEOUT_SECONDS)
+def test_idle_reader_fails_if_no_version_is_cached(store, writer, open_reader, pool):
+    """The daemon's cache is smaller than the WAL, and a dormant reader has no replica."""
+    writer.execute("CREATE TABLE texts AS SELECT sha256(range::TEXT) AS text FROM range(100_000)")
+    reader = open_reader(
+        idle_timeout=0.1,
+        attach_options={"dormancy_timeout": 1},
+        mount_options=["--cache-size=0", "--memory-limit=16MiB"],
+    )
+    socket = find_daemon_socket(get_daemon_pid(reader))
+    wait_until(
+        lambda: [it["replica_count"] for it in get_status(socket)["readers"].values()] == [0]
+    )
+    with store.add_rule("reset", client="reader"):
+        request = pool.submit(reader.cursor)
+        with pytest.raises(pailfs.StaleSnapshotError, match="from its cache"):
+            request.result(TIMEOUT_SECONDS)
     assert reader.execute("SELECT count(*) FROM texts").fetchall() == [(100_000,)]

@@ -17,6 +17,7 @@ mod reaper;
 mod result_channel;
 mod session;
 mod snapshot;
+mod thread_check;
 mod writable_file;
 mod writer_group;
 
@@ -27,4 +28,5 @@ pub use if_active::IfActive;
 pub use launcher::{DaemonAddress, DaemonCommand, DaemonRole};
 pub use session::{Session, take_miss_flag};
 pub use snapshot::{FreshnessReport, Reconnect, Snapshot, read_clock};
+pub use thread_check::run_with_wait_check;
 pub use writable_file::WritableFile;

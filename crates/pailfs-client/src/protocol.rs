@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, ErrorKind, Result};
 
 /// Changes with any change of a message.
-pub const PROTOCOL_VERSION: u32 = 13;
+pub const PROTOCOL_VERSION: u32 = 14;
 /// The two lengths that start a frame.
 pub const FRAME_PREFIX_BYTES: usize = 8;
 /// Fits the list of a volume's 1,000 files, and a manifest with its inline objects.
@@ -207,6 +207,9 @@ pub enum Request {
         /// The first byte of each block.
         offsets: Vec<u64>,
     },
+    /// Retains the newest snapshot below this version that a client has had, while the store is
+    /// unreachable. Returns an `Option<SnapshotInfo>`.
+    OpenUsedSnapshot(u64),
     /// Retains the snapshot that an earlier daemon had open. Returns its [`SnapshotInfo`], or fails
     /// with [`ErrorKind::SnapshotExpired`] if that daemon's lease no longer protects it.
     ReopenSnapshot {

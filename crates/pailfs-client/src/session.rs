@@ -12,6 +12,7 @@ use crate::connection_pool::ConnectionPool;
 use crate::daemon_requests::end_session;
 use crate::protocol::{MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Request};
 use crate::result_channel::ResultChannel;
+use crate::thread_check::check_thread_wait;
 use crate::writer_group::GroupMembership;
 use crate::{DaemonAddress, Error, ErrorKind, InterruptCheck, Result};
 
@@ -212,8 +213,10 @@ impl Session {
                 }
             };
             connection.send_request(request, payload, &check_wait)?;
-            let check_reply_wait =
-                |blocked_for| self.check_reply_wait(&connection, || check_interrupt(blocked_for));
+            let check_reply_wait = |blocked_for| {
+                let check = || check_interrupt(blocked_for).and(check_thread_wait(blocked_for));
+                self.check_reply_wait(&connection, check)
+            };
             if let Request::Write { .. } = request
                 && let Err(error) = connection.wait_for_reply(&check_reply_wait)
             {

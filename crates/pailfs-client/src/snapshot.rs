@@ -71,7 +71,12 @@ impl Session {
 
     /// Retains the daemon's latest snapshot, if it has one.
     pub fn open_snapshot(self: &Arc<Self>) -> Result<Option<Arc<Snapshot>>> {
-        let info: Option<SnapshotInfo> = self.call_daemon(&Request::OpenSnapshot)?;
+        self.request_snapshot(&Request::OpenSnapshot)
+    }
+
+    /// Sends [`Request::OpenSnapshot`] or [`Request::OpenUsedSnapshot`].
+    pub fn request_snapshot(self: &Arc<Self>, request: &Request) -> Result<Option<Arc<Snapshot>>> {
+        let info: Option<SnapshotInfo> = self.call_daemon(request)?;
         Ok(info.map(|mut info| {
             let handle = Mutex::new(Ok(SnapshotHandle::new(self.clone(), &mut info)));
             Arc::new(Snapshot { info, handle, reconnect: OnceLock::new() })

@@ -18,7 +18,7 @@ use crate::cache::wait_unless_slow;
 use crate::format::ContentHash;
 use crate::index::Scan;
 use crate::snapshot::WeakSnapshot;
-use crate::{Result, Snapshot, Version, Volume};
+use crate::{Error, Result, Snapshot, Version, Volume};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A sweep is due after one insert for this many entries that it has to visit...
@@ -149,7 +149,11 @@ impl Volume {
                 dead_keys.remove_key(self.cache.to_disk_key(*hash));
             }
             for snapshot in self.cache.roots.list_snapshots() {
-                self.subtract_live_keys(&mut dead_keys, &snapshot, scanned_version).await?;
+                match self.subtract_live_keys(&mut dead_keys, &snapshot, scanned_version).await {
+                    // Its index has been collected, so no read can find the remaining chunks.
+                    Err(Error::Corrupt { .. }) if snapshot.check_lease().is_err() => continue,
+                    result => result?,
+                }
                 scanned_version = scanned_version.max(snapshot.get_manifest().version);
             }
         }

@@ -1,5 +1,7 @@
 //! Snapshots: reads at one version, and the record of which versions are in use.
 
+mod unleased;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -10,7 +12,7 @@ use pailfs_store::Priority;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::format::{ChunkRef, Manifest};
+use crate::format::{ChunkRef, Manifest, TableRef};
 use crate::index::PRELOAD_BATCH_SIZE;
 use crate::lease::LeaseTerm;
 use crate::options::compute_lease_validity;
@@ -120,7 +122,7 @@ impl Snapshot {
         compute_lease_validity(duration) - duration
     }
 
-    /// Fails if the snapshot has expired, which is permanent.
+    /// Fails if the lease has ended, which is permanent. Reads can still succeed.
     pub fn check_lease(&self) -> Result<()> {
         self.get_lease_term().map_or(Ok(()), |term| term.check_validity())
     }
@@ -134,7 +136,9 @@ impl Snapshot {
         let PinnedManifest { volume, manifest, .. } = &*self.0;
         let find_chunk =
             |&key: &ChunkKey| volume.find_chunk(&manifest.chunks.layers, key, priority);
-        try_join_all(keys.iter().map(find_chunk)).await
+        let has_table = |table: &TableRef<ChunkKey>| volume.is_table_cached(table);
+        let is_cached = || manifest.chunks.list_tables().all(has_table);
+        self.limit_unleased_read(is_cached, try_join_all(keys.iter().map(find_chunk))).await
     }
 
     /// Returns the content of each of `keys`. A key that has no chunk has no bytes.
@@ -144,7 +148,7 @@ impl Snapshot {
 
     /// Like [`Self::read_chunks`], for a read that can be a scan's.
     pub async fn read_chunks_as(&self, keys: &[ChunkKey], class: ReadClass) -> Result<Vec<Bytes>> {
-        self.check_lease()?;
+        self.check_access()?;
         // An object that is missing after the lease has ended was collected, and is not damage.
         self.load_chunks(keys, class).await.or_else(|error| self.check_lease().and(Err(error)))
     }
@@ -170,7 +174,9 @@ impl Snapshot {
             let _waiting = volume.waiting_reads.clone();
             crate::misses::record_miss();
             let (latencies, started_at) = (volume.get_read_latencies(), Instant::now());
-            let fetched = self.fetch_chunks(&missing_chunks, class).await?;
+            let is_cached = || missing_chunks.iter().all(|(_, chunk)| volume.is_cached(chunk.hash));
+            let fetch = self.fetch_chunks(&missing_chunks, class);
+            let fetched = self.limit_unleased_read(is_cached, fetch).await?;
             if class.priority == Priority::Scan {
                 &latencies.remote_scan
             } else {

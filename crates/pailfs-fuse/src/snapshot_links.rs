@@ -54,12 +54,14 @@ impl SnapshotLinks {
         is_refresh: bool,
     ) -> pailfs_vfs::Result<Version> {
         drop(timeout(QUEUE_TIMEOUT, self.recovery_lock.lock()).await);
+        let shown_version = self.shown_versions.lock().last().copied();
+        let min_version = shown_version.max(*self.reported_version.lock()).unwrap_or_default();
         let version = if is_refresh {
-            snapshots.wait_for_snapshot(Duration::ZERO).await?.version
+            snapshots.wait_for_link_target(Duration::ZERO, min_version).await?.version
         } else if let Some(version) = self.find_reusable_version(snapshots) {
             version
         } else {
-            snapshots.wait_for_latest().await?.version
+            snapshots.wait_for_latest_from(min_version).await?.version
         };
         self.record_shown_version(version);
         Ok(version)

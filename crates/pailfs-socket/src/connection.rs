@@ -234,6 +234,7 @@ async fn run_request(
         }
         Request::WaitForPreloads { timeout } => wait_for_preloads(server, timeout).await.into(),
         Request::OpenSnapshot => reader::open_snapshot(server, session).into(),
+        Request::OpenUsedSnapshot(end) => reader::open_used_snapshot(server, session, end).into(),
         Request::ReopenSnapshot { version, source } => {
             reader::reopen_snapshot(server, session, version, &source).await.into()
         }

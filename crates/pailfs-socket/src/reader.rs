@@ -107,6 +107,17 @@ pub(crate) fn open_snapshot(server: &Server, session: &Session) -> Result<Option
     insert_snapshot(server, session, directory).map(Some)
 }
 
+pub(crate) fn open_used_snapshot(
+    server: &Server,
+    session: &Session,
+    end_version: u64,
+) -> Result<Option<SnapshotInfo>> {
+    let snapshots = server.get_snapshots()?;
+    let Some(version) = snapshots.find_used_version(Version(end_version)) else { return Ok(None) };
+    let directory = snapshots.get_snapshot(version).map_err(convert_error)?;
+    insert_snapshot(server, session, directory).map(Some)
+}
+
 pub(crate) async fn reopen_snapshot(
     server: &Server,
     session: &Session,

@@ -7,6 +7,7 @@
 //! | [`expiry`] | A lease expires only after its lifetime | No step of a collector's own clock |
 //! | [`lease`] | The collector spares leased versions and named snapshots | `commit`, `flush`, `expiry` |
 //! | [`leaseless`] | The minimum age spares the versions of a reader without a lease | `commit`, `flush`, no step of the store's clock |
+//! | [`outage`] | A reader whose lease has ended returns the right bytes or an error | `lease`, no collision of hashes |
 //! | [`sweep`] | Orphan sweeps and inline copies lose no referenced object | `commit`, `flush`, `lease` |
 //! | [`history`] | A complete or opened restore point is intact | `commit`, `flush`, `expiry` |
 //! | [`rollback`] | Nothing continues from a manifest that is provably rolled back | `commit` |
@@ -30,6 +31,7 @@ pub mod flush;
 pub mod history;
 pub mod lease;
 pub mod leaseless;
+pub mod outage;
 pub mod owner;
 pub mod publication;
 pub mod repair;

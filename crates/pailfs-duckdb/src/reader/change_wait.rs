@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use pailfs_client::{ErrorKind, Result};
+use pailfs_client::Result;
 
 use super::Follower;
 use super::clock::{read_clock, wait_for_notification, wait_while};
 use super::follower::{CHECK_INTERVAL, MAX_FAILURE_COUNT, State};
 use crate::changes::{Change, ChangeLog};
+
+/// How long a wait with a shorter timeout waits for the poll of a reader that was idle.
+const WAKE_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keeps the reader from becoming idle until it is dropped.
 pub struct ChangeWait {
@@ -20,6 +23,8 @@ pub struct ChangeWait {
     /// The last version in which no change was found.
     checked_version: u64,
     failure_limit: u64,
+    /// An idle reader has missed commits, which even a `timeout` of 0 must report.
+    was_idle: bool,
 }
 
 impl Follower {
@@ -35,16 +40,11 @@ impl Follower {
         timeout: Duration,
     ) -> Result<ChangeWait> {
         let started_at = read_clock();
-        // An idle reader has missed commits, which even a `timeout` of 0 must report.
-        if self.lock_state()?.replicas.current.is_none()
-            && let Err(error) = self.pin_newest(self.get_requirements())
-            && error.kind != ErrorKind::StaleSnapshot
-        {
-            return Err(error);
-        }
         let mut state = self.lock_state()?;
+        state.end_dormancy()?;
         state.status.change_wait_count += 1;
         let failure_limit = state.status.failure_count + MAX_FAILURE_COUNT;
+        let was_idle = state.replicas.current.is_none();
         drop(state);
         self.request_poll();
         let follower = self.clone();
@@ -55,17 +55,31 @@ impl Follower {
             timeout,
             checked_version: 0,
             failure_limit,
+            was_idle,
         })
     }
 }
 
 impl ChangeWait {
+    /// Whether the reader is about to get the commits that it has missed while it was idle.
+    fn is_catching_up(&self, state: &State) -> bool {
+        let (freshness, now) = (&state.freshness, read_clock());
+        let is_confirmed = |version| freshness.get_staleness(version, self.started_at).is_zero();
+        self.was_idle
+            && !is_confirmed(state.status.version)
+            && !freshness.is_outage(now)
+            && (is_confirmed(freshness.latest_version) || now < self.started_at + WAKE_POLL_TIMEOUT)
+    }
+
     /// Waits for the next version, or until the caller should check for its cancellation. The
     /// result is `None` after the timeout.
     pub fn continue_wait(&mut self) -> Result<Poll<Option<Change>>> {
         let follower = &self.follower;
         let mut state = follower.lock_state()?;
-        let remaining = self.timeout.saturating_sub(read_clock() - self.started_at);
+        let mut remaining = self.timeout.saturating_sub(read_clock() - self.started_at);
+        if remaining.is_zero() && self.is_catching_up(&state) {
+            remaining = CHECK_INTERVAL;
+        }
         if state.status.version == self.checked_version && !remaining.is_zero() {
             let timeout = remaining.min(CHECK_INTERVAL);
             wait_for_notification(&follower.version_changed, &mut state, timeout);

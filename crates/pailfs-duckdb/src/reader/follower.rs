@@ -50,6 +50,8 @@ pub(super) struct State {
     pub freshness: FreshnessLog,
     pub status: ReaderStatus,
     pub last_request_at: Duration,
+    /// An earlier version was opened without a lease, and serves requests only in an outage.
+    pub min_leased_version: u64,
     pub waiter_count: usize,
     /// Whether the background thread must poll before its next advance.
     pub is_poll_requested: bool,
@@ -227,7 +229,7 @@ impl Follower {
     pub fn pin_newest(self: &Arc<Self>, mut requirements: Requirements) -> Result<Pin> {
         let (arrived_at, mut state) = (read_clock(), self.lock_state()?);
         // After an idle period, the daemon may be polling at a tenth of its rate.
-        let mut must_poll = state.replicas.current.is_none() && state.status.version > 0;
+        let mut must_poll = state.is_waking();
         state.last_request_at = arrived_at;
         state.end_dormancy()?;
         let (failure_count, mut next_poll_at) = (state.status.failure_count, arrived_at);
@@ -239,10 +241,11 @@ impl Follower {
                 requirements.min_version =
                     self.poll_daemon(&mut state, requirements, bound, arrived_at)?;
             }
+            let required_version = polled_version.max(state.min_leased_version);
             let State { replicas, freshness, .. } = &mut *state;
             if let Some(current) = replicas.current.as_mut().filter(|_| !must_poll)
                 && replicas.draining_id != Some(current.id)
-                && (current.version >= polled_version || freshness.is_outage(arrived_at))
+                && (current.version >= required_version || freshness.is_outage(arrived_at))
                 // The outage can have ended since its report, so a request polls before it fails.
                 && (freshness.accepts_version(current.version, requirements, arrived_at))
                     .or_else(|error| if next_poll_at > arrived_at { Err(error) } else { Ok(false) })?
@@ -280,12 +283,12 @@ impl Follower {
         // The background thread stays active, and advances while the poll is in flight.
         state.waiter_count += 1;
         self.state_changed.notify_all();
-        let has_timeout = max_staleness < Duration::MAX;
+        let has_max_staleness = max_staleness < Duration::MAX;
         let max_staleness =
             max_staleness.min(staleness_bound).saturating_add(read_clock() - arrived_at);
         let request = Request::Poll { min_version, max_staleness };
         let report = MutexGuard::unlocked(state, || {
-            self.source.request_freshness_across_restart(&request, has_timeout)
+            self.source.request_freshness_across_restart(&request, has_max_staleness)
         });
         state.waiter_count -= 1;
         state.last_request_at = read_clock();
@@ -364,26 +367,26 @@ fn check_outage_wait(state: &State, min_version: u64, arrived_at: Duration) -> R
     Err(Error::new(ErrorKind::StaleSnapshot, message))
 }
 
-/// Fails a request in an outage, if the reader has released its snapshot and cannot open the daemon's
-/// latest version from the cache, or if that version is too stale.
+/// Fails a request in an outage, if the reader has released its snapshot and can open no version from
+/// the cache, or if the daemon's latest version is too stale.
 fn check_idle_reader_wait(
     state: &State,
     requirements: Requirements,
     arrived_at: Duration,
 ) -> Result<()> {
-    let (State { replicas, freshness, status, .. }, now) = (state, read_clock());
-    if replicas.current.is_some() || status.version == 0 || !freshness.is_outage(now) {
+    let (State { freshness, status, .. }, now) = (state, read_clock());
+    if !state.is_waking() || !freshness.is_outage(now) {
         return Ok(());
     }
     let version = freshness.latest_version;
     freshness.accepts_version(version, requirements, arrived_at)?;
-    let outage_wait = freshness.get_staleness(version, now).min(now - arrived_at);
+    let outage_wait = freshness.get_known_outage_duration(now).min(now - arrived_at);
     if outage_wait <= FRESHNESS_BOUND || !freshness.has_outage_continued(arrived_at) {
         return Ok(());
     }
     let message = format!(
-        "the bucket is unreachable, and the reader has released version {} and cannot open \
-         version {version} from its cache",
+        "the bucket is unreachable, and the reader cannot open version {} or a later one from its \
+         cache",
         status.version
     );
     Err(Error::new(ErrorKind::StaleSnapshot, message))

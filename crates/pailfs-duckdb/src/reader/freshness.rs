@@ -37,7 +37,8 @@ pub(super) struct FreshnessLog {
     confirmations: BTreeMap<u64, Duration>,
     last_report_at: Duration,
     is_unreachable: bool,
-    is_outage: bool,
+    /// When the current outage was first reported.
+    outage_reported_at: Option<Duration>,
     /// A poll that was sent at this time, or later, has failed.
     failed_poll_sent_at: Option<Duration>,
     lease_ends_at: Duration,
@@ -57,8 +58,10 @@ impl FreshnessLog {
             self.last_report_at = *measured_at;
             self.latest_version = freshness.version;
             self.is_unreachable = !freshness.is_reachable;
-            self.is_outage = !freshness.is_reachable
+            let is_outage = !freshness.is_reachable
                 && self.get_staleness(freshness.version, *measured_at) > MIN_OUTAGE_DURATION;
+            self.outage_reported_at =
+                is_outage.then(|| self.outage_reported_at.unwrap_or(*measured_at));
             self.failed_poll_sent_at =
                 freshness.failed_poll_age.map(|age| measured_at.saturating_sub(age));
             self.lease_slack = freshness.lease_slack;
@@ -89,7 +92,18 @@ impl FreshnessLog {
 
     /// Whether the bucket was unreachable shortly before `time`, or since.
     pub fn is_outage(&self, time: Duration) -> bool {
-        self.is_outage && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
+        self.outage_reported_at.is_some()
+            && time.saturating_sub(self.last_report_at) < OUTAGE_REPORT_VALIDITY
+    }
+
+    /// Whether the lease of the latest version had ended at the last report.
+    pub fn has_lease_ended(&self) -> bool {
+        self.lease_ends_at <= self.last_report_at
+    }
+
+    /// Returns for how long before `time` the current outage has been known.
+    pub fn get_known_outage_duration(&self, time: Duration) -> Duration {
+        self.outage_reported_at.map_or(Duration::ZERO, |start| time.saturating_sub(start))
     }
 
     /// Whether a request that arrived at `arrived_at` should stop waiting for the outage to end.
@@ -107,7 +121,7 @@ impl FreshnessLog {
         requirements: Requirements,
         arrived_at: Duration,
     ) -> Result<bool> {
-        if version < requirements.min_version || arrived_at >= self.lease_ends_at {
+        if version < requirements.min_version {
             return Ok(false);
         }
         let staleness = self.get_staleness(version, arrived_at);

@@ -24,6 +24,7 @@ mod dormancy;
 mod follower;
 mod freshness;
 mod lookup_usage;
+mod outage;
 mod replay_monitor;
 mod replica_files;
 mod replica_limit;

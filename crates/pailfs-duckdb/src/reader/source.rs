@@ -16,9 +16,13 @@ use super::follower::CHECK_INTERVAL;
 
 /// For a call whose daemon exits before it answers.
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// How long the status, or a request with `max_staleness`, waits for the next daemon. Other requests
-/// wait as for the store.
+/// How long the status waits for the next daemon. Requests wait as for the store.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request with `max_staleness` fails once the next daemon has been starting for this long. A
+/// running one detects a silent outage no sooner.
+const STRICT_RESTART_TIMEOUT: Duration = Duration::from_secs(10);
+/// Such a request waits at least this long, since the outage can have just ended.
+const MIN_RESTART_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Source {
     command: DaemonCommand,
@@ -27,6 +31,8 @@ pub(super) struct Source {
     /// Held while a daemon starts, which can take as long as an outage.
     /// It has the time and the error of the last start that failed.
     reconnection: Mutex<Option<(Duration, Error)>>,
+    /// When the running start of a daemon has begun.
+    restart_began_at: Mutex<Option<Duration>>,
     /// The first volume id and version that a daemon reported.
     first_state: OnceLock<(u64, u64)>,
     snapshots: Mutex<Vec<Weak<Snapshot>>>,
@@ -40,6 +46,7 @@ impl Source {
             command,
             check_interrupt,
             reconnection: Mutex::default(),
+            restart_began_at: Mutex::default(),
             first_state: OnceLock::new(),
             snapshots: Mutex::default(),
             is_closed: AtomicBool::new(false),
@@ -85,17 +92,29 @@ impl Source {
     pub fn request_freshness(&self, request: &Request) -> Result<FreshnessReport> {
         // The background thread's request lets a slow start complete.
         let is_background = matches!(request, Request::WaitForChange { .. });
-        self.request_freshness_across_restart(request, !is_background)
+        let timeout = if is_background { Duration::MAX } else { RESTART_TIMEOUT };
+        self.request_freshness_with_timeout(request, timeout)
     }
 
-    /// Like [`Self::request_freshness`]. Without `has_timeout`, waits until the next daemon has
-    /// opened the volume or failed.
+    /// Like [`Self::request_freshness`]. Without `has_max_staleness`, waits until the next daemon
+    /// has opened the volume or failed.
     pub fn request_freshness_across_restart(
         &self,
         request: &Request,
-        has_timeout: bool,
+        has_max_staleness: bool,
     ) -> Result<FreshnessReport> {
-        let timeout = if has_timeout { RESTART_TIMEOUT } else { Duration::MAX };
+        let began_at = *self.restart_began_at.lock();
+        let elapsed = began_at.map_or(Duration::ZERO, |time| read_clock() - time);
+        let strict_timeout = STRICT_RESTART_TIMEOUT.saturating_sub(elapsed).max(MIN_RESTART_WAIT);
+        let timeout = if has_max_staleness { strict_timeout } else { Duration::MAX };
+        self.request_freshness_with_timeout(request, timeout)
+    }
+
+    fn request_freshness_with_timeout(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<FreshnessReport> {
         let report = self.call_with_timeout(timeout, |session| {
             session.request_freshness(request, read_clock())
         })?;
@@ -112,7 +131,7 @@ impl Source {
             }
             if waited > timeout {
                 let message = format!(
-                    "the daemon has exited, and the next one has not opened the volume within {timeout:?}"
+                    "the daemon has exited, and the next one has not opened the volume within {timeout:.0?}"
                 );
                 return Err(Error::new(ErrorKind::StaleSnapshot, message));
             }
@@ -131,7 +150,10 @@ impl Source {
             {
                 return Err(error.clone());
             }
-            let session = self.open_next_session(&check_wait).inspect_err(|error| {
+            *self.restart_began_at.lock() = Some(read_clock());
+            let result = self.open_next_session(&check_wait);
+            *self.restart_began_at.lock() = None;
+            let session = result.inspect_err(|error| {
                 if check_wait(Duration::ZERO).is_ok() && error.kind != ErrorKind::Interrupted {
                     *last_failure = Some((read_clock(), error.clone()));
                 }
@@ -170,6 +192,17 @@ impl Source {
         let snapshot = self.get_session().open_snapshot()?;
         let snapshot = snapshot
             .ok_or_else(|| Error::new(ErrorKind::DaemonFailed, "the daemon is not a reader's"))?;
+        self.register_snapshot(snapshot)
+    }
+
+    /// Like [`Self::open_snapshot`], for [`Request::OpenUsedSnapshot`].
+    pub fn open_used_snapshot(self: &Arc<Self>, end_version: u64) -> Result<Option<Arc<Snapshot>>> {
+        let request = Request::OpenUsedSnapshot(end_version);
+        let snapshot = self.get_session().request_snapshot(&request)?;
+        snapshot.map(|snapshot| self.register_snapshot(snapshot)).transpose()
+    }
+
+    fn register_snapshot(self: &Arc<Self>, snapshot: Arc<Snapshot>) -> Result<Arc<Snapshot>> {
         self.check_identity(snapshot.get_info().volume_id, snapshot.get_info().version)?;
         let source = self.clone();
         snapshot.enable_reopening(Box::new(move || source.reconnect(Duration::MAX)));

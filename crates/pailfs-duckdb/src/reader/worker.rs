@@ -45,6 +45,10 @@ pub(super) struct Worker {
     is_dormancy_reported: bool,
     /// The newest version in the change log.
     recorded_version: Option<RecordedVersion>,
+    /// When the reader was last idle.
+    idle_at: Duration,
+    /// In an outage, a waking reader next tries a version below this one, whose open has failed.
+    end_version: u64,
 }
 
 impl Worker {
@@ -63,6 +67,8 @@ impl Worker {
             next_warning_at: Duration::ZERO,
             is_dormancy_reported: false,
             recorded_version: None,
+            idle_at: Duration::ZERO,
+            end_version: u64::MAX,
         }
     }
 
@@ -73,6 +79,7 @@ impl Worker {
     /// Runs rounds until the reader stops or becomes dormant.
     pub fn run(mut self: Box<Self>) {
         let follower = self.get_follower();
+        self.idle_at = read_clock();
         while let Ok(may_continue) = catch_unwind(AssertUnwindSafe(|| self.run_round())) {
             if !may_continue {
                 return;
@@ -124,7 +131,7 @@ impl Worker {
     }
 
     /// Returns whether no request has arrived for `idle_timeout`, nor in a further round interval.
-    fn wait_while_idle(&self) -> bool {
+    fn wait_while_idle(&mut self) -> bool {
         let follower = &self.follower;
         let is_idle = |state: &mut State| {
             let idle_duration = read_clock().saturating_sub(state.last_request_at);
@@ -136,6 +143,7 @@ impl Worker {
         };
         let mut state = follower.state.lock();
         if is_idle(&mut state) {
+            (self.idle_at, self.end_version) = (read_clock(), u64::MAX);
             state.replicas.replace_current(None, read_clock());
         }
         wait_while(&follower.state_changed, &mut state, is_idle, ROUND_INTERVAL)
@@ -147,6 +155,7 @@ impl Worker {
             // During an outage the reader does not advance, so a newer version is no change.
             Some(_) if state.freshness.is_outage(read_clock()) => state.freshness.latest_version,
             Some(current) => current.version,
+            None if state.needs_poll_before_advance(self.idle_at) => state.freshness.latest_version,
             None => 0,
         };
         let request = if std::mem::take(&mut state.is_poll_requested) {
@@ -190,13 +199,15 @@ impl Worker {
         let should_advance =
             state.replicas.current.as_ref().is_none_or(|current| {
                 current.version != state.freshness.latest_version && !is_outage
-            });
+            }) && !state.needs_poll_before_advance(self.idle_at);
         drop(state);
-        let monitor = self.monitor.clone();
-        let result =
-            if should_advance { monitor.run_replay(|| self.advance_current()) } else { Ok(true) };
+        // A transaction's version can be cached although no newer one is.
+        if is_outage {
+            self.open_held_version();
+        }
+        let result = if should_advance { self.run_replay(Self::advance_current) } else { Ok(true) };
         self.open_held_version();
-        if !result? || is_outage || !monitor.run_replay(|| self.prepare_standby())? {
+        if !result? || is_outage || !self.run_replay(Self::prepare_standby)? {
             return Ok(());
         }
         let current_id =
@@ -207,8 +218,29 @@ impl Worker {
         Ok(())
     }
 
+    /// Runs `replay`. Returns false if it has been cancelled.
+    fn run_replay(&mut self, replay: fn(&mut Self) -> Result<()>) -> Result<bool> {
+        let (follower, monitor) = (self.get_follower(), self.monitor.clone());
+        follower.run_until_outage(|| monitor.run_replay(|| replay(self)))
+    }
+
+    /// Returns the latest snapshot. A reader that wakes in an outage first tries the used ones.
+    fn open_next_snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        let state = self.follower.state.lock();
+        let may_fall_back = state.is_waking() && state.freshness.is_outage(read_clock());
+        let latest_version = state.freshness.latest_version;
+        drop(state);
+        let end_version = std::mem::replace(&mut self.end_version, u64::MAX);
+        if may_fall_back && let Some(snapshot) = self.follower.open_used_snapshot(end_version)? {
+            self.end_version = snapshot.get_info().version;
+            self.follower.state.lock().min_leased_version = latest_version;
+            return Ok(snapshot);
+        }
+        self.follower.source.open_snapshot()
+    }
+
     fn advance_current(&mut self) -> Result<()> {
-        let snapshot = self.follower.source.open_snapshot()?;
+        let snapshot = self.open_next_snapshot()?;
         let version = snapshot.get_info().version;
         let state = self.follower.state.lock();
         if version < state.status.version {

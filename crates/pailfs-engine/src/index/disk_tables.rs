@@ -24,6 +24,15 @@ impl Volume {
         (0..table.size.div_ceil(MAX_CHUNK_BYTES)).map(compute_key).collect()
     }
 
+    fn is_table_on_disk<K>(&self, table: &TableRef<K>) -> bool {
+        self.list_part_keys(table).iter().all(|&key| self.is_cached(key))
+    }
+
+    /// Whether the table cache or the disk cache has `table`.
+    pub(crate) fn is_table_cached<K>(&self, table: &TableRef<K>) -> bool {
+        self.cache.has_table(table.object_id) || self.is_table_on_disk(table)
+    }
+
     /// Returns the verified body of `table`, if the disk cache has it.
     pub(super) async fn read_table_from_disk<K>(
         &self,
@@ -65,8 +74,7 @@ impl Volume {
             Result::Ok(())
         };
         let mut missing_tables = tables.to_vec();
-        missing_tables
-            .retain(|table| !self.list_part_keys(table).iter().all(|&key| self.is_cached(key)));
+        missing_tables.retain(|table| !self.is_table_on_disk(table));
         for batch in missing_tables.chunks(PRELOAD_BATCH_SIZE) {
             try_join_all(batch.iter().copied().map(&store_table).collect::<Vec<_>>()).await?;
         }

@@ -6,8 +6,8 @@
 //! - A poll confirms the head as of the time when it was *sent*, so a reply that was delayed, or
 //!   that a paused process handles late, never makes old data look fresh.
 //! - A poll confirms the head only if the lease has its whole duration left. The same holds for
-//!   handing the head out, except while the store is unreachable: then it is handed out until the
-//!   lease ends.
+//!   handing the head out, except while the store is unreachable: then it is handed out even after
+//!   the lease has ended.
 //! - A store that throttles or refuses requests, or that answers for another key, is reachable.
 //! - An outage can end at any time, so only the failure of a poll that was sent after a request
 //!   arrived exempts that request from its bound.
@@ -198,7 +198,15 @@ impl Reader {
         let head = self.get_head();
         let failure = self.0.state.lock().renewal_failure.clone();
         let renewal_error = failure.filter(|_| !head.has_full_lease()).map(|(_, error)| error);
-        head.snapshot.check_lease().err().or(renewal_error)
+        match head.snapshot.check_lease() {
+            Err(Error::LeaseExpired) if self.0.lease.is_absent() => {
+                let cause = self.0.volume.store.get_last_error().unwrap_or_default();
+                Some(Error::LeaseNotRenewed(format!(
+                    "the reader has released its lease after dormancy_timeout, and needs a new one: {cause}"
+                )))
+            }
+            result => result.err().or(renewal_error),
+        }
     }
 
     /// Whether the store answers. Failing writes of the lease alone are no outage: they would
@@ -216,7 +224,10 @@ impl Reader {
         let recent_time = volume.get_time().saturating_sub(MIN_SILENCE_DURATION);
         let is_behind_replying_store = head.borrow().confirmed_at < recent_time
             && volume.store.get_last_reply_time() >= recent_time;
-        are_polls_answered || is_behind_replying_store || volume.store.is_reachable()
+        are_polls_answered
+            || is_behind_replying_store
+            || volume.store.is_reachable()
+            || head.borrow().snapshot.check_access().is_err()
     }
 
     /// Returns the [`Volume::get_time`] at which the newest of the failed polls was sent.
@@ -258,8 +269,8 @@ impl Reader {
 
     /// Returns a head that includes every sync completed `max_staleness` before this call, and
     /// that has the whole lease duration left. Waits through throttling. If the store is
-    /// unreachable, returns the old head once a poll that was sent after this call has failed, or
-    /// fails if its lease has ended.
+    /// unreachable, returns the old head once a poll that was sent after this call has failed,
+    /// even if its lease has ended.
     pub async fn wait_for_head(&self, max_staleness: Duration) -> Result<Head> {
         self.wait_for_head_or_outage(max_staleness, OutageEvidence::LaterPoll).await
     }
@@ -307,16 +318,15 @@ impl Reader {
                 let has_waited = waited_unreachable
                     >= PROBE_INTERVAL + MIN_PROBE_TIMEOUT.max(volume.store.get_latency() * 4);
                 let silence = volume.get_time().saturating_sub(volume.store.get_last_reply_time());
-                let needs_later_poll = evidence == OutageEvidence::LaterPoll
-                    && head.confirmed_at < required_at
-                    && head.snapshot.check_lease().is_ok();
+                let needs_later_poll =
+                    evidence == OutageEvidence::LaterPoll && head.confirmed_at < required_at;
                 let is_outage = if self.get_failed_poll_time() >= Some(arrived_at) {
                     has_waited || silence > MIN_SILENCE_DURATION
                 } else {
                     has_waited && !needs_later_poll
                 };
                 if is_outage {
-                    return self.check_lease_in_outage(&head).map(|()| head);
+                    return Ok(head);
                 }
                 let may_probe = self.0.state.lock().running_count < MAX_PROBING_POLLS;
                 let interval =
@@ -340,19 +350,6 @@ impl Reader {
                 waited += PROBE_INTERVAL;
                 waited_unreachable += PROBE_INTERVAL;
             }
-        }
-    }
-
-    /// Fails if the lease of `head` has ended. The error names dormancy, if that has ended it.
-    fn check_lease_in_outage(&self, head: &Head) -> Result<()> {
-        match head.snapshot.check_lease() {
-            Err(Error::LeaseExpired) if self.0.lease.is_absent() => {
-                let cause = self.0.volume.store.get_last_error().unwrap_or_default();
-                Err(Error::LeaseNotRenewed(format!(
-                    "the reader has released its lease after dormancy_timeout, and needs a new one: {cause}"
-                )))
-            }
-            result => result,
         }
     }
 

@@ -213,6 +213,14 @@ impl SnapshotDirectory {
         }
     }
 
+    /// Keeps the snapshot readable from the caches, and stops protecting it in the bucket.
+    pub(super) fn detach_from_lease(&self) {
+        let mut snapshot = self.snapshot.write();
+        *snapshot = snapshot.as_ref().map(Snapshot::detach_from_lease);
+        drop(snapshot);
+        self.pinned_manifests.lock().clear();
+    }
+
     pub(super) fn release(&self) {
         *self.snapshot.write() = None;
         self.pinned_manifests.lock().clear();

@@ -5,10 +5,11 @@
 //! - The latest version never decreases.
 //! - A snapshot's files never change. A manifest that only moves chunks gets no snapshot of its
 //!   own; the latest snapshot is rebased on it, which lets the lease advance.
-//! - A snapshot whose lease has ended cannot be opened or read. Only the latest one is readable
-//!   again afterwards, if a poll under a new lease confirms it.
+//! - A snapshot whose lease has ended cannot be opened, except in an [outage] and shortly after it.
+//!   Only the latest one gets a new lease, if a poll under that lease confirms it.
 
 mod directory;
+mod outage;
 mod reopen;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::outage::OutageState;
 use crate::prefetch::Prefetcher;
 use crate::{Error, Result};
 
@@ -41,8 +43,8 @@ pub struct Freshness {
     pub reachable: bool,
     /// Each snapshot includes every sync that completed more than this many seconds ago.
     pub staleness_seconds: BTreeMap<Version, f64>,
-    /// The time until the lease of the latest snapshot ends, unless it is renewed. At 0, opens and
-    /// reads fail. `None` if no limit applies.
+    /// The time until the lease of the latest snapshot ends, unless it is renewed. At 0, only
+    /// cached chunks are certain to be readable. `None` if no limit applies.
     pub lease_remaining_seconds: Option<f64>,
 }
 
@@ -66,6 +68,7 @@ pub struct SnapshotSet {
     /// Held while a snapshot is reopened, so that each gets one lease.
     reopening: tokio::sync::Mutex<()>,
     prefetcher: Arc<Prefetcher>,
+    outage: OutageState,
     shutdown: DropGuard,
 }
 
@@ -76,6 +79,12 @@ struct Retained {
     confirmed_at: Duration,
     superseded_at: Option<Duration>,
     last_used_at: Option<Duration>,
+    /// When a client first got the snapshot.
+    handed_out_at: Option<Duration>,
+    /// Whether the reader was idle at `adopted_at`, and so prefetched nothing.
+    is_adopted_idle: bool,
+    /// Whether it is kept only for an outage, without the lease.
+    is_detached: bool,
 }
 
 impl Retained {
@@ -119,6 +128,7 @@ impl SnapshotSet {
             retained: Mutex::default(),
             reopening: tokio::sync::Mutex::default(),
             prefetcher: Arc::new(prefetcher),
+            outage: OutageState::default(),
             shutdown: CancellationToken::new().drop_guard(),
         });
         if let Err(error) = set.adopt_snapshot(head.snapshot, head.confirmed_at) {
@@ -186,6 +196,9 @@ impl SnapshotSet {
                     confirmed_at,
                     superseded_at: None,
                     last_used_at: None,
+                    handed_out_at: None,
+                    is_adopted_idle: self.reader.is_idle(),
+                    is_detached: false,
                 };
                 retained.insert(version, entry);
                 Ok(directory)
@@ -204,8 +217,15 @@ impl SnapshotSet {
     }
 
     fn release_unused_snapshots(&self) {
-        let now = self.volume.get_time();
-        self.retained.lock().retain(|_, entry| {
+        let (is_outage, now) = (self.detect_outage(), self.volume.get_time());
+        let mut retained = self.retained.lock();
+        let confirmed_at = retained.values().next_back().map(|latest| latest.confirmed_at);
+        let newest_used = retained.values().rfind(|entry| entry.handed_out_at.is_some());
+        if let Some((entry, confirmed_at)) = newest_used.zip(confirmed_at) {
+            self.discard_replaced_fallback(entry, confirmed_at);
+        }
+        let newest_used_version = newest_used.map(|entry| entry.directory.version);
+        retained.retain(|&version, entry| {
             entry.directory.release_unused_manifests();
             if entry.is_open() {
                 entry.last_used_at = Some(now);
@@ -214,13 +234,22 @@ impl SnapshotSet {
                 .last_used_at
                 .is_some_and(|time| now.saturating_sub(time) < RELEASE_GRACE_PERIOD);
             let is_leased = entry.directory.get_lease_remaining() != Some(Duration::ZERO);
-            let is_retained = self
-                .get_time_until_release(entry)
-                .is_none_or(|remaining| is_used && is_leased && !remaining.is_zero());
-            if !is_retained {
-                entry.directory.release();
+            if (self.get_time_until_release(entry))
+                .is_none_or(|remaining| is_used && is_leased && !remaining.is_zero())
+            {
+                return true;
             }
-            is_retained
+            if entry.handed_out_at.is_some() && (is_outage || is_used && self.is_outage_recent()) {
+                if !std::mem::replace(&mut entry.is_detached, true) {
+                    entry.directory.detach_from_lease();
+                }
+                return true;
+            }
+            if Some(version) == newest_used_version {
+                self.keep_fallback(entry);
+            }
+            entry.directory.release();
+            false
         });
     }
 
@@ -242,16 +271,20 @@ impl SnapshotSet {
     }
 
     /// Returns a snapshot that is within the freshness bound and has the whole lease duration,
-    /// waiting for a poll if necessary. While the store is unreachable, returns the old one until
-    /// its lease ends.
+    /// waiting for a poll if necessary. While the store is unreachable, returns an old one.
     pub async fn wait_for_latest(&self) -> Result<Arc<SnapshotDirectory>> {
-        let was_idle = self.reader.record_activity();
-        self.wait_for_snapshot(if was_idle {
-            self.volume.get_options().poll_interval
-        } else {
-            MAX_STALENESS
-        })
-        .await
+        self.wait_for_latest_from(Version(0)).await
+    }
+
+    /// Like [`SnapshotSet::wait_for_latest`], for a client that knows of `min_version`.
+    pub async fn wait_for_latest_from(
+        &self,
+        min_version: Version,
+    ) -> Result<Arc<SnapshotDirectory>> {
+        let was_idle = self.reader.record_activity() || self.is_latest_unloaded();
+        let poll_interval = self.volume.get_options().poll_interval;
+        let max_staleness = if was_idle { poll_interval } else { MAX_STALENESS };
+        self.wait_for_link_target(max_staleness, min_version).await
     }
 
     /// Like [`SnapshotSet::wait_for_latest`], with the bound `max_staleness`.
@@ -269,6 +302,9 @@ impl SnapshotSet {
         evidence: OutageEvidence,
     ) -> Result<Arc<SnapshotDirectory>> {
         let head = self.reader.wait_for_head_or_outage(max_staleness, evidence).await?;
+        if head.snapshot.check_lease().is_err() {
+            self.detect_outage();
+        }
         self.adopt_snapshot(head.snapshot, head.confirmed_at)?;
         let latest = self.get_latest();
         // A dormant volume would not notice that `latest` is now open.
@@ -285,8 +321,15 @@ impl SnapshotSet {
             return Err(Error::NotFound);
         }
         let entry = retained.get_mut(&version).ok_or(Error::SnapshotReleased(version))?;
-        entry.directory.get_snapshot()?.check_lease()?;
-        entry.last_used_at = Some(self.volume.get_time());
+        let (snapshot, now) = (entry.directory.get_snapshot()?, self.volume.get_time());
+        match snapshot.check_lease() {
+            Err(_) if self.is_outage_recent() || !self.reader.is_store_reachable() => {
+                snapshot.check_access()?;
+            }
+            result => result?,
+        }
+        entry.last_used_at = Some(now);
+        entry.handed_out_at.get_or_insert(now);
         Ok(entry.directory.clone())
     }
 

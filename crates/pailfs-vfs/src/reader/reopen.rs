@@ -55,6 +55,9 @@ impl SnapshotSet {
             confirmed_at,
             superseded_at: Some(now),
             last_used_at: Some(now),
+            handed_out_at: Some(now),
+            is_adopted_idle: false,
+            is_detached: false,
         };
         self.retained.lock().insert(version, entry);
         Ok(directory)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use pailfs_engine::Error::{LeaseExpired, LeaseNotRenewed};
 use pailfs_engine::Version;
 use pailfs_vfs::{Error, SnapshotDirectory, SnapshotSet};
@@ -18,6 +18,8 @@ use crate::world::Node;
 
 /// The promised freshness bound.
 const MAX_STALENESS: Duration = Duration::from_secs(15);
+/// With this limit, the memory cache holds a whole snapshot.
+const MIN_CACHING_MEMORY_LIMIT: u64 = 16 << 20;
 
 pub(crate) async fn run_reader(context: &Context) {
     let (node, world) = (&context.node, context.node.get_world());
@@ -67,24 +69,55 @@ async fn run_client(context: &Context, snapshots: &SnapshotSet, newest_version: 
     }
 }
 
-/// Cuts a new reader off from the store, runs `commit`, and checks that a request beyond the
-/// freshness bound gets the old snapshot, or fails once the lease has ended.
+/// Cuts a new reader off from the store, and runs `commit`. Checks that requests get the old snapshot
+/// beyond the freshness bound and beyond the lease, that cached chunks stay readable, and that the
+/// first request after the outage is fresh.
 pub(crate) async fn check_reader_in_outage(
     node: &Node,
     commit: impl Future<Output = pailfs_vfs::Result<()>>,
 ) -> pailfs_vfs::Result<()> {
     let (world, snapshots) = (node.get_world(), SnapshotSet::open(&node.volume).await?);
+    let options = &world.settings.options;
+    let is_read = world.get_random().generate_bool(0.7);
+    if is_read {
+        check_snapshot(world, &*snapshots.wait_for_latest().await?, list_written_ranges).await?;
+    }
+    let (used_version, mut commit) = (snapshots.get_latest().version, Some(commit));
+    if let Some(commit) = commit.take_if(|_| is_read && world.get_random().generate_bool(0.5)) {
+        // The reader becomes idle, and then adopts the commit without downloading it.
+        sleep(options.poll_interval * 32).await;
+        commit.await?;
+        sleep(options.poll_interval * 12).await;
+    }
+    let is_cached = is_read && options.memory_limit >= MIN_CACHING_MEMORY_LIMIT;
     node.connection.history.lock().partitioned_until = Duration::MAX;
     node.connection.history.lock().does_partition_reset = world.get_random().generate_bool(0.5);
-    commit.await?;
-    sleep(MAX_STALENESS + Duration::from_secs(1)).await;
-    let arrived_at = world.get_time();
-    match snapshots.wait_for_latest().await {
-        Ok(directory) => check_freshness(node, directory.version, arrived_at),
-        Err(Error::Engine(LeaseExpired | LeaseNotRenewed(_))) => {}
-        Err(error) => check_transient_error(node, "a request in an outage", &error),
+    OptionFuture::from(commit).await.transpose()?;
+    for delay in [MAX_STALENESS + Duration::from_secs(1), options.lease_duration * 6] {
+        sleep(delay).await;
+        let arrived_at = world.get_time();
+        let directory = snapshots.wait_for_latest().await.expect("outage: a request succeeds");
+        check_freshness(node, directory.version, arrived_at);
+        assert_eq!(directory.version, used_version, "outage: a request gets the last used version");
+        if snapshots.get_freshness().version > used_version {
+            world.count_event("fallback during an outage");
+        }
+        if directory.get_snapshot()?.check_lease().is_err() {
+            match check_snapshot(world, &directory, list_written_ranges).await {
+                Ok(()) => world.count_event("cached read after the lease"),
+                Err(Error::Engine(LeaseExpired)) if !is_cached => {
+                    world.count_event("uncached read after the lease");
+                }
+                Err(error) => panic!("outage: a read with is_cached={is_cached} failed: {error}"),
+            }
+        }
     }
-    Ok(())
+    node.connection.history.lock().partitioned_until = world.get_time();
+    sleep(MAX_STALENESS).await;
+    let directory = snapshots.get_latest();
+    let expected = world.checker.lock().get_completed_version(world.get_time());
+    assert!(directory.version >= expected, "outage: version {expected} is not adopted in time");
+    check_snapshot(world, &directory, list_written_ranges).await
 }
 
 pub(super) fn check_freshness(node: &Node, version: Version, arrived_at: Duration) {

@@ -1,0 +1,30 @@
+//! Cancels the blocked calls of one thread, also those that it makes through DuckDB's code.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use crate::Result;
+
+/// Gets the time for which a call has waited. Its error ends that call.
+type WaitCheck = Box<dyn Fn(Duration) -> Result<()>>;
+
+thread_local! {
+    static WAIT_CHECK: Cell<Option<WaitCheck>> = const { Cell::new(None) };
+}
+
+/// Runs `action`, and calls `check_wait` periodically while this thread waits for a daemon's reply.
+pub fn run_with_wait_check<T>(check_wait: WaitCheck, action: impl FnOnce() -> T) -> T {
+    let outer_check = WAIT_CHECK.replace(Some(check_wait));
+    let result = action();
+    WAIT_CHECK.set(outer_check);
+    result
+}
+
+/// Runs this thread's check, which does not apply to its own calls.
+pub(crate) fn check_thread_wait(blocked_for: Duration) -> Result<()> {
+    // An exit handler runs after the thread's variables have been destroyed.
+    let Ok(Some(check_wait)) = WAIT_CHECK.try_with(Cell::take) else { return Ok(()) };
+    let result = check_wait(blocked_for);
+    WAIT_CHECK.set(Some(check_wait));
+    result
+}

@@ -1,0 +1,121 @@
+//! Which snapshots a reader keeps for an outage of the store. See journal/long-outages.md.
+//!
+//! An idle reader adopts versions without downloading them, so in an outage its clients need the last
+//! version that they have used. That one is kept as the **fallback**.
+//!
+//! Invariants:
+//!
+//! - A snapshot that is kept beyond its usual release is detached from the lease, so it keeps
+//!   nothing in the bucket.
+//! - The fallback is handed out only while the store is unreachable, with its true staleness, and
+//!   never by a link after a later version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pailfs_engine::{OutageEvidence, Version};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{MAX_STALENESS, RELEASE_GRACE_PERIOD, Retained, SnapshotDirectory, SnapshotSet};
+use crate::Result;
+
+/// How often a link checks whether an outage has lasted long enough for the fallback.
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Locked after [`SnapshotSet::retained`].
+#[derive(Default)]
+pub(super) struct OutageState {
+    /// When the store was last found unreachable.
+    unreachable_at: Mutex<Option<Duration>>,
+    /// The newest version that has been handed out, once it is released.
+    fallback: Mutex<Option<Retained>>,
+}
+
+impl SnapshotSet {
+    /// Returns whether the store is unreachable. If so, the fallback is retained again.
+    pub(super) fn detect_outage(&self) -> bool {
+        let is_outage = !self.reader.is_store_reachable();
+        if is_outage {
+            let mut retained = self.retained.lock();
+            *self.outage.unreachable_at.lock() = Some(self.volume.get_time());
+            if let Some(entry) = self.outage.fallback.lock().take() {
+                retained.entry(entry.directory.version).or_insert(entry);
+            }
+        }
+        is_outage
+    }
+
+    /// Whether a query that began in an outage can still be running.
+    pub(super) fn is_outage_recent(&self) -> bool {
+        let lease_duration = self.volume.get_options().lease_duration;
+        let unreachable_at = *self.outage.unreachable_at.lock();
+        unreachable_at.is_some_and(|time| self.volume.get_time() < time + lease_duration)
+    }
+
+    /// Makes `entry`, which is about to be released, the fallback.
+    pub(super) fn keep_fallback(&self, entry: &Retained) {
+        let snapshot = entry.directory.get_snapshot().map(|own| own.detach_from_lease());
+        let directory =
+            snapshot.and_then(|snapshot| SnapshotDirectory::new(snapshot, self.prefetcher.clone()));
+        *self.outage.fallback.lock() =
+            directory.ok().map(|directory| Retained { directory: Arc::new(directory), ..*entry });
+    }
+
+    /// Drops the fallback once clients have had time to download `newest`, a later version.
+    pub(super) fn discard_replaced_fallback(&self, newest: &Retained, confirmed_at: Duration) {
+        if newest.handed_out_at.is_some_and(|time| confirmed_at > time + RELEASE_GRACE_PERIOD) {
+            let mut fallback = self.outage.fallback.lock();
+            fallback.take_if(|entry| entry.directory.version <= newest.directory.version);
+        }
+    }
+
+    /// Returns the newest version before `end_version` that has been handed out, if the store is
+    /// unreachable.
+    pub fn find_used_version(&self, end_version: Version) -> Option<Version> {
+        let is_outage = self.detect_outage();
+        let retained = self.retained.lock();
+        let used = retained.range(..end_version).rfind(|(_, entry)| entry.handed_out_at.is_some());
+        used.filter(|_| is_outage).map(|(&version, _)| version)
+    }
+
+    /// Whether the latest version was adopted without a prefetch, and no client has had it.
+    pub(super) fn is_latest_unloaded(&self) -> bool {
+        let retained = self.retained.lock();
+        let latest = retained.values().next_back();
+        latest.is_some_and(|entry| entry.is_adopted_idle && entry.handed_out_at.is_none())
+    }
+
+    /// Like [`SnapshotSet::wait_for_snapshot`], for a client that cannot try another version. In an
+    /// outage it prefers the last used one to one that was never loaded, unless that is below
+    /// `min_version`.
+    pub async fn wait_for_link_target(
+        &self,
+        max_staleness: Duration,
+        min_version: Version,
+    ) -> Result<Arc<SnapshotDirectory>> {
+        let required_at = self.volume.get_time().saturating_sub(max_staleness);
+        loop {
+            let max_staleness = self.volume.get_time() - required_at;
+            let mut target =
+                self.wait_for_snapshot_or_outage(max_staleness, OutageEvidence::LaterPoll).await?;
+            let confirmed_at = self.reader.get_head().confirmed_at;
+            if confirmed_at < required_at
+                && self.is_latest_unloaded()
+                && let Some(version) = self.find_used_version(target.version)
+                && version >= min_version
+            {
+                // A shorter outage does not suspend the freshness bound.
+                if self.volume.get_time() <= confirmed_at + MAX_STALENESS {
+                    sleep(OUTAGE_CHECK_INTERVAL).await;
+                    continue;
+                }
+                target = self.get_snapshot(version)?;
+            }
+            if let Some(entry) = self.retained.lock().get_mut(&target.version) {
+                entry.handed_out_at.get_or_insert(self.volume.get_time());
+            }
+            return Ok(target);
+        }
+    }
+}

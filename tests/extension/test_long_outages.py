@@ -1,0 +1,232 @@
+"""Readers answer from their caches in an outage that outlasts their lease, and then catch up."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+
+import pailfs
+from e2e.commands import get_status
+from e2e.support import count_rows, find_daemons, get_daemon_pid, wait_for_requests, wait_until
+from e2e.test_dormancy import list_reader_leases
+from extension.attachments import create_attach_function, fetch_row, kill_process  # noqa: F401
+from extension.clients import BASE_CONFIG
+from zinfandel.process import find_daemon_socket
+
+pytestmark = pytest.mark.without_history
+
+LEASE_SECONDS = 6
+SHORT_LEASE = f"--lease-duration={LEASE_SECONDS}s"
+CACHED_ROW_COUNT = 100_000
+# These rows fill several log objects.
+UNCACHED_ROW_COUNT = 2_000_000
+# The filter needs every value, so no statistic can answer these.
+SELECT_GENERATIONS = "SELECT DISTINCT generation FROM {} WHERE value = hash(id, generation)"
+SELECT_CACHED = SELECT_GENERATIONS.format("cached")
+SELECT_UNCACHED = SELECT_GENERATIONS.format("uncached")
+
+
+@pytest.fixture
+def pool(store, cleanup):
+    """Ends the store's faults and joins its threads before `cleanup` closes their connections."""
+    with ThreadPoolExecutor() as executor:
+        yield executor
+        store.release_all_rules()
+
+
+def load_generation(writer, generation, table="cached", row_count=CACHED_ROW_COUNT):
+    columns = f"range AS id, {generation} AS generation, hash(range, {generation}) AS value"
+    writer.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT {columns} FROM range({row_count})")
+    writer.execute("CHECKPOINT")
+
+
+def query_mount(mount, query):
+    with duckdb.connect(config=BASE_CONFIG) as connection:
+        [path] = mount.latest.resolve().glob("*.duckdb")
+        connection.execute(f"ATTACH '{path}' AS db (READ_ONLY); USE db")
+        return connection.execute(query).fetchall()
+
+
+def wait_for_daemon(daemon_pid, condition):
+    """Waits until `condition` accepts the daemon's status, which is no use of the volume."""
+    wait_until(lambda: condition(get_status(find_daemon_socket(daemon_pid))))
+
+
+def is_reader_idle(status):
+    return [report["staleness_seconds"] for report in status["readers"].values()] == [None]
+
+
+def read_freshness(mount):
+    return json.loads((mount.mountpoint / "freshness.json").read_bytes())
+
+
+class Dashboard:
+    """Queries through `interface`, as the store client `reader`."""
+
+    def __init__(self, request, interface):
+        self.mount = self.connection = None
+        if interface == "mount":
+            self.mount = request.getfixturevalue("start_mount")("reader", options=[SHORT_LEASE])
+        elif interface == "python":
+            self.connection = request.getfixturevalue("open_reader")(mount_options=[SHORT_LEASE])
+        else:
+            self.connection = request.getfixturevalue("attach")("reader", mount_options=SHORT_LEASE)
+
+    def fetch_rows(self, query):
+        if self.mount:
+            return query_mount(self.mount, query)
+        return self.connection.execute(query).fetchall()
+
+    def get_staleness(self):
+        if self.mount:
+            return min(read_freshness(self.mount)["staleness_seconds"].values())
+        return self.fetch_rows("SELECT pailfs_staleness(current_database())")[0][0]
+
+
+@pytest.mark.parametrize("interface", ["python", "attach", "mount"])
+def test_dashboard_outlasts_the_collection_of_its_version(
+    request, store, url, open_writer, interface
+):
+    writer = open_writer(mount_options=[SHORT_LEASE, "--maintenance-interval=1s"])
+    load_generation(writer, 1, "uncached", UNCACHED_ROW_COUNT)
+    uncached_key = min(key for key, size in store.list_objects().items() if size > 4_000_000)
+    # No readahead may download this object, which has only rows of that table.
+    store.add_rule("reset", client="reader", key_contains=uncached_key)
+    load_generation(writer, 1)
+    dashboard = Dashboard(request, interface)
+    assert dashboard.fetch_rows(SELECT_CACHED) == [(1,)]
+
+    def is_collected():
+        assert dashboard.fetch_rows(SELECT_CACHED) == [(1,)]
+        return uncached_key not in store.list_objects()
+
+    with store.add_rule("reset", client="reader") as rule:
+        rule.wait_until_triggered()
+        for generation in (2, 3):
+            load_generation(writer, generation, "uncached", UNCACHED_ROW_COUNT)
+        load_generation(writer, 3)
+        wait_until(is_collected)
+        assert not list_reader_leases(url)
+        assert dashboard.fetch_rows(SELECT_CACHED) == [(1,)]
+        assert dashboard.get_staleness() > LEASE_SECONDS * 7 / 6
+        with pytest.raises(duckdb.Error, match=r"has expired|Input/output error"):
+            dashboard.fetch_rows(SELECT_UNCACHED)
+        assert dashboard.fetch_rows(SELECT_CACHED) == [(1,)]
+    wait_until(lambda: dashboard.fetch_rows(SELECT_CACHED) == [(3,)])
+    assert dashboard.fetch_rows(SELECT_UNCACHED) == [(3,)]
+    assert list_reader_leases(url)
+
+
+def test_second_process_reads_the_daemons_cache_and_max_staleness_fails(store, writer, attach):
+    """Neither of the two attachments has any of the table's blocks in its own memory."""
+    load_generation(writer, 1)
+    first, second = (attach("reader", mount_options=SHORT_LEASE) for _ in range(2))
+    strict = attach("reader", mount_options=SHORT_LEASE, max_staleness=LEASE_SECONDS)
+    assert fetch_row(first, SELECT_CACHED) == (1,)
+    daemon_pid = get_daemon_pid(first)
+    with store.add_rule("reset", client="reader"):
+        wait_for_daemon(daemon_pid, lambda status: status["lease_remaining_seconds"] == 0)
+        assert fetch_row(second, SELECT_CACHED) == (1,)
+        with pytest.raises(duckdb.Error, match=f"above max_staleness={LEASE_SECONDS}"):
+            fetch_row(strict, SELECT_CACHED)
+
+
+@pytest.mark.parametrize("action", ["reset", "black_hole"])
+def test_dormant_reader_answers_from_its_last_version(store, url, writer, open_reader, action):
+    """Its daemon has released the lease, and knows a checkpoint of which it has no data block."""
+    load_generation(writer, 1)
+    options = {"dormancy_timeout": 3}
+    reader = open_reader(idle_timeout=0.1, attach_options=options, mount_options=[SHORT_LEASE])
+    assert fetch_row(reader, SELECT_CACHED) == (1,)
+    daemon_pid = get_daemon_pid(reader)
+    # An open cursor keeps the daemon polling, and the reader does not advance it.
+    with reader.cursor() as cursor:
+        wait_for_daemon(daemon_pid, is_reader_idle)
+        with store.add_rule("black_hole", client="reader", key_contains="logs/"):
+            load_generation(writer, 2)
+            wait_for_daemon(daemon_pid, lambda status: status["version"] >= writer.version)
+            version = cursor.version
+            cursor.close()
+            wait_for_daemon(daemon_pid, lambda status: status["dormant"])
+            wait_until(lambda: not list_reader_leases(url))
+            with store.add_rule(action, client="reader"), reader.cursor() as stale_cursor:
+                assert fetch_row(stale_cursor, SELECT_CACHED) == (1,)
+                assert stale_cursor.version == version
+                assert stale_cursor.staleness > options["dormancy_timeout"]
+    wait_until(lambda: fetch_row(reader, SELECT_CACHED) == (2,))
+
+
+@pytest.fixture
+def cut_off_idle_reader(store, writer, open_reader):
+    """Returns a reader whose daemon has adopted a version and cannot download its WAL.
+
+    It has cursors on `version_count` earlier versions, of which the first has two rows.
+    """
+
+    def open_and_cut_off(action, version_count=0):
+        writer.execute("CREATE TABLE texts (text TEXT)")
+        reader, cursors = open_reader(idle_timeout=1), []
+        for row_id in range(1, version_count + 1):
+            writer.execute("INSERT INTO items VALUES (?)", [row_id])
+            cursors.append(reader.cursor(min_version=writer.version))
+        daemon_pid = get_daemon_pid(reader)
+        wait_for_daemon(daemon_pid, is_reader_idle)
+        store.add_rule(action, client="reader", key_contains="logs/")
+        writer.execute("INSERT INTO texts SELECT sha256(range::TEXT) FROM range(100_000)")
+        wait_for_daemon(daemon_pid, lambda status: status["version"] >= writer.version)
+        store.add_rule(action, client="reader")
+        return reader, cursors
+
+    return open_and_cut_off
+
+
+def test_idle_reader_answers_from_its_last_snapshot(store, cut_off_idle_reader):
+    reader, _ = cut_off_idle_reader("reset")
+    with pytest.raises(pailfs.StaleSnapshotError, match="above max_staleness=0"):
+        reader.cursor(max_staleness=0)
+    assert count_rows(reader, "texts") == 0
+    store.release_all_rules()
+    wait_until(lambda: count_rows(reader, "texts") == 100_000)
+
+
+def test_cursor_without_a_replica_answers(cut_off_idle_reader, pool):
+    """The reader has reused that cursor's replica."""
+    _, cursors = cut_off_idle_reader("reset", version_count=8)
+    assert pool.submit(count_rows, cursors[0]).result(60) == 2
+
+
+def test_wait_for_change_of_an_idle_reader_times_out(writer, cut_off_idle_reader, pool):
+    """A silent outage shows no sooner than after 12 s."""
+    reader, _ = cut_off_idle_reader("black_hole")
+    assert pool.submit(reader.wait_for_change, writer.version - 1, 1).result(12) is None
+
+
+def test_max_staleness_fails_if_the_daemon_is_killed(store, attach, pool):
+    attach("writer", writer=True).execute("CREATE TABLE items (id INT)")
+    reader = attach("reader", max_staleness=0)
+    daemon_pid = get_daemon_pid(reader)
+    store.add_rule("reset", client="reader")
+    kill_process(daemon_pid)
+    # A request of the status waits for 30 s.
+    with pytest.raises(duckdb.Error, match=r"stale snapshot.*within (10|\d)s"):
+        pool.submit(fetch_row, reader, "SELECT count(*) FROM items").result(25)
+    store.release_all_rules()
+    wait_for_requests(store, 1, client="reader", operation="PutObject", status=200)
+
+
+def test_standby_takes_over_from_a_writer_that_the_outage_has_ended(store, attach, pool, tmp_path):
+    options = {"writer": True, "mount_options": [SHORT_LEASE, "--sync-timeout=3s"]}
+    writer = attach("writer", **options).execute("CREATE TABLE items AS SELECT 1 AS id")
+    standby = pool.submit(attach, "standby", if_active="wait", **options)
+    wait_for_requests(store, 4, client="standby", key_contains="heartbeat")
+    with store.add_rule("reset"):
+        started_at = time.monotonic()
+        with pytest.raises(duckdb.Error, match="confirmed"):
+            writer.execute("INSERT INTO items VALUES (2)")
+        # No event marks the end of the standby's lease.
+        time.sleep(max(started_at + LEASE_SECONDS * 2 - time.monotonic(), 0))
+        assert not standby.done()
+        assert find_daemons(tmp_path / "standby")
+    assert count_rows(standby.result(90).execute("INSERT INTO items VALUES (3)")) == 2
