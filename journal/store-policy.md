@@ -62,10 +62,33 @@ On the emulator's realistic profile, with one run each, the three figures fell f
 | A throttled racer of the probe stops once another has lost: a writer's open, at one write a second for each key | 17.9 s | 5.2 s |
 | Each race of the probe has its own key, at the cost of three more PUTs | 5.2 s | 4.1 s |
 
+## Throttling above 43% that does not depend on the rate
+
+The modes alternated, and a daemon spent nearly all of its time at 4 requests a second. That was worse than 217cbbd, whose limit never fell below 2.
+These ran in the same model. A fleet's cell is the sent requests over the limit, in the first minute and in the next 90 s.
+
+| | 6 × 8, 30 | 20 × 32, 400 | 20 × 8, 400 | 60 × 4, 600 | Reads a second at 35, 50 and 70% |
+|---|---|---|---|---|---|
+| Before | 1.28, 1.26 | 1.16, 1.22 | 1.61, 1.66 | 1.89, 1.97 | 196, 9, 3 |
+| 8 requests in flight for 60 s, once over half of the paced ones are throttled | 1.28, 1.26 | 1.53, 2.90 | 2.56, 2.70 | 2.90, 3.00 | not run, 24, 18 |
+| Rounds on the wall clock that converge above 30%, and a joint test of a higher rate each 30 s | 1.39, 1.37 | 1.19, 1.57 | 1.35, 1.15 | 1.53, 2.07 | 56, 85, 30 |
+| The same above 36% | 1.39, 1.37 | 1.19, 1.28 | 1.45, 1.15 | 1.79, 1.89 | 195, 74, 28 |
+| The same, with a test of only twice the rate | 1.26, 1.27 | 1.14, 1.14 | 1.82, 1.61 | 1.90, 1.93 | 204, 74, 28; no recovery after a burst |
+| **Rounds above 36%, and each daemon's own test** | 1.28, 1.26 | 1.28, **1.76** | 1.75, 1.39 | 1.86, 1.56 | 199, 74, 28 |
+| The same, with clocks that disagree | 1.28, 1.26 | 1.35, 3.43 | 1.88, 2.36 | 2.05, 2.51 | 199, 74, 28 |
+
+The second row is the obvious fix, and fails: a daemon takes the others' load for random throttling, raises its own, and so confirms theirs. Only a joint decrease is evidence.
+So every 5 s on the wall clock, all daemons that are throttled converge together. If that does not help, they do not converge again until the next multiple of 30 s.
+
+The guess that rounds would bring large fleets to 1.3 was wrong. With 4 threads a daemon has 200 replies in a round, too few to tell 43% from 36%.
+
+A read that has waited for 1.5 s is now hedged in either mode. The budget of one duplicate for 20 successes still applies.
+
 ## Misses
 
 - **Many daemons with few threads each** send up to 1.9 times a limit. Some never see 43%, and to them the limit looks like random throttling.
 - **Shares are unequal.** Of 4 daemons on 1,000 requests a second, the slowest got 22. Pacing guarantees each about 4 requests a second.
-- **Above 43% of random throttling** the modes alternate. In the simulation, 32 threads complete 10 reads a second at 50%, and 3 at 70%.
+- **Above 43% of random throttling** a daemon is paced for several seconds in each 30 s, so the p99 of a read is 8 to 10 s.
+- **A limit below the paced rate** of 4 requests a second for each daemon looks like random throttling. 20 daemons send 10 times a limit of 30, and sent 5 times before the rounds.
 - Commits are not paced: at one write a second for each key, each gets about 10 refusals.
 - Requests with peers, and cached requests under a limit, were not measured.

@@ -11,9 +11,15 @@
 //! - **Growing**, it rises by one for each success. This follows if paced requests are throttled
 //!   too, or after 30 s of converging, and ends like the state without a limit.
 //!
+//! One daemon of many cannot change the throttled fraction, so only a joint decrease shows that the
+//! throttling does not depend on the rate. All throttled daemons therefore converge at the end of the
+//! same [round](rounds). If that does not help, their limits grow until the end of the period.
+//!
 //! `journal/store-policy.md` has the alternatives.
 //!
 //! Control requests neither wait here nor count, since a store can limit the rate of a single key.
+
+mod rounds;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -22,10 +28,15 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use self::rounds::Rounds;
 use crate::{Priority, StoreError};
 
-/// The mode changes at this score, to which a throttled request adds one.
-const MAX_SCORE: f64 = 24.0;
+/// A growing limit converges at this score, to which a throttled request adds one.
+const MAX_GROWING_SCORE: f64 = 24.0;
+/// A converging limit grows again at this score.
+const MAX_CONVERGING_SCORE: f64 = 16.0;
+/// A growing limit that may not converge yet is divided by this instead.
+const DECREASE_FACTOR: f64 = 4.0;
 /// A success lowers the score of a growing limit by this, so it converges above 43% of throttling.
 const GROWING_SCORE_DECREASE: f64 = 0.75;
 /// This exceeds the retry rate of one call, such as the read of an object that always gets 503.
@@ -58,6 +69,11 @@ struct State {
     converging_since: Option<Instant>,
     /// A cumulative sum of the evidence for the other mode.
     score: f64,
+    /// Until this time, a growing limit does not converge.
+    grows_until: Instant,
+    /// Whether the limit has last begun to converge at the end of a round.
+    is_joint: bool,
+    rounds: Rounds,
     in_flight_counts: [u32; QUEUE_COUNT],
     admission_times: [Instant; QUEUE_COUNT],
     succeeded_at: Instant,
@@ -66,6 +82,27 @@ struct State {
 }
 
 impl State {
+    fn start_converging(&mut self, is_joint: bool) {
+        (self.converging_since, self.is_joint) = (Some(Instant::now()), is_joint);
+        (self.limit, self.score) = (1.0, 0.0);
+    }
+
+    /// Changes the mode or the limit, if the score demands it.
+    fn apply_score(&mut self) {
+        match self.converging_since {
+            Some(_) if self.score >= MAX_CONVERGING_SCORE => {
+                self.grows_until = self.rounds.find_retry_time(self.is_joint);
+                (self.converging_since, self.limit, self.score) = (None, 1.0, 0.0);
+            }
+            None if self.score >= MAX_GROWING_SCORE && Instant::now() < self.grows_until => {
+                let used = self.limit.min(self.in_flight_counts.iter().sum::<u32>().into());
+                (self.limit, self.score) = ((used / DECREASE_FACTOR).max(1.0), 0.0);
+            }
+            None if self.score >= MAX_GROWING_SCORE => self.start_converging(false),
+            _ => {}
+        }
+    }
+
     /// Admits a request of the queue at `index`, or returns the time at which pacing will.
     fn try_admit(&mut self, index: usize, has_earlier_waiter: bool) -> Result<(), Instant> {
         let mut due_at = self.admission_times[index] + LOW_PRIORITY_PACING_INTERVAL;
@@ -95,13 +132,17 @@ pub(crate) struct AdaptivePermit<'a> {
     is_paced: bool,
 }
 
-impl Default for AdaptiveLimit {
-    fn default() -> Self {
+impl AdaptiveLimit {
+    /// `wall_time` aligns the rounds with those of other machines.
+    pub fn new(wall_time: Duration) -> Self {
         let now = Instant::now();
         let state = State {
             limit: f64::INFINITY,
             converging_since: None,
             score: 0.0,
+            grows_until: now,
+            is_joint: false,
+            rounds: Rounds::new(wall_time),
             in_flight_counts: [0; QUEUE_COUNT],
             admission_times: [now; QUEUE_COUNT],
             succeeded_at: now,
@@ -110,11 +151,15 @@ impl Default for AdaptiveLimit {
         };
         Self { state: Mutex::new(state), queue_heads: Default::default(), released: Notify::new() }
     }
-}
 
-impl AdaptiveLimit {
     fn lock_state(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
+        if state.rounds.end_round_if_due()
+            && state.converging_since.is_none()
+            && Instant::now() >= state.grows_until
+        {
+            state.start_converging(true);
+        }
         if state.throttled_at.elapsed() >= RECOVERY_DELAY {
             (state.limit, state.converging_since, state.score) = (f64::INFINITY, None, 0.0);
         }
@@ -177,12 +222,14 @@ impl AdaptivePermit<'_> {
         state.limit += increase;
         state.score = (state.score - score_decrease).max(0.0);
         state.succeeded_at = Instant::now();
+        state.rounds.record_reply(false);
     }
 
     pub fn record_throttling(&self, error: &StoreError) {
         let (mut state, now) = (self.limit.lock_state(), Instant::now());
         let elapsed = now - std::mem::replace(&mut state.throttled_at, now);
         state.last_error = Some(error.clone());
+        state.rounds.record_reply(true);
         match state.converging_since {
             None => {
                 let decrease = elapsed.as_secs_f64() * GROWING_SCORE_DECREASE_PER_SECOND;
@@ -194,10 +241,7 @@ impl AdaptivePermit<'_> {
             }
             Some(_) => {}
         }
-        if state.score >= MAX_SCORE {
-            state.converging_since = state.converging_since.is_none().then_some(now);
-            (state.limit, state.score) = (1.0, 0.0);
-        }
+        state.apply_score();
     }
 }
 

@@ -21,6 +21,8 @@ use crate::window::{FAST_BYTES_PER_SECOND, LinkState};
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const REPEATED_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// While the store is overloaded, only a request that has waited this long gets a duplicate.
+const OVERLOADED_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// On a saturated link, packet loss and full buffers stall a healthy request for seconds.
 const SATURATED_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// The duration of a probe. A download of this age can get one, if it needs twice as long to
@@ -117,7 +119,7 @@ impl Attempt<'_> {
             );
             // Each duplicate of a large upload makes progress, which would postpone the timeout.
             let may_hedge = now >= hedge_at && now - advanced_at < self.timeout;
-            if may_hedge && self.try_hedge(requests.count_in_flight()) {
+            if may_hedge && self.try_hedge(&requests) {
                 requests.add_request(Transfer::new(self.progress, true), start_request);
                 hedge_delay = hedge_delay.max(REPEATED_HEDGE_DELAY);
             }
@@ -146,7 +148,7 @@ impl Attempt<'_> {
             && requests.last_sent_at.elapsed() >= PROBE_DURATION
             && requests.get_transfer(0).needs_longer_than(PROBE_DURATION * 2)
             && self.progress.direction.window.is_underused()
-            && self.try_hedge(requests.count_in_flight())
+            && self.try_hedge(requests)
     }
 
     fn compute_hedge_time(
@@ -166,12 +168,15 @@ impl Attempt<'_> {
         }
     }
 
-    fn try_hedge(&self, request_count: usize) -> bool {
+    fn try_hedge<T>(&self, requests: &Requests<impl Future<Output = (usize, T)>>) -> bool {
         // A caller that wants one attempt overlaps its own calls.
         let may_hedge = self.call.may_hedge && !self.call.policy.timeout.is_zero();
         // More copies of a data request would add to the congestion that slows it.
-        let has_capacity =
-            || request_count == 1 && !self.executor.get_adaptive_limit(self.call).is_converging();
+        let has_capacity = || {
+            requests.count_in_flight() == 1
+                && (requests.last_sent_at.elapsed() >= OVERLOADED_HEDGE_DELAY
+                    || !self.executor.get_adaptive_limit(self.call).is_converging())
+        };
         may_hedge && (!self.progress.is_data || (has_capacity() && self.limiter.try_hedge()))
     }
 }

@@ -108,6 +108,7 @@ struct Permits<'a> {
 
 impl Executor {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
+        let wall_time = platform.read_host_time().wall;
         Self {
             platform,
             health: Health::default(),
@@ -119,8 +120,8 @@ impl Executor {
             writes: Limiter::new(MAX_WRITES),
             scans: Limiter::new(MAX_SCAN_READS),
             background: Limiter::new(MAX_BACKGROUND_REQUESTS),
-            read_limit: AdaptiveLimit::default(),
-            write_limit: AdaptiveLimit::default(),
+            read_limit: AdaptiveLimit::new(wall_time),
+            write_limit: AdaptiveLimit::new(wall_time),
         }
     }
 

@@ -171,6 +171,27 @@ async fn throttling_that_is_independent_of_the_rate_costs_only_retries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn heavy_throttling_that_is_independent_of_the_rate_leaves_most_of_the_throughput() {
+    for (probability, min_rate) in [(0.5, 50), (0.7, 20)] {
+        let (store, executor) = (ModelStore::new(1e9, probability), create_executor(0));
+        store.run_reads(&executor, Priority::Foreground, 32, 300).await;
+        let success_rate = store.success_count.get() / 300;
+        assert!(success_rate > min_rate, "probability={probability}: success_rate={success_rate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_stall_is_hedged_while_the_limit_converges() {
+    let (store, executor) = (ModelStore::new(30.0, 0.0), create_executor(0));
+    store.run_reads(&executor, Priority::Foreground, 16, 4).await;
+    assert!(executor.get_adaptive_limit(describe_call(&LOOKUP.0.into(), false)).is_converging());
+    let is_first = Cell::new(true);
+    let stall_first_request = async || if is_first.take() { pending().await } else { Ok(()) };
+    let call = execute_call(&executor, LOOKUP, stall_first_request);
+    timeout(2 * SECOND, call).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn throughput_recovers_from_a_burst_although_some_throttling_remains() {
     for probability in [0.08, 0.12, 0.16, 0.2] {
         let (store, executor) = (ModelStore::new(1e9, probability), create_executor(0));
