@@ -107,7 +107,9 @@ def test_corrupt_log_object_is_replaced_from_the_snapshot(store, url, open_write
     replace_items(open_writer)
     earlier_keys = set(list_log_keys(store))
     run_successfully("restore", url, "good")
-    key = next(key for key in list_log_keys(store) if key not in earlier_keys)
+    # The manifest can still hold the restore's small object inline, until the next writer moves it.
+    open_writer().close()
+    key = max(set(list_log_keys(store)) - earlier_keys)
     invert_byte(store, key, 100)
     assert run_pailfs("verify", url).returncode == 1
     output = run_successfully(command[0], url, *command[1:])

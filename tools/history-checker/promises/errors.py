@@ -14,6 +14,8 @@ _READ_FAILURE = re.compile(
 _WRITE_FAILURE = re.compile(
     "Input/output error|Transport endpoint is not connected|Software caused connection abort"
     "|fsync failed|fenced by epoch|the daemon process has exited|pailfs: storage error"
+    # After a checkpoint, a writer that has outlived its mount opens its WAL in the next mount.
+    r'|/writers/[0-9a-f]+/[^"]+\.wal": No such file or directory'
 )
 _INTERNAL_FAILURE = re.compile("INTERNAL Error|Serialization Error|Out of Memory Error")
 _MISSING_DATABASE = re.compile("does not exist|database not found|^DatabaseNotFoundError")
