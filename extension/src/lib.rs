@@ -14,6 +14,7 @@ mod reader;
 mod reuse;
 mod row_conflicts;
 mod spill;
+mod templates;
 mod timeouts;
 mod wakeups;
 mod writer;

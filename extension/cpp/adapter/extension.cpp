@@ -5,6 +5,7 @@
 #include "adapter/extension_state.hpp"
 #include "adapter/file_system.hpp"
 #include "adapter/inherited_instances.hpp"
+#include "adapter/plan_cache.hpp"
 #include "adapter/proxy_catalog.hpp"
 #include "adapter/result_cache.hpp"
 #include "adapter/scan_optimizer.hpp"
@@ -188,6 +189,7 @@ extern "C" __attribute__((visibility("default"))) void pailfs_duckdb_cpp_init(du
 	RegisterParsedStatements(instance);
 	RegisterPlanningShortcuts(instance);
 	RegisterShortPlans(instance);
+	RegisterPlanCache(instance);
 	RegisterSnapshotBinding(instance);
 	InterceptSegmentFlushes(instance);
 	RetainedColumns::RegisterHooks(instance);

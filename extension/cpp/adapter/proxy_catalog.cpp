@@ -141,6 +141,15 @@ Catalog &ProxyCatalog::GetReplicaCatalog(ClientContext &context) {
 	return GetProxyTransaction(context, *this).replica->GetCatalog();
 }
 
+optional_ptr<ProxyCatalog> ProxyCatalog::FindReader(ClientContext &context, const Identifier &alias) {
+	auto &manager = DatabaseManager::Get(context);
+	auto database = manager.GetDatabase(alias);
+	auto reader = database ? dynamic_cast<ProxyCatalog *>(&database->GetCatalog()) : nullptr;
+	// A transaction keeps an attachment that another connection has replaced. From here on it keeps this one.
+	auto visible_database = reader ? manager.GetDatabase(context, alias) : nullptr;
+	return visible_database && visible_database->oid == database->oid ? reader : nullptr;
+}
+
 string ProxyCatalog::GetCatalogType() {
 	return TYPE;
 }

@@ -18,6 +18,9 @@ public:
 	unique_ptr<TransactionManager> CreateTransactionManager();
 	// Returns the version of the context's transaction, and pins one if it has none.
 	uint64_t GetVersion(ClientContext &context);
+	Catalog &GetReplicaCatalog(ClientContext &context);
+	// Returns the reader that the context's transaction knows as `alias`, or null.
+	static optional_ptr<ProxyCatalog> FindReader(ClientContext &context, const Identifier &alias);
 
 	void Initialize(bool load_builtin) override;
 
@@ -54,8 +57,6 @@ public:
 	std::shared_ptr<ReplicaPool> pool;
 
 private:
-	Catalog &GetReplicaCatalog(ClientContext &context);
-
 	// The path of the ATTACH. Its parameters can be secret, so only `url` is shown.
 	string path;
 	string url;

@@ -72,24 +72,15 @@ bool ResultRequest::FindResult(const SQLStatement &statement, SelectStatement &q
 
 optional_ptr<ProxyCatalog> ResultRequest::GuessReader(const std::shared_ptr<const Entry> &known_entry) const {
 	if (known_entry && known_entry->result) {
-		return FindReader(Identifier(string((*known_entry->result)->get_alias())));
+		return ProxyCatalog::FindReader(context, Identifier(string((*known_entry->result)->get_alias())));
 	}
-	if (auto reader = FindReader(DatabaseManager::TryGetDefaultDatabase(context))) {
+	if (auto reader = ProxyCatalog::FindReader(context, DatabaseManager::TryGetDefaultDatabase(context))) {
 		return reader;
 	}
 	unique_lock<mutex> guard(shared.lock);
 	auto alias = shared.last_alias;
 	guard.unlock();
-	return FindReader(alias);
-}
-
-optional_ptr<ProxyCatalog> ResultRequest::FindReader(const Identifier &alias) const {
-	auto &manager = DatabaseManager::Get(context);
-	auto database = manager.GetDatabase(alias);
-	auto reader = database ? dynamic_cast<ProxyCatalog *>(&database->GetCatalog()) : nullptr;
-	// A transaction keeps an attachment that another connection has replaced. From here on it keeps this one.
-	auto visible_database = reader ? manager.GetDatabase(context, alias) : nullptr;
-	return visible_database && visible_database->oid == database->oid ? reader : nullptr;
+	return ProxyCatalog::FindReader(context, alias);
 }
 
 bool ResultRequest::TryEntry(std::shared_ptr<const Entry> entry) {
@@ -97,7 +88,7 @@ bool ResultRequest::TryEntry(std::shared_ptr<const Entry> entry) {
 		return false;
 	}
 	auto &result = **entry->result;
-	auto reader = FindReader(Identifier(string(result.get_alias())));
+	auto reader = ProxyCatalog::FindReader(context, Identifier(string(result.get_alias())));
 	const ResolvedNames names {ConvertNames(result.get_functions()), ConvertNames(result.get_schemas())};
 	if (!reader || reader->GetAttached().oid != entry->attachment_oid || !names.AreUnchanged(context) ||
 	    !result.is_valid_at(*reader->reader, reader->GetVersion(context))) {
@@ -165,7 +156,7 @@ void ResultRequest::SelectKeyOfVariables() {
 void ResultRequest::PrepareRecording(LogicalOperator &plan) {
 	auto alias = lookups->replica->GetName();
 	auto oid = lookups->replica->oid;
-	auto reader = FindReader(alias);
+	auto reader = ProxyCatalog::FindReader(context, alias);
 	if (!reader || reader->GetAttached().oid != oid || ClientConfig::GetConfig(context).get_result_collector) {
 		return;
 	}

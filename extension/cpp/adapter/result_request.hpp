@@ -37,8 +37,6 @@ public:
 private:
 	struct Entry;
 
-	// Returns the reader that the transaction knows as `alias`, or null.
-	optional_ptr<ProxyCatalog> FindReader(const Identifier &alias) const;
 	// Sets `hit` if `entry` is valid for this statement, which pins a version.
 	bool TryEntry(std::shared_ptr<const Entry> entry);
 	// The same for the daemon's result, unless that is `known_entry` or `reader` is null.

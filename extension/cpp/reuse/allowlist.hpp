@@ -11,6 +11,9 @@
 
 namespace pailfs {
 
+// The opaque function of slot_predicates.hpp, whose value depends on the execution.
+constexpr const char *SLOT_FUNCTION = "__internal_pailfs_slot";
+
 // Returns the entry `name` of the system catalog's main schema, or null.
 optional_ptr<CatalogEntry> FindSystemEntry(ClientContext &context, CatalogType type, const Identifier &name);
 

@@ -208,21 +208,28 @@ void ScheduleTasks(TaskScheduler &scheduler, ProducerToken &token, vector<shared
 	}
 }
 
-void SelectCallingThread(PlannerExtensionInput &input, BoundStatement &) {
-	auto &context = input.context;
+void SelectThread(ClientContext &context, InstanceWakeups &instance_wakeups, const StatementProperties &properties) {
 	// A binding outside a query has no tasks, and one inside a task is not that of the query.
 	auto &query = GetActiveQuery(context);
-	if (!stock_launch || !query || query->executor ||
-	    !IsReaderStatement(context, input.binder.GetStatementProperties()) || !IsReuseEnabled(context, Lever::THREAD)) {
+	if (!stock_launch || !query || query->executor || !IsReaderStatement(context, properties) ||
+	    !IsReuseEnabled(context, Lever::THREAD)) {
 		return;
 	}
-	if (auto wakeups = static_cast<InstanceWakeups &>(*input.info).GetWakeups(context)) {
+	if (auto wakeups = instance_wakeups.GetWakeups(context)) {
 		auto state = context.registered_state->GetOrCreate<StatementWakeups>(STATE_NAME, std::move(wakeups));
 		state->BeginPrediction(context, query->query);
 	}
 }
 
 } // namespace
+
+void SelectCallingThread(ClientContext &context, const StatementProperties &properties) {
+	for (auto &extension : PlannerExtension::Iterate(context)) {
+		if (auto wakeups = dynamic_cast<InstanceWakeups *>(extension.planner_info.get())) {
+			SelectThread(context, *wakeups, properties);
+		}
+	}
+}
 
 bool IsStatementShort(ClientContext &context) {
 	auto state = context.registered_state->Get<StatementWakeups>(STATE_NAME);
@@ -235,7 +242,9 @@ void RegisterCallingThreadExecution(DatabaseInstance &instance) {
 	                   {SCHEDULE_TASKS_SYMBOL, reinterpret_cast<void *>(ScheduleTasks), &stock_schedule_tasks},
 	                   {LAUNCH_SYMBOL, reinterpret_cast<void *>(LaunchScanTasks), &stock_launch}});
 	PlannerExtension extension;
-	extension.post_bind_function = SelectCallingThread;
+	extension.post_bind_function = [](PlannerExtensionInput &input, BoundStatement &) {
+		SelectThread(input.context, static_cast<InstanceWakeups &>(*input.info), input.binder.GetStatementProperties());
+	};
 	extension.planner_info = make_shared_ptr<InstanceWakeups>();
 	PlannerExtension::Register(instance.config, extension);
 }

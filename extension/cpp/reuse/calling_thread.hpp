@@ -13,6 +13,9 @@ namespace pailfs {
 
 void RegisterCallingThreadExecution(DatabaseInstance &instance);
 
+// To be called for a statement that runs without having been bound.
+void SelectCallingThread(ClientContext &context, const StatementProperties &properties);
+
 // Whether the current statement of `context` has been bound, and those of its shape have lately taken little work.
 bool IsStatementShort(ClientContext &context);
 

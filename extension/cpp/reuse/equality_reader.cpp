@@ -8,6 +8,7 @@
 #include "duckdb/storage/table/column_segment.hpp"
 #include "duckdb/storage/table/standard_column_data.hpp"
 #include "private_members.hpp"
+#include "reuse/row_gather.hpp"
 
 #include <numeric>
 
@@ -203,6 +204,12 @@ void EqualityReader::ReadUncopiedColumn(RowGroup &row_group, idx_t position) {
 	auto &path = plan.columns[position];
 	auto &column = row_group.GetRawColumnData(path);
 	auto &result = piece.data[position];
+	if (auto flat = dynamic_cast<StandardColumnData *>(&column);
+	    flat && !plan.GetColumnKind(row_group, position).is_compressed) {
+		GatherBaseData(*flat, piece_rows, GetPresentValue(fetch_state), result);
+		ApplyUpdates(plan.transaction, *flat, piece_rows, result);
+		return ApplyUpdates(plan.transaction, flat->GetValidityData(), piece_rows, result);
+	}
 	auto vector_count = piece_rows.back() / STANDARD_VECTOR_SIZE - piece_rows[0] / STANDARD_VECTOR_SIZE + 1;
 	if (!should_decode_vectors(plan.GetColumnKind(row_group, position), piece_rows.size(), vector_count)) {
 		return column.FetchRows(plan.transaction, GetPresentValue(fetch_state), path, piece_rows.data(),

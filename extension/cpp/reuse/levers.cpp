@@ -93,6 +93,11 @@ bool IsReuseEnabled(DatabaseInstance &instance, Lever lever) {
 	return IsEnabledIn(instance, lever);
 }
 
+string GetDisabledLevers(ClientContext &context) {
+	Value value;
+	return context.TryGetCurrentSetting(DISABLED_SETTING, value) ? value.ToString() : "";
+}
+
 idx_t GetReuseLimit(DatabaseInstance &instance) {
 	auto memory_limit = BufferManager::GetBufferManager(instance).GetMaxMemory();
 	Value value;

@@ -5,10 +5,21 @@
 
 namespace pailfs {
 
-enum class Lever : uint8_t { RESULTS, SHARED_RESULTS, PARTIALS, PLANS, EQUALITY, THREAD, PARSING, EXTREMES, BUFFERS };
+enum class Lever : uint8_t {
+	RESULTS,
+	SHARED_RESULTS,
+	PARTIALS,
+	PLANS,
+	EQUALITY,
+	THREAD,
+	PARSING,
+	EXTREMES,
+	BUFFERS,
+	TEMPLATES
+};
 // The names in `pailfs_disabled_reuse` and in the status, in the order of Lever.
-constexpr const char *LEVER_NAMES[] = {"results", "shared_results", "partials", "plans",  "equality",
-                                       "thread",  "parsing",        "extremes", "buffers"};
+constexpr const char *LEVER_NAMES[] = {"results", "shared_results", "partials", "plans",   "equality",
+                                       "thread",  "parsing",        "extremes", "buffers", "templates"};
 
 void RegisterReuseSettings(DatabaseInstance &instance);
 
@@ -17,6 +28,9 @@ void RegisterReuseSettings(DatabaseInstance &instance);
 bool IsReuseEnabled(ClientContext &context, Lever lever);
 // The same by the global settings, for work that belongs to no connection.
 bool IsReuseEnabled(DatabaseInstance &instance, Lever lever);
+
+// Returns the connection's `pailfs_disabled_reuse`.
+string GetDisabledLevers(ClientContext &context);
 
 // Returns the bytes that the entries of all levers may take.
 idx_t GetReuseLimit(DatabaseInstance &instance);

@@ -211,8 +211,9 @@ void NameLookups::AddEntry(ClientContext &context, CatalogEntry &entry) {
 		                                                               : is_variable || IsDeterministicFunction(entry);
 		return;
 	}
-	// Without variables, such a parameter fails to bind.
-	are_entries_reusable &= ClientConfig::GetConfig(context).user_variables.empty() || !MayContainParameter(entry);
+	// Without values, such a parameter fails to bind.
+	auto has_values = has_parameters || !ClientConfig::GetConfig(context).user_variables.empty();
+	are_entries_reusable &= !has_values || !MayContainParameter(entry);
 	auto qualified_name = entry.ParentSchema().GetQualifiedName(entry.name);
 	auto &path = qualified_name.Path();
 	for (idx_t index = 0; index + 1 < path.size(); index++) {

@@ -52,6 +52,8 @@ public:
 	vector<string> variables;
 	// Whether a table name was in no catalog, and so was passed to the client's replacement scans.
 	bool has_replacement_scan = false;
+	// Set by the caller. A view can read the statement's parameters, as it does variables.
+	bool has_parameters = false;
 
 private:
 	struct Callback;

@@ -12,6 +12,7 @@ mod cache;
 pub mod equality;
 mod request_counts;
 pub mod results;
+pub mod templates;
 
 pub use cache::{LeverStatus, ReuseCache, ReuseStatus, get_default_limit};
 

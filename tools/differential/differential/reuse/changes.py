@@ -6,7 +6,8 @@ Each `DOUBLE` is a multiple of 0.25, so that a sum does not depend on the order 
 from collections.abc import Callable
 from random import Random
 
-TENANT_COUNT = 200
+# A plan template needs a column with more than 256 values.
+TENANT_COUNT = 2_000
 START_TIME = "TIMESTAMP '2026-03-27 00:00:00'"
 # The rows of the first load cover this time, which includes a change to daylight saving time.
 INITIAL_SECONDS = 4 * 86_400

@@ -1,6 +1,9 @@
 """One seed's changes, each followed by repeated queries on readers of every kind."""
 
+import json
+import sys
 import tempfile
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,14 +15,16 @@ from duckdb import DuckDBPyConnection
 from differential.history import HistoryOptions
 from differential.reuse.changes import Changes
 from differential.reuse.clients import Client
-from differential.reuse.queries import Panel
+from differential.reuse.queries import EXTREMES_QUERY, Panel
 from differential.routes import READER_ALIAS, ROUTES, PythonRoute, Session, wait_for_version
 from testkit.mount import run_pailfs
 
 _PANEL_COUNT = 12
 _QUERIES_PER_CLIENT = 5
+_BURST_LENGTHS = (0, 0, 6)
 _MAX_HELD_COUNT = 2
 _IDLE_TIMEOUT_SECONDS = 0.001
+_POLL_INTERVAL_SECONDS = 0.02
 _SNAPSHOT_NAME = "reuse"
 
 
@@ -65,7 +70,17 @@ class ReuseHistory:
                 for _ in range(self._generator.choice([1, 1, 1, 2, 4])):
                     self._run_step()
             self._check_readers()
+            self._print_hit_counts()
             return self._answer_count, None
+
+    def _print_hit_counts(self) -> None:
+        """Show which kinds of reuse the persistent clients have reached."""
+        [(status,)] = self._instance.execute(f"SELECT pailfs_status('{READER_ALIAS}')").fetchall()
+        levers = json.loads(status)["reuse"].items()
+        counts = [
+            f"{name}={lever['hit_count']}" for name, lever in levers if isinstance(lever, dict)
+        ]
+        print(f"seed {self._options.seed} had these hits:", *counts, file=sys.stderr, flush=True)
 
     def _run_step(self) -> None:
         steps: dict[Callable[[], None], int] = {
@@ -102,6 +117,11 @@ class ReuseHistory:
     def _run_checkpoint(self) -> None:
         self._log.write("CHECKPOINT;\n")
         self._writer_connection.execute("CHECKPOINT")
+        if self._generator.random() < 0.5:
+            # A waiter would end the new replica's warm-up, so this polls.
+            version, query = self._writer.read_version(), f"SELECT pailfs_version('{READER_ALIAS}')"
+            while self._instance.execute(query).fetchall()[0][0] < version:
+                time.sleep(_POLL_INTERVAL_SECONDS)
 
     def _replace_panel(self) -> None:
         self._panels[self._generator.randrange(_PANEL_COUNT)] = Panel(self._generator)
@@ -147,6 +167,7 @@ class ReuseHistory:
             query = generator.choice(self._panels).draw_query(Random(0))
             if not query.parameters:
                 self._answer_count += client.check_prepared_query(query, generator)
+        self._answer_count += self._persistent_clients[0].check_query(EXTREMES_QUERY, generator)
         self._answer_count += self._persistent_clients[0].check_volatile_query(generator)
 
         for change_count in (generator.randrange(3), 0):
@@ -195,5 +216,9 @@ class ReuseHistory:
 
     def _check_client(self, client: Client) -> None:
         for panel in self._generator.sample(self._panels, _QUERIES_PER_CLIENT):
+            query = panel.draw_query(self._generator)
+            self._answer_count += client.check_query(query, self._generator)
+        # A plan template serves other values than those that it was created with.
+        for _ in range(self._generator.choice(_BURST_LENGTHS)):
             query = panel.draw_query(self._generator)
             self._answer_count += client.check_query(query, self._generator)

@@ -75,6 +75,10 @@ class Query:
     parameters: tuple[object, ...]
 
 
+# Only an aggregate without a filter gets the bounds of `extremes`, and few panels have one.
+EXTREMES_QUERY = Query("SELECT min(created_at), max(created_at) FROM events", ())
+
+
 class Panel:
     """One shape of query. Its tenant and its window vary, and often repeat."""
 
@@ -125,6 +129,8 @@ class _ConditionBuilder:
             *[lambda: f"tenant = {self._build_value(str(tenant), tenant)}"] * 3,
             lambda: f"tenant = {self._build_value(f'{tenant}.0', typed_tenant)}",
             lambda: f"tenant IN (3, {self._build_value(str(tenant), tenant)}, 3, NULL)",
+            lambda: f"tenant IN (3, {self._build_value(str(tenant), tenant)})",
+            lambda: f"tenant_name = {self._build_value(repr(name), name)}",
             lambda: f"tenant_name = {self._build_value(build_tenant_name(str(tenant)), name)}",
             lambda: f"tenant_name IN ('t1', {self._build_value(repr(name), name)})",
             lambda: f"tenant_uuid = {self._build_value(build_tenant_uuid(str(tenant)), uuid)}",
@@ -148,6 +154,7 @@ class _ConditionBuilder:
             *[lambda: f"created_at >= {build_time(start)}"] * 2,
             *[lambda: f"created_at >= {build_time(start)} AND created_at < {build_time(end)}"] * 2,
             lambda: f"created_at < {build_time(start)}",
+            lambda: f"created_at BETWEEN {build_time(start)} AND {build_time(end)}",
             lambda: f"created_at >= '{start}+00'::TIMESTAMPTZ::TIMESTAMP",
             lambda: "created_at > (SELECT max(created_at) FROM events) - INTERVAL 30 HOUR",
         ]

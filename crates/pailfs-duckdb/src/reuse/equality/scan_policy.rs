@@ -60,7 +60,8 @@ impl ColumnKind {
 
     fn estimate_read_costs(self, match_count: u64, vector_count: u64) -> (u64, u64) {
         let (row_cost, vector_cost) = match (self.is_compressed, self.has_dictionary) {
-            (false, _) => (300, 700),
+            // The rows are gathered, with one pin for each block.
+            (false, _) => return (match_count * 40, u64::MAX),
             (true, false) => (700, 2_000),
             // DuckDB decodes the lengths of a segment's whole dictionary for each fetched row.
             (true, true) => (12_000, 2_500),
