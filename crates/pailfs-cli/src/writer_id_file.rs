@@ -47,7 +47,8 @@ pub async fn resume_writer(
         Err(Error::InvalidArgument(refusal.get_or_init(|| message).clone()))
     };
     let opened = WritableDirectory::open_if(volume, check_manifest).await;
-    if let Some(message) = refusal.into_inner() {
+    // An open that has succeeded can have seen an outdated manifest first.
+    if let Some(message) = refusal.into_inner().filter(|_| opened.is_err()) {
         return Err(WriterReplaced(message).into());
     }
     let directory = opened?;

@@ -14,14 +14,14 @@
 //! - A PUT with an unknown outcome can land after the lease's DELETE. The release then also stores
 //!   an object under [`RELEASE_PREFIX`], beside which the lease counts as deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use pailfs_store::{Condition, ETag, RetryPolicy, SentWrites, Store, StoreError};
+use pailfs_store::{Condition, ETag, ObjectInfo, RetryPolicy, SentWrites, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -40,8 +40,8 @@ const FIRST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// hedging already replaces a lost one.
 const FIRST_WRITER_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The key and the ETag of each lease of one listing.
-pub(crate) type LeaseEtags = BTreeSet<(String, String)>;
+/// The ETags of leases in one listing, by key.
+pub(crate) type LeaseEtags = BTreeMap<String, ETag>;
 
 /// What a lease is held for.
 #[derive(Clone, Copy)]
@@ -71,6 +71,18 @@ pub(crate) fn format_lease_key(id: u64) -> String {
 
 fn format_release_key(lease_key: &str) -> String {
     lease_key.replacen(LEASE_PREFIX, RELEASE_PREFIX, 1)
+}
+
+/// Returns the key of each lease among `objects`, and whether it has been released.
+fn select_lease_keys(
+    objects: Vec<ObjectInfo>,
+    is_excluded: impl Fn(&str) -> bool,
+) -> Vec<(String, bool)> {
+    let keys = objects.into_iter().map(|object| object.key).filter(|key| !is_excluded(key));
+    let (keys, other_keys): (BTreeSet<_>, _) =
+        keys.partition(|key| is_random_key(key, LEASE_PREFIX));
+    let is_released = |key: &str| other_keys.contains(&format_release_key(key));
+    keys.iter().map(|key| (key.clone(), is_released(key))).collect()
 }
 
 /// A renewal is conditional, so that a copy that lands after the lease's DELETE has no effect.
@@ -117,6 +129,11 @@ impl Lease {
     /// Returns the object key of the lease while it can be relied on.
     pub fn get_valid_key(&self) -> Option<String> {
         self.get_valid_term()?.id.map(format_lease_key)
+    }
+
+    /// Whether the last PUT of the lease, which may still be running, has the object key `key`.
+    pub fn has_sent_key(&self, key: &str) -> bool {
+        self.sent_writes.has_sent_key(key)
     }
 
     /// Whether the lease has been released, or was never stored.
@@ -267,25 +284,24 @@ impl LeaseInfo {
 impl Volume {
     /// Reads every lease of this volume. One that is listed and then gone has been released.
     pub async fn read_leases(&self) -> Result<Vec<LeaseInfo>> {
-        self.read_changed_leases(&LeaseEtags::new()).await
+        Ok(self.read_changed_leases(&LeaseEtags::new(), |_| false).await?.0)
     }
 
-    pub(crate) async fn list_lease_etags(&self) -> Result<LeaseEtags> {
-        let objects = self.store.list(LEASE_PREFIX).await?.into_iter();
-        Ok(objects.filter_map(|object| Some((object.key, object.etag?.0))).collect())
-    }
-
-    /// Like [`Volume::read_leases`], but omits those that still have their ETag in `known`.
-    pub(crate) async fn read_changed_leases(&self, known: &LeaseEtags) -> Result<Vec<LeaseInfo>> {
-        let mut unchanged_keys = BTreeSet::new();
-        // Fewer leases take one round trip, as another listing does.
-        if known.len() > CONCURRENT_LEASE_READS {
-            let listed = self.list_lease_etags().await?;
-            unchanged_keys.extend(listed.intersection(known).map(|(key, _)| key.clone()));
-        }
-        let mut leases = self.read_leases_except(&unchanged_keys).await?;
+    /// Like [`Volume::read_leases`], but omits those that still have their ETag in `known`, and those
+    /// with a key that `is_own`. Also returns the listed ETags.
+    pub(crate) async fn read_changed_leases(
+        &self,
+        known: &LeaseEtags,
+        is_own: impl Fn(&str) -> bool,
+    ) -> Result<(Vec<LeaseInfo>, LeaseEtags)> {
+        let objects = self.store.list(LEASE_PREFIX).await?;
+        let get_entry = |object: &ObjectInfo| Some((object.key.clone(), object.etag.clone()?));
+        let etags: LeaseEtags = objects.iter().filter_map(get_entry).collect();
+        let is_unchanged = |key: &str| known.get(key).is_some_and(|e| etags.get(key) == Some(e));
+        let keys = select_lease_keys(objects, |key| is_own(key) || is_unchanged(key));
+        let mut leases = self.read_listed_leases(keys).await?;
         leases.retain(|lease| !self.is_obsolete_lease(lease));
-        Ok(leases)
+        Ok((leases, etags))
     }
 
     /// Stores a lease that has no holder, and only shows that `version` has existed.
@@ -315,10 +331,13 @@ impl Volume {
         &self,
         excluded_keys: &BTreeSet<String>,
     ) -> Result<Vec<LeaseInfo>> {
+        self.read_listed_leases(self.list_lease_keys(excluded_keys).await?).await
+    }
+
+    async fn read_listed_leases(&self, keys: Vec<(String, bool)>) -> Result<Vec<LeaseInfo>> {
         let read_listed = |(key, is_released)| async move {
             Result::Ok(self.read_lease(key).await?.map(|lease| LeaseInfo { is_released, ..lease }))
         };
-        let keys = self.list_lease_keys(excluded_keys).await?;
         let reads = stream::iter(keys).map(read_listed).buffered(CONCURRENT_LEASE_READS);
         Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
@@ -328,12 +347,8 @@ impl Volume {
         &self,
         excluded_keys: &BTreeSet<String>,
     ) -> Result<Vec<(String, bool)>> {
-        let keys = self.store.list(LEASE_PREFIX).await?.into_iter().map(|object| object.key);
-        let keys = keys.filter(|key| !excluded_keys.contains(key));
-        let (keys, other_keys): (BTreeSet<_>, _) =
-            keys.partition(|key| is_random_key(key, LEASE_PREFIX));
-        let is_released = |key: &str| other_keys.contains(&format_release_key(key));
-        Ok(keys.iter().map(|key| (key.clone(), is_released(key))).collect())
+        let objects = self.store.list(LEASE_PREFIX).await?;
+        Ok(select_lease_keys(objects, |key| excluded_keys.contains(key)))
     }
 
     pub(crate) async fn read_lease(&self, key: String) -> Result<Option<LeaseInfo>> {

@@ -167,7 +167,7 @@ impl Volume {
 
     /// Fails if a stored reference shows a rollback. `manifest` was read before the call.
     pub(crate) async fn check_rollback(&self, manifest: &Manifest) -> Result<()> {
-        self.check_rollback_except(manifest, &LeaseEtags::new()).await
+        self.check_rollback_except(manifest, &LeaseEtags::new(), |_| false).await.map(drop)
     }
 
     /// Fails if a reference that can be read shows a rollback, or if an outage prevents the check. A
@@ -288,18 +288,20 @@ impl Volume {
         check(&self.read_manifest().await?.0)
     }
 
-    /// Like [`Volume::check_rollback`], but does not read `checked_leases` again.
+    /// Like [`Volume::check_rollback`], but reads neither `checked_leases` nor a lease whose key
+    /// `is_own`. Returns the read leases that can show no rollback of a successor of `manifest`.
     pub(crate) async fn check_rollback_except(
         &self,
         manifest: &Manifest,
         checked_leases: &LeaseEtags,
-    ) -> Result<()> {
+        is_own: impl Fn(&str) -> bool,
+    ) -> Result<LeaseEtags> {
         // A new volume has an empty prefix.
         if manifest.epoch == Epoch(0) {
-            return Ok(());
+            return Ok(LeaseEtags::new());
         }
-        let (leases, snapshots, pins, history, owner) = try_join5(
-            self.read_changed_leases(checked_leases),
+        let ((leases, mut etags), snapshots, pins, history, owner) = try_join5(
+            self.read_changed_leases(checked_leases, is_own),
             self.read_named_snapshots(),
             self.list_pins(),
             self.read_history(),
@@ -313,7 +315,11 @@ impl Volume {
             manifest.check_pins(&pins)?;
             manifest.check_recorded_version(owner.as_ref())
         };
-        self.confirm_rollback(manifest, check_manifest).await
+        self.confirm_rollback(manifest, check_manifest).await?;
+        let is_covered = |lease: &&LeaseInfo| {
+            lease.record.as_ref().is_ok_and(|record| record.version <= manifest.version)
+        };
+        Ok(leases.iter().filter(is_covered).filter_map(|l| etags.remove_entry(&l.key)).collect())
     }
 }
 

@@ -26,6 +26,7 @@ use crate::lease_expiry::LeaseObservations;
 use crate::lease_summary::KnownLeases;
 use crate::snapshot_listing::KnownSnapshots;
 use crate::tasks::TaskErrors;
+use crate::writer::PassedChecks;
 use crate::{
     CacheMetrics, DiskCache, Epoch, Error, Options, PeerSource, ReadLatencies, Result,
     SharedResources, Version,
@@ -54,6 +55,8 @@ pub struct Volume {
     pub(crate) manifest_ancestry: Mutex<Option<(Manifest, ETag)>>,
     /// Set if the store has refused a read of the owner record, for which no manifest had asked.
     pub(crate) is_owner_record_denied: AtomicBool,
+    /// The result of [`Volume::prepare_takeover`].
+    pub(crate) passed_checks: Mutex<Option<Box<PassedChecks>>>,
     /// Set by the first manifest that is accepted.
     identity: OnceLock<(VolumeId, HashSeed)>,
     /// Those of the same manifest. No later one has others.
@@ -100,6 +103,7 @@ impl Volume {
             lease_observations: Mutex::default(),
             manifest_ancestry: Mutex::default(),
             is_owner_record_denied: AtomicBool::default(),
+            passed_checks: Mutex::default(),
             identity: OnceLock::new(),
             bases: OnceLock::new(),
             format: Mutex::new(Format::V1),

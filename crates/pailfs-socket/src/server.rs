@@ -280,6 +280,8 @@ impl Server {
             && !(self.config.is_writer_borrowed && matches!(role, Role::Writer(_)))
         {
             role.close().await;
+            // An open that was refused before its fence has probed the store too.
+            drop(self.config.volume.get_store().wait_for_probe_deletes().await);
         }
     }
 }

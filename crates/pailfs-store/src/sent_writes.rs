@@ -44,6 +44,11 @@ impl SentWrites {
         store.execute_write(key, body.len() as u64, send).await
     }
 
+    /// Whether the last call of [`Self::write_object`] has sent a request for `key`.
+    pub fn has_sent_key(&self, key: &str) -> bool {
+        self.requests.lock().iter().any(|(sent_key, _)| sent_key == key)
+    }
+
     /// Closes the open requests, and returns the keys of those that the store has applied.
     fn record_outcomes(&self) -> BTreeSet<String> {
         let requests = std::mem::take(&mut *self.requests.lock());

@@ -242,7 +242,9 @@ fn create_server(
 async fn open_first_role(volume: &Arc<Volume>, plan: &OpenPlan) -> Result<Option<Role>> {
     let selector = plan.arguments.daemon.version.get_selector();
     let snapshots = match plan.stored_source.as_ref().map(convert_source) {
-        _ if plan.arguments.daemon.writer => SnapshotSet::open_if_present(volume).await?,
+        _ if plan.arguments.daemon.writer => {
+            tokio::join!(SnapshotSet::open_if_present(volume), volume.prepare_takeover()).0?
+        }
         Some(source) => Some(SnapshotSet::reopen_version(volume, &selector, &source).await?),
         None => Some(SnapshotSet::open_version(volume, &selector).await?),
     };

@@ -6,6 +6,7 @@
 mod collect;
 mod compact;
 mod compaction_budget;
+mod final_round;
 mod flush;
 mod liveness;
 mod merge;
@@ -24,7 +25,7 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
-use crate::format::ObjectId;
+use crate::format::{ObjectId, Usage};
 use crate::writer::{Uploader, WriterState};
 use crate::{Result, Version};
 
@@ -45,6 +46,8 @@ pub(crate) struct Maintenance {
     /// The newest restore point must reach this version, which includes the last compaction.
     min_point_version: AtomicU64,
     pub compaction_budget: CompactionBudget,
+    /// The [`Volume::get_time`](crate::Volume::get_time) and the usage at the writer's open.
+    start: (Duration, Usage),
 }
 
 /// The liveness records, and the deletes that they do not reflect yet.
@@ -85,6 +88,7 @@ impl Maintenance {
             newest_point: Mutex::default(),
             min_point_version: AtomicU64::default(),
             compaction_budget: CompactionBudget::default(),
+            start: (state.volume.get_time(), state.get_snapshot().get_manifest().usage),
         });
         state.volume.spawn_task(&state.shutdown, maintenance.clone().run_periodically());
         state.volume.spawn_task(&state.shutdown, maintenance.clone().flush_on_demand());

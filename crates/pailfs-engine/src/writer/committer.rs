@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -119,7 +120,8 @@ pub(super) async fn run_committer(state: Arc<WriterState>, mut requests: Request
         let max_delay = edit.max_delay;
         let mut group = vec![(edit, reply)];
         let mut next_request = None;
-        if !max_delay.is_zero() {
+        // The `Expedite` of a close can have preceded this edit.
+        if !max_delay.is_zero() && !state.is_closing.load(SeqCst) {
             next_request = timeout(max_delay, requests.recv()).await.ok().flatten();
         }
         let paused_until = state.paused_until.lock().take();

@@ -24,9 +24,11 @@ mod reset;
 mod sorted_batch;
 mod standby;
 mod takeover;
+mod takeover_checks;
 mod upload_buffer;
 mod uploader;
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -34,6 +36,7 @@ pub(crate) use allocator::{ObjectAllocator, ObjectPin, PinSet};
 pub use batch::Batch;
 use bytes::Bytes;
 pub(crate) use committer::Edit;
+use futures::FutureExt;
 use futures::future::{OptionFuture, join3};
 pub(crate) use idle_check::FIRST_LEASE_TIMEOUT;
 pub(crate) use log_object::LogObject;
@@ -45,6 +48,7 @@ pub use reset::ResetSource;
 pub use sorted_batch::SortedBatch;
 pub use standby::check_inactive_version;
 pub(crate) use takeover::{find_foreign_key, prepare_new_volume};
+pub(crate) use takeover_checks::PassedChecks;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 pub(crate) use uploader::Uploader;
@@ -99,6 +103,8 @@ pub(crate) struct WriterState {
     edits: mpsc::UnboundedSender<committer::Request>,
     /// Commits wait until this time, to let a new writer take over.
     paused_until: Mutex<Option<tokio::time::Instant>>,
+    /// Set by a close, after which no edit waits for a sync.
+    is_closing: AtomicBool,
 }
 
 impl WriterState {
@@ -106,7 +112,6 @@ impl WriterState {
         volume: &Arc<Volume>,
         manifest: Manifest,
         etag: ETag,
-        owner_etag: Option<ETag>,
     ) -> (Arc<Self>, committer::Requests) {
         let (version_pins, (edits, requests)) = (Arc::default(), mpsc::unbounded_channel());
         let state = Arc::new(Self {
@@ -118,11 +123,12 @@ impl WriterState {
             flush_needed: Notify::new(),
             shutdown: CancellationToken::new(),
             failure: OnceLock::new(),
-            owner_etag: Mutex::new(owner_etag),
+            owner_etag: Mutex::default(),
             confirmed_at: Mutex::default(),
             confirmation_lock: tokio::sync::Mutex::default(),
             edits,
             paused_until: Mutex::new(None),
+            is_closing: AtomicBool::new(false),
         });
         (state, requests)
     }
@@ -208,19 +214,20 @@ impl Writer {
         volume: &Arc<Volume>,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
-        Self::replace_writer(volume, takeover::read_predecessor(volume).await?, check_manifest)
-            .await
+        let checks = takeover_checks::take_or_run_checks(volume, &check_manifest).await?;
+        Self::replace_writer(volume, checks, check_manifest).await
     }
 
     async fn replace_writer(
         volume: &Arc<Volume>,
-        predecessor: takeover::Predecessor,
+        checks: PassedChecks,
         check_manifest: impl Fn(&Manifest) -> Result<()>,
     ) -> Result<Self> {
         let started_at = volume.get_time();
-        let (manifest, etag, owner_etag) =
-            takeover::acquire_epoch(volume, predecessor, check_manifest).await?;
-        let (state, requests) = WriterState::new(volume, manifest, etag, owner_etag);
+        let acquired = takeover::acquire_epoch(volume, checks, check_manifest).await?;
+        let (state, requests) =
+            WriterState::new(volume, acquired.manifest.clone(), acquired.etag.clone());
+        takeover::confirm_takeover(&state, acquired).await?;
         state.record_confirmation(started_at);
         Ok(Self::start(state, requests))
     }
@@ -381,6 +388,7 @@ impl Writer {
     /// Ends the writer and releases its lease. It runs a last round of maintenance, because a
     /// writer that lives for less than the maintenance interval would otherwise never run one.
     pub async fn close(&self) {
+        self.state.is_closing.store(true, SeqCst);
         // The first writer inherits no garbage, and its one bulk commit is published as flushed. One
         // that replaces a lost manifest must not collect before its settings have been checked.
         let is_first_load = self.state.volume.options.is_bulk_transfer
@@ -404,6 +412,10 @@ impl Writer {
 
     /// Runs a round, and publishes its deletes. Otherwise every later writer would repeat them.
     async fn run_final_maintenance(&self) -> Result<()> {
+        let postponement = Box::pin(self.maintenance.try_postpone_final_round());
+        if self.state.run_until_failure(postponement.map(Ok)).await? {
+            return Ok(());
+        }
         self.run_maintenance().await?;
         let get_version = || self.get_snapshot().get_manifest().version;
         let collected_version = get_version();

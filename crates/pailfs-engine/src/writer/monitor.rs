@@ -77,13 +77,18 @@ async fn watch_notices(state: Arc<WriterState>) {
     }
 }
 
-/// The lease protects this writer's reads from `pailfs gc`. It needs no second read of the
-/// manifest, because only this writer retires objects.
-async fn renew_periodically(state: Arc<WriterState>) {
-    // The first PUT outlives a shutdown, because the release needs its outcome.
+/// Has no effect if the lease has just been stored. The PUT outlives a shutdown, because the release
+/// needs its outcome.
+pub(super) async fn store_first_lease(state: Arc<WriterState>) {
     if !state.shutdown.is_cancelled() {
         state.lease.renew().await;
     }
+}
+
+/// The lease protects this writer's reads from `pailfs gc`. It needs no second read of the
+/// manifest, because only this writer retires objects.
+async fn renew_periodically(state: Arc<WriterState>) {
+    store_first_lease(state.clone()).await;
     // A dormant writer keeps its lease, which shows it to the commands and is evidence of commits.
     let options = &state.volume.options;
     let renew = async || {

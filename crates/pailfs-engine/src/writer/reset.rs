@@ -194,8 +194,7 @@ impl Writer {
         let mut manifest =
             volume.accept_manifest(lost.create_replacement(snapshot, &objects).await?)?;
         manifest.has_owner_record = Some(replaced_record.is_some());
-        let (state, requests) =
-            WriterState::new(volume, manifest.clone(), ETag(String::new()), None);
+        let (state, requests) = WriterState::new(volume, manifest.clone(), ETag(String::new()));
         let counters = snapshot.get_manifest().compute_replacement_counters();
         state.allocator.advance_counter(counters.start);
         let cancel_uploads = state.shutdown.clone().drop_guard();

@@ -25,6 +25,7 @@ use super::Writer;
 use super::failure_detector::FailureDetector;
 use super::idle_check::LeaseWatch;
 use super::takeover::read_predecessor;
+use super::takeover_checks::run_checks;
 use crate::format::{Envelope, FeatureRole, Heartbeat, HeartbeatRequest, Manifest, WriterId};
 use crate::keys::{HEARTBEAT_KEY, HEARTBEAT_REQUEST_KEY};
 use crate::{Error, Result, Version, Volume};
@@ -249,7 +250,11 @@ impl Writer {
                 check_manifest(manifest)?;
                 check_inactive_version(manifest, inactive_version)
             };
-            match Self::replace_writer(volume, predecessor, check_version).await {
+            let open = async {
+                let checks = run_checks(volume, predecessor, &check_version).await?;
+                Self::replace_writer(volume, checks, &check_version).await
+            };
+            match open.await {
                 Err(Error::WriterRunning(_)) if take(&mut may_repeat) => {}
                 result => return result,
             }

@@ -1,15 +1,17 @@
 //! Opening a writer: raising the epoch in the manifest.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join3, try_join};
+use futures::future::{join, try_join};
 use pailfs_store::{Condition, ETag, Object, PROBE_PREFIX, Priority, PutOutcome, StoreError};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
-use super::NoticeSender;
-use super::owner_record::{prepare_owner_record, store_owner_record};
+use super::monitor::store_first_lease;
+use super::owner_record::{ReplacedRecord, store_owner_record};
+use super::takeover_checks::{PassedChecks, check_replaceable};
+use super::{NoticeSender, WriterState};
 use crate::deletion::decode_tombstone;
 use crate::format::{Envelope, FeatureRole, Format, HashSeed, Manifest, VolumeId, WriterId};
 use crate::keys::{
@@ -24,41 +26,28 @@ const CHECK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// What the first PUT of a new writer replaces.
 pub(super) struct Predecessor {
     /// Has version 0 for a new volume.
-    manifest: Manifest,
-    condition: Condition,
+    pub manifest: Manifest,
+    pub condition: Condition,
     /// Set if a new volume follows a deleted one, whose counters it continues.
-    tombstone: Option<Manifest>,
+    pub tombstone: Option<Manifest>,
 }
 
-/// Publishes a manifest that has a new epoch and a new writer id, and returns it, with the ETag of
-/// any [owner record](super::owner_record). The first attempt replaces a result of [`read_predecessor`].
+/// A manifest with a new epoch and a new writer id that has been published.
+pub(super) struct AcquiredEpoch {
+    pub manifest: Manifest,
+    pub etag: ETag,
+    replaced_record: Option<ReplacedRecord>,
+    checked_leases: LeaseEtags,
+}
+
+/// Replaces the manifest of `checks`, or a later one. [`confirm_takeover`] must follow.
 pub(super) async fn acquire_epoch(
     volume: &Arc<Volume>,
-    Predecessor { manifest: mut current, mut condition, mut tombstone }: Predecessor,
+    checks: PassedChecks,
     check_manifest: impl Fn(&Manifest) -> Result<()>,
-) -> Result<(Manifest, ETag, Option<ETag>)> {
-    let check_manifest = |manifest: &Manifest| {
-        manifest.check_features(FeatureRole::Writer)?;
-        check_manifest(manifest)
-    };
-    check_manifest(&current)?;
-    let check_prefix = async {
-        match condition {
-            // An incomplete listing could have hidden a volume that has lost its manifest.
-            Condition::IfAbsent => volume.probe_listing("").await.map(|()| BTreeSet::new()),
-            _ => {
-                let leases = volume.list_lease_etags().await?;
-                volume.check_rollback(&current).await.map(|()| leases)
-            }
-        }
-    };
-    let probe = volume.store.check_conditional_writes();
-    let (probed, checked, replaced_record) =
-        join3(probe, check_prefix, prepare_owner_record(&volume.store)).await;
-    probed?;
-    let checked_leases = checked?;
-    let replaced_record = replaced_record?;
-
+) -> Result<AcquiredEpoch> {
+    let PassedChecks { predecessor, replaced_record, checked_leases, .. } = checks;
+    let Predecessor { manifest: mut current, mut condition, mut tombstone } = predecessor;
     let store = volume.get_persistent_store(Priority::Control);
     let writer_id = WriterId::with_heartbeats(volume.generate_random());
     let mut notices = NoticeSender::new(volume);
@@ -98,31 +87,48 @@ pub(super) async fn acquire_epoch(
         if current.epoch > Epoch(0) {
             competing.check_descent(current.get_origin())?;
         }
-        check_manifest(&competing)?;
+        check_replaceable(&competing, &check_manifest)?;
         notices.request_pause(competing.epoch, sent_at)?;
         (current, condition) = (competing, Condition::IfMatch(etag));
     };
+    Ok(AcquiredEpoch { manifest, etag, replaced_record, checked_leases })
+}
+
+/// Stores any [owner record](super::owner_record), and repeats the check for a rollback. The first
+/// lease of `state` is stored meanwhile, and is released after a failure.
+pub(super) async fn confirm_takeover(
+    state: &Arc<WriterState>,
+    AcquiredEpoch { manifest, replaced_record, checked_leases, .. }: AcquiredEpoch,
+) -> Result<()> {
+    let volume = &state.volume;
+    volume.spawn_task(&CancellationToken::new(), store_first_lease(state.clone()));
     let store_record = store_owner_record(volume, &manifest, replaced_record);
     let (stored, checked) =
-        join(store_record, repeat_rollback_check(volume, &manifest, &checked_leases)).await;
-    Ok((manifest, etag, checked.and(stored)?))
+        join(store_record, repeat_rollback_check(state, &manifest, &checked_leases)).await;
+    let result = checked.and(stored).map(|etag| *state.owner_etag.lock() = etag);
+    if result.is_err() {
+        state.fail(Error::Closed);
+        state.lease.release().await;
+    }
+    result
 }
 
 /// A manifest that is put back has its old ETag, so the PUT of `manifest` can have replaced one that
 /// was rolled back after the first check. This waits through outages and refusals, since the PUT has
 /// fenced.
 async fn repeat_rollback_check(
-    volume: &Volume,
+    state: &WriterState,
     manifest: &Manifest,
     checked_leases: &LeaseEtags,
 ) -> Result<()> {
+    let (volume, is_own) = (&state.volume, |key: &str| state.lease.has_sent_key(key));
     let deadline = volume.get_time() + volume.options.sync_timeout;
     while !manifest.previous_writers.is_empty() {
-        match volume.check_rollback_except(manifest, checked_leases).await {
+        match volume.check_rollback_except(manifest, checked_leases, is_own).await {
             Err(Error::Store(
                 StoreError::Throttled(_) | StoreError::Unreachable(_) | StoreError::Rejected(_),
             )) if volume.get_time() < deadline => sleep(CHECK_RETRY_INTERVAL).await,
-            result => return result,
+            result => return result.map(drop),
         }
     }
     Ok(())
