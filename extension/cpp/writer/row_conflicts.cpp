@@ -130,6 +130,9 @@ rust::Box<ChangedRows> ListChangedRows(DuckTransaction &transaction) {
 }
 
 void CheckDroppedData(DuckTransaction &transaction, const rust::Vec<uint64_t> &changed_tables) {
+	if (changed_tables.empty()) {
+		return;
+	}
 	ScanCatalogEntries(transaction, [&](CatalogEntry &old_entry, data_ptr_t) {
 		if (old_entry.type != CatalogType::TABLE_ENTRY) {
 			return;
